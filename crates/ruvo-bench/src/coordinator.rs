@@ -38,7 +38,7 @@ use crate::{print_message, raise_file_limit};
 
 /// A generator process is not worth starting for fewer devices.
 const MIN_DEVICES_PER_GENERATOR: u32 = 1_000;
-/// A generator's planned connections are at most this, and at most three quarters of its file limit.
+/// A generator's planned devices are at most this. With two connections each, they use at most 7/8 of its file limit.
 const MAX_CONNECTIONS_PER_GENERATOR: u64 = 15_000;
 /// More failures before the traffic suggest a wrong setup, and end the run.
 const GENERATORS_PER_SETUP_FAILURE: usize = 20;
@@ -219,7 +219,7 @@ fn select_generator_count(
 ) -> anyhow::Result<u32> {
     let connection_count = population.online_count() + population.backlog_device_count();
     let file_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
-    let min_count = u64::from(connection_count).div_ceil(MAX_CONNECTIONS_PER_GENERATOR.min(file_limit / 4 * 3)) as u32;
+    let min_count = u64::from(connection_count).div_ceil(MAX_CONNECTIONS_PER_GENERATOR.min(file_limit / 16 * 7)) as u32;
     if let Some(count) = options.generator_count {
         ensure!(count >= min_count, "{connection_count} connections need at least {min_count} generators, not {count}");
         return Ok(count);

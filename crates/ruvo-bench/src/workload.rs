@@ -62,6 +62,8 @@ pub(crate) struct Workload {
     pub min_idle_s: f64,
     #[serde(default)]
     pub private_network: bool,
+    #[serde(default = "get_default_standby_connections")]
+    pub standby_connections: bool,
     pub population: PopulationSpec,
     pub conversations: ConversationSpec,
     pub traffic: TrafficSpec,
@@ -151,6 +153,10 @@ impl TrafficSpec {
             header,
         );
     }
+}
+
+fn get_default_standby_connections() -> bool {
+    true
 }
 
 fn get_default_min_idle_s() -> f64 {

@@ -28,8 +28,11 @@ pub struct NodeStatus {
     pub awaited_node: Option<NodeId>,
     /// The shards that the node leads, without the controller.
     pub leader_count: usize,
-    /// Device connections, logged in or not.
+    /// Device connections, logged in or not, without the standby connections.
     pub connection_count: usize,
+    /// Idle connections of devices whose primary connection is on another node.
+    #[serde(default)]
+    pub standby_connection_count: usize,
     /// Whether the node's shards refuse sends because its disk is almost full.
     pub is_disk_low: bool,
     /// Why the node is unfit to serve, if it is.

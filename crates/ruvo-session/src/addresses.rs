@@ -1,7 +1,7 @@
 //! Selects the node to connect to.
 
 /// Bounds what a relay can make a device remember.
-const MAX_REPLICA_COUNT: usize = 8;
+pub(crate) const MAX_REPLICA_COUNT: usize = 8;
 
 /// Tries each known replica once, then one configured address, and starts again. A redirect reorders the replicas but
 /// does not repeat one within a round, so nodes that redirect to each other cannot hide a third.

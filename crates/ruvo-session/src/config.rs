@@ -33,9 +33,15 @@ pub struct SessionOptions {
     pub ack_delay: Duration,
     /// The silence after which a session that waits for an answer sends a ping.
     pub ping_delay: Duration,
-    /// The silence after which an idle session sends a ping. It bounds how long a device that only receives stays on
-    /// a machine that lost power, and is below the 60 s after which common proxies close an idle connection.
+    /// The silence after which an idle session without a standby connection sends a ping. It bounds how long such a
+    /// device stays on a machine that lost power, and is below the 60 s after which some proxies close a connection.
     pub keepalive_interval: Duration,
+    /// Replaces `keepalive_interval`, for both connections, while the standby connection is ready. It is below the idle
+    /// timeouts of common TCP load balancers, which start at 3 minutes.
+    pub standby_keepalive_interval: Duration,
+    /// The time from a login to the opening of the standby connection, to which the relay adds a delay of its own.
+    /// `None` disables standby connections.
+    pub standby_delay: Option<Duration>,
     /// The failure timeout from a ping to any frame.
     pub pong_timeout: Duration,
     /// The failure timeout from the start of a connection to `Challenge`.
@@ -61,6 +67,8 @@ impl Default for SessionOptions {
             ack_delay: Duration::from_secs(1),
             ping_delay: Duration::from_millis(300),
             keepalive_interval: Duration::from_secs(55),
+            standby_keepalive_interval: Duration::from_secs(170),
+            standby_delay: Some(Duration::from_secs(1)),
             pong_timeout: Duration::from_millis(600),
             connect_timeout: Duration::from_millis(500),
             failover_connect_timeout: Duration::from_secs(3),

@@ -9,12 +9,21 @@ use ruvo_protocol::{ClusterId, PROTOCOL_VERSION};
 /// What the session asks of its transport.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
-    /// Open a connection to this `host:port`. There is no other.
+    /// Open the primary connection to this `host:port`. There is no other.
     Connect(String),
     /// Write one binary WebSocket message.
     Transmit(Bytes),
     /// Drop the connection or the attempt to connect, and report nothing more about it.
     Close,
+    /// Like `Connect`, for the standby connection. Report it with [`crate::Session::handle_standby_frame`] and
+    /// [`crate::Session::handle_standby_lost`].
+    ConnectStandby(String),
+    /// Like `Transmit`, for the standby connection.
+    TransmitStandby(Bytes),
+    /// Like `Close`, for the standby connection, which may have ended already.
+    CloseStandby,
+    /// Make the standby connection the primary one. There is no other.
+    PromoteStandby,
 }
 
 /// What the session reports to the application, in order.

@@ -15,6 +15,13 @@ pub(crate) struct FrameBuilder {
 }
 
 impl FrameBuilder {
+    /// Returns a frame with only the message `kind`.
+    pub fn encode_message(kind: Kind) -> Option<Bytes> {
+        let mut frame = Self::default();
+        frame.push(kind);
+        frame.finish()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.frame.messages.is_empty()
     }

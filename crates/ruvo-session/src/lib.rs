@@ -11,6 +11,7 @@ mod inbox;
 mod outbox;
 mod requests;
 mod session;
+mod standby;
 pub mod test_identity;
 mod timing;
 pub mod transport;

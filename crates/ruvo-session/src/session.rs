@@ -1,6 +1,7 @@
 //! The session's state and the application's side of its API. `connection` has the transport's side.
 
 mod connection;
+mod takeover;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,12 +10,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
-use ruvo_protocol::wire::{Error, ErrorCode, HistoryPosition, Recipient, Send, SignUp, request};
+use ruvo_protocol::wire::{Challenge, Error, ErrorCode, HistoryPosition, Login, Recipient, Send, SignUp, request};
+use ruvo_protocol::{ClusterId, PROTOCOL_VERSION, build_login_text};
 
 use crate::addresses::AddressSelector;
 use crate::inbox::Inbox;
 use crate::outbox::Outbox;
 use crate::requests::Requests;
+use crate::standby::Standby;
 use crate::timing::{Backoff, FailureDetector, Timer};
 use crate::{Credentials, Event, Identity, SendError, SessionConfig};
 
@@ -31,6 +34,7 @@ pub struct Session {
     /// Whether the transport has a connection, or an attempt, that the session has abandoned.
     must_close: bool,
     addresses: AddressSelector,
+    standby: Box<Standby>,
     /// The redirects and failed connections since the last `Welcome`.
     redirect_count: u32,
     /// The same since the last connection that lasted, so that one that fails right after `Welcome` also backs off.
@@ -68,6 +72,19 @@ struct LoginState {
 }
 
 impl LoginState {
+    /// Returns the fields of a login that identify the device. A takeover has no `challenge`, and so no signature.
+    fn build_identification(&self, cluster_id: ClusterId, challenge: Option<&Challenge>) -> Login {
+        let Identity { account_id, device_index, ref signer } = self.identity;
+        let text = challenge.map(|challenge| build_login_text(cluster_id, &challenge.nonce, account_id, device_index));
+        Login {
+            protocol_version: PROTOCOL_VERSION,
+            account_id: account_id.to_bytes(),
+            device_index,
+            signature: text.map(|text| Bytes::copy_from_slice(&signer(&text))).unwrap_or_default(),
+            ..Login::default()
+        }
+    }
+
     /// Whether `error` says that this store was superseded by an incarnation that it has replaced.
     fn is_rollback_proof(&self, error: &Error) -> bool {
         error.code() == ErrorCode::DeviceSuperseded && self.former_incarnations.contains(&error.current_incarnation)
@@ -88,6 +105,8 @@ enum State {
         leader_wait: Duration,
         timer: Timer,
         login_frame: Option<Bytes>,
+        /// Whether the connection was the standby one.
+        is_takeover: bool,
     },
     Established {
         since: Instant,
@@ -126,6 +145,7 @@ impl Session {
             state: State::Offline,
             must_close: false,
             addresses: AddressSelector::new(rng.random::<u32>() as usize),
+            standby: Box::new(Standby::new(now)),
             redirect_count: 0,
             failure_count: 0,
             is_following_redirect: false,
@@ -164,7 +184,7 @@ impl Session {
         self.has_waiting_work = has_waiting_work;
     }
 
-    /// Drops the connection and goes offline. Sends, requests and the cursor remain for the next [`Self::connect`].
+    /// Drops the connections and goes offline. Sends, requests and the cursor remain for the next [`Self::connect`].
     pub fn disconnect(&mut self) {
         if self.is_established() {
             self.addresses.restart_at_current();

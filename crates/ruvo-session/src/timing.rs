@@ -144,10 +144,10 @@ impl FailureDetector {
     }
 
     /// When the next ping is due, unless one is outstanding.
-    pub fn compute_ping_time(&self, options: &SessionOptions) -> Option<Instant> {
+    pub fn compute_ping_time(&self, options: &SessionOptions, keepalive_interval: Duration) -> Option<Instant> {
         let delay = match self.is_waiting {
             true => options.ping_delay * (1 << self.fruitless_pong_count),
-            false => options.keepalive_interval,
+            false => keepalive_interval,
         };
         self.ping_sent_at.is_none().then(|| self.silent_since + delay)
     }

@@ -101,6 +101,10 @@ impl AccountCache {
         self.slots.get(&account_id).into_iter().for_each(|slot| prefetch(&**slot));
     }
 
+    pub fn find_cached(&self, account_id: AccountId) -> Option<&Account> {
+        self.slots.get(&account_id).map(|slot| &slot.account)
+    }
+
     /// Adds an account that does not exist yet.
     pub fn create(&mut self, account_id: AccountId, account: Account) {
         let slot = Slot {

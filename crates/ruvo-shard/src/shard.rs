@@ -285,6 +285,11 @@ impl Shard {
         self.accounts.get(account_id)
     }
 
+    /// Like [`Self::load_account`], but does not read the store.
+    pub fn find_cached_account(&self, account_id: AccountId) -> Option<&Account> {
+        self.accounts.find_cached(account_id)
+    }
+
     /// Shrinks the account cache toward its capacity, examining at most `max_step_count` accounts.
     pub fn evict_accounts(&mut self, max_step_count: usize) {
         self.accounts.evict_excess(max_step_count);

@@ -19,7 +19,7 @@ use ruvo_replication::OpenError;
 use ruvo_storage::{DiskCondition, Job, SimulatedDisk, Storage};
 
 use self::device_network::DeviceLink;
-pub use self::device_network::Segment;
+pub use self::device_network::{Role, Segment};
 use self::durability::DurabilityOracle;
 pub use self::durability::{Damage, ReplicaView, Risk};
 pub use self::fault_point::FaultPoint;
@@ -82,7 +82,7 @@ pub struct Cluster {
     /// By connection ID.
     device_links: Vec<DeviceLink>,
     /// The current connection of each device.
-    device_connections: BTreeMap<usize, ConnectionId>,
+    device_connections: BTreeMap<(usize, Role), ConnectionId>,
     /// By node ID: the partitions that hold the traffic between the node and all devices.
     pub device_partition_counts: Vec<u32>,
     /// The probability that a frame between nodes is lost, duplicated or reordered.
@@ -403,6 +403,7 @@ fn add_node_counters(node: &Node, scheduler: &mut Scheduler) {
     let status = node.status();
     scheduler.add_count("relayed_messages", status.counters.relayed_message_count);
     scheduler.add_count("backlog_pages", status.counters.backlog_page_count);
+    scheduler.add_count("takeovers", status.counters.takeover_count);
     let counters = status.replication;
     scheduler.add_count("elections", counters.won_election_count);
     scheduler.add_count("snapshots", counters.installed_snapshot_count);

@@ -18,7 +18,7 @@ use self::device::{Context, Device, DeviceStore};
 use self::ledger::{AccountModel, FinalRecord, Ledger, MailboxKey};
 pub use self::workload::Activity;
 use crate::CheckResult;
-use crate::cluster::{Cluster, Risk, Segment};
+use crate::cluster::{Cluster, Risk, Role, Segment};
 use crate::faults::Fault;
 use crate::scenario::{Scenario, Severity};
 use crate::scheduler::{Alarm, Scheduler};
@@ -123,11 +123,18 @@ impl Devices {
         index.map_or(Ok(()), |index| self.drive_device(index, cluster, scheduler))
     }
 
-    /// Passes what has arrived on the device's connection to its session.
+    /// Passes what has arrived on the device's connections to its session.
     pub fn receive_segments(&mut self, index: usize, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
-        while let Some(segment) = cluster.receive_at_device(index, scheduler) {
+        while let Some((role, segment)) = [Role::Primary, Role::Standby]
+            .into_iter()
+            .find_map(|role| Some((role, cluster.receive_at_device(index, role, scheduler)?)))
+        {
             let Some(process) = &mut self.devices[index].process else { break };
             match segment {
+                Segment::Frame(frame) if role == Role::Standby => {
+                    process.session.handle_standby_frame(frame, scheduler.instant())
+                }
+                _ if role == Role::Standby => process.session.handle_standby_lost(scheduler.instant()),
                 Segment::Frame(frame) => process.session.handle_frame(frame, scheduler.instant()),
                 Segment::Open | Segment::Close => {
                     process.session.handle_connection_lost(String::new(), scheduler.instant())
@@ -347,7 +354,7 @@ impl Devices {
         tracing::debug!(device = index, "vanished");
         self.devices[index].store_events(scheduler);
         self.devices[index].process = None;
-        cluster.close_device_connection(index, scheduler);
+        cluster.close_device_connections(index, scheduler);
     }
 
     fn restart_device(&mut self, index: usize, scheduler: &mut Scheduler) {
@@ -375,7 +382,7 @@ impl Devices {
         let has_ended = device.handle_events(&mut context).map_err(|message| format!("device {index}: {message}"))?;
         let Context { ledger, scheduler, .. } = context;
         if has_ended {
-            cluster.close_device_connection(index, scheduler);
+            cluster.close_device_connections(index, scheduler);
         }
         while let Some(action) =
             device.process.as_mut().and_then(|process| process.session.poll_action(scheduler.instant()))
@@ -383,10 +390,19 @@ impl Devices {
             match action {
                 Action::Connect(address) => {
                     device.record_connect(ledger, scheduler.now);
-                    cluster.open_device_connection(index, &address, scheduler);
+                    cluster.open_device_connection(index, Role::Primary, &address, scheduler);
                 }
-                Action::Transmit(frame) => cluster.send_from_device(index, frame, scheduler),
-                Action::Close => cluster.close_device_connection(index, scheduler),
+                Action::Transmit(frame) => cluster.send_from_device(index, Role::Primary, frame, scheduler),
+                Action::Close => cluster.close_device_connection(index, Role::Primary, scheduler),
+                Action::ConnectStandby(address) => {
+                    cluster.open_device_connection(index, Role::Standby, &address, scheduler)
+                }
+                Action::TransmitStandby(frame) => cluster.send_from_device(index, Role::Standby, frame, scheduler),
+                Action::CloseStandby => cluster.close_device_connection(index, Role::Standby, scheduler),
+                Action::PromoteStandby => {
+                    device.record_connect(ledger, scheduler.now);
+                    cluster.promote_standby_connection(index, scheduler);
+                }
             }
         }
         let Some(process) = &device.process else { return Ok(()) };

@@ -326,6 +326,12 @@ fn draw_session_options(random: &mut Random) -> SessionOptions {
         ack_delay: random.draw_millis(1..=1_000),
         // Reconnecting would hide a node that forgets to answer.
         stall_timeout: if random.draw_bool(0.8) { LONG_RETENTION } else { random.draw_millis(2_000..=20_000) },
+        standby_delay: random.draw_bool(0.8).then(|| random.draw_millis(1..=1_000)),
+        standby_keepalive_interval: if random.draw_bool(0.5) {
+            random.draw_millis(1_000..=10_000)
+        } else {
+            defaults.standby_keepalive_interval
+        },
         ..defaults
     }
 }

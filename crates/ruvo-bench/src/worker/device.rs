@@ -20,6 +20,8 @@ pub struct Device {
     pub session: Session,
     pub link: Link,
     pub waker: Waker,
+    pub standby_link: Link,
+    pub standby_waker: Waker,
     /// The earliest deadline that the worker's timer queue holds for this device.
     pub timer_deadline: Option<Instant>,
     /// The start of the current online period, or `None` while the schedule has the device offline.
@@ -77,7 +79,7 @@ impl SlowReader {
 
 impl Device {
     /// Creates an offline device.
-    pub fn new(number: DeviceNumber, shard_index: u32, session: Session, waker: Waker) -> Self {
+    pub fn new(number: DeviceNumber, shard_index: u32, session: Session, [waker, standby_waker]: [Waker; 2]) -> Self {
         Self {
             number,
             shard_index,
@@ -85,6 +87,8 @@ impl Device {
             session,
             link: Link::Closed,
             waker,
+            standby_link: Link::Closed,
+            standby_waker,
             timer_deadline: None,
             online_from_us: None,
             awaited_from_us: None,
@@ -106,6 +110,21 @@ impl Device {
             self.session.connect(now);
         } else {
             self.session.disconnect();
+        }
+    }
+
+    /// Writes the standby connection's queued frames, and passes its input to the session.
+    pub fn poll_standby(&mut self) {
+        loop {
+            let (link, waker) = (&mut self.standby_link, &self.standby_waker);
+            match link.write_frames(waker).and_then(|()| link.poll_frame(waker)) {
+                Ok(Some(frame)) => self.session.handle_standby_frame(frame, Instant::now()),
+                Ok(None) => return,
+                Err(_) => {
+                    self.standby_link = Link::Closed;
+                    self.session.handle_standby_lost(Instant::now());
+                }
+            }
         }
     }
 

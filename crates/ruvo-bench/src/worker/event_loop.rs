@@ -17,7 +17,7 @@ use super::Environment;
 use super::device::Device;
 use super::journal::Journal;
 use super::ledger::{Ledger, Record};
-use super::link::{Link, ReadyQueue};
+use super::link::{Link, ReadyQueue, STANDBY_FLAG};
 use super::phase::PhaseState;
 use super::storage::Storage;
 use crate::clock::Clock;
@@ -81,6 +81,8 @@ pub struct Worker<'a> {
     ready_indexes: Vec<usize>,
     /// The connecting devices whose sockets are ready.
     handshake_indexes: VecDeque<usize>,
+    /// The same for standby connections, which wait for the primary ones.
+    standby_handshake_indexes: VecDeque<usize>,
     /// The devices without a connection whose sessions want one, and since when.
     due_connects: VecDeque<(Instant, usize)>,
     /// The devices that are draining a backlog and whose sockets are ready.
@@ -126,6 +128,8 @@ impl<'a> Worker<'a> {
             client_config.addresses.clone_from(&setup.node_addresses);
         }
         let (clock, clock_error) = environment.read_clock()?;
+        let mut session_options = SessionOptions::default();
+        session_options.standby_delay.take_if(|_| !workload.standby_connections);
         let mut worker = Self {
             setup,
             workload,
@@ -140,7 +144,7 @@ impl<'a> Worker<'a> {
             ledger,
             storage,
             monitor,
-            session_config: Arc::new(SessionConfig::new(&client_config, SessionOptions::default())),
+            session_config: Arc::new(SessionConfig::new(&client_config, session_options)),
             account_ids: HashMap::default(),
             devices: Vec::with_capacity(device_count),
             first_device_indexes,
@@ -151,6 +155,7 @@ impl<'a> Worker<'a> {
             ready_queue: ReadyQueue::default(),
             ready_indexes: Vec::new(),
             handshake_indexes: VecDeque::new(),
+            standby_handshake_indexes: VecDeque::new(),
             due_connects: VecDeque::new(),
             backlog_indexes: VecDeque::new(),
             timers: BinaryHeap::new(),
@@ -212,7 +217,13 @@ impl<'a> Worker<'a> {
         let mut ready_indexes = std::mem::take(&mut self.ready_indexes);
         self.ready_queue.take_indexes(&mut ready_indexes);
         for index in ready_indexes.drain(..) {
-            if matches!(self.devices[index].link, Link::Connecting(_)) {
+            if index & STANDBY_FLAG != 0 {
+                let index = index & !STANDBY_FLAG;
+                match self.devices[index].standby_link {
+                    Link::Connecting(_) => self.standby_handshake_indexes.push_back(index),
+                    _ => self.read_standby_frames(index)?,
+                }
+            } else if matches!(self.devices[index].link, Link::Connecting(_)) {
                 self.handshake_indexes.push_back(index);
             } else if self.devices[index].drain_started_us.is_some() {
                 self.backlog_indexes.push_back(index);
@@ -236,8 +247,8 @@ impl<'a> Worker<'a> {
     }
 
     fn is_idle(&self) -> bool {
-        self.ready_indexes.len() + self.handshake_indexes.len() + self.due_connects.len() + self.backlog_indexes.len()
-            == 0
+        let queues = [&self.handshake_indexes, &self.standby_handshake_indexes, &self.backlog_indexes];
+        self.ready_indexes.is_empty() && self.due_connects.is_empty() && queues.iter().all(|queue| queue.is_empty())
     }
 
     /// Returns until when a remote worker may block, if it may.
@@ -257,16 +268,22 @@ impl<'a> Worker<'a> {
             if let Some(index) = self.handshake_indexes.pop_front() {
                 self.read_frames(index)?;
             } else if let Some((due_at, index)) = self.due_connects.pop_front() {
-                let now = Instant::now();
-                let [due_us, now_us] = [due_at, now].map(|instant| self.clock.convert_instant(instant));
-                self.add_record(Record::Lag { due_us, now_us });
-                while self.execute_next_action(index, now) {}
-                self.read_frames(index)?;
+                self.start_connection(index, due_at)?;
+            } else if let Some(index) = self.standby_handshake_indexes.pop_front() {
+                self.read_standby_frames(index)?;
             } else {
                 break;
             }
         }
         Ok(())
+    }
+
+    fn start_connection(&mut self, index: usize, due_at: Instant) -> anyhow::Result<()> {
+        let now = Instant::now();
+        let [due_us, now_us] = [due_at, now].map(|instant| self.clock.convert_instant(instant));
+        self.add_record(Record::Lag { due_us, now_us });
+        while self.execute_next_action(index, now) {}
+        self.read_frames(index)
     }
 
     fn read_backlogs(&mut self, bulk_time: Duration) -> anyhow::Result<()> {
@@ -287,7 +304,11 @@ impl<'a> Worker<'a> {
                 continue;
             }
             if matches!(device.link, Link::Closed) {
-                self.due_connects.push_back((deadline, index));
+                // A takeover has no handshake, so it does not wait for those of other devices.
+                match device.session.standby_address() {
+                    Some(_) => self.start_connection(index, deadline)?,
+                    None => self.due_connects.push_back((deadline, index)),
+                }
                 continue;
             }
             match device.slow_reader {
@@ -333,6 +354,11 @@ impl<'a> Worker<'a> {
         self.drive_session(index, now)
     }
 
+    fn read_standby_frames(&mut self, index: usize) -> anyhow::Result<()> {
+        self.devices[index].poll_standby();
+        self.drive_session(index, Instant::now())
+    }
+
     /// Handles the events and executes the actions of a session that has had an input.
     pub fn drive_session(&mut self, index: usize, now: Instant) -> anyhow::Result<()> {
         while let Some(event) = self.devices[index].session.poll_event() {
@@ -371,13 +397,24 @@ impl<'a> Worker<'a> {
     /// Returns false if the session has no action.
     fn execute_next_action(&mut self, index: usize, now: Instant) -> bool {
         let device = &mut self.devices[index];
+        let mut open_link = |address| {
+            self.connect_count += 1;
+            Link::open(self.connectors[self.connect_count % self.connectors.len()].clone(), address)
+        };
         match device.session.poll_action(now) {
-            Some(Action::Connect(address)) => {
-                self.connect_count += 1;
-                device.link = Link::open(self.connectors[self.connect_count % self.connectors.len()].clone(), address);
-            }
+            Some(Action::Connect(address)) => device.link = open_link(address),
             Some(Action::Transmit(frame)) => device.link.queue_frame(frame),
             Some(Action::Close) => device.link = Link::Closed,
+            Some(Action::ConnectStandby(address)) => {
+                device.standby_link = open_link(address);
+                device.standby_waker.wake_by_ref();
+            }
+            Some(Action::TransmitStandby(frame)) => {
+                device.standby_link.queue_frame(frame);
+                device.standby_waker.wake_by_ref();
+            }
+            Some(Action::CloseStandby) => device.standby_link = Link::Closed,
+            Some(Action::PromoteStandby) => device.link = std::mem::replace(&mut device.standby_link, Link::Closed),
             None => return false,
         }
         true

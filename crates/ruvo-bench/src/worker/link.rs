@@ -11,6 +11,9 @@ use parking_lot::Mutex;
 use ruvo_session::transport::{Connection, Connector, TransportError};
 use tungstenite::Message;
 
+/// Set in an index of the [`ReadyQueue`] if the socket is that of the standby connection.
+pub const STANDBY_FLAG: usize = 1 << (usize::BITS - 1);
+
 /// The indexes of the devices whose sockets are ready.
 #[derive(Clone, Default)]
 pub struct ReadyQueue(Arc<Mutex<ReadyState>>);
@@ -23,9 +26,10 @@ struct ReadyState {
 }
 
 impl ReadyQueue {
-    /// Returns a waker that adds `device_index` to the queue.
-    pub fn create_waker(&self, device_index: usize) -> Waker {
-        Arc::new(DeviceWaker { queue: self.clone(), device_index }).into()
+    /// Returns the wakers of the primary and the standby connection, which add `device_index` to the queue.
+    pub fn create_wakers(&self, device_index: usize) -> [Waker; 2] {
+        [device_index, device_index | STANDBY_FLAG]
+            .map(|device_index| Arc::new(DeviceWaker { queue: self.clone(), device_index }).into())
     }
 
     /// Moves the queue's contents to the end of `device_indexes`.
@@ -61,7 +65,7 @@ impl Wake for DeviceWaker {
     }
 }
 
-/// The transport of one session.
+/// The primary or the standby connection of one session.
 pub enum Link {
     Closed,
     Connecting(Pin<Box<dyn Future<Output = Result<Connection, TransportError>>>>),

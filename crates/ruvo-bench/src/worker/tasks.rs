@@ -68,7 +68,7 @@ impl Worker<'_> {
         let node_indexes = &self.setup.shards[shard_index].node_indexes;
         let mut session = Session::new(self.session_config.clone(), credentials, Instant::now(), rand::random());
         session.prefer_addresses(node_indexes.iter().map(|&index| self.setup.node_addresses[index].clone()).collect());
-        Device::new(number, shard_index as u32, session, self.ready_queue.create_waker(self.find_own_index(number)))
+        Device::new(number, shard_index as u32, session, self.ready_queue.create_wakers(self.find_own_index(number)))
     }
 
     /// Signs up the worker's accounts and links their devices.
@@ -135,9 +135,36 @@ impl Worker<'_> {
             self.devices[index].online_from_us = None;
             self.drive_session(index, Instant::now())?;
         }
+        self.open_standby_connections().await?;
         self.start_slow_readers();
         self.add_record(Record::StageReached(Stage::LoggedIn));
         Ok(())
+    }
+
+    /// The relay would spread them over minutes, in which the setup's logins would load the measured traffic.
+    async fn open_standby_connections(&mut self) -> anyhow::Result<()> {
+        let (window, mut indexes, mut active_indexes) = (self.compute_task_window(), 0..self.devices.len(), Vec::new());
+        self.run_until(|worker| {
+            active_indexes.retain(|&index: &usize| worker.devices[index].session.is_standby_pending());
+            while active_indexes.len() < window
+                && let Some(index) = indexes.find(|&index| worker.devices[index].session.is_standby_pending())
+            {
+                worker.last_progress_at = Instant::now();
+                worker.devices[index].session.skip_standby_delay(worker.last_progress_at);
+                active_indexes.push(index);
+                worker.drive_session(index, worker.last_progress_at)?;
+            }
+            Ok(active_indexes.is_empty())
+        })
+        .await?;
+        Ok(())
+    }
+
+    fn compute_task_window(&self) -> usize {
+        match self.environment.is_remote() {
+            true => REMOTE_TASK_WINDOW as usize,
+            false => (TOTAL_TASK_WINDOW / self.setup.partition.count).max(MIN_TASK_WINDOW) as usize,
+        }
     }
 
     fn start_slow_readers(&mut self) {
@@ -177,10 +204,7 @@ impl Worker<'_> {
         mut items: impl Iterator<Item = T>,
         mut start_task: impl FnMut(&mut Self, T) -> anyhow::Result<(usize, Task)>,
     ) -> anyhow::Result<Vec<usize>> {
-        let window = match self.environment.is_remote() {
-            true => REMOTE_TASK_WINDOW,
-            false => (TOTAL_TASK_WINDOW / self.setup.partition.count).max(MIN_TASK_WINDOW),
-        } as usize;
+        let window = self.compute_task_window();
         let spec = &self.workload.unreachable;
         let timeout =
             if self.environment.is_remote() { Duration::from_secs_f64(spec.timeout_s) } else { Duration::MAX };

@@ -98,6 +98,7 @@ impl Connection {
         if is_subscribed {
             session.subscribe();
         }
+        session.set_standby_enabled(false);
         let (commands, inputs) = unbounded_channel();
         let handle = ConnectionHandle { commands, status: Arc::default() };
         let worker = Worker {
@@ -109,6 +110,7 @@ impl Connection {
             session,
             session_number,
             is_subscribed,
+            is_long_lived: false,
             calls: Vec::new(),
             awaited_sequence: None,
         };
@@ -198,6 +200,8 @@ struct Worker {
     /// If the device's differs, this connection is closing, and another thread has already started the next.
     session_number: u64,
     is_subscribed: bool,
+    /// Whether the app has called `connect`. Only then is a standby connection worth its handshake.
+    is_long_lived: bool,
     calls: Vec<PendingCall>,
     /// The send sequence whose acceptance makes a step due.
     awaited_sequence: Option<u64>,
@@ -239,7 +243,8 @@ impl Worker {
                         self.calls.push(PendingCall { call, deadline, reply, session_id });
                     }
                     Command::Subscribe => {
-                        self.is_subscribed = true;
+                        (self.is_subscribed, self.is_long_lived) = (true, true);
+                        self.session.set_standby_enabled(true);
                         self.session.subscribe();
                     }
                     Command::Wake => {}
@@ -357,6 +362,7 @@ impl Worker {
         if self.is_subscribed {
             self.session.subscribe();
         }
+        self.session.set_standby_enabled(self.is_long_lived);
         for pending in &mut self.calls {
             pending.session_id = start_call(&mut self.session, &pending.call);
         }

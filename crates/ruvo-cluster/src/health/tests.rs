@@ -55,6 +55,7 @@ fn build_status(node_id: NodeId) -> RelayStatus {
             map_version: 0,
             leader_count: 0,
             connection_count: 10,
+            standby_connection_count: 0,
             is_disk_low: false,
             withdrawal_reason: None,
             is_map_unconfirmed: false,

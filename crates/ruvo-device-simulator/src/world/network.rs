@@ -26,7 +26,7 @@ const MAX_LATENCY_US: u64 = 40_000;
 pub struct Network {
     /// By connection ID.
     links: Vec<Link>,
-    /// The latest connection of each device.
+    /// The latest primary connection of each device.
     device_links: BTreeMap<DeviceNumber, ConnectionId>,
     /// When a device last transmitted a send or a request, and which.
     pub last_activity: (Time, DeviceNumber),
@@ -108,10 +108,11 @@ impl Network {
     }
 }
 
-/// A session's connection and timer.
+/// A session's connections and timer.
 #[derive(Default)]
 pub struct SimulatedTransport {
     connection_id: Option<ConnectionId>,
+    standby_connection_id: Option<ConnectionId>,
     timer: Time,
 }
 
@@ -119,16 +120,33 @@ impl SimulatedTransport {
     fn execute_actions(&mut self, session: &mut Session) {
         while let Some(action) = session.poll_action(Instant::now()) {
             access(|world| match action {
-                Action::Connect(address) => self.connect(&address, world),
-                Action::Transmit(frame) => self.transmit(frame, world),
-                Action::Close => self.disconnect(world),
+                Action::Connect(address) => self.set_primary_connection(Self::connect(&address, world), world),
+                Action::Transmit(frame) => Self::transmit(self.connection_id, frame, world),
+                Action::Close => Self::disconnect(&mut self.connection_id, world),
+                Action::ConnectStandby(address) => self.standby_connection_id = Some(Self::connect(&address, world)),
+                Action::TransmitStandby(frame) => Self::transmit(self.standby_connection_id, frame, world),
+                Action::CloseStandby => Self::disconnect(&mut self.standby_connection_id, world),
+                Action::PromoteStandby => {
+                    let connection_id = self.standby_connection_id.take().expect("the standby connection is open");
+                    self.set_primary_connection(connection_id, world);
+                }
             });
         }
     }
 
-    fn connect(&mut self, address: &str, World { network, scheduler, relay, current_device, .. }: &mut World) {
-        let connection_id = *self.connection_id.insert(ConnectionId(network.links.len() as u64));
+    fn set_primary_connection(
+        &mut self,
+        connection_id: ConnectionId,
+        World { network, current_device, .. }: &mut World,
+    ) {
+        self.connection_id = Some(connection_id);
         network.device_links.insert(*current_device, connection_id);
+        let link = network.get_link(connection_id);
+        (link.opened_at, link.has_received) = (system::get_time(), false);
+    }
+
+    fn connect(address: &str, World { network, scheduler, relay, .. }: &mut World) -> ConnectionId {
+        let connection_id = ConnectionId(network.links.len() as u64);
         network.links.push(Link {
             node_id: relay.resolve_address(address),
             latency: scheduler.draw_duration(MIN_LATENCY_US..=MAX_LATENCY_US),
@@ -141,10 +159,15 @@ impl SimulatedTransport {
             waker: Waker::noop().clone(),
         });
         network.send_to_node(connection_id, Input::DeviceConnected(connection_id), scheduler);
+        connection_id
     }
 
-    fn transmit(&self, frame: Bytes, World { network, scheduler, current_device, .. }: &mut World) {
-        let connection_id = self.connection_id.expect("a session transmits only on a connection");
+    fn transmit(
+        connection_id: Option<ConnectionId>,
+        frame: Bytes,
+        World { network, scheduler, current_device, .. }: &mut World,
+    ) {
+        let connection_id = connection_id.expect("a session transmits only on a connection");
         scheduler.record_trace((connection_id.0, &frame));
         let messages = ClientFrame::decode(frame.clone()).expect("a session's frame is valid").messages;
         for message in messages {
@@ -159,15 +182,24 @@ impl SimulatedTransport {
         network.send_to_node(connection_id, Input::DeviceFrame(connection_id, frame), scheduler);
     }
 
-    fn disconnect(&mut self, World { network, scheduler, .. }: &mut World) {
-        if let Some(connection_id) = self.connection_id.take() {
+    fn close_connections(&mut self, world: &mut World) {
+        Self::disconnect(&mut self.connection_id, world);
+        Self::disconnect(&mut self.standby_connection_id, world);
+    }
+
+    fn disconnect(connection_id: &mut Option<ConnectionId>, World { network, scheduler, .. }: &mut World) {
+        if let Some(connection_id) = connection_id.take() {
             network.get_link(connection_id).is_open_at_device = false;
             network.send_to_node(connection_id, Input::DeviceClosed(connection_id), scheduler);
         }
     }
 
-    fn poll_frame(&self, context: &Context<'_>, world: &mut World) -> Option<Option<Bytes>> {
-        let link = world.network.get_link(self.connection_id?);
+    fn poll_frame(
+        connection_id: Option<ConnectionId>,
+        context: &Context<'_>,
+        world: &mut World,
+    ) -> Option<Option<Bytes>> {
+        let link = world.network.get_link(connection_id?);
         link.waker.clone_from(context.waker());
         link.received_frames.pop_front()
     }
@@ -184,10 +216,17 @@ impl Transport for SimulatedTransport {
                 return Poll::Ready(event);
             }
             let now = Instant::now();
-            match (access(|world| self.poll_frame(context, world)), session.poll_timeout()) {
+            if let Some(frame) = access(|world| Self::poll_frame(self.standby_connection_id, context, world)) {
+                match frame {
+                    Some(frame) => session.handle_standby_frame(frame, now),
+                    None => session.handle_standby_lost(now),
+                }
+                continue;
+            }
+            match (access(|world| Self::poll_frame(self.connection_id, context, world)), session.poll_timeout()) {
                 (Some(Some(frame)), _) => session.handle_frame(frame, now),
                 (Some(None), _) => {
-                    access(|world| self.disconnect(world));
+                    access(|world| Self::disconnect(&mut self.connection_id, world));
                     session.handle_connection_lost("the connection ended".to_owned(), now);
                 }
                 (None, Some(deadline)) if deadline <= now => session.handle_timeout(now),
@@ -207,13 +246,13 @@ impl Transport for SimulatedTransport {
             self.execute_actions(session);
         }
         session.disconnect();
-        access(|world| self.disconnect(world));
+        access(|world| self.close_connections(world));
         Box::pin(async {})
     }
 }
 
 impl Drop for SimulatedTransport {
     fn drop(&mut self) {
-        access(|world| self.disconnect(world));
+        access(|world| self.close_connections(world));
     }
 }

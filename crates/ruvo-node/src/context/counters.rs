@@ -7,6 +7,12 @@ use serde::{Deserialize, Serialize};
 pub struct Counters {
     /// Completed logins.
     pub login_count: u64,
+    /// Those of them that made a standby connection the primary one.
+    #[serde(default)]
+    pub takeover_count: u64,
+    /// Standby connections, and connections without a login, that were closed at `max_connection_count`.
+    #[serde(default)]
+    pub evicted_connection_count: u64,
     /// Connections that a follower redirected to a leader that had returned.
     pub migrated_connection_count: u64,
     /// Messages that the node passed on between two others.

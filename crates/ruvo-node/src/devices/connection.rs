@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use rand::RngExt;
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, server_message};
-use ruvo_protocol::{DeviceAddress, PROTOCOL_VERSION, ShardId};
+use ruvo_protocol::{DeviceAddress, NodeId, PROTOCOL_VERSION, ShardId};
 use ruvo_shard::Device;
 use ruvo_shard::format::{Fence, Origin};
 use ruvo_storage::{StorageError, prefetch};
@@ -18,6 +18,7 @@ use super::delivery::Delivery;
 use super::held_logins::HeldLogin;
 use super::login::PendingLogin;
 use super::sends::SendTracker;
+use super::standbys::Standby;
 use super::{Devices, DevicesView};
 use crate::effect::{ConnectionId, Effect};
 use crate::shards::Shards;
@@ -57,6 +58,7 @@ pub enum ConnectionState {
     Held(HeldLogin),
     LoggingIn(Box<PendingLogin>),
     LoggedIn(Session),
+    Standby(Standby),
 }
 
 /// An authenticated device, or with device index 0, a recovery login.
@@ -112,10 +114,18 @@ pub fn build_origin(device: DeviceAddress, incarnation: u64) -> Origin {
 }
 
 impl Connection {
+    pub fn has_completed_login(&self) -> bool {
+        match &self.state {
+            ConnectionState::Challenged { .. } | ConnectionState::Held(_) => false,
+            ConnectionState::LoggingIn(login) => login.is_takeover(),
+            ConnectionState::LoggedIn(_) | ConnectionState::Standby(_) => true,
+        }
+    }
+
     /// Returns the hash of the account that is logging in or logged in.
     pub fn get_shard_hash(&self) -> Option<u64> {
         match &self.state {
-            ConnectionState::Challenged { .. } | ConnectionState::Held(_) => None,
+            ConnectionState::Challenged { .. } | ConnectionState::Held(_) | ConnectionState::Standby(_) => None,
             ConnectionState::LoggingIn(login) => Some(login.device.account_id.shard_hash()),
             ConnectionState::LoggedIn(session) => Some(session.device.account_id.shard_hash()),
         }
@@ -123,7 +133,7 @@ impl Connection {
 
     pub fn get_shard_id(&self) -> Option<ShardId> {
         match &self.state {
-            ConnectionState::Challenged { .. } | ConnectionState::Held(_) => None,
+            ConnectionState::Challenged { .. } | ConnectionState::Held(_) | ConnectionState::Standby(_) => None,
             ConnectionState::LoggingIn(login) => Some(login.shard_id),
             ConnectionState::LoggedIn(session) => Some(session.shard_id),
         }
@@ -312,6 +322,9 @@ impl DevicesView<'_> {
                     self.report_accepted_sends(connection_id);
                 }
                 (Some(Kind::Login(login)), _) => self.handle_login(connection_id, login)?,
+                (Some(Kind::Standby(standby)), _) => {
+                    self.set_primary_node(connection_id, NodeId(standby.primary_node_id))?
+                }
                 (Some(Kind::Request(request)), _) => self.handle_request(connection_id, request)?,
                 (_, None) => return Err(Error::new(ErrorCode::Unauthenticated, "the message needs a login").into()),
                 (_, Some(true)) => {
@@ -337,6 +350,9 @@ impl DevicesView<'_> {
 
     fn remove_connection(&mut self, connection_id: ConnectionId) -> Option<Box<Connection>> {
         let mut connection = self.state.connections.by_id.remove(&connection_id)?;
+        if let ConnectionState::Standby(standby) = &connection.state {
+            self.state.standbys.remove(connection_id, standby.device, standby.primary_node_id);
+        }
         if let ConnectionState::LoggedIn(session) = &mut connection.state {
             let devices = self.state.registry.get_mut(session.shard_id);
             session.sends.release_through(u64::MAX, &mut devices.send_load);

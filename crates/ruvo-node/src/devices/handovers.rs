@@ -70,7 +70,7 @@ impl DevicesView<'_> {
         for connection_id in connection_ids {
             let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) else { continue };
             match &mut connection.state {
-                ConnectionState::Challenged { .. } | ConnectionState::Held(_) => {}
+                ConnectionState::Challenged { .. } | ConnectionState::Held(_) | ConnectionState::Standby(_) => {}
                 ConnectionState::LoggingIn(login) => login.shard_id = shard_id,
                 ConnectionState::LoggedIn(session) => {
                     session.shard_id = shard_id;

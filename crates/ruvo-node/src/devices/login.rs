@@ -8,7 +8,9 @@ use curve25519_dalek::constants::EIGHT_TORSION;
 use ruvo_protocol::wire::{
     AppendDeviceList, Error, ErrorCode, Login, ReplacedIncarnation, SignUp, Welcome, server_message,
 };
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, PROTOCOL_VERSION, ShardId, build_login_text};
+use ruvo_protocol::{
+    AccountId, DeviceAddress, DeviceIndex, DeviceList, NodeId, PROTOCOL_VERSION, ShardId, build_login_text,
+};
 use ruvo_shard::format::{CreateAccount, Fence, RedeemToken, StartIncarnation, shard_request};
 use ruvo_shard::{PositionStatus, build_revoked_error, build_unknown_account_error, derive_recovery_incarnation};
 use ruvo_storage::StorageError;
@@ -17,6 +19,7 @@ use super::connection::{ConnectionState, MessageError, Session, build_origin};
 use super::delivery::Delivery;
 use super::requests::{Requester, check_prekey};
 use super::sends::{SendTracker, select_send_window};
+use super::standbys::Standby;
 use super::{Devices, DevicesView};
 use crate::effect::{ConnectionId, Effect};
 use crate::shards::ReadWaiter;
@@ -28,10 +31,11 @@ const LOGINS_PER_ROUND: usize = 32;
 pub struct PendingLogin {
     pub shard_id: ShardId,
     pub device: DeviceAddress,
-    /// What the device had to sign.
-    signed_text: Vec<u8>,
+    /// What the device had to sign, or `None` in the takeover of a standby connection.
+    signed_text: Option<Vec<u8>>,
     login: Login,
-    is_verified: bool,
+    /// The key whose signature the connection has presented.
+    verified_key: Option<[u8; 32]>,
     replaced_incarnations: Vec<ReplacedIncarnation>,
     /// Whether its request replaces the incarnation that the shard had, whichever that was.
     is_replacing_any_incarnation: bool,
@@ -40,12 +44,16 @@ pub struct PendingLogin {
 }
 
 impl PendingLogin {
+    pub fn is_takeover(&self) -> bool {
+        self.signed_text.is_none()
+    }
+
     fn verify(&mut self, public_key: &[u8; 32]) -> Result<(), Error> {
-        self.is_verified =
-            self.is_verified || verify_login_signature(public_key, &self.signed_text, &self.login.signature);
-        if !self.is_verified {
+        let is_signed = |text: &Vec<u8>| verify_login_signature(public_key, text, &self.login.signature);
+        if self.verified_key != Some(*public_key) && !self.signed_text.as_ref().is_some_and(is_signed) {
             return Err(Error::new(ErrorCode::Unauthenticated, "the login signature is invalid"));
         }
+        self.verified_key = Some(*public_key);
         Ok(())
     }
 }
@@ -78,10 +86,11 @@ impl Devices {
 
 impl DevicesView<'_> {
     pub(super) fn handle_login(&mut self, connection_id: ConnectionId, login: Login) -> Result<(), Error> {
-        let connection_count = self.state.connections.by_id.len();
         let Some(connection) = self.state.connections.by_id.get(&connection_id) else { return Ok(()) };
-        let ConnectionState::Challenged { nonce } = connection.state else {
-            return Err(Error::new(ErrorCode::Malformed, "a connection has only one Login"));
+        let (nonce, standby) = match connection.state {
+            ConnectionState::Challenged { nonce } => (Some(nonce), None),
+            ConnectionState::Standby(standby) if login.standby.is_none() => (None, Some(standby)),
+            _ => return Err(Error::new(ErrorCode::Malformed, "a connection has only one Login")),
         };
         if login.protocol_version != PROTOCOL_VERSION {
             let message = format!("protocol_version is {}, expected {PROTOCOL_VERSION}", login.protocol_version);
@@ -97,9 +106,24 @@ impl DevicesView<'_> {
             return Err(Error::new(ErrorCode::Malformed, "incarnation must not be 0"));
         }
         let account_id = AccountId::try_from(&login.account_id[..])?;
+        let device = DeviceAddress { account_id, device_index: DeviceIndex(login.device_index) };
+        match standby {
+            Some(standby) if standby.device != device => {
+                let message = format!("the takeover names device {device}, expected {}", standby.device);
+                return Err(Error::new(ErrorCode::Unauthenticated, message));
+            }
+            Some(_) => {}
+            None if login.standby.is_none() => self.evict_excess_connections(connection_id),
+            None if login.is_peek_only && login.device_index != 0 => self.check_standby_capacity()?,
+            None => {
+                return Err(Error::new(ErrorCode::Malformed, "standby needs is_peek_only and a nonzero device_index"));
+            }
+        }
         let has_capacity =
-            !self.state.is_shutting_down && connection_count <= self.context.options.max_connection_count;
-        if has_capacity && self.hold_login(connection_id, nonce, &login, account_id.shard_hash()) {
+            !self.state.is_shutting_down && self.state.connection_count() <= self.context.options.max_connection_count;
+        if has_capacity
+            && nonce.is_some_and(|nonce| self.hold_login(connection_id, nonce, &login, account_id.shard_hash()))
+        {
             return Ok(());
         }
         let can_serve = |shard_id: &ShardId| {
@@ -123,13 +147,17 @@ impl DevicesView<'_> {
             return Ok(());
         };
 
+        if let Some(standby) = standby {
+            self.state.standbys.remove(connection_id, device, standby.primary_node_id);
+        }
+        let cluster_id = self.context.cluster_map.cluster_id;
         let connection = self.state.connections.by_id.get_mut(&connection_id).expect("it was found above");
         connection.state = ConnectionState::LoggingIn(Box::new(PendingLogin {
             shard_id,
-            device: DeviceAddress { account_id, device_index: DeviceIndex(login.device_index) },
-            signed_text: build_login_text(self.context.cluster_map.cluster_id, &nonce, account_id, login.device_index),
+            device,
+            signed_text: nonce.map(|nonce| build_login_text(cluster_id, &nonce, account_id, login.device_index)),
             login,
-            is_verified: false,
+            verified_key: standby.map(|standby| standby.verified_key),
             replaced_incarnations: Vec::new(),
             is_replacing_any_incarnation: false,
             next_request: None,
@@ -242,6 +270,14 @@ impl DevicesView<'_> {
             welcome.send_state = (!is_peek_only).then(|| listed_device.sends.build_ack(0, |_| true));
             let keys = shard.read_login_keys(device, incarnation)?;
             pending.verify(&keys.signing_key).and(active_result)?;
+            if let Some(standby) = pending.login.standby {
+                let primary_node_id = NodeId(standby.primary_node_id);
+                self.register_standby(
+                    connection_id,
+                    Standby { device, verified_key: keys.signing_key, primary_node_id },
+                );
+                return Ok(());
+            }
             if !has_incarnation && !is_peek_only {
                 let start = StartIncarnation { replaced_incarnation, predecessor_incarnation };
                 self.send_login_request(connection_id, shard_request::Kind::StartIncarnation(start));
@@ -255,6 +291,8 @@ impl DevicesView<'_> {
         let subscribe = pending.login.subscribe.take();
         let uses_partial_acks = pending.login.accepts_partial_acks && welcome.position.is_some();
         welcome.send_window = select_send_window(uses_partial_acks);
+        let opens_standby = pending.login.opens_standby;
+        self.context.counters.takeover_count += u64::from(pending.is_takeover());
         connection.state = ConnectionState::LoggedIn(Session {
             shard_id,
             device,
@@ -270,10 +308,12 @@ impl DevicesView<'_> {
         });
         let replicas = self.order_replicas(self.shards.get_replica(shard_id).get_route_key());
         welcome.replica_addresses = self.list_device_addresses(&replicas);
+        let is_primary = device.device_index.0 != 0 && !is_peek_only;
+        welcome.standby_offer = is_primary.then(|| self.build_standby_offer(shard_id, &replicas, opens_standby));
         self.state.connections.queue_message(connection_id, server_message::Kind::Welcome(welcome));
         self.context.output.effects.push_back(Effect::DeviceLoggedIn { connection_id });
         self.context.counters.login_count += 1;
-        if device.device_index.0 != 0 && !is_peek_only {
+        if is_primary {
             self.register_device(shard_id, device, connection_id);
             if let Some(subscribe) = subscribe {
                 self.subscribe_at_login(connection_id, subscribe)?;

@@ -2,6 +2,7 @@
 
 mod account_events;
 mod admission;
+mod capacity;
 mod catch_up;
 mod connection;
 mod delivery;
@@ -16,6 +17,7 @@ mod registry;
 mod requests;
 mod sends;
 mod shutdown;
+mod standbys;
 mod timeouts;
 mod traces;
 mod withdrawal;
@@ -35,6 +37,7 @@ use self::rate_limits::RateLimiter;
 use self::registry::Registry;
 use self::requests::Requests;
 use self::shutdown::Drain;
+use self::standbys::Standbys;
 use self::traces::Traces;
 pub use self::traces::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
 use self::withdrawal::Withdrawals;
@@ -48,9 +51,12 @@ use crate::timing::IDLE_SWEEP_INTERVAL;
 pub struct Devices {
     connections: Connections,
     registry: Registry,
+    standbys: Standbys,
     /// Empty outside the handling of a split's events.
     handovers: Vec<Handover>,
     login_deadlines: VecDeque<(Instant, ConnectionId)>,
+    /// The leading entries of `login_deadlines` that are no candidates for an eviction.
+    examined_deadline_count: usize,
     /// Logins whose read-index check is complete.
     checked_logins: VecDeque<ConnectionId>,
     /// The connections whose logins wait for a leader.
@@ -83,8 +89,10 @@ impl Devices {
         Self {
             connections: Connections::default(),
             registry: Registry::default(),
+            standbys: Standbys::new(now),
             handovers: Vec::new(),
             login_deadlines: VecDeque::new(),
+            examined_deadline_count: 0,
             checked_logins: VecDeque::new(),
             held_logins: HeldLogins::new(),
             sending_connections: Vec::new(),
@@ -110,8 +118,9 @@ impl Devices {
         DevicesView { state: self, control, shards, routes, context }
     }
 
+    /// Without the standby connections.
     pub fn connection_count(&self) -> usize {
-        self.connections.by_id.len()
+        self.connections.by_id.len() - self.standby_connection_count()
     }
 
     /// Whether the next round has work without any input.

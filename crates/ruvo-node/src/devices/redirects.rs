@@ -20,7 +20,12 @@ impl DevicesView<'_> {
         let is_lost = |node_id| Some(node_id) == lost_leader || (is_leader_missing && self.routes.is_silent(node_id));
         replicas.sort_by_key(|&node_id| (avoids_self && node_id == self.context.node_id, is_lost(node_id)));
         let addresses = self.list_device_addresses(&replicas);
-        self.close_connection(connection_id, server_message::Kind::Redirect(Redirect { addresses, is_leader_missing }));
+        // A device on another replica would stay there, unless the preferred leader has yet to return.
+        let allows_standby = avoids_self
+            && (self.shards.find_local_shard(key.0).map(|shard_id| self.shards.get_replica(shard_id)))
+                .is_some_and(|replica| replica.is_leader() || !replica.has_preferred_leader());
+        let redirect = Redirect { addresses, is_leader_missing, allows_standby };
+        self.close_connection(connection_id, server_message::Kind::Redirect(redirect));
     }
 
     /// Like [`Self::redirect_to_route`], for a shard with a replica on this node.

@@ -69,6 +69,7 @@ impl Node {
             awaited_node: self.control.find_awaited_node(&self.context),
             leader_count: self.shards.count_led_shards(),
             connection_count: self.devices.connection_count(),
+            standby_connection_count: self.devices.standby_connection_count(),
             is_disk_low: self.shards.get_node_disk_level(self.context.node_id) != DiskLevel::Normal,
             withdrawal_reason: self.context.replication.get_withdrawal_reason(self.context.node_id),
             silent_followers: list_followers(true),

@@ -193,6 +193,7 @@ impl Node {
         self.devices().redirect_from_unavailable_replicas();
         self.devices().redirect_from_withdrawn_replicas();
         self.devices().release_held_logins();
+        self.devices().request_takeovers();
         self.devices().advance_migrations();
         self.shards().submit_time_entries();
         self.context.send_due_clock_readings();

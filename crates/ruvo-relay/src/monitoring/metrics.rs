@@ -86,6 +86,7 @@ fn register_gauges(registry: &mut Registry, status: &RelayStatus) {
             status.has_history_conflict().into(),
         ),
         ("device_connections", "Device connections that this node serves", node.connection_count as u64),
+        ("standby_connections", "Standby connections of other nodes' devices", node.standby_connection_count as u64),
         ("max_device_connections", "The connections above which it redirects", status.max_connection_count as u64),
         ("proxied_connections", "Device connections that it proxies", status.proxied_connection_count as u64),
         ("certificate_expiry_timestamp_seconds", "When its certificate expires", status.certificate.expires_at_s),
@@ -109,6 +110,8 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
     let (node, replication, transport) = (&status.node.counters, &status.node.replication, &status.transport);
     for (name, help, value) in [
         ("logins", "Completed logins", node.login_count),
+        ("takeovers", "Logins that made a standby connection the primary one", node.takeover_count),
+        ("evicted_connections", "Standby and silent connections closed at the limit", node.evicted_connection_count),
         ("accepted_sends", "Sends that consumed their sequence", node.accepted_send_count),
         ("refused_sends", "Retryable refusals of sends", node.refused_send_count),
         ("backlog_pages", "Pages of backlogs that were read to be forwarded", node.backlog_page_count),

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::Message;
+use ruvo_protocol::PROTOCOL_VERSION;
 use ruvo_protocol::wire::server_message::Kind;
 use ruvo_protocol::wire::{Challenge, Login, Ping, ServerFrame, Welcome, client_message};
-use ruvo_protocol::{PROTOCOL_VERSION, build_login_text};
 
 use super::{Session, State};
 use crate::event::Failure;
@@ -61,6 +61,10 @@ impl Session {
 
     /// Returns when [`Self::handle_timeout`] and [`Self::poll_action`] are due next.
     pub fn poll_timeout(&self) -> Option<Instant> {
+        self.find_primary_timeout().into_iter().chain(self.standby.poll_timeout(self.may_open_standby())).min()
+    }
+
+    fn find_primary_timeout(&self) -> Option<Instant> {
         let failure_at = self.find_failure_timer().map(|timer| timer.deadline());
         match self.state {
             State::BackingOff { .. } => self.find_connect_time(),
@@ -78,6 +82,12 @@ impl Session {
 
     /// Returns what the transport must do next.
     pub fn poll_action(&mut self, now: Instant) -> Option<Action> {
+        (self.standby.take_close_action())
+            .or_else(|| self.poll_primary_action(now))
+            .or_else(|| self.standby.poll_action(self.may_open_standby(), &mut self.backoff, now))
+    }
+
+    fn poll_primary_action(&mut self, now: Instant) -> Option<Action> {
         if std::mem::take(&mut self.must_close) {
             return Some(Action::Close);
         }
@@ -93,6 +103,9 @@ impl Session {
 
     pub(super) fn leave_connection(&mut self, next_state: State) {
         self.must_close |= self.has_connection();
+        if matches!(next_state, State::Offline | State::Stopped) {
+            self.standby.close();
+        }
         self.state = next_state;
         self.outbox.rewind();
         self.inbox.reset_connection();
@@ -117,6 +130,10 @@ impl Session {
             self.handle_failure(StopReason::NoAddresses.into(), now);
             return None;
         };
+        if self.standby_address() == Some(&address) {
+            self.start_login(None, now);
+            return Some(self.standby.promote());
+        }
         let options = &self.config.options;
         let min_timeout = if self.is_failing_over { options.failover_connect_timeout } else { options.connect_timeout };
         let timeout = self.detector.scale_timeout(min_timeout);
@@ -133,7 +150,12 @@ impl Session {
     }
 
     fn compute_ping_time(&self) -> Option<Instant> {
-        self.detector.compute_ping_time(&self.config.options)
+        let options = &self.config.options;
+        let keepalive_interval = match self.standby_address() {
+            Some(_) => options.standby_keepalive_interval,
+            None => options.keepalive_interval,
+        };
+        self.detector.compute_ping_time(options, keepalive_interval)
     }
 
     fn build_frame(&mut self, now: Instant) -> Option<Bytes> {
@@ -153,13 +175,18 @@ impl Session {
         frame.finish()
     }
 
-    fn handle_failure(&mut self, failure: Failure, now: Instant) {
+    pub(super) fn handle_failure(&mut self, failure: Failure, now: Instant) {
         match failure {
             Failure::Stop(reason) => {
                 self.leave_connection(State::Stopped);
                 self.events.push_back(Event::Stopped(reason));
             }
             Failure::Reconnect(reason) => {
+                if matches!(self.state, State::AwaitingWelcome { is_takeover: true, .. }) {
+                    self.standby.handle_failure(&mut self.backoff, now);
+                } else if reason != DisconnectReason::Redirected {
+                    self.prefer_standby();
+                }
                 // The first node that answers after an outage is rarely the right one, and one redirect ends the attempt.
                 self.is_following_redirect = matches!(reason, DisconnectReason::Redirected)
                     && (!self.is_following_redirect || self.is_established());
@@ -277,6 +304,9 @@ impl Session {
         match (kind, &self.state) {
             (Kind::Redirect(redirect), _) => {
                 self.addresses.prefer(redirect.addresses);
+                if redirect.allows_standby {
+                    self.prefer_standby();
+                }
                 Err(Failure::Reconnect(match redirect.is_leader_missing {
                     true => DisconnectReason::NoLeader,
                     false => DisconnectReason::Redirected,
@@ -293,7 +323,14 @@ impl Session {
                 self.detector.record_handshake(timer, now);
                 self.handle_challenge(&challenge, now)
             }
-            (Kind::Welcome(welcome), State::AwaitingWelcome { .. }) => self.handle_welcome(welcome, now),
+            (Kind::Welcome(welcome), &State::AwaitingWelcome { is_takeover, .. }) => {
+                if is_takeover {
+                    self.standby.reset_backoff();
+                }
+                self.handle_welcome(welcome, now)
+            }
+            // The relay wrote these before it received the takeover.
+            (Kind::Pong(_) | Kind::TakeOver(_), State::AwaitingWelcome { is_takeover: true, .. }) => Ok(()),
             (kind, &State::Established { epoch, .. }) => self.dispatch_established_message(kind, epoch, now),
             _ => Err(ProtocolViolation::UnexpectedMessage { name: "pre-login" }.into()),
         }
@@ -326,6 +363,9 @@ impl Session {
                 self.relay_time = Some((pong.relay_time_ms, now));
                 None
             }
+            Kind::StandbyReady(_) | Kind::TakeOver(_) => {
+                return Err(ProtocolViolation::UnexpectedMessage { name: "standby" }.into());
+            }
             Kind::Challenge(_) | Kind::Welcome(_) | Kind::Redirect(_) | Kind::Error(_) => {
                 return Err(ProtocolViolation::UnexpectedMessage { name: "login" }.into());
             }
@@ -334,7 +374,7 @@ impl Session {
         Ok(())
     }
 
-    fn handle_challenge(&mut self, challenge: &Challenge, now: Instant) -> Result<(), Failure> {
+    pub(super) fn check_challenge(&self, challenge: &Challenge) -> Result<(), Failure> {
         let cluster_id = self.config.cluster_id;
         let (min_version, max_version) = (challenge.min_protocol_version, challenge.max_protocol_version);
         if challenge.cluster_id != cluster_id.0[..] {
@@ -343,21 +383,26 @@ impl Session {
         if !(min_version..=max_version).contains(&PROTOCOL_VERSION) {
             return Err(StopReason::UnsupportedVersion { min_version, max_version }.into());
         }
+        Ok(())
+    }
+
+    fn handle_challenge(&mut self, challenge: &Challenge, now: Instant) -> Result<(), Failure> {
+        self.check_challenge(challenge)?;
         self.challenge_time_ms = challenge.relay_time_ms;
-        let leader_wait = self.draw_leader_wait();
-        let Some(login) = &self.login else {
+        if self.login.is_some() {
+            self.start_login(Some(challenge), now);
+        } else {
             self.relay_time = Some((challenge.relay_time_ms, now));
             self.enter_established_state(0, now);
-            return Ok(());
-        };
-        let identity = &login.identity;
-        let text = build_login_text(cluster_id, &challenge.nonce, identity.account_id, identity.device_index);
-        let mut frame = FrameBuilder::default();
-        frame.push(client_message::Kind::Login(Login {
-            protocol_version: PROTOCOL_VERSION,
-            account_id: identity.account_id.to_bytes(),
-            device_index: identity.device_index,
-            signature: Bytes::copy_from_slice(&(identity.signer)(&text)),
+        }
+        Ok(())
+    }
+
+    /// Without `challenge`, the login is a takeover of the standby connection.
+    fn start_login(&mut self, challenge: Option<&Challenge>, now: Instant) {
+        let leader_wait = self.draw_leader_wait();
+        let login = self.login.as_ref().expect("only a session with credentials logs in");
+        let login_frame = FrameBuilder::encode_message(client_message::Kind::Login(Login {
             incarnation: login.incarnation,
             replaced_incarnation: login.replaced_incarnation,
             position: login.position,
@@ -367,11 +412,12 @@ impl Session {
             leader_wait_ms: leader_wait.as_millis().try_into().unwrap_or(u32::MAX),
             sign_up: login.sign_up.as_deref().cloned(),
             subscribe: self.inbox.start_subscription(&self.config.options),
+            opens_standby: self.needs_standby(),
+            ..login.build_identification(self.config.cluster_id, challenge)
         }));
         let timeout = leader_wait + self.detector.scale_timeout(self.config.options.login_timeout);
         let timer = Timer { start: now, timeout };
-        self.state = State::AwaitingWelcome { leader_wait, timer, login_frame: frame.finish() };
-        Ok(())
+        self.state = State::AwaitingWelcome { leader_wait, timer, login_frame, is_takeover: challenge.is_none() };
     }
 
     fn handle_welcome(&mut self, mut welcome: Welcome, now: Instant) -> Result<(), Failure> {
@@ -397,6 +443,7 @@ impl Session {
         // A clone never sees `LoggedIn`, which nevertheless precedes the completions.
         let event_index = self.events.len();
         self.outbox.handle_send_ack(send_state, &mut self.events)?;
+        self.standby.handle_offer(&welcome, &self.config.options, now);
         self.events.insert(event_index, Event::LoggedIn(Box::new(welcome)));
         self.enter_established_state(epoch, now);
         Ok(())

@@ -18,11 +18,12 @@ use crate::{Action, Event, Session};
 /// How long [`Driver::close`] waits for the relay.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The connection and the timer of one session. It borrows the session only during a call, so the session may be behind
+/// The connections and the timer of one session. It borrows the session only during a call, so the session may be behind
 /// a mutex. A change to the session takes effect when the driver is polled next.
 pub struct Driver {
     connector: Connector,
     link: Link,
+    standby_link: Link,
     /// Never later than the session's timeout, but possibly earlier: moving it later would cost more than a wake-up.
     timer: Option<Pin<Box<Sleep>>>,
 }
@@ -36,7 +37,7 @@ enum Link {
 impl Driver {
     /// Creates a driver without a connection. Call [`Session::connect`] to start one.
     pub fn new(connector: Connector) -> Self {
-        Self { connector, link: Link::Closed, timer: None }
+        Self { connector, link: Link::Closed, standby_link: Link::Closed, timer: None }
     }
 
     /// Runs the session until its next event, which never comes while it is offline or stopped. Cancel-safe.
@@ -59,10 +60,14 @@ impl Driver {
             match self.link.poll_frame(context) {
                 Poll::Ready(Ok(frame)) => session.handle_frame(frame, Instant::now()),
                 Poll::Ready(Err(cause)) => self.handle_link_failure(session, cause),
-                Poll::Pending => {
-                    ready!(self.poll_timer(session, context));
-                    session.handle_timeout(Instant::now());
-                }
+                Poll::Pending => match self.standby_link.poll_frame(context) {
+                    Poll::Ready(Ok(frame)) => session.handle_standby_frame(frame, Instant::now()),
+                    Poll::Ready(Err(_)) => self.handle_standby_failure(session),
+                    Poll::Pending => {
+                        ready!(self.poll_timer(session, context));
+                        session.handle_timeout(Instant::now());
+                    }
+                },
             }
         }
     }
@@ -76,6 +81,7 @@ impl Driver {
         }
         let was_established = session.is_established();
         session.disconnect();
+        self.standby_link = Link::Closed;
         let link = std::mem::replace(&mut self.link, Link::Closed);
         async move {
             if was_established && let Link::Open { mut connection, .. } = link {
@@ -94,16 +100,21 @@ impl Driver {
         let now = Instant::now();
         while let Some(action) = session.poll_action(now) {
             match action {
-                Action::Connect(address) => {
-                    let connector = self.connector.clone();
-                    self.link = Link::Connecting(Box::pin(async move { connector.connect(&address).await }));
-                }
+                Action::Connect(address) => self.link = Link::open(self.connector.clone(), address),
                 Action::Transmit(frame) => {
                     if let Err(cause) = self.link.queue_frame(frame) {
                         self.handle_link_failure(session, cause);
                     }
                 }
                 Action::Close => self.link = Link::Closed,
+                Action::ConnectStandby(address) => self.standby_link = Link::open(self.connector.clone(), address),
+                Action::TransmitStandby(frame) => {
+                    if self.standby_link.queue_frame(frame).is_err() {
+                        self.handle_standby_failure(session);
+                    }
+                }
+                Action::CloseStandby => self.standby_link = Link::Closed,
+                Action::PromoteStandby => self.link = std::mem::replace(&mut self.standby_link, Link::Closed),
             }
         }
     }
@@ -111,6 +122,11 @@ impl Driver {
     fn handle_link_failure(&mut self, session: &mut Session, cause: String) {
         self.link = Link::Closed;
         session.handle_connection_lost(cause, Instant::now());
+    }
+
+    fn handle_standby_failure(&mut self, session: &mut Session) {
+        self.standby_link = Link::Closed;
+        session.handle_standby_lost(Instant::now());
     }
 
     fn poll_timer(&mut self, session: &Session, context: &mut Context<'_>) -> Poll<()> {
@@ -128,6 +144,10 @@ impl Driver {
 }
 
 impl Link {
+    fn open(connector: Connector, address: String) -> Self {
+        Self::Connecting(Box::pin(async move { connector.connect(&address).await }))
+    }
+
     /// Appends to tungstenite's write buffer, which the session's send window and timeouts bound.
     fn queue_frame(&mut self, frame: Bytes) -> Result<(), String> {
         let Self::Open { connection, must_flush } = self else { return Err("the connection is not open".to_owned()) };

@@ -48,6 +48,7 @@ pub fn build_redirect(addresses: &[&str], is_leader_missing: bool) -> Server {
     Server::Redirect(Redirect {
         addresses: addresses.iter().map(|&address| address.to_owned()).collect(),
         is_leader_missing,
+        ..Redirect::default()
     })
 }
 
@@ -109,8 +110,7 @@ impl Fixture {
     }
 
     pub fn receive(&mut self, kind: Server) {
-        let frame = ServerFrame { messages: vec![ServerMessage { kind: Some(kind) }] };
-        self.session.handle_frame(frame.encode_to_vec().into(), self.now);
+        self.session.handle_frame(encode_frame(kind), self.now);
     }
 
     pub fn answer_challenge(&mut self) -> Login {
@@ -137,7 +137,11 @@ impl Fixture {
     }
 }
 
-fn decode_frame(action: Action) -> Vec<Client> {
+pub fn encode_frame(kind: Server) -> Bytes {
+    ServerFrame { messages: vec![ServerMessage { kind: Some(kind) }] }.encode_to_vec().into()
+}
+
+pub fn decode_frame(action: Action) -> Vec<Client> {
     let Action::Transmit(frame) = action else { panic!("expected Transmit, got {action:?}") };
     ClientFrame::decode(frame)
         .expect("frames are valid")

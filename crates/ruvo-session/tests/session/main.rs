@@ -6,3 +6,4 @@ mod fixture;
 mod login;
 mod rollbacks;
 mod sends;
+mod standby;

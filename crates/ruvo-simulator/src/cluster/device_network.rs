@@ -19,6 +19,13 @@ pub enum Segment {
     Close,
 }
 
+/// Which of a device's two connections.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Primary,
+    Standby,
+}
+
 pub struct DeviceLink {
     device_index: usize,
     node_id: NodeId,
@@ -36,9 +43,15 @@ pub struct DeviceLink {
 }
 
 impl Cluster {
-    pub fn open_device_connection(&mut self, device_index: usize, address: &str, scheduler: &mut Scheduler) {
+    pub fn open_device_connection(
+        &mut self,
+        device_index: usize,
+        role: Role,
+        address: &str,
+        scheduler: &mut Scheduler,
+    ) {
         let node = self.scenario.nodes.iter().find(|node| node.device_address == address);
-        self.device_connections.insert(device_index, ConnectionId(self.device_links.len() as u64));
+        self.device_connections.insert((device_index, role), ConnectionId(self.device_links.len() as u64));
         self.device_links.push(DeviceLink {
             device_index,
             node_id: node.expect("nodes name only each other's addresses").node_id,
@@ -51,48 +64,62 @@ impl Cluster {
             is_blocked: false,
             has_only_two_clocks: false,
         });
-        self.send_segment_to_node(device_index, Segment::Open, scheduler);
+        self.send_segment_to_node(device_index, role, Segment::Open, scheduler);
     }
 
-    pub fn send_from_device(&mut self, device_index: usize, frame: Bytes, scheduler: &mut Scheduler) {
+    pub fn send_from_device(&mut self, device_index: usize, role: Role, frame: Bytes, scheduler: &mut Scheduler) {
         scheduler.record_trace((device_index, &frame));
-        self.send_segment_to_node(device_index, Segment::Frame(frame), scheduler);
+        self.send_segment_to_node(device_index, role, Segment::Frame(frame), scheduler);
     }
 
     /// Whether the node of the device's connection has answered without knowing a third clock.
     pub fn has_only_two_clocks(&self, device_index: usize) -> bool {
-        let connection_id = self.device_connections.get(&device_index);
+        let connection_id = self.device_connections.get(&(device_index, Role::Primary));
         connection_id.is_some_and(|id| self.device_links[id.0 as usize].has_only_two_clocks)
     }
 
     /// Returns the node of the device's connection.
     pub fn find_device_node(&self, device_index: usize) -> Option<NodeId> {
-        self.device_connections.get(&device_index).map(|id| self.device_links[id.0 as usize].node_id)
+        self.device_connections.get(&(device_index, Role::Primary)).map(|id| self.device_links[id.0 as usize].node_id)
     }
 
     /// Ends the device's connection. What it has written may still arrive, possibly after its next login.
-    pub fn close_device_connection(&mut self, device_index: usize, scheduler: &mut Scheduler) {
-        self.send_segment_to_node(device_index, Segment::Close, scheduler);
-        self.device_connections.remove(&device_index);
+    pub fn close_device_connection(&mut self, device_index: usize, role: Role, scheduler: &mut Scheduler) {
+        self.send_segment_to_node(device_index, role, Segment::Close, scheduler);
+        self.device_connections.remove(&(device_index, role));
+    }
+
+    pub fn close_device_connections(&mut self, device_index: usize, scheduler: &mut Scheduler) {
+        self.close_device_connection(device_index, Role::Primary, scheduler);
+        self.close_device_connection(device_index, Role::Standby, scheduler);
+    }
+
+    pub fn promote_standby_connection(&mut self, device_index: usize, scheduler: &mut Scheduler) {
+        let connection_id = self.device_connections.remove(&(device_index, Role::Standby));
+        let connection_id = connection_id.expect("a session promotes only an open connection");
+        let previous_id = self.device_connections.insert((device_index, Role::Primary), connection_id);
+        assert_eq!(previous_id, None, "a session closes its primary connection before a takeover");
+        // Segments that have arrived are now read in the other role.
+        scheduler.schedule_after(Duration::ZERO, Task::ReceiveAtDevice(device_index));
     }
 
     /// Resets the device's connection, or makes it silent.
-    pub fn break_device_connection(&mut self, device_index: usize, scheduler: &mut Scheduler) {
-        let Some(&connection_id) = self.device_connections.get(&device_index) else { return };
+    pub fn break_device_connection(&mut self, device_index: usize, role: Role, scheduler: &mut Scheduler) {
+        let Some(&connection_id) = self.device_connections.get(&(device_index, role)) else { return };
         let link = &mut self.device_links[connection_id.0 as usize];
         if scheduler.random.draw_bool(0.3) {
             link.is_silent = true;
         } else {
             link.to_node.clear();
             link.to_device.clear();
-            self.send_segment_to_node(device_index, Segment::Close, scheduler);
+            self.send_segment_to_node(device_index, role, Segment::Close, scheduler);
             self.send_segment_to_device(connection_id, Segment::Close, scheduler);
         }
     }
 
     /// Removes the next segment that has arrived on the device's current connection.
-    pub fn receive_at_device(&mut self, device_index: usize, scheduler: &mut Scheduler) -> Option<Segment> {
-        let connection_id = *self.device_connections.get(&device_index)?;
+    pub fn receive_at_device(&mut self, device_index: usize, role: Role, scheduler: &mut Scheduler) -> Option<Segment> {
+        let connection_id = *self.device_connections.get(&(device_index, role))?;
         let link = &mut self.device_links[connection_id.0 as usize];
         let node_index = link.node_id.0 as usize;
         if link.is_silent || self.device_partition_counts[node_index] > 0 {
@@ -101,7 +128,7 @@ impl Cluster {
         let segment = link.to_device.receive(scheduler.now)?;
         match &segment {
             Segment::Frame(frame) => link.buffered_bytes -= frame.len(),
-            Segment::Open | Segment::Close => drop(self.device_connections.remove(&device_index)),
+            Segment::Open | Segment::Close => drop(self.device_connections.remove(&(device_index, role))),
         }
         if link.to_device.is_empty() && std::mem::take(&mut link.is_blocked) && link.is_open_at_node {
             self.hosts[node_index].push_input(Input::DeviceDrained(connection_id), scheduler);
@@ -173,8 +200,8 @@ impl Cluster {
         }
     }
 
-    fn send_segment_to_node(&mut self, device_index: usize, segment: Segment, scheduler: &mut Scheduler) {
-        let Some(&connection_id) = self.device_connections.get(&device_index) else { return };
+    fn send_segment_to_node(&mut self, device_index: usize, role: Role, segment: Segment, scheduler: &mut Scheduler) {
+        let Some(&connection_id) = self.device_connections.get(&(device_index, role)) else { return };
         let link = &mut self.device_links[connection_id.0 as usize];
         // Rarely, a segment waits for retransmissions.
         let is_delayed = scheduler.random.draw_bool(self.frame_fault_probability / 4.0);

@@ -8,7 +8,7 @@ use super::device::{Device, StoredSend};
 use super::ledger::{Exclusion, Ledger, OperationModel, RecipientModel, build_header};
 use super::requests::Expectation;
 use super::{DeviceTask, Devices, requests};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Role};
 use crate::scenario::Scenario;
 use crate::scheduler::{Random, Scheduler};
 
@@ -74,10 +74,16 @@ impl Devices {
                     process.session.disconnect()
                 }
             }
-            Activity::LoseConnection => cluster.break_device_connection(index, scheduler),
+            Activity::LoseConnection => {
+                let role_sets: [&[Role]; 4] =
+                    [&[Role::Primary], &[Role::Primary], &[Role::Primary, Role::Standby], &[Role::Standby]];
+                for &role in scheduler.random.choose(&role_sets) {
+                    cluster.break_device_connection(index, role, scheduler);
+                }
+            }
             Activity::Restart => {
                 device.store.credentials.subscribe = scheduler.random.draw_bool(0.8);
-                cluster.close_device_connection(index, scheduler);
+                cluster.close_device_connections(index, scheduler);
                 self.restart_device(index, scheduler);
             }
             // The SDK numbers a send at upload, so its store never has one without the epoch of its incarnation.

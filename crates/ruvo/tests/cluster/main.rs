@@ -17,4 +17,5 @@ mod reinstallation;
 mod restarts;
 mod routing;
 mod scenarios;
+mod standbys;
 mod stored_formats;

@@ -10,3 +10,4 @@ mod process;
 mod raw_device;
 mod requests;
 mod stalled_connections;
+mod standbys;

@@ -33,7 +33,7 @@ pub struct Connection {
     login_input_bytes: Option<u32>,
     /// Why the transport refused the connection, for the log.
     pub rejection: Option<String>,
-    _permit: SocketPermit,
+    pub permit: SocketPermit,
 }
 
 enum Phase {
@@ -74,7 +74,7 @@ impl Connection {
             is_blocked: false,
             login_input_bytes: Some(0),
             rejection: None,
-            _permit: permit,
+            permit,
         }
     }
 

@@ -58,9 +58,16 @@ pub enum DeviceCommand {
     Close,
 }
 
-/// Held by each device socket, so that the reference count limits their number across threads.
-#[derive(Clone, Default)]
-pub struct SocketPermit(Arc<()>);
+/// Held by each device socket, so that the reference count limits their number across threads. Its value is the limit.
+#[derive(Clone)]
+pub struct SocketPermit(Arc<usize>);
+
+impl SocketPermit {
+    /// The listener holds one reference too.
+    fn has_capacity(&self) -> bool {
+        Arc::strong_count(&self.0) <= *self.0
+    }
+}
 
 /// A socket that no server has yet.
 pub struct AcceptedSocket {
@@ -89,7 +96,6 @@ pub struct Devices {
     listener: Listener,
     pub ingress: Option<Ingress>,
     permit: SocketPermit,
-    max_socket_count: usize,
     servers: Servers,
     counters: SharedCounters,
 }
@@ -118,7 +124,7 @@ impl Devices {
         };
         let listener = Listener::new(socket, poller.registry(), DEVICE_LISTENER_TOKEN)?;
         let ingress = ingress.map(|settings| Ingress::spawn(settings, poller)).transpose()?;
-        Ok(Self { listener, ingress, permit: SocketPermit::default(), max_socket_count, servers, counters })
+        Ok(Self { listener, ingress, permit: SocketPermit(Arc::new(max_socket_count)), servers, counters })
     }
 
     /// When the next round must start, without a further event.
@@ -154,7 +160,7 @@ impl Devices {
             Servers::Threads { threads, .. } => threads.iter_mut().for_each(|thread| thread.receive_events(events)),
         }
         for _ in 0..MAX_ROUND_ACCEPT_COUNT {
-            let has_capacity = Arc::strong_count(&self.permit.0) <= self.max_socket_count;
+            let has_capacity = self.permit.has_capacity();
             let Some((socket, client_address)) = self.listener.accept(has_capacity, now) else { break };
             self.counters.device_accept_count.add(1);
             let accepted = AcceptedSocket { socket, permit: self.permit.clone(), client_address, input: Vec::new() };

@@ -30,6 +30,8 @@ const MAX_PREFETCHED_FRAME_BYTES: usize = 256;
 const CHURN_TIME: Duration = Duration::from_millis(6);
 /// The time that a closing connection has to take its last output and close its side.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// At this interval, an unfinished handshake is closed if the node has no capacity for another socket.
+const EVICTION_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// How late a timeout may fire, so that a stream of connections does not cause a wake-up for each.
 const TIMEOUT_SLACK: Duration = Duration::from_millis(200);
 
@@ -74,6 +76,7 @@ pub struct DeviceServer {
     /// Each kind of timeout has one length, so its deadlines are in order.
     handshake_deadlines: VecDeque<(Instant, ConnectionId)>,
     close_deadlines: VecDeque<(Instant, ConnectionId)>,
+    eviction_checks: VecDeque<(Instant, ConnectionId)>,
     round_start: Instant,
     /// What the node has yet to be told.
     pub events: DeviceEvents,
@@ -117,6 +120,7 @@ impl DeviceServer {
             flush_queue: Vec::new(),
             handshake_deadlines: VecDeque::new(),
             close_deadlines: VecDeque::new(),
+            eviction_checks: VecDeque::new(),
             round_start: Instant::now(),
             events: Vec::new(),
         })
@@ -128,7 +132,7 @@ impl DeviceServer {
         if queues.iter().any(|queue| !queue.is_empty()) || !self.events.is_empty() || !self.flush_queue.is_empty() {
             return Some(self.round_start);
         }
-        let queues = [&self.handshake_deadlines, &self.close_deadlines];
+        let queues = [&self.handshake_deadlines, &self.close_deadlines, &self.eviction_checks];
         find_earliest(queues.map(|queue| queue.front().map(|&(deadline, _)| deadline + TIMEOUT_SLACK)))
     }
 
@@ -171,6 +175,20 @@ impl DeviceServer {
         while let Some((_, connection_id)) = self.close_deadlines.pop_front_if(|&mut (deadline, _)| deadline <= now) {
             self.update_slot(connection_id, |slot, _, events| slot.connection.abort(events));
         }
+        self.evict_unfinished_handshakes(now);
+    }
+
+    fn evict_unfinished_handshakes(&mut self, now: Instant) {
+        while let Some((_, connection_id)) = self.eviction_checks.pop_front_if(|&mut (check_at, _)| check_at <= now) {
+            let mut is_upgrading = false;
+            self.update_slot(connection_id, |Slot { connection, .. }, _, events| {
+                if connection.is_upgrading() && !connection.permit.has_capacity() {
+                    connection.evict("the handshake is unfinished, and the node is at its limit of sockets", events);
+                }
+                is_upgrading = connection.is_upgrading();
+            });
+            self.eviction_checks.extend(is_upgrading.then_some((now + EVICTION_CHECK_INTERVAL, connection_id)));
+        }
     }
 
     /// Takes over an accepted socket.
@@ -199,6 +217,7 @@ impl DeviceServer {
             buffered_bytes: 0,
         }));
         self.handshake_deadlines.push_back((self.round_start + self.settings.handshake_timeout, connection_id));
+        self.eviction_checks.push_back((self.round_start + EVICTION_CHECK_INTERVAL, connection_id));
         self.schedule_connection(slot_index);
         Ok(())
     }

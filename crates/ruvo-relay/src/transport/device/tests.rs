@@ -451,6 +451,19 @@ fn unfinished_handshakes_time_out_and_free_their_sockets() {
 }
 
 #[test]
+fn silent_socket_is_evicted_at_the_limit() {
+    let configure = |settings: &mut DeviceSettings| {
+        settings.server.handshake_timeout = Duration::from_secs(600);
+        settings.max_socket_count = 2;
+    };
+    run_with_settings(configure, |server| {
+        let mut silent_socket = TcpStream::connect(server.address).unwrap();
+        server.log_in();
+        assert_eq!(silent_socket.read(&mut [0]).unwrap(), 0);
+    });
+}
+
+#[test]
 fn slow_reader_is_blocked_and_then_drained() {
     run_test(|server| {
         let mut client = server.log_in();

@@ -1,0 +1,177 @@
+//! Standby connections: it offers them, keeps them, and tells their devices to take over when the node of the primary
+//! connection is withdrawn. See `journal/standby-connections.md`.
+//!
+//! A standby connection relies on no replica's state, so it outlasts elections, splits and epochs. Its takeover is a login.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::wire::{Error, ErrorCode, StandbyOffer, StandbyReady, TakeOver, server_message};
+use ruvo_protocol::{DeviceAddress, HashRange, NodeId, ShardId};
+use ruvo_shard::Shard;
+
+use super::connection::ConnectionState;
+use super::{Devices, DevicesView};
+use crate::effect::{ConnectionId, Effect};
+
+/// The standby connections that one node's offers cause are this far apart: 125 per second, or 4% of a core.
+const OFFER_INTERVAL: Duration = Duration::from_millis(8);
+/// It is reached after a storm of 37,500 logins.
+const MAX_OFFER_DELAY: Duration = Duration::from_secs(300);
+/// The takeovers per tick of devices with unacknowledged envelopes.
+const MAX_URGENT_TAKEOVERS_PER_TICK: usize = 256;
+/// Those of the other devices are this many, or one in `IDLE_TAKEOVER_DIVISOR` of the remaining ones if that is more.
+const MIN_IDLE_TAKEOVERS_PER_TICK: usize = 64;
+const IDLE_TAKEOVER_DIVISOR: usize = 32;
+
+/// An authenticated connection that waits for its takeover.
+#[derive(Clone, Copy)]
+pub struct Standby {
+    pub device: DeviceAddress,
+    /// The key that signed its login. After a rollback, the device's index may belong to another key.
+    pub verified_key: [u8; 32],
+    pub primary_node_id: NodeId,
+}
+
+/// The standby connections of one primary node, by the hash of their account.
+type StandbysByHash = BTreeMap<(u64, ConnectionId), DeviceAddress>;
+
+/// An index of the connections in [`ConnectionState::Standby`].
+pub struct Standbys {
+    /// By primary node. The key `None` has those that were told to take over.
+    groups: BTreeMap<Option<NodeId>, StandbysByHash>,
+    /// When the device of the next offer may connect.
+    next_offer_at: Instant,
+}
+
+impl Standbys {
+    pub fn new(now: Instant) -> Self {
+        Self { groups: BTreeMap::new(), next_offer_at: now }
+    }
+
+    /// Returns a connection of the largest group, whose loss leaves the other nodes' devices protected.
+    pub fn select_for_eviction(&self) -> Option<ConnectionId> {
+        let group = self.groups.values().max_by_key(|group| group.len())?;
+        group.keys().next().map(|&(_, connection_id)| connection_id)
+    }
+
+    pub fn remove(&mut self, connection_id: ConnectionId, device: DeviceAddress, primary_node_id: NodeId) {
+        for key in [Some(primary_node_id), None] {
+            let Some(group) = self.groups.get_mut(&key) else { continue };
+            group.remove(&(device.account_id.shard_hash(), connection_id));
+            if group.is_empty() {
+                self.groups.remove(&key);
+            }
+        }
+    }
+
+    fn insert(&mut self, connection_id: ConnectionId, device: DeviceAddress, primary_node_id: Option<NodeId>) {
+        self.groups.entry(primary_node_id).or_default().insert((device.account_id.shard_hash(), connection_id), device);
+    }
+
+    fn find_connection(&self, device: DeviceAddress) -> Option<ConnectionId> {
+        let hash = device.account_id.shard_hash();
+        let mut standbys =
+            self.groups.values().flat_map(|group| list_range(group, HashRange { first: hash, last: hash }));
+        standbys.find(|&(_, other_device)| other_device == device).map(|(connection_id, _)| connection_id)
+    }
+}
+
+fn list_range(group: &StandbysByHash, range: HashRange) -> impl Iterator<Item = (ConnectionId, DeviceAddress)> {
+    let entries = group.range((range.first, ConnectionId(0))..=(range.last, ConnectionId(u64::MAX)));
+    entries.map(|(&(_, connection_id), &device)| (connection_id, device))
+}
+
+/// Does not read the store: an account with a recent envelope is cached.
+fn has_unacknowledged_envelopes(shard: &Shard, device: DeviceAddress) -> bool {
+    let device = shard.find_cached_account(device.account_id).and_then(|it| it.find_device(device.device_index));
+    device.is_some_and(|device| device.mailbox.last_sequence() > device.mailbox.trimmed_sequence())
+}
+
+impl Devices {
+    pub fn standby_connection_count(&self) -> usize {
+        self.standbys.groups.values().map(BTreeMap::len).sum()
+    }
+}
+
+impl DevicesView<'_> {
+    /// Offers the other nodes of `replicas`. Those in another zone are first, unless they are withdrawn.
+    pub(super) fn build_standby_offer(
+        &mut self,
+        shard_id: ShardId,
+        replicas: &[NodeId],
+        opens_standby: bool,
+    ) -> StandbyOffer {
+        let (node_id, now) = (self.context.node_id, self.context.now.instant);
+        let find_zone = |node_id| self.context.cluster_map.find_node(node_id).map(|node| &node.zone);
+        let mut candidates: Vec<_> = (0..).zip(replicas).filter(|&(_, &replica)| replica != node_id).collect();
+        candidates.sort_by_key(|&(_, &replica)| {
+            (self.context.replication.is_withdrawn(shard_id, replica), find_zone(replica) == find_zone(node_id))
+        });
+        let delay = self.state.standbys.next_offer_at.saturating_duration_since(now).min(MAX_OFFER_DELAY);
+        if opens_standby {
+            self.state.standbys.next_offer_at = now + delay + OFFER_INTERVAL;
+        }
+        let replica_indexes = candidates.into_iter().map(|(index, _)| index).collect();
+        StandbyOffer { node_id: node_id.0, replica_indexes, delay_ms: delay.as_millis() as u32 }
+    }
+
+    /// Completes the login of a standby connection, and closes an earlier one of the same device.
+    pub(super) fn register_standby(&mut self, connection_id: ConnectionId, standby: Standby) {
+        if let Some(previous_id) = self.state.standbys.find_connection(standby.device) {
+            let error = Error::new(ErrorCode::Unavailable, "the device opened another standby connection");
+            self.close_with_error(previous_id, error);
+        }
+        let connection = self.state.connections.by_id.get_mut(&connection_id).expect("the login's connection is open");
+        connection.state = ConnectionState::Standby(standby);
+        self.state.standbys.insert(connection_id, standby.device, Some(standby.primary_node_id));
+        self.state.connections.queue_message(connection_id, server_message::Kind::StandbyReady(StandbyReady {}));
+        self.context.output.effects.push_back(Effect::DeviceLoggedIn { connection_id });
+    }
+
+    pub(super) fn set_primary_node(&mut self, connection_id: ConnectionId, node_id: NodeId) -> Result<(), Error> {
+        let state = self.state.connections.by_id.get_mut(&connection_id).map(|connection| &mut connection.state);
+        let Some(ConnectionState::Standby(standby)) = state else {
+            return Err(Error::new(ErrorCode::Malformed, "only a standby connection sends Standby"));
+        };
+        let previous_node_id = std::mem::replace(&mut standby.primary_node_id, node_id);
+        self.state.standbys.remove(connection_id, standby.device, previous_node_id);
+        self.state.standbys.insert(connection_id, standby.device, Some(node_id));
+        Ok(())
+    }
+
+    /// Sends `TakeOver` to this tick's share of the devices whose primary connection is on a withdrawn replica.
+    pub fn request_takeovers(&mut self) {
+        let (mut urgent, mut idle) = (Vec::new(), Vec::new());
+        for (shard_id, replica) in self.shards.list_replicas() {
+            let is_withdrawn = |node_id| self.context.replication.is_withdrawn(shard_id, node_id);
+            if self.state.is_shutting_down || !replica.is_available() || is_withdrawn(self.context.node_id) {
+                continue;
+            }
+            for (node_id, group) in &self.state.standbys.groups {
+                let Some(node_id) = node_id.filter(|&node_id| is_withdrawn(node_id)) else { continue };
+                for (connection_id, device) in list_range(group, replica.shard().range()) {
+                    let is_urgent = has_unacknowledged_envelopes(replica.shard(), device);
+                    if is_urgent { &mut urgent } else { &mut idle }.push((connection_id, device, node_id));
+                }
+            }
+        }
+        urgent.truncate(MAX_URGENT_TAKEOVERS_PER_TICK);
+        idle.truncate(MIN_IDLE_TAKEOVERS_PER_TICK.max(idle.len() / IDLE_TAKEOVER_DIVISOR));
+        for (connection_id, device, node_id) in urgent.into_iter().chain(idle) {
+            self.state.standbys.remove(connection_id, device, node_id);
+            self.state.standbys.insert(connection_id, device, None);
+            let message = server_message::Kind::TakeOver(TakeOver { primary_node_id: node_id.0 });
+            self.state.connections.queue_message(connection_id, message);
+        }
+    }
+
+    /// Redirects the standby connections whose shard no longer has a replica on this node.
+    pub(super) fn redirect_standbys_of_moved_shards(&mut self) {
+        let keys = self.state.standbys.groups.values().flat_map(BTreeMap::keys);
+        let moved: Vec<_> = keys.filter(|&&(hash, _)| self.shards.find_local_shard(hash).is_none()).copied().collect();
+        for (hash, connection_id) in moved {
+            self.redirect_to_route(connection_id, self.shards.find_route_key(hash, &self.context.cluster_map), true);
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! The standby connection: an authenticated, idle connection to a second replica, which replaces a failed primary
+//! connection without a handshake. See `journal/standby-connections.md`.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::RngExt;
+use ruvo_protocol::wire::client_message::Kind;
+use ruvo_protocol::wire::{self, Login, Ping, Welcome};
+
+use crate::addresses::MAX_REPLICA_COUNT;
+use crate::frame::FrameBuilder;
+use crate::timing::Backoff;
+use crate::{Action, SessionOptions};
+
+/// The failure timeout of the handshake with the login, and of a ping. Nothing waits for either.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds `StandbyOffer.delay_ms`.
+const MAX_OFFER_DELAY: Duration = Duration::from_secs(600);
+/// The longest delay after the first failure. It spreads the logins that follow the crash of a standby's node.
+const FIRST_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// That delay quadruples this many times, to 32 minutes, at which retries cost about one packet per minute.
+const MAX_RETRY_EXPONENT: u32 = 3;
+
+/// The state of the standby connection, and when and where the next one opens.
+pub(crate) struct Standby {
+    pub is_enabled: bool,
+    state: State,
+    /// Whether the transport has a standby connection that the session has abandoned.
+    must_close: bool,
+    /// In order of preference. Unless the state is `Closed`, the first is that of the connection.
+    addresses: Vec<String>,
+    primary_node_id: u32,
+    /// Whether the primary connection has logged in since the standby's node was told `primary_node_id`.
+    must_report_primary: bool,
+    /// The earliest time to connect by the last offer, and by the backoff.
+    offered_at: Instant,
+    retry_at: Instant,
+    /// The failures since a standby connection last answered a ping or took over. Behind a proxy whose idle timeout is
+    /// below `standby_keepalive_interval`, it only grows, so the device mostly has one connection with frequent pings.
+    failure_count: u32,
+}
+
+enum State {
+    Closed,
+    AwaitingChallenge {
+        deadline: Instant,
+    },
+    /// `login_frame` is present until it is transmitted.
+    LoggingIn {
+        deadline: Instant,
+        login_frame: Option<Bytes>,
+    },
+    Ready {
+        ping_at: Instant,
+    },
+    AwaitingPong {
+        deadline: Instant,
+    },
+}
+
+impl Standby {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            is_enabled: true,
+            state: State::Closed,
+            must_close: false,
+            addresses: Vec::new(),
+            primary_node_id: 0,
+            must_report_primary: false,
+            offered_at: now,
+            retry_at: now,
+            failure_count: 0,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        !matches!(self.state, State::Closed)
+    }
+
+    pub fn is_awaiting_challenge(&self) -> bool {
+        matches!(self.state, State::AwaitingChallenge { .. })
+    }
+
+    /// Whether a connection is offered, and has neither become ready nor failed.
+    pub fn is_pending(&self) -> bool {
+        !self.addresses.is_empty() && self.failure_count == 0 && self.find_ready_address().is_none()
+    }
+
+    pub fn skip_offer_delay(&mut self, now: Instant) {
+        self.offered_at = now;
+    }
+
+    pub fn primary_node_id(&self) -> u32 {
+        self.primary_node_id
+    }
+
+    /// Returns the address of the connection if it can take over.
+    pub fn find_ready_address(&self) -> Option<&String> {
+        self.addresses.first().filter(|_| matches!(self.state, State::Ready { .. } | State::AwaitingPong { .. }))
+    }
+
+    /// Adopts the offer in the primary connection's `welcome`. A connection to one of its replicas stays open.
+    pub fn handle_offer(&mut self, welcome: &Welcome, options: &SessionOptions, now: Instant) {
+        let offer = welcome.standby_offer.clone().unwrap_or_default();
+        let indexes = offer.replica_indexes.iter().take(MAX_REPLICA_COUNT);
+        let mut addresses: Vec<_> =
+            indexes.filter_map(|&index| welcome.replica_addresses.get(index as usize).cloned()).collect();
+        if self.is_open() {
+            match addresses.iter().position(|address| *address == self.addresses[0]) {
+                Some(index) => addresses.swap(0, index),
+                None => self.close(),
+            }
+        }
+        (self.addresses, self.primary_node_id, self.must_report_primary) = (addresses, offer.node_id, true);
+        let delay = Duration::from_millis(offer.delay_ms.into()).min(MAX_OFFER_DELAY);
+        self.offered_at = now + delay + options.standby_delay.unwrap_or_default();
+    }
+
+    /// Answers the challenge with `login`, which has the device's identity and signature.
+    pub fn start_login(&mut self, login: Login) {
+        let State::AwaitingChallenge { deadline } = self.state else { return };
+        let standby = Some(self.build_report());
+        let login = Login { standby, is_peek_only: true, redirect_count: 1, ..login };
+        self.state = State::LoggingIn { deadline, login_frame: FrameBuilder::encode_message(Kind::Login(login)) };
+    }
+
+    pub fn handle_ready(&mut self, options: &SessionOptions, now: Instant) {
+        if matches!(self.state, State::LoggingIn { .. }) {
+            self.state = State::Ready { ping_at: now + options.standby_keepalive_interval };
+        }
+    }
+
+    pub fn handle_pong(&mut self, options: &SessionOptions, now: Instant) {
+        if matches!(self.state, State::AwaitingPong { .. }) {
+            self.state = State::Ready { ping_at: now + options.standby_keepalive_interval };
+            self.reset_backoff();
+        }
+    }
+
+    pub fn reset_backoff(&mut self) {
+        self.failure_count = 0;
+    }
+
+    /// Closes the connection, and tries the next address after a backoff.
+    pub fn handle_failure(&mut self, backoff: &mut Backoff, now: Instant) {
+        self.close();
+        let shift = self.addresses.len().min(1);
+        self.addresses.rotate_left(shift);
+        let max_delay = FIRST_RETRY_DELAY * 4_u32.pow(self.failure_count);
+        self.retry_at = now + max_delay.mul_f64(backoff.rng.random_range(0.1..1.0));
+        self.failure_count = (self.failure_count + 1).min(MAX_RETRY_EXPONENT);
+    }
+
+    /// Like [`Self::handle_failure`], with the longest backoff: a node at its limit of connections tends to stay there.
+    pub fn handle_overload(&mut self, backoff: &mut Backoff, now: Instant) {
+        self.failure_count = MAX_RETRY_EXPONENT;
+        self.handle_failure(backoff, now);
+    }
+
+    /// Like [`Self::handle_failure`], and replaces the addresses.
+    pub fn handle_redirect(&mut self, addresses: impl Iterator<Item = String>, backoff: &mut Backoff, now: Instant) {
+        self.handle_failure(backoff, now);
+        self.addresses = addresses.take(MAX_REPLICA_COUNT).collect();
+    }
+
+    pub fn close(&mut self) {
+        self.must_close |= self.is_open();
+        self.state = State::Closed;
+    }
+
+    /// Gives up the connection, which becomes the primary one.
+    pub fn promote(&mut self) -> Action {
+        self.state = State::Closed;
+        Action::PromoteStandby
+    }
+
+    pub fn take_close_action(&mut self) -> Option<Action> {
+        std::mem::take(&mut self.must_close).then_some(Action::CloseStandby)
+    }
+
+    /// Returns when [`Self::poll_action`] is due next. A connection opens only if `may_open`.
+    pub fn poll_timeout(&self, may_open: bool) -> Option<Instant> {
+        match self.state {
+            State::Closed => (may_open && !self.addresses.is_empty()).then(|| self.offered_at.max(self.retry_at)),
+            State::Ready { ping_at } => Some(ping_at),
+            State::AwaitingChallenge { deadline }
+            | State::LoggingIn { deadline, .. }
+            | State::AwaitingPong { deadline } => Some(deadline),
+        }
+    }
+
+    pub fn poll_action(&mut self, may_open: bool, backoff: &mut Backoff, now: Instant) -> Option<Action> {
+        let is_due = self.poll_timeout(may_open)? <= now;
+        let frame = match &mut self.state {
+            State::Closed if is_due => {
+                self.state = State::AwaitingChallenge { deadline: now + ANSWER_TIMEOUT };
+                return Some(Action::ConnectStandby(self.addresses[0].clone()));
+            }
+            State::Ready { .. } if is_due => {
+                self.state = State::AwaitingPong { deadline: now + ANSWER_TIMEOUT };
+                FrameBuilder::encode_message(Kind::Ping(Ping {}))
+            }
+            _ if is_due => {
+                self.handle_failure(backoff, now);
+                return self.take_close_action();
+            }
+            State::LoggingIn { login_frame, .. } => login_frame.take(),
+            State::Ready { .. } | State::AwaitingPong { .. } if self.must_report_primary => {
+                FrameBuilder::encode_message(Kind::Standby(self.build_report()))
+            }
+            _ => None,
+        };
+        frame.map(Action::TransmitStandby)
+    }
+
+    fn build_report(&mut self) -> wire::Standby {
+        self.must_report_primary = false;
+        wire::Standby { primary_node_id: self.primary_node_id }
+    }
+}

@@ -1,0 +1,186 @@
+//! The standby connection: when it opens, what it costs, and its takeover.
+
+use std::time::Duration;
+
+use ruvo_protocol::wire::client_message::Kind as Client;
+use ruvo_protocol::wire::server_message::Kind as Server;
+use ruvo_protocol::wire::{CaughtUp, Pong, Redirect, Standby, StandbyOffer, StandbyReady, TakeOver, Welcome};
+use ruvo_session::{Action, SessionOptions};
+
+use crate::fixture::{EPOCH, Fixture, INCARNATION, build_challenge, build_redirect, decode_frame, encode_frame};
+
+const OFFER_DELAY: Duration = Duration::from_secs(4);
+
+/// Completes a login on node `node_id`. Nodes 0 to 2 have the addresses a to c.
+fn receive_welcome(fixture: &mut Fixture, node_id: u32) {
+    let replica_indexes = (0..3).filter(|&index| index != node_id).collect();
+    let standby_offer = Some(StandbyOffer { node_id, replica_indexes, delay_ms: OFFER_DELAY.as_millis() as u32 });
+    let replica_addresses = ["a", "b", "c"].map(str::to_owned).into();
+    fixture.receive(Server::Welcome(Welcome { epoch: EPOCH, replica_addresses, standby_offer, ..Welcome::default() }));
+    fixture.receive(Server::CaughtUp(CaughtUp::default()));
+    assert!(fixture.session.is_established());
+}
+
+fn start_without_standby() -> Fixture {
+    let mut fixture = Fixture::new(|_| ());
+    fixture.wait_for_connect();
+    assert!(fixture.answer_challenge().opens_standby);
+    receive_welcome(&mut fixture, 0);
+    fixture
+}
+
+/// Returns a session whose primary connection is to a, and whose standby connection is to b.
+fn start_with_standby() -> Fixture {
+    let mut fixture = start_without_standby();
+    let start = fixture.now;
+    assert_eq!(fixture.wait_for_action(), Action::ConnectStandby("b".to_owned()));
+    assert_eq!(Some(fixture.now - start - OFFER_DELAY), SessionOptions::default().standby_delay);
+    answer_standby_challenge(&mut fixture);
+    receive_on_standby(&mut fixture, Server::StandbyReady(StandbyReady {}));
+    assert_eq!(fixture.session.standby_address(), Some("b"));
+    fixture
+}
+
+fn receive_on_standby(fixture: &mut Fixture, kind: Server) {
+    fixture.session.handle_standby_frame(encode_frame(kind), fixture.now);
+}
+
+fn wait_for_standby_frame(fixture: &mut Fixture) -> Vec<Client> {
+    let Action::TransmitStandby(frame) = fixture.wait_for_action() else { panic!("expected TransmitStandby") };
+    decode_frame(Action::Transmit(frame))
+}
+
+fn answer_standby_challenge(fixture: &mut Fixture) {
+    receive_on_standby(fixture, Server::Challenge(build_challenge()));
+    let [Client::Login(login)] = &wait_for_standby_frame(fixture)[..] else { panic!("expected Login") };
+    assert!(login.is_peek_only && login.subscribe.is_none() && login.signature.len() == 64);
+    assert_eq!(login.standby, Some(Standby { primary_node_id: 0 }));
+}
+
+fn assert_takeover(fixture: &mut Fixture) {
+    assert_eq!(fixture.wait_for_action(), Action::PromoteStandby);
+    assert_eq!(fixture.session.current_address(), Some("b"));
+    let [Client::Login(login)] = &fixture.take_messages()[..] else { panic!("expected Login") };
+    assert!(!login.is_peek_only && login.standby.is_none() && login.subscribe.is_some() && login.signature.is_empty());
+    assert_eq!((login.incarnation, login.redirect_count), (INCARNATION, 1));
+}
+
+/// Answers everything for `duration`, through a proxy that closes a standby connection before its first ping if
+/// `has_short_idle_timeout`. Returns the numbers of pings and of standby logins.
+fn run_idle(fixture: &mut Fixture, duration: Duration, has_short_idle_timeout: bool) -> (u32, u32) {
+    let (end, mut ping_count, mut login_count) = (fixture.now + duration, 0, 0);
+    loop {
+        match fixture.wait_for_action() {
+            _ if fixture.now > end => return (ping_count, login_count),
+            Action::ConnectStandby(_) => {
+                login_count += 1;
+                answer_standby_challenge(fixture);
+                receive_on_standby(fixture, Server::StandbyReady(StandbyReady {}));
+                if has_short_idle_timeout {
+                    fixture.session.handle_standby_lost(fixture.now);
+                }
+            }
+            Action::Transmit(_) => {
+                ping_count += 1;
+                fixture.receive(Server::Pong(Pong::default()));
+            }
+            Action::TransmitStandby(_) => {
+                ping_count += 1;
+                receive_on_standby(fixture, Server::Pong(Pong::default()));
+            }
+            action => assert_eq!(action, Action::CloseStandby),
+        }
+    }
+}
+
+#[test]
+fn take_over_applies_only_to_the_current_primary_node() {
+    let mut fixture = start_with_standby();
+    receive_on_standby(&mut fixture, Server::TakeOver(TakeOver { primary_node_id: 2 }));
+    assert_eq!(fixture.session.poll_action(fixture.now), None);
+
+    let start = fixture.now;
+    receive_on_standby(&mut fixture, Server::TakeOver(TakeOver { primary_node_id: 0 }));
+    assert_takeover(&mut fixture);
+    assert_eq!(fixture.now, start);
+    receive_welcome(&mut fixture, 1);
+    assert_eq!(fixture.wait_for_action(), Action::ConnectStandby("a".to_owned()));
+}
+
+#[test]
+fn timeout_causes_a_takeover_that_ignores_earlier_standby_messages() {
+    let mut fixture = start_with_standby();
+    fixture.send_operation();
+    fixture.wait_for_frame();
+    assert!(matches!(fixture.wait_for_frame().0[..], [Client::Ping(_)]));
+    assert_takeover(&mut fixture);
+    fixture.receive(Server::Pong(Pong::default()));
+    fixture.receive(Server::TakeOver(TakeOver { primary_node_id: 0 }));
+    receive_welcome(&mut fixture, 1);
+    assert!(matches!(fixture.take_messages()[..], [Client::Send(_)]));
+}
+
+#[test]
+fn failed_takeover_continues_with_the_next_replica() {
+    let mut fixture = start_with_standby();
+    fixture.lose_connection();
+    assert_takeover(&mut fixture);
+    assert_eq!(fixture.wait_for_connect().0, "c");
+}
+
+#[test]
+fn redirect_causes_a_takeover_if_it_names_or_allows_the_standby() {
+    for (address, allows_standby) in [("b", false), ("c", true)] {
+        let mut fixture = start_with_standby();
+        let addresses = vec![address.to_owned()];
+        fixture.receive(Server::Redirect(Redirect { addresses, allows_standby, ..Redirect::default() }));
+        assert_takeover(&mut fixture);
+    }
+}
+
+#[test]
+fn standby_outlasts_a_redirect_to_a_third_node() {
+    let mut fixture = start_with_standby();
+    fixture.receive(build_redirect(&["c"], false));
+    assert_eq!(fixture.wait_for_action(), Action::Connect("c".to_owned()));
+    fixture.answer_challenge();
+    receive_welcome(&mut fixture, 2);
+    assert_eq!(wait_for_standby_frame(&mut fixture), [Client::Standby(Standby { primary_node_id: 2 })]);
+    assert_eq!(fixture.session.standby_address(), Some("b"));
+}
+
+#[test]
+fn disconnect_closes_both_connections() {
+    let mut fixture = start_with_standby();
+    fixture.session.disconnect();
+    let actions: Vec<_> = std::iter::from_fn(|| fixture.session.poll_action(fixture.now)).collect();
+    assert_eq!(actions, [Action::CloseStandby, Action::Close]);
+    assert_eq!(fixture.session.poll_timeout(), None);
+}
+
+#[test]
+fn welcome_from_a_released_relay_closes_only_the_standby() {
+    let mut fixture = start_without_standby();
+    fixture.wait_for_action();
+    fixture.take_events();
+    answer_standby_challenge(&mut fixture);
+    receive_on_standby(&mut fixture, Server::Welcome(Welcome::default()));
+    assert_eq!(fixture.wait_for_action(), Action::CloseStandby);
+    assert_eq!(fixture.wait_for_action(), Action::ConnectStandby("c".to_owned()));
+    assert_eq!(fixture.take_events(), []);
+}
+
+#[test]
+fn two_connections_need_fewer_pings_than_one() {
+    let hour = Duration::from_secs(3_600);
+    assert_eq!(run_idle(&mut start_without_standby(), hour, false), (42, 1));
+    let mut fixture = start_without_standby();
+    fixture.session.set_standby_enabled(false);
+    assert_eq!(run_idle(&mut fixture, hour, false), (65, 0));
+}
+
+#[test]
+fn proxy_with_a_short_idle_timeout_makes_standby_logins_rare() {
+    let (_, login_count) = run_idle(&mut start_without_standby(), Duration::from_secs(36_000), true);
+    assert!((20..50).contains(&login_count), "{login_count} logins in 10 hours");
+}
