@@ -23,7 +23,7 @@ pub use self::device_network::{Role, Segment};
 use self::durability::DurabilityOracle;
 pub use self::durability::{Damage, ReplicaView, Risk};
 pub use self::fault_point::FaultPoint;
-pub use self::host::{Host, Input, Work, read_correct_wall_time_ms};
+pub use self::host::{CpuQuota, Host, Input, TOTAL_DISK_BYTES, Work, read_correct_wall_time_ms};
 pub use self::membership::Membership;
 use self::peer_network::PeerLink;
 use self::replica_monitor::ReplicaMonitor;
@@ -52,6 +52,8 @@ pub enum ClusterTask {
         generation: u64,
     },
     ConnectPeers(NodeId, NodeId),
+    /// A frame from the first node to the second has been unanswered for the transport's timeout.
+    TimeOutPeer(NodeId, NodeId),
     ReceiveFromPeer {
         from: NodeId,
         to: NodeId,
@@ -135,8 +137,7 @@ impl Cluster {
             ClusterTask::RunRound(node_id) => return self.run_round(node_id, scheduler),
             ClusterTask::RunJob { node_id, generation, job, end_time } => {
                 if self.is_running(node_id, generation) {
-                    let result = Input::JobResult(Box::new(self.run_job(node_id, job, scheduler)));
-                    scheduler.schedule_at(end_time, ClusterTask::FinishJob { node_id, generation, result });
+                    self.start_job(node_id, job, end_time, scheduler);
                 }
             }
             ClusterTask::FinishJob { node_id, generation, result } => {
@@ -150,6 +151,7 @@ impl Cluster {
                 }
             }
             ClusterTask::ConnectPeers(first, second) => self.finish_peer_connect(first, second, scheduler),
+            ClusterTask::TimeOutPeer(from, to) => self.time_out_peer(from, to, scheduler),
             ClusterTask::ReceiveFromPeer { from, to } => self.receive_from_peer(from, to, scheduler),
             ClusterTask::ReceiveLateFrame { from, to, frame } => self.receive_late_frame(from, to, frame, scheduler),
             ClusterTask::ReceiveFromDevice(connection_id) => self.receive_from_device(connection_id, scheduler),
@@ -172,6 +174,16 @@ impl Cluster {
         scheduler.schedule_after(delay, ClusterTask::NoticeExit { node_id, generation: host.generation });
         self.drop_device_connections(node_id, is_silent, scheduler);
         self.oracle.record_stop(node_id);
+    }
+
+    /// Runs the jobs that have waited for the node's blocked disk.
+    pub fn unblock_disk(&mut self, node_id: NodeId, scheduler: &mut Scheduler) {
+        let host = self.get_host(node_id);
+        host.blocked_queues = &[];
+        let Some(process) = &mut host.process else { return };
+        for (job, end_time) in std::mem::take(&mut process.blocked_jobs) {
+            self.start_job(node_id, job, end_time, scheduler);
+        }
     }
 
     /// Reboots both nodes with each other's disks.
@@ -278,6 +290,17 @@ impl Cluster {
     fn is_running(&mut self, node_id: NodeId, generation: u64) -> bool {
         let host = self.get_host(node_id);
         host.process.is_some() && host.generation == generation
+    }
+
+    fn start_job(&mut self, node_id: NodeId, job: Job<JobResult>, end_time: Time, scheduler: &mut Scheduler) {
+        let host = self.get_host(node_id);
+        let generation = host.generation;
+        if let Some(process) = host.process.as_mut().filter(|_| host.blocked_queues.contains(&job.queue)) {
+            scheduler.add_count("blocked_jobs", 1);
+            return process.blocked_jobs.push((job, end_time));
+        }
+        let result = Input::JobResult(Box::new(self.run_job(node_id, job, scheduler)));
+        scheduler.schedule_at(end_time, ClusterTask::FinishJob { node_id, generation, result });
     }
 
     fn reset_peer_connections(&mut self, node_id: NodeId, scheduler: &mut Scheduler) {

@@ -4,6 +4,7 @@
 //! [`crate::scenario::Severity`] limits the damage to disks.
 
 mod disks;
+mod resources;
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use std::time::Duration;
 use ruvo_protocol::NodeId;
 
 use self::disks::SavedState;
-use crate::cluster::{Cluster, ClusterTask, Damage, FaultPoint, Input, Interruption, Membership};
+use crate::cluster::{Cluster, ClusterTask, Damage, FaultPoint, Input, Interruption, Membership, TOTAL_DISK_BYTES};
 use crate::scenario::Scenario;
 use crate::scheduler::Scheduler;
 
@@ -39,6 +40,10 @@ pub enum Fault {
     Absence,
     /// Cuts the node off from all peers, in one or both directions, and possibly from the devices.
     Isolate,
+    /// Loses every packet from and to the node, also those of devices, and closes no connection.
+    Silence,
+    /// On all nodes of a zone, for the same time.
+    ZoneSilence,
     /// Cuts a random set of directions between nodes.
     Partition,
     ResetPeerConnection,
@@ -48,7 +53,12 @@ pub enum Fault {
     /// On all nodes, by the same amount.
     CorrelatedClockJump,
     SlowDisk,
+    /// The jobs of some or all queues do not complete.
+    BlockedDisk,
+    /// Little or no space is reported, and the store's writes may wait for space.
     FullDisk,
+    /// The node runs for 2 to 20% of each period.
+    ThrottledCpu,
     /// A later write or sync fails.
     FailedWrite,
     /// One later sync fails. What it has not written stays readable until a reboot.
@@ -95,11 +105,12 @@ enum Repair {
     Resume(NodeId),
     EndAbsence(NodeId),
     ExchangeDisks([NodeId; 2]),
-    Heal { directions: Vec<(NodeId, NodeId)>, device_node_id: Option<NodeId> },
+    Heal { directions: Vec<(NodeId, NodeId)>, device_node_ids: Vec<NodeId>, is_silence: bool },
     RestoreNetwork,
     RestoreClock(NodeId),
     RestoreAllClocks,
     RestoreDisk(NodeId),
+    RestoreCpu(NodeId),
 }
 
 pub struct FaultInjector {
@@ -282,7 +293,9 @@ impl FaultInjector {
                 host.set_paused(true, scheduler);
                 Repair::Resume(node_id)
             }
-            Fault::Isolate | Fault::Partition => self.start_partition(fault, node_id, cluster, scheduler),
+            Fault::Isolate | Fault::Partition | Fault::Silence | Fault::ZoneSilence => {
+                self.start_partition(fault, node_id, cluster, scheduler)
+            }
             Fault::ResetPeerConnection => {
                 return cluster.reset_peer_connection(node_id, random.choose(&other_ids), scheduler);
             }
@@ -300,14 +313,10 @@ impl FaultInjector {
                 cluster.hosts.iter_mut().for_each(|host| host.clock_offset_ms = offset_ms);
                 Repair::RestoreAllClocks
             }
-            Fault::SlowDisk => {
-                host.disk_latency = random.draw_millis(10..=400);
-                Repair::RestoreDisk(node_id)
-            }
-            Fault::FullDisk => {
-                host.is_disk_full = true;
-                Repair::RestoreDisk(node_id)
-            }
+            Fault::SlowDisk => resources::slow_disk(host, random),
+            Fault::BlockedDisk => resources::block_disk(host, random),
+            Fault::FullDisk => resources::fill_disk(host, random),
+            Fault::ThrottledCpu => resources::throttle_cpu(host, random),
             Fault::FailedWrite => {
                 host.may_fail = true;
                 return host.disk.fail_after(random.draw_index(20) as u64);
@@ -327,6 +336,10 @@ impl FaultInjector {
         let duration = scheduler.random.draw_millis(match fault {
             Fault::LongPause | Fault::Absence => 7_000..=20_000,
             _ if is_brief => 1..=20,
+            // These must also outlast their detection, and the controller's reaction.
+            Fault::Silence | Fault::ZoneSilence | Fault::BlockedDisk | Fault::FullDisk | Fault::ThrottledCpu => {
+                300..=15_000
+            }
             _ => 20..=5_000,
         });
         scheduler.schedule_after(duration, FaultTask::Repair(self.repairs.len()));
@@ -342,11 +355,22 @@ impl FaultInjector {
     ) -> Repair {
         let random = &mut scheduler.random;
         let (cuts_outgoing, cuts_incoming) = random.choose(&[(true, true), (true, true), (true, false), (false, true)]);
+        let get_zone = |node_id: NodeId| &self.scenario.nodes[node_id.0 as usize].zone;
+        let is_silence = matches!(fault, Fault::Silence | Fault::ZoneSilence);
+        let device_node_ids = match fault {
+            Fault::ZoneSilence => {
+                self.scenario.list_node_ids().filter(|&id| get_zone(id) == get_zone(node_id)).collect()
+            }
+            Fault::Silence => vec![node_id],
+            Fault::Isolate if random.draw_bool(0.3) => vec![node_id],
+            _ => Vec::new(),
+        };
         let mut directions = Vec::new();
         for from in self.scenario.list_node_ids() {
             for to in self.scenario.list_node_ids().filter(|&to| to != from) {
                 let is_cut = match fault {
                     Fault::Isolate => (cuts_outgoing && from == node_id) || (cuts_incoming && to == node_id),
+                    _ if is_silence => device_node_ids.contains(&from) || device_node_ids.contains(&to),
                     _ => random.draw_bool(0.3),
                 };
                 if is_cut {
@@ -355,9 +379,11 @@ impl FaultInjector {
                 }
             }
         }
-        let device_node_id = (fault == Fault::Isolate && random.draw_bool(0.3)).then_some(node_id);
-        cluster.device_partition_counts[node_id.0 as usize] += u32::from(device_node_id.is_some());
-        Repair::Heal { directions, device_node_id }
+        for &node_id in &device_node_ids {
+            cluster.device_partition_counts[node_id.0 as usize] += 1;
+            cluster.get_host(node_id).silence_count += u32::from(is_silence);
+        }
+        Repair::Heal { directions, device_node_ids, is_silence }
     }
 
     fn perform_repairs(&mut self, is_selected: fn(&Repair) -> bool, cluster: &mut Cluster, scheduler: &mut Scheduler) {
@@ -379,7 +405,12 @@ impl FaultInjector {
                 scheduler.schedule_after(Duration::ZERO, ClusterTask::Start(node_id));
             }
             Repair::ExchangeDisks(node_ids) => cluster.exchange_disks(node_ids, scheduler),
-            Repair::Heal { directions, device_node_id } => {
+            Repair::Heal { directions, device_node_ids, is_silence } => {
+                for node_id in device_node_ids {
+                    cluster.device_partition_counts[node_id.0 as usize] -= 1;
+                    cluster.get_host(node_id).silence_count -= u32::from(is_silence);
+                    cluster.resume_device_connections(node_id, scheduler);
+                }
                 for (from, to) in directions {
                     cluster.get_peer_link(from, to).partition_count -= 1;
                     // The connection has timed out, or it delivers everything that it held.
@@ -388,18 +419,16 @@ impl FaultInjector {
                     }
                     scheduler.schedule_after(Duration::ZERO, ClusterTask::ReceiveFromPeer { from, to });
                 }
-                if let Some(node_id) = device_node_id {
-                    cluster.device_partition_counts[node_id.0 as usize] -= 1;
-                    cluster.resume_device_connections(node_id, scheduler);
-                }
             }
             Repair::RestoreNetwork => cluster.frame_fault_probability = 0.0,
             Repair::RestoreClock(node_id) => cluster.get_host(node_id).clock_offset_ms = 0,
             Repair::RestoreAllClocks => cluster.hosts.iter_mut().for_each(|host| host.clock_offset_ms = 0),
             Repair::RestoreDisk(node_id) => {
                 let host = cluster.get_host(node_id);
-                (host.disk_latency, host.is_disk_full) = (self.scenario.disk_latency, false);
+                (host.disk_latency, host.available_disk_bytes) = (self.scenario.disk_latency, TOTAL_DISK_BYTES);
+                cluster.unblock_disk(node_id, scheduler);
             }
+            Repair::RestoreCpu(node_id) => cluster.get_host(node_id).cpu_quota = None,
         }
     }
 }

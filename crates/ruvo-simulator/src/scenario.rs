@@ -21,6 +21,9 @@ use crate::scheduler::Random;
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 pub const LONG_RETENTION: Duration = Duration::from_secs(30 * 24 * 60 * 60);
 
+/// With this many accounts per shard, an operation for all of them is delivered in bulk, over several rounds.
+const BULK_ACCOUNTS_PER_SHARD: usize = 56;
+
 /// The least `max_shard_bytes`.
 const SMALL_SHARD_BYTES: u64 = 1 << 20;
 
@@ -44,7 +47,7 @@ const ACTIVITY_WEIGHTS: [(Activity, u32); 14] = [
     (Activity::Peek, 4),
 ];
 
-const FAULT_WEIGHTS: [(Fault, u32); 25] = [
+const FAULT_WEIGHTS: [(Fault, u32); 29] = [
     (Fault::Kill, 6),
     (Fault::KillController, 1),
     (Fault::Shutdown, 1),
@@ -55,13 +58,17 @@ const FAULT_WEIGHTS: [(Fault, u32); 25] = [
     (Fault::LongPause, 1),
     (Fault::Absence, 1),
     (Fault::Isolate, 6),
+    (Fault::Silence, 3),
+    (Fault::ZoneSilence, 1),
     (Fault::Partition, 4),
     (Fault::ResetPeerConnection, 3),
     (Fault::UnreliableNetwork, 4),
     (Fault::ClockJump, 2),
     (Fault::CorrelatedClockJump, 2),
     (Fault::SlowDisk, 3),
-    (Fault::FullDisk, 1),
+    (Fault::BlockedDisk, 3),
+    (Fault::FullDisk, 2),
+    (Fault::ThrottledCpu, 2),
     (Fault::FailedWrite, 2),
     (Fault::FailedSync, 2),
     (Fault::WipeDisk, 2),
@@ -228,7 +235,7 @@ impl Scenario {
             let min_duration_ms = if replaces_nodes { 12_000 } else { 6_000 };
             (MIN_BODY_BYTES as u64..=random.draw_size(32..=8_192), random.draw_millis(min_duration_ms..=24_000))
         };
-        Self {
+        let mut scenario = Self {
             cluster_map,
             nodes,
             change_weights,
@@ -256,7 +263,12 @@ impl Scenario {
             severity,
             absent_node_id: (replaces_nodes && random.draw_bool(0.7))
                 .then(|| NodeId(random.draw_index(node_count as usize) as u32)),
+        };
+        if scenario.cluster_map.shards.len() == 3 && *scenario.body_bytes.end() <= 1_024 && random.draw_bool(0.03) {
+            scenario.account_count = 3 * BULK_ACCOUNTS_PER_SHARD;
+            scenario.activity_interval = scenario.fault_duration / 80;
         }
+        scenario
     }
 
     pub fn list_node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {

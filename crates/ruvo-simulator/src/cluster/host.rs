@@ -19,7 +19,7 @@ const START_WALL_TIME_MS: u64 = 1_800_000_000_000;
 const DISK_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A queued job keeps its latency after a slow disk is repaired.
 const MAX_JOB_LATENCY: Duration = Duration::from_secs(1);
-const TOTAL_DISK_BYTES: u64 = 1 << 40;
+pub const TOTAL_DISK_BYTES: u64 = 1 << 40;
 
 /// What a runtime reports to its node.
 pub enum Input {
@@ -49,7 +49,12 @@ pub struct Host {
     pub generation: u64,
     pub clock_offset_ms: i64,
     pub disk_latency: Duration,
-    pub is_disk_full: bool,
+    pub available_disk_bytes: u64,
+    /// The queues whose jobs wait until the disk is repaired.
+    pub blocked_queues: &'static [JobQueue],
+    pub cpu_quota: Option<CpuQuota>,
+    /// The faults that lose all of the machine's packets.
+    pub silence_count: u32,
     /// Whether a fault explains a storage error.
     pub may_fail: bool,
     /// Whether the disk has damage that no start has reported yet.
@@ -68,6 +73,23 @@ pub struct Host {
     pub store_bytes: u64,
     /// The peers from which the latest process has received a frame.
     pub heard_node_ids: BTreeSet<NodeId>,
+}
+
+/// A limit like that of a cgroup: a busy process runs for `run_time` at the start of each `period`.
+#[derive(Clone, Copy, Debug)]
+pub struct CpuQuota {
+    pub period: Duration,
+    pub run_time: Duration,
+    /// Shifts the periods against those of other machines.
+    pub offset: Duration,
+}
+
+impl CpuQuota {
+    /// Returns the start of the next period, if the process may not run at `now`.
+    fn find_stall_end(self, now: Time) -> Option<Time> {
+        let elapsed = Duration::from_nanos(((now + self.offset).as_nanos() % self.period.as_nanos()) as u64);
+        (elapsed >= self.run_time).then(|| now + self.period - elapsed)
+    }
 }
 
 /// What a host's processes have done. No decision of a seed depends on it.
@@ -90,6 +112,10 @@ pub struct Process {
     next_disk_report_time: Time,
     /// When the `Wal` and `StoreWrite` queues finish their last job.
     queue_idle_times: [Time; 2],
+    /// The jobs that have started on a blocked disk, in order, each with its earliest end.
+    pub(super) blocked_jobs: Vec<(Job<JobResult>, Time)>,
+    /// Since when a round has waited for the CPU quota.
+    stall_start_time: Option<Time>,
 }
 
 impl Host {
@@ -106,7 +132,10 @@ impl Host {
             generation: 0,
             clock_offset_ms: 0,
             disk_latency,
-            is_disk_full: false,
+            available_disk_bytes: TOTAL_DISK_BYTES,
+            blocked_queues: &[],
+            cpu_quota: None,
+            silence_count: 0,
             may_fail: false,
             has_hidden_damage: false,
             has_lost_data: false,
@@ -184,6 +213,8 @@ impl Host {
             timeout_alarm: Alarm::default(),
             next_disk_report_time: Time::ZERO,
             queue_idle_times: [Time::ZERO; 2],
+            blocked_jobs: Vec::new(),
+            stall_start_time: None,
         });
         self.set_paused(false, scheduler);
         Ok(())
@@ -214,11 +245,17 @@ impl Host {
         if !is_due || process.is_paused {
             return Ok(false);
         }
+        if let Some(time) = self.cpu_quota.and_then(|quota| quota.find_stall_end(scheduler.now)) {
+            process.stall_start_time.get_or_insert(scheduler.now);
+            process.input_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
+            return Ok(false);
+        }
+        let stall_duration = process.stall_start_time.take().map_or(Duration::ZERO, |time| scheduler.now - time);
         self.work.round_count += 1;
         let node = &mut process.node;
         if scheduler.now >= process.next_disk_report_time {
             process.next_disk_report_time = scheduler.now + DISK_REPORT_INTERVAL;
-            node.handle_disk_space(if self.is_disk_full { 0 } else { TOTAL_DISK_BYTES }, TOTAL_DISK_BYTES);
+            node.handle_disk_space(self.available_disk_bytes, TOTAL_DISK_BYTES);
             node.handle_store_size(self.store_bytes);
         }
         let record_failure = |error: &NodeError| {
@@ -271,7 +308,7 @@ impl Host {
         }
         node.start_append(now).and_then(|()| node.flush(now)).inspect_err(record_failure)?;
         // A node with a slow disk stands for an overloaded one.
-        node.record_round_time(self.disk_latency);
+        node.record_round_time(self.disk_latency + stall_duration);
         let time = scheduler.convert_instant(node.poll_timeout()).max(scheduler.now + Duration::from_micros(50));
         process.timeout_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
         Ok(true)

@@ -128,10 +128,11 @@ impl Cluster {
         self.oracle.record_discard(node_id)
     }
 
-    /// Whether every member runs and can reach every other, as an operator ensures before a command that may lose data.
+    /// Whether every member runs, completes writes and can reach every other, as an operator ensures before a command
+    /// that may lose data.
     pub fn is_connected(&self) -> bool {
         let mut members = self.hosts.iter().filter(|host| host.membership == Membership::Member);
-        members.all(|host| host.process.as_ref().is_some_and(|process| !process.is_paused))
+        members.all(|host| host.blocked_queues.is_empty() && host.process.as_ref().is_some_and(|it| !it.is_paused))
             && self.peer_links.values().all(|link| link.partition_count == 0)
             && self.frame_fault_probability == 0.0
     }

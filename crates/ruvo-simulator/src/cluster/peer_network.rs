@@ -10,6 +10,9 @@ use super::{Cluster, ClusterTask};
 use crate::channel::Channel;
 use crate::scheduler::Scheduler;
 
+/// The relay's default `peer_timeout`, after which a connection to a silent machine fails. A dial has a quarter of it.
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// One direction of the connection between two nodes. Both directions open and close together.
 #[derive(Default)]
 pub struct PeerLink {
@@ -18,6 +21,7 @@ pub struct PeerLink {
     unsent_frames: Vec<Bytes>,
     is_open: bool,
     is_connecting: bool,
+    is_timeout_scheduled: bool,
     /// The partitions that hold this direction's frames.
     pub partition_count: u32,
 }
@@ -78,10 +82,22 @@ impl Cluster {
     }
 
     pub(super) fn receive_from_peer(&mut self, from: NodeId, to: NodeId, scheduler: &mut Scheduler) {
+        if self.is_link_silent(from, to)
+            && !std::mem::replace(&mut self.get_peer_link(from, to).is_timeout_scheduled, true)
+        {
+            scheduler.schedule_after(PEER_TIMEOUT, ClusterTask::TimeOutPeer(from, to));
+        }
         while self.get_peer_link(from, to).partition_count == 0
             && let Some(frame) = self.get_peer_link(from, to).channel.receive(scheduler.now)
         {
             self.get_host(to).push_input(Input::PeerFrame(from, frame), scheduler);
+        }
+    }
+
+    pub(super) fn time_out_peer(&mut self, from: NodeId, to: NodeId, scheduler: &mut Scheduler) {
+        self.get_peer_link(from, to).is_timeout_scheduled = false;
+        if self.is_link_silent(from, to) {
+            self.reset_peer_connection(from, to, scheduler);
         }
     }
 
@@ -130,6 +146,10 @@ impl Cluster {
         }
     }
 
+    fn is_link_silent(&mut self, first: NodeId, second: NodeId) -> bool {
+        self.get_host(first).silence_count + self.get_host(second).silence_count > 0
+    }
+
     fn is_persistent_peer(&mut self, node_id: NodeId, peer_id: NodeId) -> bool {
         let process = self.get_host(node_id).process.as_ref();
         process.is_some_and(|process| process.node.list_replication_peers().contains(&peer_id))
@@ -137,6 +157,7 @@ impl Cluster {
 
     fn begin_peer_connect(&mut self, from: NodeId, to: NodeId, delay: Duration, scheduler: &mut Scheduler) {
         if !std::mem::replace(&mut self.get_peer_link(from, to).is_connecting, true) {
+            let delay = if self.is_link_silent(from, to) { PEER_TIMEOUT / 4 } else { delay };
             scheduler.schedule_after(delay, ClusterTask::ConnectPeers(from, to));
         }
     }
