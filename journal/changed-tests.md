@@ -618,3 +618,12 @@ the parent's version plus 1, which the test's last assertion cannot tell from th
 `idle_device_backs_off_with_the_outage_until_something_waits` expected a whole idle delay after each connection that failed at once, which was
 [the bug](device-session.md#removed-nodes-in-an-idle-devices-addresses). Its connections now fail after `connect_timeout`, with the same assertions.
 `idle_device_shares_one_delay_among_addresses_that_refuse_connections` has lower and upper bounds for those that fail at once.
+
+## Review of the repeated drain and of the notification tests
+
+A model that wrote neither change read them.
+
+| Commit | Verdict |
+|---|---|
+| `269877b` | As strict. An operation is late in at most one round, since only its first receipt counts, and a round with a late operation is never the last. So the last round has the former obligations, after empty outboxes. Duplicates, order and wrong recipients are checked in every round |
+| `7fd44b0` | As strict. The expected texts are the same, and each must now also come with a wake-up of high priority. A wake-up for another envelope gives another text, and fails |

@@ -11,10 +11,12 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use ruvo_checker::{DeviceNumber, MailboxRecord};
+use ruvo_protocol::AccountId;
 use ruvo_session::test_identity::{FIRST_DEVICE_INDEX, TestAccount};
 use ruvo_session::{Action, Credentials, SessionConfig};
 
 use self::device::{Context, Device, DeviceStore};
+pub use self::ledger::Delivery;
 use self::ledger::{AccountModel, FinalRecord, Ledger, MailboxKey};
 pub use self::workload::Activity;
 use crate::CheckResult;
@@ -263,6 +265,16 @@ impl Devices {
         self.ledger.check_records(self.scenario.cluster_map.retention, &records)
     }
 
+    /// Lists the deliveries of each operation whose sender and recipients all satisfy `is_selected`.
+    pub fn list_deliveries(&self, is_selected: impl Fn(AccountId) -> bool) -> Vec<Delivery> {
+        let has_selected_accounts = |delivery: &Delivery| {
+            let model = &self.ledger.operations[delivery.operation_id as usize];
+            let mut indexes = model.recipients.iter().map(|it| it.account_index).chain([model.sender.account_index]);
+            indexes.all(|index| is_selected(self.ledger.get_account_id(index)))
+        };
+        self.ledger.deliveries.iter().copied().filter(has_selected_accounts).collect()
+    }
+
     /// Describes a replica that has not trimmed exactly what a drained device has stored, if there is one.
     pub fn find_untrimmed_mailbox(&self, cluster: &mut Cluster) -> Option<String> {
         self.devices.iter().filter(|device| device.store.record.is_drained && device.process.is_some()).find_map(
@@ -332,7 +344,8 @@ impl Devices {
     fn add_device(&mut self, mailbox: MailboxKey, store: DeviceStore, scheduler: &mut Scheduler) {
         let index = self.devices.len();
         tracing::debug!(device = index, ?mailbox, account_id = %self.ledger.get_account_id(mailbox.account_index), "added");
-        let online_probability = scheduler.random.choose(&[0.0, 0.3, 0.8, 1.0, 1.0]);
+        let online_probability =
+            if self.scenario.outage.is_some() { 1.0 } else { scheduler.random.choose(&[0.0, 0.3, 0.8, 1.0, 1.0]) };
         let mut device = Device {
             number: index as DeviceNumber,
             mailbox,

@@ -206,7 +206,9 @@ impl FaultInjector {
                     }
                     (fault, node_id)
                 }
-                Interruption::Exited(node_id) if !self.is_stopped && scheduler.random.draw_bool(0.3) => {
+                Interruption::Exited(node_id)
+                    if !self.is_stopped && self.scenario.outage.is_none() && scheduler.random.draw_bool(0.3) =>
+                {
                     (Fault::PowerLoss, node_id)
                 }
                 Interruption::Exited(node_id) => (Fault::Kill, node_id),
@@ -342,6 +344,7 @@ impl FaultInjector {
             }
             _ => 20..=5_000,
         });
+        let duration = self.scenario.outage.map_or(duration, |outage| outage.duration);
         scheduler.schedule_after(duration, FaultTask::Repair(self.repairs.len()));
         self.repairs.push(Some(repair));
     }

@@ -3,10 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use ruvo_controller::{ClusterMap, Policy};
-
 use crate::cluster::{Cluster, Work};
-use crate::scenario::{LONG_RETENTION, Scenario, Severity, build_node_info};
+use crate::scenario::Scenario;
 use crate::scheduler::{Random, Scheduler, Time};
 use crate::simulation::Task;
 use crate::{CheckResult, ensure};
@@ -34,13 +32,7 @@ pub struct IdleCost {
 /// Runs `node_count` nodes without devices or faults, and returns the cost of each.
 pub fn measure_idle_costs(node_count: u32, read_heap_bytes: impl Fn() -> usize) -> CheckResult<Vec<IdleCost>> {
     let mut random = Random::new(0);
-    let mut scenario = Scenario::generate_with_severity(Severity::Minority, &mut random);
-    scenario.nodes = (0..node_count).map(build_node_info).collect();
-    let ClusterMap { cluster_id, token_public_key, .. } = scenario.cluster_map;
-    scenario.cluster_map =
-        ClusterMap::new(cluster_id, LONG_RETENTION, token_public_key, scenario.nodes.clone(), Policy::default());
-    (scenario.peer_latency, scenario.disk_latency) = (Duration::from_millis(1), Duration::from_millis(1));
-    scenario.has_default_limits = true;
+    let scenario = Scenario::generate_with_default_limits(node_count, &mut random);
     let mut scheduler = Scheduler::new(random);
     let mut cluster = Cluster::bootstrap(Rc::new(scenario), &mut scheduler);
 

@@ -3,6 +3,7 @@
 //! A seed determines the cluster, its limits, the workload and the faults. Safety is checked throughout; after the
 //! faults stop, every send must complete and every device must catch up. `docs/simulator.md` has the details.
 
+mod availability;
 mod channel;
 mod cluster;
 mod devices;
@@ -23,6 +24,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 use serde::Serialize;
 
+use crate::availability::Outage;
 pub use crate::idle_cost::{IdleCost, measure_idle_costs};
 use crate::scenario::Scenario;
 use crate::simulation::Simulation;
@@ -72,6 +74,11 @@ use ensure;
 /// Runs `seeds` in parallel, on rayon's threads.
 pub fn run_seeds(seeds: Range<u64>) -> Summary {
     run_simulations(seeds, |seed| Simulation::run(seed, Scenario::generate))
+}
+
+/// Runs an availability scenario for each of `seeds`, including those whose latency bounds the relay is known to miss.
+pub fn run_availability_seeds(seeds: Range<u64>) -> Summary {
+    run_simulations(seeds, |seed| Simulation::run(seed, |random| Outage::generate(random).draw_scenario(random)))
 }
 
 /// Runs one seed.

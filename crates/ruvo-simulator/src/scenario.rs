@@ -12,6 +12,7 @@ use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
 use ruvo_protocol::{ClusterId, FEATURE_VERSION, NodeId};
 use ruvo_session::{SessionConfig, SessionOptions};
 
+use crate::availability::Outage;
 use crate::cluster::FaultPoint;
 use crate::devices::Activity;
 use crate::faults::Fault;
@@ -26,6 +27,9 @@ const BULK_ACCOUNTS_PER_SHARD: usize = 56;
 
 /// The least `max_shard_bytes`.
 const SMALL_SHARD_BYTES: u64 = 1 << 20;
+
+/// The share of the seeds that draw an availability scenario.
+const OUTAGE_SHARE: f64 = 0.04;
 
 const SEVERITY_WEIGHTS: [(Severity, u32); 4] =
     [(Severity::Minority, 9), (Severity::EpochChange, 2), (Severity::MajorityPerShard, 5), (Severity::DataLoss, 4)];
@@ -136,6 +140,8 @@ pub struct Scenario {
     /// A node whose absence is the first fault.
     pub absent_node_id: Option<NodeId>,
     pub severity: Severity,
+    /// Replaces the random faults and the operator.
+    pub outage: Option<Outage>,
 }
 
 /// How far the damage to disks goes.
@@ -161,8 +167,26 @@ impl Severity {
 
 impl Scenario {
     pub fn generate(random: &mut Random) -> Self {
+        let outage = Outage::generate(random);
+        if random.draw_bool(OUTAGE_SHARE) && outage.is_tolerated() {
+            return outage.draw_scenario(random);
+        }
         let severity = random.choose_weighted(&SEVERITY_WEIGHTS).expect("the weights are positive");
         Self::generate_with_severity(severity, random)
+    }
+
+    /// Returns a scenario without faults, whose cluster has the default policy and limits.
+    pub fn generate_with_default_limits(node_count: u32, random: &mut Random) -> Self {
+        let mut scenario = Self::generate_with_severity(Severity::Minority, random);
+        scenario.nodes = (0..node_count).map(build_node_info).collect();
+        scenario.session_config.addresses = scenario.nodes.iter().map(|node| node.device_address.clone()).collect();
+        let ClusterMap { cluster_id, token_public_key, .. } = scenario.cluster_map;
+        scenario.cluster_map =
+            ClusterMap::new(cluster_id, LONG_RETENTION, token_public_key, scenario.nodes.clone(), Policy::default());
+        (scenario.peer_latency, scenario.disk_latency) = (Duration::from_millis(1), Duration::from_millis(1));
+        scenario.has_default_limits = true;
+        scenario.fault_weights.clear();
+        scenario
     }
 
     pub fn generate_with_severity(severity: Severity, random: &mut Random) -> Self {
@@ -261,6 +285,7 @@ impl Scenario {
             fault_points: &FaultPoint::ALL,
             wrong_clock_node_id: NodeId(random.draw_index(node_count as usize) as u32),
             severity,
+            outage: None,
             absent_node_id: (replaces_nodes && random.draw_bool(0.7))
                 .then(|| NodeId(random.draw_index(node_count as usize) as u32)),
         };
@@ -327,7 +352,7 @@ impl Scenario {
     }
 }
 
-pub fn build_node_info(index: u32) -> NodeInfo {
+fn build_node_info(index: u32) -> NodeInfo {
     NodeInfo::new(NodeId(index), format!("zone-{}", index % 3), [1, 2, 3].map(|port| format!("node-{index}:{port}")))
 }
 

@@ -1,5 +1,6 @@
 //! One seed: a phase with faults, a phase in which everything must complete, and the final check.
 
+mod outage;
 #[cfg(test)]
 mod tests;
 
@@ -88,7 +89,10 @@ impl Simulation {
         draw_scenario: impl FnOnce(&mut Random) -> Scenario,
     ) -> (CheckResult, u64, BTreeMap<String, u64>) {
         let mut simulation = Self::new(seed, draw_scenario);
-        let result = simulation.run_phases();
+        let result = match simulation.scenario.outage {
+            Some(outage) => simulation.run_outage(outage),
+            None => simulation.run_phases(),
+        };
         let Self { scenario, mut scheduler, mut cluster, .. } = simulation;
         if result.is_err() {
             cluster.log_state();

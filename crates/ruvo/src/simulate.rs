@@ -18,10 +18,13 @@ pub struct SimulateArguments {
     /// Log the scenario, every fault and every event of the devices to standard error.
     #[arg(long, conflicts_with = "seed_count")]
     trace: bool,
+    /// Give each seed one fault in a healthy cluster, and check the latency of each delivery.
+    #[arg(long)]
+    availability: bool,
 }
 
 pub fn run_command(arguments: &SimulateArguments, output: Output) -> Result<ExitCode, Failure> {
-    let SimulateArguments { seed, seed_count, trace } = *arguments;
+    let SimulateArguments { seed, seed_count, trace, availability } = *arguments;
     let end = seed.checked_add(seed_count).ok_or_else(|| Failure {
         code: "usage".to_owned(),
         error: anyhow!("--seed {seed} plus --seed-count {seed_count} exceeds {}", u64::MAX),
@@ -30,7 +33,11 @@ pub fn run_command(arguments: &SimulateArguments, output: Output) -> Result<Exit
         let subscriber = tracing_subscriber::fmt().with_max_level(LevelFilter::DEBUG).without_time();
         subscriber.with_ansi(false).with_target(false).with_writer(std::io::stderr).init();
     }
-    let summary = ruvo_simulator::run_seeds(seed..end);
+    let summary = if availability {
+        ruvo_simulator::run_availability_seeds(seed..end)
+    } else {
+        ruvo_simulator::run_seeds(seed..end)
+    };
     for failure in &summary.failures {
         eprintln!("error: seed {} failed {}", failure.seed, failure.message);
     }

@@ -219,6 +219,7 @@ impl Device {
                     .map(|(sequence, envelope)| ledger.check_envelope(self.mailbox, cursor.epoch, sequence, envelope))
                     .collect::<CheckResult<Vec<_>>>()?;
                 tracing::debug!(device = self.number, first_sequence, ?operation_ids, "received");
+                operation_ids.iter().for_each(|&id| ledger.record_delivery(id, self.number, scheduler.now));
                 scheduler.add_count("envelopes", envelopes.len() as u64);
                 process.unstored.push(Unstored::Envelopes { first_sequence, operation_ids, cursor });
             }

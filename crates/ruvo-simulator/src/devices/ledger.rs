@@ -41,6 +41,8 @@ pub struct Ledger {
     pub operations: Vec<OperationModel>,
     /// The operations with an unknown outcome whose first receipt followed the start of the last drain.
     pub late_operation_ids: BTreeSet<OperationId>,
+    /// Every receipt of an envelope.
+    pub deliveries: Vec<Delivery>,
     /// The one-time keys that the relay has handed out.
     pub claimed_keys: BTreeSet<Bytes>,
     /// The link records that the relay has confirmed, by ID. Each record equals its ID.
@@ -124,10 +126,24 @@ pub struct RecipientModel {
     pub is_reported_existing: Option<bool>,
 }
 
+#[derive(Clone, Copy)]
+pub struct Delivery {
+    pub operation_id: OperationId,
+    pub device_number: DeviceNumber,
+    pub send_time: Time,
+    pub receipt_time: Time,
+}
+
 /// One copy of a device, at the end of a seed.
 pub struct FinalRecord {
     pub mailbox: MailboxKey,
     pub record: MailboxRecord,
+}
+
+impl Delivery {
+    pub fn compute_latency(&self) -> Duration {
+        self.receipt_time - self.send_time
+    }
 }
 
 impl AccountModel {
@@ -284,6 +300,11 @@ impl Ledger {
         let earlier_id = *self.get_mailbox(key).operation_ids.entry(position).or_insert(operation_id);
         ensure!(earlier_id == operation_id, "envelope {sequence} was operation {earlier_id} and is now {operation_id}");
         Ok(operation_id)
+    }
+
+    pub fn record_delivery(&mut self, operation_id: OperationId, device_number: DeviceNumber, receipt_time: Time) {
+        let send_time = Time::from_millis(self.operations[operation_id as usize].operation.sent_ms.into());
+        self.deliveries.push(Delivery { operation_id, device_number, send_time, receipt_time });
     }
 
     /// Checks the records of all copies of all devices, which are in the order of their device numbers.

@@ -23,6 +23,8 @@ const BULK_RECIPIENT_COUNT: u8 = 48;
 pub enum Activity {
     Send,
     SendBurst,
+    /// Sends to one account and to its own, as in a conversation.
+    SendMessage,
     CheckMailbox,
     Request,
     /// Links or revokes a device.
@@ -48,7 +50,12 @@ pub enum Activity {
 impl Devices {
     pub(super) fn perform_activity(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) -> Option<usize> {
         let activity = scheduler.random.choose_weighted(&self.scenario.activity_weights)?;
-        let index = scheduler.random.draw_index(self.devices.len());
+        let active_count = self.count_active_accounts();
+        let index = match activity {
+            // The first device of an account has the account's index. The odd accounts only receive.
+            Activity::SendMessage => scheduler.random.draw_index(active_count) / 2 * 2,
+            _ => scheduler.random.draw_index(self.devices.len()),
+        };
         let has_capacity = self.devices.len() < MAX_DEVICE_COUNT;
         let device = &mut self.devices[index];
         let process = device.process.as_mut()?;
@@ -60,6 +67,11 @@ impl Devices {
                 for _ in 0..send_count {
                     queue_operation(device, &self.scenario, &mut self.ledger, scheduler);
                 }
+            }
+            Activity::SendMessage => {
+                let mut account_indexes = vec![index, scheduler.random.draw_index(active_count)];
+                account_indexes.dedup();
+                queue_operation_for_accounts(account_indexes, device, &self.scenario, &mut self.ledger, scheduler);
             }
             Activity::CheckMailbox => drop(device.check_mailbox(&mut self.ledger)),
             Activity::Request => request = Some(requests::build_request(&self.ledger, scheduler)),
@@ -133,6 +145,13 @@ impl Devices {
         Some(index)
     }
 
+    /// Returns how many accounts exchange messages. The number grows, so that idle devices join in every phase.
+    fn count_active_accounts(&self) -> usize {
+        let Scenario { account_count, activity_interval, fault_duration, .. } = *self.scenario;
+        let progress = (activity_interval * self.ledger.operations.len() as u32).div_duration_f64(fault_duration);
+        account_count.min((account_count as f64 * (0.25 + progress)) as usize)
+    }
+
     /// Makes the device add a device to its account.
     pub(super) fn link_device(&mut self, index: usize, scheduler: &mut Scheduler) {
         let device = &mut self.devices[index];
@@ -146,11 +165,22 @@ impl Devices {
 
 /// Creates an operation for random recipients, stores it and queues it.
 fn queue_operation(device: &mut Device, scenario: &Scenario, ledger: &mut Ledger, scheduler: &mut Scheduler) {
+    let random = &mut scheduler.random;
+    let share = random.choose(&[0.15, 0.3, 0.6, 1.0]);
+    let account_indexes: Vec<_> = (0..ledger.accounts.len()).filter(|_| random.draw_bool(share)).collect();
+    queue_operation_for_accounts(account_indexes, device, scenario, ledger, scheduler);
+}
+
+fn queue_operation_for_accounts(
+    account_indexes: Vec<usize>,
+    device: &mut Device,
+    scenario: &Scenario,
+    ledger: &mut Ledger,
+    scheduler: &mut Scheduler,
+) {
     let Some(process) = &mut device.process else { return };
     let random = &mut scheduler.random;
     let operation_id = ledger.operations.len() as OperationId;
-    let share = random.choose(&[0.15, 0.3, 0.6, 1.0]);
-    let account_indexes: Vec<_> = (0..ledger.accounts.len()).filter(|_| random.draw_bool(share)).collect();
     let models: Vec<_> = account_indexes
         .into_iter()
         .map(|index| draw_recipient(index, device.mailbox.account_index, ledger, random))
