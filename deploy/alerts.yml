@@ -61,7 +61,7 @@ groups:
         expr: ruvo_disk_low{job="ruvo"} == 1 and on (instance) ruvo_shard_leader{job="ruvo"}
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} refuses sends for lack of disk space"
+          summary: "{{ $labels.instance }} lacks disk space, and shards that need it refuse sends"
           runbook: docs/monitoring.md#ruvodiskfull
       - alert: RuvoMostNodesDown
         expr: avg by (job) (up{job="ruvo"}) < 0.5 or absent(up{job="ruvo"})

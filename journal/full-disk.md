@@ -45,12 +45,38 @@ until an operator frees some space.
 
 ## One full disk among three
 
-The independent check noticed that full disks in one zone stop all sends, although every shard has a majority with space.
-A dead node costs less. We kept that, for these reasons; neither alternative was built.
+At first a shard refused sends if any of its replicas had a low disk, so a full node cost more than a dead one. We had kept that for two
+reasons, and the present design answers each.
 
-| Alternative | Why not |
+| Objection | Answer |
 |---|---|
-| The full replica stops appending, like a dead one | Replicas have the same data, so equal disks fill together. The first would miss the trims that free the others, and then lack the space for a snapshot: the common case would no longer recover by itself |
-| The controller moves replicas off the node | It knows no free space, only a flag. A receiver can fill up in turn, and the balancer refills the emptied node. It needs placement by bytes first |
+| Equal disks fill together. A replica that stops appending misses the trims that free the others, so the common case no longer recovers by itself | A low replica is only withdrawn, and still appends. It is suspended at half of the minimum, and only while the shard has a quorum of normal disks. Equal disks are all low by then |
+| The controller knows only a flag. A receiver fills in turn, and the balancer refills the emptied node | Nodes report their spare bytes, and every move needs twice the shard's size there |
 
-On 4 local nodes with one low disk, stopping that node let every shard serve, and so did `drain-node`, after 4 s. The runbook names both.
+| Option for the full replica | Why not, or why |
+|---|---|
+| Only withdraw it, like a slow one | Its WAL takes the reserve within seconds. It can then store no vote, so the other two cannot elect a leader after one of them reboots. Its leader also keeps 8 times the WAL for a snapshot that never ends |
+| The follower decides alone | Two full followers would both stop |
+| **The leader states whether a quorum has space, and the follower drops appends** | Chosen. To Raft it is message loss, so it needs no safety argument and no feature version |
+| Also delete its state, to make room for a snapshot | It would recover a small disk that its own backlog has filled. But the replica becomes `lost`, and one reboot of another node then starts an epoch. Not built |
+
+The leader's verdict has three values. With two, a second low disk would resume the suspended replica, which would spend its reserve on
+entries that no quorum needs from it.
+
+### Exits that the refusal had hidden
+
+Refusing all sends had kept the WAL from running out. A test with one full node and continuing sends showed two exits:
+
+- A record that is longer than a new segment extends the file, and that write failed. Young segments have only 256 KiB. We first blamed a
+  sparse copy of the reserve in the test.
+- By reading: an append failed once the reserve was used up.
+
+Both now wait for space. A start that fails on a full disk now retries, and a failed flush ends the process only once there is space,
+since the next start would repeat it. No test covers those two.
+
+### Replacement
+
+The timeout is `dead_node_timeout`: version 0.1.0 refuses a policy with an unknown key, and a suspended replica costs as much redundancy
+as a dead one. In the controller's model, a receiver first took two replicas with space for one, because a move ended before the
+receiver's next report. Real reports lag by under a second of a copy, which the factor of 2 must cover; the model now counts a
+replica from the start of its copy.

@@ -222,6 +222,9 @@ impl ClusterSurvey {
     }
 
     fn describe_full_disk(&self, shard: &ShardInfo) -> Option<String> {
+        if self.find_leader(shard).is_some_and(|leader| leader.has_quorum_with_space) {
+            return None;
+        }
         let is_disk_low = |&&node_id: &&NodeId| self.find_status(node_id).is_some_and(|it| it.node.is_disk_low);
         shard.replicas.iter().filter(is_disk_low).min().map(|id| format!("waiting for free disk space on node {id}"))
     }

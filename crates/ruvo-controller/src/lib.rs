@@ -24,6 +24,7 @@ mod progress;
 mod report;
 #[cfg(test)]
 mod tests;
+mod unfitness;
 
 pub use cluster_map::{CONTROLLER_SHARD_ID, ClusterMap, ClusterMapError, NodeInfo, NodeState, ShardInfo};
 pub use command::{Command, CommandError};

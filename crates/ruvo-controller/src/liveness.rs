@@ -1,4 +1,4 @@
-//! Which nodes answer, as the controller's leader sees it.
+//! Which nodes answer and are fit, as the controller's leader sees it.
 //!
 //! Replication peers watch each other anyway, so the leader probes only the nodes that a peer reports as silent, and
 //! those that have not reported yet.
@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use ruvo_protocol::NodeId;
 
+use crate::unfitness::Unfitness;
 use crate::{ClusterMap, Message, NodeReport, Outbox};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
@@ -17,6 +18,9 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 pub struct Liveness {
     reports: BTreeMap<NodeId, NodeReport>,
     probes: BTreeMap<NodeId, Probe>,
+    /// The nodes that have been unfit in this term.
+    unfit_nodes: BTreeMap<NodeId, Unfitness>,
+    unfitness_updated_at: Option<Instant>,
 }
 
 struct Probe {
@@ -26,6 +30,9 @@ struct Probe {
 
 impl Liveness {
     pub fn record_report(&mut self, node_id: NodeId, report: NodeReport) {
+        if report.is_unfit() {
+            self.unfit_nodes.entry(node_id).or_default();
+        }
         self.reports.insert(node_id, report);
         if let Some(probe) = self.probes.get_mut(&node_id) {
             probe.unanswered_since = None;
@@ -66,6 +73,32 @@ impl Liveness {
             }
         }
         dead_nodes
+    }
+
+    /// Records the time since the last call, and returns whether a verdict on any node has changed.
+    pub fn update_unfitness(&mut self, timeout: Duration, now: Instant) -> bool {
+        let elapsed = now - self.unfitness_updated_at.replace(now).unwrap_or(now);
+        let mut is_changed = false;
+        for (node_id, unfitness) in &mut self.unfit_nodes {
+            is_changed |=
+                unfitness.advance(self.reports.get(node_id).is_some_and(NodeReport::is_unfit), elapsed, timeout);
+        }
+        is_changed
+    }
+
+    /// Whether the node is fit, and has not been unfit recently.
+    pub fn is_fit(&self, node_id: NodeId) -> bool {
+        !self.reports.get(&node_id).is_some_and(NodeReport::is_unfit)
+            && !self.unfit_nodes.get(&node_id).is_some_and(Unfitness::is_recent)
+    }
+
+    /// Whether the node answers, but has been unfit for so long that its replicas should be replaced.
+    pub fn is_evicted(&self, node_id: NodeId) -> bool {
+        self.unfit_nodes.get(&node_id).is_some_and(Unfitness::is_evicted)
+    }
+
+    pub fn get_spare_disk_bytes(&self, node_id: NodeId) -> Option<u64> {
+        self.reports.get(&node_id)?.spare_disk_bytes
     }
 
     pub fn has_reported(&self, node_id: NodeId) -> bool {

@@ -16,7 +16,7 @@ pub struct Policy {
     pub shards_per_node: usize,
     /// The replicas of the controller's own Raft group: 3 or 5.
     pub controller_replica_count: usize,
-    /// How long a node must be silent before its replicas are rebuilt on other nodes.
+    /// How long a node must be silent or withdrawn before its replicas are rebuilt on other nodes.
     #[serde(with = "humantime_serde")]
     pub dead_node_timeout: Duration,
     /// A shard whose estimated size exceeds this is split.
@@ -27,7 +27,7 @@ pub struct Policy {
     /// A shard's load is its lowest average over three such intervals in a row, so a burst moves nothing.
     #[serde(with = "humantime_serde")]
     pub load_interval: Duration,
-    /// Without it, the controller only empties dead and draining nodes.
+    /// Without it, the controller only empties dead, draining and withdrawn nodes.
     pub is_balancing_enabled: bool,
 }
 

@@ -16,6 +16,8 @@ const MAX_REPORT_DISTANCE: u64 = 1 << 20;
 /// A load below this many events per second is not worth a report.
 const MIN_LOAD: u64 = 20;
 const MIN_STORED_BYTES: u64 = 1 << 20;
+/// One WAL segment.
+const MIN_SPARE_BYTES: u64 = 16 << 20;
 
 /// The state of one node.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +33,8 @@ pub struct NodeReport {
     pub silent_peers: Vec<NodeId>,
     /// Whether its disk is too full for further replicas.
     pub is_disk_low: bool,
+    /// The free bytes that further replicas may use. Version 0.1.0 reports none.
+    pub spare_disk_bytes: Option<u64>,
     /// Why it is unfit to serve, if it is.
     pub withdrawal_reason: Option<WithdrawalReason>,
 }
@@ -149,10 +153,20 @@ pub fn compute_report_period(map: &ClusterMap) -> Duration {
     Duration::from_secs(2) + DELAY_PER_NODE * map.nodes.len() as u32
 }
 
+fn is_close(left: u64, right: u64, min_difference: u64) -> bool {
+    left.abs_diff(right) <= (left / 5).max(min_difference)
+}
+
 impl NodeReport {
+    pub(crate) fn is_unfit(&self) -> bool {
+        self.is_disk_low || self.withdrawal_reason.is_some()
+    }
+
     fn is_similar(&self, other: &Self) -> bool {
         (&self.silent_peers, self.is_disk_low) == (&other.silent_peers, other.is_disk_low)
             && self.withdrawal_reason == other.withdrawal_reason
+            && self.spare_disk_bytes.is_some() == other.spare_disk_bytes.is_some()
+            && is_close(self.spare_disk_bytes.unwrap_or(0), other.spare_disk_bytes.unwrap_or(0), MIN_SPARE_BYTES)
             && self.shards.len() == other.shards.len()
             && self.shards.iter().zip(&other.shards).all(|(left, right)| left.is_similar(right))
     }
@@ -160,7 +174,6 @@ impl NodeReport {
 
 impl ShardReport {
     fn is_similar(&self, other: &Self) -> bool {
-        let is_close = |left: u64, right: u64, min_difference| left.abs_diff(right) <= (left / 5).max(min_difference);
         (self.shard_id, self.configuration.version) == (other.shard_id, other.configuration.version)
             && self.has_large_backlog == other.has_large_backlog
             && self.load.is_some() == other.load.is_some()

@@ -40,8 +40,8 @@ pub struct NodeOptions {
     pub page_bytes: usize,
     /// The operations that an idle shard admits at once. Under load, its limit follows its completion rate.
     pub send_burst_count: usize,
-    /// The free disk space below which the node's shards refuse sends, or a fifth of the disk if that is less. Below
-    /// half of it, they also refuse forwards.
+    /// The free disk space below which the node withdraws, or a fifth of the disk if that is less. Shards whose quorum needs
+    /// the node refuse sends. Below half of it, those also refuse forwards, and its other replicas are suspended.
     pub min_free_disk_bytes: u64,
     /// The size of a shard's operations for stalled destinations at which they move from memory to backlogs in the store.
     pub backlog_start_bytes: u64,

@@ -14,6 +14,8 @@ pub enum WithdrawalReason {
     SlowDisk = 1,
     /// Its event loop is kept from running, as by a CPU quota, while those of its peers are not.
     SlowCpu = 2,
+    /// Its disk has less than the configured minimum of free space.
+    FullDisk = 3,
 }
 
 impl fmt::Display for WithdrawalReason {

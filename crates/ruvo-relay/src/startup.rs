@@ -29,6 +29,7 @@ const DISK_SPACE_INTERVAL: Duration = Duration::from_millis(25);
 const ROUNDS_PER_SPACE_REPORT: u64 = 20;
 /// The size of the store is read at one in this many of those intervals.
 const ROUNDS_PER_STORE_SIZE: u64 = 400;
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Why a node did not start or stopped.
 #[derive(Debug, thiserror::Error)]
@@ -98,7 +99,15 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         "starting"
     );
 
-    let storage = open_storage(config, cluster_map.cluster_id)?;
+    let storage = loop {
+        match open_storage(config, cluster_map.cluster_id) {
+            Err(RelayError::Storage(error)) if error.is_disk_full() => {
+                tracing::warn!(%error, "the disk is full; the start waits for space")
+            }
+            result => break result?,
+        }
+        std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
+    };
     tracing::info!(condition = ?storage.condition(), "opened the disk");
     let node_config = NodeConfig { node_id: config.node_id, cluster_map, options };
     let node = Node::open(node_config, storage.clone(), Now::read_system_clocks(), rand::random())?;

@@ -32,6 +32,8 @@ pub(crate) struct Context {
     pub feature_version: u32,
     /// A leader has just proved that this disk lacks an entry that it acknowledged.
     pub is_disk_behind: bool,
+    /// Followers are suspended, unless their quorums need them.
+    pub is_disk_full: bool,
     pub peers: Peers,
     pub fitness: Fitness,
     pub wal_writer: WalWriter,
@@ -134,6 +136,10 @@ impl Context {
 
     pub fn is_fit(&self, node: NodeId) -> bool {
         self.get_withdrawal_reason(node).is_none()
+    }
+
+    pub fn has_disk_space(&self, node: NodeId) -> bool {
+        self.get_withdrawal_reason(node) != Some(WithdrawalReason::FullDisk)
     }
 
     /// Whether the disk is too far behind for more entries.

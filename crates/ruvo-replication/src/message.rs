@@ -179,6 +179,18 @@ pub(crate) struct Heartbeat {
     /// The IDs of the followers that the leader finds unresponsive.
     #[prost(uint32, repeated, tag = "6")]
     pub unresponsive_nodes: Vec<u32>,
+    #[prost(enumeration = "QuorumSpace", tag = "7")]
+    pub quorum_space: i32,
+}
+
+/// The disk space of the best quorum of current voters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, prost::Enumeration)]
+pub(crate) enum QuorumSpace {
+    /// No such quorum commits entries, or the leader is of an earlier release.
+    NoQuorum = 0,
+    /// Each quorum includes a node that lacks space.
+    Low = 1,
+    Sufficient = 2,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -190,6 +202,9 @@ pub(crate) struct HeartbeatResponse {
     pub can_lead: bool,
     #[prost(bool, tag = "3")]
     pub needs_commit_notification: bool,
+    /// Its disk is full, and it drops appends and snapshots.
+    #[prost(bool, tag = "4")]
+    pub is_suspended: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

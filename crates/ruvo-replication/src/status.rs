@@ -35,6 +35,12 @@ pub struct ReplicaStatus {
     pub condition: ReplicaCondition,
     /// Whether it is receiving a snapshot.
     pub is_receiving_snapshot: bool,
+    /// Whether it stores no entries, because its disk is full and the shard commits without it.
+    #[serde(default)]
+    pub is_suspended: bool,
+    /// Whether the shard commits without the nodes that lack disk space, according to its last leader.
+    #[serde(default)]
+    pub has_quorum_with_space: bool,
     /// Whether it has had uncommitted entries for 3 s without any commit, as when a majority of the disks stalls.
     #[serde(default)]
     pub is_commit_stalled: bool,

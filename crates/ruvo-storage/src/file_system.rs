@@ -59,8 +59,8 @@ pub(crate) trait Directory: Send + Sync {
     fn remove_file(&self, name: &str) -> Result<()>;
     fn sync(&self) -> Result<()>;
     fn read_space(&self) -> Result<DiskSpace>;
-    /// Waits, after a write has failed on a full disk, until `required_bytes` are available.
-    fn wait_for_space(&self, required_bytes: u64) -> Result<()>;
+    /// Waits, after a write has failed on a full disk, until `required_bytes` are available or `is_cancelled`.
+    fn wait_for_space(&self, required_bytes: u64, is_cancelled: &dyn Fn() -> bool) -> Result<()>;
 }
 
 /// An open file. A write is durable only after [`File::sync`].
@@ -171,11 +171,11 @@ impl Directory for OsDirectory {
         read_disk_space(&self.path)
     }
 
-    fn wait_for_space(&self, required_bytes: u64) -> Result<()> {
+    fn wait_for_space(&self, required_bytes: u64, is_cancelled: &dyn Fn() -> bool) -> Result<()> {
         tracing::warn!(required_bytes, "the disk is full; a write waits for space");
         loop {
             std::thread::sleep(DISK_SPACE_POLL_INTERVAL);
-            if self.read_space()?.available_bytes >= required_bytes {
+            if self.read_space()?.available_bytes >= required_bytes || is_cancelled() {
                 return Ok(());
             }
         }

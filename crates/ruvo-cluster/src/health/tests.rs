@@ -81,6 +81,8 @@ fn build_shard_status(shard: &ShardInfo, node_id: NodeId) -> ShardStatus {
             is_current: true,
             condition: ReplicaCondition::Intact,
             is_receiving_snapshot: false,
+            is_suspended: false,
+            has_quorum_with_space: false,
             is_commit_stalled: false,
             last_index: index,
             commit_index: index,
@@ -229,6 +231,24 @@ fn withdrawn_node_degrades_the_cluster_and_blocks_other_restarts() {
     assert_eq!((health.state, &*health.node_problems[0].description), (HealthState::Degraded, "withdrawn (slow_cpu)"));
     assert_eq!(describe_blockers(&survey, &[1]), ["node 0 is withdrawn"]);
     assert!(describe_blockers(&survey, &[0]).is_empty());
+}
+
+#[test]
+fn full_disk_outside_the_quorums_only_degrades_the_cluster() {
+    let mut survey = build_survey(3);
+    get_status(&mut survey, 2).node.is_disk_low = true;
+    for index in 0..3 {
+        get_status(&mut survey, index)
+            .node
+            .shards
+            .iter_mut()
+            .for_each(|shard| shard.replica.has_quorum_with_space = true);
+    }
+    let health = survey.assess_health();
+    assert_eq!(
+        (health.state, &*health.node_problems[0].description),
+        (HealthState::Degraded, "the disk is almost full")
+    );
 }
 
 #[test]

@@ -30,7 +30,8 @@ pub fn balance_replicas(layout: &mut Layout) {
     let list_heaviest = |indexes: &[usize]| indexes.iter().rev().take(MAX_SOURCE_COUNT).copied().collect::<Vec<_>>();
     for zone in zones.values() {
         let sources = [list_heaviest(zone), list_heaviest(&lightest_first)].concat();
-        let receivers = zone.iter().copied().filter(|&index| layout.nodes[index].can_receive_now());
+        let receivers =
+            zone.iter().copied().filter(|&index| layout.nodes[index].is_fit && layout.nodes[index].can_receive_now());
         for receiver in receivers.take(MAX_RECEIVER_COUNT).collect::<Vec<_>>() {
             if layout.can_move()
                 && let Some((group_index, source)) = select_move(layout, receiver, &sources, mean_weight)
@@ -80,7 +81,7 @@ fn find_transfer_chain(layout: &Layout, source: usize) -> Option<Vec<(usize, usi
             }
             let cost = chain.cost + compute_cost(chain.last_node, chain.received_weight - weight);
             let is_in_chain = |index: usize| index == source || chain.transfers.iter().any(|&(_, node)| node == index);
-            for &follower in members.iter().filter(|&&member| !is_in_chain(member)) {
+            for &follower in members.iter().filter(|&&member| layout.nodes[member].is_fit && !is_in_chain(member)) {
                 let transfers = [&chain.transfers[..], &[(group_index, follower)]].concat();
                 let min_gain = 2.0 * (MIN_DIFFERENCE_FACTOR - 1.0) * weight.max(chain.received_weight).powi(2);
                 if cost + compute_cost(follower, *weight) < -min_gain {
@@ -109,6 +110,7 @@ fn select_move(layout: &mut Layout, receiver: usize, sources: &[usize], mean_wei
             if group.weight == 0.0
                 || difference <= MIN_DIFFERENCE_FACTOR * group.weight
                 || group.members.contains(&receiver)
+                || !layout.nodes[receiver].has_space_for(group)
                 || !layout.is_healthy(group_index)
             {
                 continue;

@@ -22,6 +22,8 @@ const MAX_PLANNED_COUNT: usize = 64;
 const MIN_MEAN_LOAD: f64 = 100.0;
 /// Load counts only once it is known for this share of the hash space.
 const MIN_KNOWN_SHARE: f64 = 0.75;
+/// A replica needs this many times its stored size, for compactions and for the error of the estimates.
+const SPACE_FACTOR: u64 = 2;
 
 pub struct Layout<'a> {
     pub map: &'a ClusterMap,
@@ -38,7 +40,11 @@ pub struct Layout<'a> {
 pub struct NodeLoad<'a> {
     pub info: &'a NodeInfo,
     pub is_available: bool,
-    is_disk_low: bool,
+    pub is_fit: bool,
+    pub is_evicted: bool,
+    pub is_disk_low: bool,
+    /// The disk space for further replicas, without what the incoming ones need. A leaving replica counts once it is deleted.
+    spare_bytes: u64,
     /// The sum of the weights of its replicas, and of those that it leads.
     pub weight: f64,
     pub leader_weight: f64,
@@ -58,6 +64,8 @@ pub struct Group<'a> {
     pub weight: f64,
     /// The report of its leader, if that covers the group's range.
     pub report: Option<&'a ShardReport>,
+    /// The disk space that a new replica needs.
+    required_bytes: u64,
     /// Whether this plan has changed it.
     pub is_planned: bool,
 }
@@ -68,6 +76,9 @@ impl<'a> Layout<'a> {
             info,
             is_available: liveness.is_available(info.node_id),
             is_disk_low: liveness.is_disk_low(info.node_id),
+            is_fit: liveness.is_fit(info.node_id),
+            is_evicted: liveness.is_evicted(info.node_id),
+            spare_bytes: liveness.get_spare_disk_bytes(info.node_id).unwrap_or(u64::MAX),
             weight: 0.0,
             leader_weight: 0.0,
             group_indexes: Vec::new(),
@@ -86,6 +97,7 @@ impl<'a> Layout<'a> {
                 report: reports
                     .get(&info.shard_id)
                     .filter(|report| is_shard && report.configuration.last_hash == range.last),
+                required_bytes: 0,
                 is_planned: false,
             }
         };
@@ -98,6 +110,7 @@ impl<'a> Layout<'a> {
             move_count: 0,
         };
         layout.weigh_groups();
+        layout.estimate_group_sizes();
         for group_index in 0..layout.groups.len() {
             layout.add_to_nodes(group_index);
             let info = layout.groups[group_index].info;
@@ -105,7 +118,7 @@ impl<'a> Layout<'a> {
             if info.target.is_some() && layout.has_quorum(group_index) {
                 layout.move_count += 1;
                 for node_id in info.list_nodes().skip(info.replicas.len()) {
-                    layout.nodes[find_node_index(map, node_id)].incoming_count += 1;
+                    layout.nodes[find_node_index(map, node_id)].add_incoming_replica(&layout.groups[group_index]);
                 }
             }
         }
@@ -159,7 +172,7 @@ impl<'a> Layout<'a> {
         self.remove_from_nodes(group_index);
         let group = &mut self.groups[group_index];
         let joining_nodes = || members.iter().filter(|index| !group.members.contains(index));
-        joining_nodes().for_each(|&index| self.nodes[index].incoming_count += 1);
+        joining_nodes().for_each(|&index| self.nodes[index].add_incoming_replica(group));
         self.move_count += joining_nodes().count();
         let desired: Vec<NodeId> = members.iter().map(|&index| self.nodes[index].info.node_id).collect();
         tracing::info!(shard_id = %group.info.shard_id, from = ?group.info.replicas, to = ?desired, "placing a shard");
@@ -187,6 +200,18 @@ impl<'a> Layout<'a> {
             if let Some(load) = group.report.and_then(|report| report.load) {
                 group.weight = group.range_share.midpoint(load as f64 / total_load);
             }
+        }
+    }
+
+    /// A shard without a report is assumed to have the mean size per hash of the others.
+    fn estimate_group_sizes(&mut self) {
+        let sizes = self.groups.iter().filter_map(|group| Some((group.report?.stored_bytes as f64, group.range_share)));
+        let (known_bytes, known_share) =
+            sizes.fold((0.0, f64::MIN_POSITIVE), |sum, (bytes, share)| (sum.0 + bytes, sum.1 + share));
+        for group in &mut self.groups {
+            let estimated_bytes = (known_bytes / known_share * group.range_share) as u64;
+            group.required_bytes =
+                group.report.map_or(estimated_bytes, |report| report.stored_bytes).saturating_mul(SPACE_FACTOR);
         }
     }
 
@@ -219,11 +244,25 @@ impl<'a> Layout<'a> {
 impl NodeLoad<'_> {
     /// Whether the node can hold more replicas, now or after its current moves.
     pub fn accepts_replicas(&self) -> bool {
-        self.info.is_active() && self.is_available && !self.is_disk_low
+        self.info.is_active() && self.is_available && !self.is_disk_low && !self.is_evicted
     }
 
     pub fn can_receive_now(&self) -> bool {
         self.accepts_replicas() && self.incoming_count < MAX_INCOMING_COUNT
+    }
+
+    pub fn has_space_for(&self, group: &Group) -> bool {
+        group.required_bytes <= self.spare_bytes
+    }
+
+    /// Returns the fraction of its spare disk space that a replica of `group` would take.
+    pub fn compute_space_share(&self, group: &Group) -> f64 {
+        group.required_bytes as f64 / self.spare_bytes.max(1) as f64
+    }
+
+    fn add_incoming_replica(&mut self, group: &Group) {
+        self.incoming_count += 1;
+        self.spare_bytes = self.spare_bytes.saturating_sub(group.required_bytes);
     }
 }
 

@@ -17,6 +17,7 @@ use crate::{ClusterMap, MapDelta, ShardReport};
 pub fn plan_changes(map: &ClusterMap, liveness: &Liveness, reports: &BTreeMap<ShardId, ShardReport>) -> MapDelta {
     let mut layout = Layout::new(map, liveness, reports);
     repair::replace_unwanted_replicas(&mut layout);
+    repair::replace_evicted_replicas(&mut layout);
     if map.policy.is_balancing_enabled {
         repair::separate_replicas(&mut layout);
         // Splitting first keeps the moves small.

@@ -1,4 +1,4 @@
-//! Moves that safety or the operator requires: off dead and draining nodes, and into distinct failure domains.
+//! Moves that safety or the operator requires: off dead, draining and evicted nodes, and into distinct failure domains.
 
 use super::layout::{Layout, NodeLoad, find_node_index};
 use crate::{CONTROLLER_SHARD_ID, NodeState, REPLICA_COUNT};
@@ -12,7 +12,7 @@ const NEW_PEER_COST: f64 = 0.5;
 /// Replaces one dead or draining member of each group that has one, and resizes the controller's group.
 pub fn replace_unwanted_replicas(layout: &mut Layout) {
     let dead_count = layout.map.list_members().filter(|node| node.is_dead && node.state == NodeState::Active).count();
-    let replaces_dead_nodes = dead_count <= (layout.map.list_members().count() / NODES_PER_DEAD_NODE).max(1);
+    let replaces_dead_nodes = dead_count <= compute_max_failed_count(layout);
     // The controller goes first, since it performs the other repairs.
     for group_index in (0..layout.groups.len()).rev() {
         let group = &layout.groups[group_index];
@@ -21,11 +21,11 @@ pub fn replace_unwanted_replicas(layout: &mut Layout) {
         }
         let is_joining = |member: usize| !group.info.replicas.contains(&layout.nodes[member].info.node_id);
         let is_unwanted = |&member: &usize| {
-            let NodeLoad { info, is_available, .. } = layout.nodes[member];
+            let NodeLoad { info, is_available, is_evicted, is_disk_low, .. } = layout.nodes[member];
             let is_draining = info.state != NodeState::Active;
             // A move to a draining node finishes first. Cancelling it could alternate with the reverse move forever.
             if is_joining(member) {
-                info.is_dead || (is_draining && !is_available)
+                info.is_dead || is_disk_low || is_evicted || (is_draining && !is_available)
             } else {
                 is_draining || (info.is_dead && replaces_dead_nodes)
             }
@@ -49,6 +49,33 @@ pub fn replace_unwanted_replicas(layout: &mut Layout) {
     }
 }
 
+/// Replaces one member of each group whose node has stayed unfit, if a fit node has space and is as safe a location.
+///
+/// Many slow nodes suggest a common cause, to which moves would add load. Many full ones are limited by the free space.
+pub fn replace_evicted_replicas(layout: &mut Layout) {
+    let is_failed = |node: &&NodeLoad| {
+        node.info.state == NodeState::Active && (node.info.is_dead || (node.is_evicted && !node.is_disk_low))
+    };
+    let replaces_slow_nodes = layout.nodes.iter().filter(is_failed).count() <= compute_max_failed_count(layout);
+    for group_index in (0..layout.groups.len()).rev() {
+        let group = &layout.groups[group_index];
+        let evicted_members = group.members.iter().copied().filter(|&member| {
+            layout.nodes[member].is_evicted && (layout.nodes[member].is_disk_low || replaces_slow_nodes)
+        });
+        let Some(member) = evicted_members.max_by_key(|&member| layout.nodes[member].is_disk_low) else { continue };
+        let other_members = group.list_other_members(member);
+        if group.info.is_settled()
+            && !group.is_planned
+            && layout.has_quorum(group_index)
+            && let Some(receiver) = select_receiver(layout, group_index, &other_members)
+            && layout.nodes[receiver].is_fit
+            && layout.count_conflicts(receiver, &other_members) <= layout.count_conflicts(member, &other_members)
+        {
+            layout.set_members(group_index, layout.groups[group_index].replace_member(member, receiver));
+        }
+    }
+}
+
 /// Moves a replica that shares a machine or a zone with another one of its group, if some node shares fewer.
 pub fn separate_replicas(layout: &mut Layout) {
     let min_conflicts = find_min_conflicts(layout);
@@ -68,6 +95,10 @@ pub fn separate_replicas(layout: &mut Layout) {
             layout.set_members(group_index, layout.groups[group_index].replace_member(member, receiver));
         }
     }
+}
+
+fn compute_max_failed_count(layout: &Layout) -> usize {
+    (layout.map.list_members().count() / NODES_PER_DEAD_NODE).max(1)
 }
 
 /// Gives the position of the joining `member` back to a voter that was to leave. The next plan chooses again.
@@ -98,7 +129,8 @@ fn resize_group(layout: &mut Layout, group_index: usize) {
     }
 }
 
-/// Returns the best node to join `other_members`: the safest, then one within the peer limit, then the least loaded.
+/// Returns the best node with space to join `other_members`: the safest, then a fit one, then one within the peer limit,
+/// then the least loaded. A lack of spare disk space raises a node's load by up to a factor of 2.
 ///
 /// Returns `None` while all of the safest nodes are busy, since a move to another one would have to be repeated.
 fn select_receiver(layout: &mut Layout, group_index: usize, other_members: &[usize]) -> Option<usize> {
@@ -110,11 +142,22 @@ fn select_receiver(layout: &mut Layout, group_index: usize, other_members: &[usi
         let rank_node = |index: usize| {
             let node = &layout.nodes[index];
             let (new_peer_count, exceeds_peer_limit) = layout.count_new_peers(index, other_members);
-            let cost = node.weight + new_peer_count as f64 * NEW_PEER_COST * group.weight;
-            ((layout.count_conflicts(index, other_members), !node.can_receive_now(), exceeds_peer_limit), cost, index)
+            let weight = node.weight + (1.0 + new_peer_count as f64 * NEW_PEER_COST) * group.weight;
+            let cost = weight * (1.0 + node.compute_space_share(group));
+            (
+                (
+                    layout.count_conflicts(index, other_members),
+                    !node.is_fit,
+                    !node.can_receive_now(),
+                    exceeds_peer_limit,
+                ),
+                cost,
+                index,
+            )
         };
         let candidates = (0..layout.nodes.len())
-            .filter(|index| layout.nodes[*index].accepts_replicas() && !group.members.contains(index));
+            .filter(|index| layout.nodes[*index].accepts_replicas() && !group.members.contains(index))
+            .filter(|&index| layout.nodes[index].has_space_for(group));
         let best =
             candidates.map(rank_node).min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
         best.map(|(_, _, index)| index).filter(|&index| layout.nodes[index].can_receive_now())

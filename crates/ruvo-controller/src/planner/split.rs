@@ -37,7 +37,10 @@ pub fn split_shards(layout: &mut Layout) -> bool {
     let mut busy_leaders: BTreeSet<usize> = splitting_groups.map(|group| group.members[0]).collect();
     let mut is_waiting = false;
     for group_index in group_indexes {
-        if !layout.is_healthy(group_index) || layout.groups[group_index].report.is_some_and(|it| it.has_large_backlog) {
+        // A split needs a checkpoint, and its child refuses sends until it has confirmed a quorum with space.
+        let has_low_disk = layout.groups[group_index].members.iter().any(|&member| layout.nodes[member].is_disk_low);
+        let has_large_backlog = layout.groups[group_index].report.is_some_and(|report| report.has_large_backlog);
+        if has_low_disk || has_large_backlog || !layout.is_healthy(group_index) {
             continue;
         }
         is_waiting = true;

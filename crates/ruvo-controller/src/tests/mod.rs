@@ -1,5 +1,6 @@
 //! Runs the controller against a model of the nodes, in which every move and split takes one round.
 
+mod eviction;
 mod gossip;
 mod planning;
 mod progress;
@@ -7,7 +8,7 @@ mod progress;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::{ClusterId, NodeId, Now, ShardId};
+use ruvo_protocol::{ClusterId, NodeId, Now, ShardId, WithdrawalReason};
 
 use crate::*;
 
@@ -30,6 +31,9 @@ struct Model {
     controller: Controller,
     now: Instant,
     stopped_nodes: BTreeSet<NodeId>,
+    slow_nodes: BTreeSet<NodeId>,
+    /// The bytes that replicas may use on each node. Other nodes report none.
+    disk_capacities: BTreeMap<NodeId, u64>,
     /// The events per second at single hashes.
     loads: Vec<(u64, u64)>,
     /// The bytes of the whole hash space.
@@ -51,12 +55,14 @@ impl Model {
             0,
             Now { instant: now, wall_time_ms: 0 },
         );
-        let (stopped_nodes, loads, moved_shards) = Default::default();
+        let (stopped_nodes, slow_nodes, disk_capacities, loads, moved_shards) = Default::default();
         Self {
             map,
             controller,
             now,
             stopped_nodes,
+            slow_nodes,
+            disk_capacities,
             loads,
             stored_bytes: 0,
             has_large_backlogs: false,
@@ -87,7 +93,8 @@ impl Model {
         self.now += ROUND_DURATION;
         let running_nodes =
             self.map.list_members().map(|node| node.node_id).filter(|id| !self.stopped_nodes.contains(id));
-        let mut reports: BTreeMap<_, _> = running_nodes.map(|node_id| (node_id, NodeReport::default())).collect();
+        let mut reports: BTreeMap<_, _> =
+            running_nodes.map(|node_id| (node_id, self.build_node_report(node_id))).collect();
         for group in self.map.list_groups() {
             let is_running = |node_id: &NodeId| !self.stopped_nodes.contains(node_id);
             let Some(leader) = group.replicas.iter().copied().find(is_running) else { continue };
@@ -113,12 +120,35 @@ impl Model {
                 children: Vec::new(),
                 load: Some(self.loads.iter().filter(|(hash, _)| range.contains(*hash)).map(|(_, load)| load).sum())
                     .filter(|_| !self.moved_shards.contains(&group.shard_id)),
-                stored_bytes: ((u128::from(range.last - range.first) * u128::from(self.stored_bytes)) >> 64) as u64,
+                stored_bytes: self.compute_stored_bytes(group),
             });
         }
         reports.into_iter().for_each(|(id, report)| self.controller.handle_report(id, 0, report, &mut Vec::new()));
         self.controller.handle_timeout(self.now, &mut Vec::new());
         self.commit_changes()
+    }
+
+    fn build_node_report(&self, node_id: NodeId) -> NodeReport {
+        let shards = self
+            .map
+            .shards
+            .iter()
+            .filter(|shard| shard.replicas.contains(&node_id) || shard.get_desired_replicas().contains(&node_id));
+        let count_used_bytes = || shards.clone().map(|shard| self.compute_stored_bytes(shard)).sum::<u64>();
+        let capacity = self.disk_capacities.get(&node_id);
+        NodeReport {
+            is_disk_low: capacity.is_some_and(|&capacity| count_used_bytes() > capacity),
+            spare_disk_bytes: capacity.map(|capacity| capacity.saturating_sub(count_used_bytes())),
+            // A node without replicas has no peers with which to compare itself.
+            withdrawal_reason: (self.slow_nodes.contains(&node_id) && shards.clone().next().is_some())
+                .then_some(WithdrawalReason::SlowDisk),
+            ..NodeReport::default()
+        }
+    }
+
+    fn compute_stored_bytes(&self, group: &ShardInfo) -> u64 {
+        let range = self.map.find_group_range(group);
+        ((u128::from(range.last - range.first) * u128::from(self.stored_bytes)) >> 64) as u64
     }
 
     fn commit_changes(&mut self) -> bool {

@@ -6,7 +6,7 @@ use ruvo_protocol::{HashRange, ShardId};
 use super::*;
 
 impl Model {
-    fn add_nodes(&mut self, node_count: u32, nodes_per_machine: u32) {
+    pub(super) fn add_nodes(&mut self, node_count: u32, nodes_per_machine: u32) {
         let first_index = self.map.nodes.len() as u32;
         let nodes = (first_index..node_count).map(|index| build_node(index, 3, nodes_per_machine)).collect();
         self.run_command(Command::AddNodes { nodes }).unwrap();
@@ -39,7 +39,7 @@ impl Model {
         BTreeSet::from_iter(pairs).into_iter().map(|pair| pair[0]).counts().into_values().max().unwrap()
     }
 
-    fn assert_separated(&self, zone_count: usize) {
+    pub(super) fn assert_separated(&self, zone_count: usize) {
         for group in self.map.list_groups() {
             let nodes = || group.replicas.iter().map(|&node_id| self.map.find_node(node_id).unwrap());
             assert!(group.is_settled() && nodes().all(NodeInfo::is_active), "{group:?}");

@@ -52,6 +52,7 @@ impl ControlView<'_> {
                 .map(|(id, _)| id)
                 .collect(),
             is_disk_low: self.shards.get_node_disk_level(self.context.node_id) != DiskLevel::Normal,
+            spare_disk_bytes: self.shards.spare_disk_bytes(),
             withdrawal_reason: self.context.replication.get_withdrawal_reason(self.context.node_id),
         }
     }

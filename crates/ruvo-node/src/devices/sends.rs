@@ -142,7 +142,7 @@ impl DevicesView<'_> {
         let (replica, load) = (self.shards.get_replica(shard_id), &mut self.state.registry.get_mut(shard_id).send_load);
         let admission = if let Some(refusal) = budget_refusal {
             Err(refusal)
-        } else if self.shards.get_shard_disk_level(shard_id) == DiskLevel::Normal {
+        } else if self.shards.get_shard_disk_level(shard_id, self.context) == DiskLevel::Normal {
             let recipients = Recipients::new(&command.recipients);
             admit_send(load, replica.shard().outbox(), recipients, unaccepted_count, self.context.now.instant).and_then(
                 |()| {

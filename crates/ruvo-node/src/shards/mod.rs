@@ -46,6 +46,7 @@ pub struct Shards {
     is_apply_paused: bool,
     /// The nodes whose disks are not at the normal level: this one and its replication peers.
     disk_levels: BTreeMap<NodeId, DiskLevel>,
+    spare_disk_bytes: Option<u64>,
     /// The retention that each replication peer last reported, with feature version 1.
     peer_retentions: BTreeMap<NodeId, Duration>,
     /// The first hash of each row of the map, shared by the replicas' outboxes.
@@ -74,6 +75,7 @@ impl Shards {
             replicas: BTreeMap::new(),
             is_apply_paused: false,
             disk_levels: BTreeMap::new(),
+            spare_disk_bytes: None,
             peer_retentions: BTreeMap::new(),
             first_hashes: Arc::new([0]),
             forward_answer_time: Duration::ZERO,

@@ -78,7 +78,7 @@ fn register_gauges(registry: &mut Registry, status: &RelayStatus) {
     });
     let gauges = [
         ("ready", "1 if /readyz succeeds", status.describe_unreadiness().is_none().into()),
-        ("disk_low", "1 if the node's shards refuse sends for lack of disk space", node.is_disk_low.into()),
+        ("disk_low", "1 if the disk lacks space, so shards that need this node refuse sends", node.is_disk_low.into()),
         ("disk_stalled", "1 if the disk does not complete a write", status.disk_stall.is_some().into()),
         (
             "history_conflict",
@@ -155,6 +155,9 @@ fn register_shard_gauges(registry: &mut Registry, shards: &[&ShardStatus], is_di
         (shard.is_available() && !is_disk_stalled).into()
     });
     register("shard_withdrawn", "1 if the shard continues without this replica", &|shard| shard.is_withdrawn.into());
+    register("shard_suspended", "1 if the replica stores nothing because the disk is full", &|shard| {
+        shard.replica.is_suspended.into()
+    });
     register("shard_quorum", "The replicas that the shard needs", &|shard| shard.voters.len() as i64 / 2 + 1);
     register("shard_waiting", "1 if its recovery waits for another node or an operator", &|shard| {
         (shard.replica.waiting_for.is_some() || shard.replica.recovery_wait_reason.is_some()).into()

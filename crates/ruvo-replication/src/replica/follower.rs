@@ -25,6 +25,7 @@ impl Replica {
             if !self.follow_leader(from, term, context)
                 || self.snapshot_receiver.is_installing()
                 || context.is_wal_overloaded()
+                || self.suspension.is_active
             {
                 return;
             }
@@ -54,6 +55,7 @@ impl Replica {
                 return;
             }
             self.replicated_index = heartbeat.replicated_index;
+            self.suspension.quorum_space = heartbeat.quorum_space();
             self.lacks_fit_quorum = heartbeat.lacks_fit_quorum;
             self.unresponsive_nodes = heartbeat.unresponsive_nodes;
             self.unresponsive_nodes.retain(|&id| id != context.node_id.0);
@@ -74,6 +76,7 @@ impl Replica {
                 && !context.is_wal_overloaded()
                 && !self.is_withdrawn(self.node_id(), context),
             needs_commit_notification: self.needs_commit_notification,
+            is_suspended: self.suspension.is_active,
         })
     }
 

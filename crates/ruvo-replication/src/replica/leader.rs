@@ -64,6 +64,7 @@ pub(super) struct Follower {
     stable_ticks: u32,
     can_lead: bool,
     pub needs_commit_notification: bool,
+    pub is_suspended: bool,
     sent_commit_index: u64,
     is_wal_read_running: bool,
 }
@@ -119,6 +120,9 @@ impl Replica {
             let candidates =
                 list_candidates().filter(|&(node, follower)| follower.can_take_over() && context.is_fit(node));
             candidates.min_by_key(|(_, follower)| follower.stable_ticks == 0)
+        } else if !context.has_disk_space(self.node_id()) && self.has_quorum_with_space() {
+            // The shard accepts sends, so even a slow node is a better leader.
+            list_candidates().find(|&(node, follower)| follower.can_take_over() && context.has_disk_space(node))
         } else if leadership.overloaded_ticks >= STABLE_TICKS {
             list_candidates().find(|(_, follower)| follower.stable_ticks >= STABLE_TICKS)
         } else if self.count_snapshot_restarts().is_some() || active.list_next_voters().next().is_some() {
@@ -195,7 +199,8 @@ impl Replica {
             let is_stable = follower.can_take_over() && matched_index >= follower.required_index;
             let sent_index = if follower.is_deferred { follower.requested_index.max(matched_index) } else { u64::MAX };
             follower.required_index = follower.required_index.max(commit_index.min(sent_index));
-            follower.is_rebuilding &= !is_stable && follower.silent_ticks < IDLE_TIMEOUT_TICKS;
+            follower.is_rebuilding &=
+                !is_stable && follower.silent_ticks < IDLE_TIMEOUT_TICKS && !follower.is_suspended;
             follower.snapshot_restart_count *= u32::from(follower.is_rebuilding);
             follower.stable_ticks = if is_stable { follower.stable_ticks.saturating_add(1) } else { 0 };
         }
@@ -220,6 +225,7 @@ impl Replica {
         }
         self.replicated_index = self.raft.find_replicated_index();
         self.update_withdrawals(context);
+        self.update_quorum_space(context);
         self.run_transition(Transition::Tick, context);
         self.notify_deferred_followers(context);
         self.tick_outgoing_snapshots(context);
@@ -258,6 +264,7 @@ impl Replica {
         let Some(follower) = self.find_follower(from) else { return };
         follower.silent_ticks = 0;
         follower.can_lead = response.can_lead;
+        follower.is_suspended = response.is_suspended;
         follower.needs_commit_notification = response.needs_commit_notification;
         let message = build_raft_message(MessageType::MsgHeartbeatResponse, from, self.raft.term());
         self.step_raft(Message { context: response.read_context, ..message }, context);
@@ -305,6 +312,7 @@ impl Replica {
             }
             if self.needs_wal_read(progress)
                 && !progress.is_paused()
+                && !follower.is_suspended
                 && progress.ins.count() < MAX_INFLIGHT_WAL_APPENDS
                 && !std::mem::replace(&mut follower.is_wal_read_running, true)
             {

@@ -19,6 +19,7 @@ mod snapshot_receiver;
 mod snapshot_sender;
 mod split;
 mod survey;
+mod suspension;
 mod withdrawal;
 
 use std::collections::VecDeque;
@@ -41,6 +42,7 @@ use self::read_index::ReadQueue;
 use self::recovery::Recovery;
 use self::restart_check::RestartCheck;
 use self::snapshot_receiver::SnapshotReceiver;
+use self::suspension::Suspension;
 use crate::configuration::Split;
 use crate::context::Context;
 use crate::event::{Completion, ReplicaCompletion};
@@ -101,6 +103,7 @@ pub(crate) struct Replica {
     restart_check: Option<RestartCheck>,
     preservation: Preservation,
     snapshot_receiver: SnapshotReceiver,
+    suspension: Suspension,
     /// The term, the leader and `is_current` of the last [`Event::StatusChanged`].
     reported_status: Option<(u64, Option<NodeId>, bool)>,
 }
@@ -147,6 +150,7 @@ impl Replica {
             restart_check: None,
             preservation: Preservation::default(),
             snapshot_receiver: SnapshotReceiver::default(),
+            suspension: Suspension::default(),
             reported_status: None,
         };
         replica.load_state(record, context);
@@ -183,6 +187,8 @@ impl Replica {
             is_current: self.is_current(),
             condition: self.recovery.condition,
             is_receiving_snapshot: self.snapshot_receiver.is_receiving(),
+            is_suspended: self.suspension.is_active,
+            has_quorum_with_space: self.has_quorum_with_space(),
             is_commit_stalled: self.commit_wait.1 >= COMMIT_STALL_TICKS,
             last_index: self.log().last_index(),
             commit_index: self.commit_index(),
@@ -252,6 +258,7 @@ impl Replica {
             Body::CommitNotification(position) => self.raft.commit_if_present(position),
             Body::TimeoutNow(()) => self.handle_timeout_now(context),
             Body::ReadIndexResponse(response) => self.confirm_read_batch(response.batch_id, response.index, context),
+            Body::SnapshotOffer(_) | Body::SnapshotChunk(_) if self.suspension.is_active => {}
             Body::SnapshotOffer(offer) => self.handle_snapshot_offer(offer, context),
             Body::SnapshotChunk(chunk) => self.handle_snapshot_chunk(*chunk, context),
         }
@@ -301,6 +308,7 @@ impl Replica {
         let (index, ticks) = self.commit_wait;
         let is_waiting = index == self.commit_index() && index < self.log().last_index();
         self.commit_wait = (self.commit_index(), if is_waiting { ticks.saturating_add(1) } else { 0 });
+        self.tick_suspension(context);
         self.tick_restart_check(context);
         self.tick_recovery(context);
         self.announce_forced_recovery(context);
@@ -394,6 +402,7 @@ impl Replica {
             && self.reads.is_state_verified
             && self.has_current_epoch()
             && !self.snapshot_receiver.is_receiving()
+            && !self.suspension.is_active
     }
 
     /// Sends a message that promises nothing about the disk.

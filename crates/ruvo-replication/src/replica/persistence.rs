@@ -204,7 +204,10 @@ impl Replica {
         let factor = if restart_count.is_some() { REBUILD_RETENTION_FACTOR } else { 1 };
         // The other shards fill the WAL too, so without more of it, each transfer would end as the last one did.
         let wal_factor = factor << restart_count.unwrap_or(0).min(MAX_RETENTION_DOUBLING_COUNT);
-        let max_wal_bytes = options.max_retained_wal_bytes.saturating_mul(wal_factor as u64);
+        // The entries that a suspended replica lacks must not fill this disk too.
+        let space_limit =
+            if context.has_disk_space(context.node_id) { u64::MAX } else { options.checkpoint_distance_bytes };
+        let max_wal_bytes = options.max_retained_wal_bytes.min(space_limit).saturating_mul(wal_factor as u64);
         let max_entry_count = options.max_retained_entry_count.saturating_mul(factor);
         let mut index = log.find_last_old_index(|record| is_older_than(record, max_wal_bytes));
         if budgets.retained_entry_count > max_entry_count {

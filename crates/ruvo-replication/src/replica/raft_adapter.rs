@@ -59,6 +59,7 @@ impl Replica {
                 commit_index: message.commit,
                 replicated_index: self.replicated_index,
                 read_context: message.context,
+                quorum_space: self.suspension.quorum_space.into(),
                 lacks_fit_quorum: self.lacks_fit_quorum,
                 unresponsive_nodes: self.unresponsive_nodes.clone(),
                 commit_term_distance: (self.log().base().index.max(1)..=self.log().last_index())

@@ -39,7 +39,7 @@ impl Replica {
                 snapshot.idle_ticks += 1;
                 snapshot.idle_ticks > IDLE_TIMEOUT_TICKS || matched_index > snapshot.initial_matched_index
             });
-            if !follower.is_responsive() {
+            if !follower.is_responsive() || follower.is_suspended {
                 continue;
             }
             if let Some(offer) = follower.snapshot.as_ref().map(|snapshot| snapshot.offer) {

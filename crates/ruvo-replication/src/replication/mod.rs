@@ -81,6 +81,7 @@ impl Replication {
             is_shutting_down: false,
             feature_version: FEATURE_VERSION,
             is_disk_behind: false,
+            is_disk_full: false,
             peers: Peers::default(),
             fitness: Default::default(),
             wal_latency: Default::default(),

@@ -24,6 +24,17 @@ impl Replication {
         self.context.peers.set_own_fitness(self.context.fitness.build_report());
     }
 
+    /// While `is_disk_full`, each follower stores no entries or snapshots unless its quorum needs it. The node must also be
+    /// unfit for [`WithdrawalReason::FullDisk`].
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        self.context.is_disk_full = is_disk_full;
+    }
+
+    /// Whether `shard` commits without the nodes that are unfit for [`WithdrawalReason::FullDisk`].
+    pub fn has_quorum_with_space(&self, shard: ShardId) -> bool {
+        self.replicas[&shard].has_quorum_with_space()
+    }
+
     /// Records that a timer of the event loop ran `timer_delay` late, and that the loop has used `cpu_time` since the
     /// last call. A delay that the CPU time does not explain is a stall.
     pub fn record_timer_delay(&mut self, timer_delay: Duration, cpu_time: Duration) {

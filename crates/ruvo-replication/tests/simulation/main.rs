@@ -15,4 +15,5 @@ mod process;
 mod random_faults;
 mod scenarios;
 mod splits;
+mod suspension;
 mod withdrawal;

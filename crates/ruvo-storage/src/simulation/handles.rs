@@ -185,7 +185,7 @@ impl Directory for SimulatedDirectory {
     }
 
     /// Fails, since nothing else runs that could free space.
-    fn wait_for_space(&self, _required_bytes: u64) -> Result<()> {
+    fn wait_for_space(&self, _required_bytes: u64, _is_cancelled: &dyn Fn() -> bool) -> Result<()> {
         Err(create_error(ErrorKind::StorageFull))
     }
 }

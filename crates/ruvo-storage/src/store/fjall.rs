@@ -121,12 +121,15 @@ impl FjallStore {
             } else if self.keyspace.sealed_memtable_count() >= MAX_SEALED_MEMTABLE_COUNT
                 || self.compaction_thread.is_lagging()
             {
+                // Fails if a flush has poisoned the database, after which the wait would not end. While the disk is
+                // full, a restart would only repeat that flush.
+                self.database
+                    .persist(PersistMode::Buffer)
+                    .map_err(|error| convert_error("write", &self.path, error))?;
                 BACKGROUND_POLL_INTERVAL
             } else {
                 return Ok(());
             };
-            // Fails if a flush has poisoned the database, after which the wait would not end.
-            self.database.persist(PersistMode::Buffer).map_err(|error| convert_error("write", &self.path, error))?;
             std::thread::sleep(delay);
         }
     }

@@ -91,7 +91,13 @@ impl Wal {
         record::encode_record(&mut buffer, self.salt, position, counts, parts);
         let length = buffer.len();
         buffer.pad();
-        tail.segment.file.write_direct(block_offset, buffer.as_slice())?;
+        // A record that is longer than a whole segment extends it.
+        while let Err(error) = tail.segment.file.write_direct(block_offset, buffer.as_slice()) {
+            if !error.is_disk_full() {
+                return Err(error);
+            }
+            self.state.data_directory.wait_for_space(buffer.len() as u64, &|| false)?;
+        }
         tail.segment.file.sync()?;
         self.state.count_write(|counts| counts.wal_record_count += 1)?;
 

@@ -79,6 +79,7 @@ impl SegmentPool {
     }
 
     /// Removes the next segment from the pool. It is created now only if the background preparation lags.
+    /// On a full disk without a reserve, it waits for space or for a recycled segment.
     pub fn take_segment(&self) -> Result<Segment> {
         loop {
             if let Some(segment) = self.spare_segments.lock().pop_front() {
@@ -86,6 +87,10 @@ impl SegmentPool {
             }
             match self.prepare_segment() {
                 Err(error) if error.is_disk_full() && self.convert_reserve()? => {}
+                Err(error) if error.is_disk_full() => {
+                    let length = self.allocator.lock().next_length;
+                    self.directory.wait_for_space(length, &|| !self.spare_segments.lock().is_empty())?;
+                }
                 result => result?,
             }
         }

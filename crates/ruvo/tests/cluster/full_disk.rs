@@ -1,4 +1,4 @@
-//! A full disk refuses sends, keeps delivering and trimming, and recovers when space returns.
+//! Shards continue without one full disk. With more, they refuse sends, keep delivering and trimming, and recover with the space.
 
 use std::io::Write;
 use std::path::Path;
@@ -57,6 +57,52 @@ fn is_refused_for_disk_space(device: &Device) -> bool {
     device.deferrals.iter().any(|error| error.code() == ErrorCode::DiskFull)
 }
 
+fn fill_disk(filler_path: &Path) {
+    let mut filler = std::fs::File::options().create(true).append(true).open(filler_path).unwrap();
+    while filler.write_all(&[1; 4096]).is_ok() {}
+}
+
+#[tokio::test]
+async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
+    let Some(cluster) = start_cluster_on_tmpfs("1500m") else { return };
+    let mut conversation = Conversation::create(&cluster).await;
+    let node = &cluster.nodes()[0];
+    node.kill().unwrap();
+    let script = r#"mv "$1" "$1.old" && mkdir "$1" && mount -t tmpfs -o size=256m tmpfs "$1" &&
+        cp -a --sparse=never "$1.old/." "$1""#;
+    assert!(Command::new("sh").args(["-c", script, "sh"]).arg(node.data_directory()).status().unwrap().success());
+    cluster.start_stopped_nodes();
+    conversation.send_messages(100).await;
+
+    let filler_path = node.data_directory().join("filler");
+    let count_suspended_replicas =
+        || cluster.get_node_state(0).map(|node| node.shards.iter().filter(|shard| shard.replica.is_suspended).count());
+    let shard_count = cluster.list_shard_ids().len();
+    conversation.sender.body_bytes = 50_000;
+    // Without the reserve, the sends before the suspension exhaust the WAL.
+    std::fs::remove_file(node.data_directory().join("reserve")).unwrap();
+    for restarts in [false, true] {
+        fill_disk(&filler_path);
+        if restarts {
+            node.kill().unwrap();
+            node.start().unwrap();
+        }
+        conversation.send_messages(100).await;
+        wait_until("the suspension", || count_suspended_replicas() == Some(shard_count));
+        conversation.send_messages(100).await;
+        conversation.assert_delivered().await;
+    }
+    assert!(!is_refused_for_disk_space(&conversation.sender));
+
+    std::fs::remove_file(filler_path).unwrap();
+    wait_until("the catch-up", || cluster.get_node_state(0).is_some_and(|node| node.ready && !node.is_disk_low));
+    cluster.nodes()[1].kill().unwrap();
+    conversation.send_messages(10).await;
+    conversation.assert_delivered().await;
+    cluster.start_stopped_nodes();
+    check_and_remove_nodes(&cluster);
+}
+
 #[tokio::test]
 async fn disk_that_another_program_fills_delivers_and_then_recovers() {
     let Some(cluster) = start_cluster_on_tmpfs("256m") else { return };
@@ -64,9 +110,7 @@ async fn disk_that_another_program_fills_delivers_and_then_recovers() {
     conversation.send_messages(2000).await;
 
     let filler_path = cluster.directory().join("filler");
-    let mut filler = std::fs::File::create(&filler_path).unwrap();
-    while filler.write_all(&[1; 4096]).is_ok() {}
-    drop(filler);
+    fill_disk(&filler_path);
     wait_until("the disk level", || {
         (0..3).all(|index| cluster.get_node_state(index).is_some_and(|node| node.is_disk_low))
     });

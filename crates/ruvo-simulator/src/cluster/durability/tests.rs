@@ -16,6 +16,8 @@ fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, lea
         is_current: true,
         condition: ReplicaCondition::Intact,
         is_receiving_snapshot: false,
+        is_suspended: false,
+        has_quorum_with_space: false,
         is_commit_stalled: false,
         last_index,
         commit_index: last_index.min(COMMIT_INDEX),

@@ -158,7 +158,9 @@ impl ValueWriter {
         loop {
             match self.try_write_blocks() {
                 // Nothing refers to these blocks yet, so the write can be repeated.
-                Err(error) if error.is_disk_full() => self.directory.wait_for_space(self.buffer.len() as u64)?,
+                Err(error) if error.is_disk_full() => {
+                    self.directory.wait_for_space(self.buffer.len() as u64, &|| false)?
+                }
                 result => return result,
             }
         }

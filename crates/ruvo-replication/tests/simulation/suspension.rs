@@ -1,0 +1,107 @@
+//! Replicas on full disks stop storing entries, unless their quorums need them.
+
+use ruvo_protocol::WithdrawalReason;
+use ruvo_replication::Options;
+
+use crate::cluster::Cluster;
+use crate::scenarios::{SHARD, count_committed, run_load, start_cluster};
+
+fn set_disk_full(cluster: &mut Cluster, node: usize, is_full: bool) {
+    cluster.update_node(node, |process, _| {
+        process.replication.set_external_withdrawal_reason(is_full.then_some(WithdrawalReason::FullDisk));
+        process.replication.set_disk_full(is_full);
+    });
+}
+
+fn set_reason(cluster: &mut Cluster, node: usize, reason: WithdrawalReason) {
+    cluster.update_node(node, |process, _| process.replication.set_external_withdrawal_reason(Some(reason)));
+}
+
+fn list_suspended_nodes(cluster: &Cluster) -> Vec<usize> {
+    (0..3).filter(|&node| cluster.get_status(node, SHARD).is_some_and(|status| status.is_suspended)).collect()
+}
+
+fn has_quorum_with_space(cluster: &Cluster) -> bool {
+    cluster.get_status(1, SHARD).unwrap().has_quorum_with_space
+}
+
+/// Returns a cluster whose first leader is suspended, and lacks entries.
+fn start_with_full_disk(seed: u64, options: Options) -> Cluster {
+    let mut cluster = start_cluster(seed, options);
+    set_disk_full(&mut cluster, 0, true);
+    for _ in 0..200 {
+        run_load(&mut cluster, 1);
+        assert!(has_quorum_with_space(&cluster));
+    }
+    assert_eq!(list_suspended_nodes(&cluster), [0]);
+    cluster
+}
+
+#[test]
+fn suspended_replica_writes_nothing_and_catches_up_from_the_log_or_a_snapshot() {
+    for (seed, max_retained_entry_count) in (0..10).zip([10, 1 << 20].into_iter().cycle()) {
+        let mut cluster = start_with_full_disk(
+            seed,
+            Options { max_retained_entry_count, checkpoint_distance_bytes: 64 << 10, ..Options::default() },
+        );
+        run_load(&mut cluster, 100);
+        let get_counters = |cluster: &Cluster| cluster.get_process(0).replication.counters();
+        let (counters, committed_count) = (get_counters(&cluster), count_committed(&cluster));
+        run_load(&mut cluster, 1_000);
+        assert!(count_committed(&cluster) > committed_count + 990);
+        assert_eq!(get_counters(&cluster).wal_append_count, counters.wal_append_count);
+        assert_eq!(get_counters(&cluster).installed_snapshot_count, counters.installed_snapshot_count);
+
+        set_disk_full(&mut cluster, 0, false);
+        cluster.run_until(5_000, |cluster| cluster.is_converged() && cluster.list_leaders(SHARD) == [0]);
+        let has_snapshot = get_counters(&cluster).installed_snapshot_count > counters.installed_snapshot_count;
+        assert_eq!(has_snapshot, max_retained_entry_count == 10);
+    }
+}
+
+#[test]
+fn suspended_replica_resumes_while_the_quorum_needs_it() {
+    for (seed, stopped_node) in (0..10).zip([1, 2].into_iter().cycle()) {
+        let mut cluster = start_with_full_disk(seed, Options::default());
+        cluster.stop_node(stopped_node, false);
+        let committed_count = count_committed(&cluster);
+        run_load(&mut cluster, 500);
+        assert_eq!(list_suspended_nodes(&cluster), [0; 0]);
+        assert!(count_committed(&cluster) > committed_count + 200);
+        assert!(!cluster.get_status(0, SHARD).unwrap().has_quorum_with_space);
+        cluster.start_node(stopped_node);
+        cluster.run_until(3_000, |cluster| list_suspended_nodes(cluster) == [0]);
+    }
+}
+
+#[test]
+fn disks_that_fill_together_suspend_nothing() {
+    for (seed, full_count) in (0..10).zip([2, 3].into_iter().cycle()) {
+        let mut cluster = start_cluster(seed, Options::default());
+        for node in 0..full_count {
+            set_disk_full(&mut cluster, node, true);
+            cluster.run_for(25);
+        }
+        run_load(&mut cluster, 400);
+        assert_eq!((list_suspended_nodes(&cluster), has_quorum_with_space(&cluster)), (vec![], false));
+        cluster.run_until(1_000, |cluster| cluster.is_converged());
+    }
+}
+
+#[test]
+fn second_low_disk_ends_the_quorum_with_space_but_not_the_suspension() {
+    let mut cluster = start_with_full_disk(0, Options::default());
+    set_reason(&mut cluster, 2, WithdrawalReason::FullDisk);
+    run_load(&mut cluster, 300);
+    assert_eq!((list_suspended_nodes(&cluster), has_quorum_with_space(&cluster)), (vec![0], false));
+}
+
+#[test]
+fn full_leader_is_suspended_beside_a_slow_node() {
+    let mut cluster = start_cluster(0, Options::default());
+    set_reason(&mut cluster, 2, WithdrawalReason::SlowDisk);
+    run_load(&mut cluster, 100);
+    set_disk_full(&mut cluster, 0, true);
+    run_load(&mut cluster, 300);
+    assert_eq!((list_suspended_nodes(&cluster), has_quorum_with_space(&cluster)), (vec![0], true));
+}
