@@ -26,6 +26,8 @@ const MAX_TICK_WEIGHT: Duration = Duration::from_millis(450);
 /// The slow times that withdraw a node. Its shards commit without its disk, so that is less urgent.
 const MAX_SLOW_CPU_TIME: Duration = Duration::from_secs(1);
 const MAX_SLOW_DISK_TIME: Duration = Duration::from_secs(2);
+/// Replaces it while the WAL is about to refuse entries, which stops the deliveries on this node.
+const MAX_SLOW_DISK_TIME_WITH_BACKLOG: Duration = Duration::from_millis(700);
 /// This much slow time starts the return delay again.
 const MAX_SLOW_TIME_WHILE_WITHDRAWN: Duration = Duration::from_millis(300);
 
@@ -39,6 +41,8 @@ const CPU_PROBE_DURATION: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Fitness {
     pub external_reason: Option<WithdrawalReason>,
+    /// Whether half of `max_unwritten_bytes` waits for the WAL.
+    pub has_wal_backlog: bool,
     withdrawal: Option<Withdrawal>,
     /// When the node last returned, and after which delay.
     last_return: Option<(Instant, Duration)>,
@@ -105,8 +109,11 @@ impl Fitness {
         let elapsed = self.last_tick.replace(now).map_or(Duration::ZERO, |last_tick| now - last_tick);
         let weight = elapsed.min(MAX_TICK_WEIGHT);
         let factor = if self.withdrawal.is_some() { HYSTERESIS_FACTOR } else { 1 };
+        // A node that is too slow to keep its connections open must not return for the lack of a comparison.
+        let default_median = self.withdrawal.is_some().then_some(Duration::ZERO);
         let exceeds_peers = |delay: Duration, min_delay: Duration, get_delay_ms: fn(&FitnessReport) -> u32| {
             compute_median(peer_reports.iter().map(get_delay_ms).collect())
+                .or(default_median)
                 .is_some_and(|median| delay * factor >= min_delay.max(median * MIN_PEER_RATIO))
         };
 
@@ -122,9 +129,11 @@ impl Fitness {
     }
 
     fn withdraw_if_slow(&mut self, now: Instant) {
+        let max_slow_disk_time =
+            if self.has_wal_backlog { MAX_SLOW_DISK_TIME_WITH_BACKLOG } else { MAX_SLOW_DISK_TIME };
         let reason = if self.cpu.slow_time >= MAX_SLOW_CPU_TIME {
             WithdrawalReason::SlowCpu
-        } else if self.disk.slow_time >= MAX_SLOW_DISK_TIME {
+        } else if self.disk.slow_time >= max_slow_disk_time {
             WithdrawalReason::SlowDisk
         } else {
             return;
@@ -207,6 +216,17 @@ mod tests {
             assert_eq!(run_tick(&mut fitness, timer_delay_ms, cpu_ms, 0), SLOW_CPU);
         }
         assert!((0..100).any(|_| run_tick(&mut fitness, 0, 1, 0).is_none()));
+    }
+
+    #[test]
+    fn stalling_node_without_connections_does_not_return() {
+        let mut fitness = Fitness::default();
+        throttle_until_withdrawn(&mut fitness);
+        for _ in 0..100 {
+            fitness.record_timer_delay(Duration::from_secs(2), Duration::ZERO);
+            fitness.tick(None, &[], fitness.last_tick.unwrap() + Duration::from_secs(2));
+        }
+        assert_eq!(fitness.reason(), SLOW_CPU);
     }
 
     #[test]

@@ -40,7 +40,7 @@ use self::shutdown::Drain;
 use self::standbys::Standbys;
 use self::traces::Traces;
 pub use self::traces::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
-use self::withdrawal::Withdrawals;
+use self::withdrawal::Withdrawal;
 use crate::context::Context;
 use crate::control::Control;
 use crate::effect::ConnectionId;
@@ -71,7 +71,7 @@ pub struct Devices {
     traces: Traces,
     is_shutting_down: bool,
     drain: Option<Drain>,
-    withdrawals: Withdrawals,
+    withdrawal: Option<Withdrawal>,
 }
 
 /// The operations on [`Devices`] that need the lower layers.
@@ -104,7 +104,7 @@ impl Devices {
             traces: Traces::new(),
             is_shutting_down: false,
             drain: None,
-            withdrawals: Withdrawals::default(),
+            withdrawal: None,
         }
     }
 

@@ -1,6 +1,5 @@
 //! Moves devices away from the withdrawn replicas of this node.
 
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::ShardId;
@@ -9,38 +8,44 @@ use ruvo_protocol::wire::Login;
 use super::DevicesView;
 use crate::effect::ConnectionId;
 
-/// 3,000 redirects per second, which the node's peers share.
-const REDIRECT_INTERVAL: Duration = Duration::from_micros(333);
+/// The redirects are spread over this time, since the logins delay the traffic of the other replicas.
+const REDIRECT_DURATION: Duration = Duration::from_millis(2_500);
+/// At most 3,000 redirects per second, which the node's peers share.
+const MIN_REDIRECT_INTERVAL: Duration = Duration::from_micros(333);
 /// A device with this many failed attempts has tried the other replicas, so a withdrawn one serves it.
 const MAX_REDIRECT_COUNT: u32 = 4;
 
-#[derive(Default)]
-pub struct Withdrawals {
-    /// The remaining connections of those that each replica had when it was withdrawn.
-    connection_ids: BTreeMap<ShardId, Vec<ConnectionId>>,
-    last_tick_at: Option<Instant>,
+/// The replicas that are withdrawn, and the remaining connections of those that they had when that set last changed.
+pub struct Withdrawal {
+    shard_ids: Vec<ShardId>,
+    connection_ids: Vec<ConnectionId>,
+    interval: Duration,
+    next_redirect_at: Instant,
 }
 
 impl DevicesView<'_> {
-    /// The rate applies to the elapsed time, so a node whose ticks are late redirects more in each.
+    /// A node whose ticks are late redirects more devices in each.
     pub fn redirect_from_withdrawn_replicas(&mut self) {
-        let now = self.context.now.instant;
-        let mut withdrawals = std::mem::take(&mut self.state.withdrawals);
-        let elapsed = now - withdrawals.last_tick_at.replace(now).unwrap_or(now);
-        withdrawals.connection_ids.retain(|&shard_id, _| self.is_replica_withdrawn(shard_id));
-        for (shard_id, _) in self.shards.list_replicas().filter(|&(shard_id, _)| self.is_replica_withdrawn(shard_id)) {
-            let list_connections = || self.state.registry.get(shard_id).list_connections();
-            withdrawals.connection_ids.entry(shard_id).or_insert_with(list_connections);
+        let shard_ids = self.shards.list_replicas().map(|(shard_id, _)| shard_id);
+        let shard_ids = Vec::from_iter(shard_ids.filter(|&shard_id| self.is_replica_withdrawn(shard_id)));
+        let previous = self.state.withdrawal.take().filter(|withdrawal| withdrawal.shard_ids == shard_ids);
+        let mut withdrawal = previous.unwrap_or_else(|| self.plan_withdrawal(shard_ids));
+        while withdrawal.next_redirect_at <= self.context.now.instant
+            && let Some(connection_id) = withdrawal.connection_ids.pop()
+        {
+            self.redirect_to_other_replica(connection_id);
+            withdrawal.next_redirect_at += withdrawal.interval;
         }
-        let total_count: usize = withdrawals.connection_ids.values().map(Vec::len).sum();
-        let redirect_count = total_count.min(elapsed.div_duration_f64(REDIRECT_INTERVAL) as usize);
-        for connection_ids in withdrawals.connection_ids.values_mut().filter(|ids| !ids.is_empty()) {
-            let shard_redirect_count = (redirect_count * connection_ids.len()).div_ceil(total_count);
-            for connection_id in connection_ids.drain(connection_ids.len() - shard_redirect_count..) {
-                self.redirect_to_other_replica(connection_id);
-            }
-        }
-        self.state.withdrawals = withdrawals;
+        self.state.withdrawal = Some(withdrawal);
+    }
+
+    fn plan_withdrawal(&self, shard_ids: Vec<ShardId>) -> Withdrawal {
+        let mut connection_ids =
+            Vec::from_iter(shard_ids.iter().flat_map(|&id| self.state.registry.get(id).list_connections()));
+        // This order interleaves the shards, and thus the peers that get the logins.
+        connection_ids.sort_unstable();
+        let interval = MIN_REDIRECT_INTERVAL.max(REDIRECT_DURATION / connection_ids.len().max(1) as u32);
+        Withdrawal { shard_ids, connection_ids, interval, next_redirect_at: self.context.now.instant }
     }
 
     pub(super) fn is_login_refused_by_withdrawal(&self, shard_id: ShardId, login: &Login) -> bool {

@@ -53,6 +53,8 @@ impl Replication {
         *apply_paused_since = is_apply_paused.then(|| apply_paused_since.unwrap_or(now));
         let store_delay = apply_paused_since.map(|since| LatencyBounds { min: now - since, max: now - since });
         let disk_delay = context.wal_latency.take_sample(now).max(store_delay);
+        context.fitness.has_wal_backlog =
+            context.wal_writer.unwritten_bytes() > context.options.max_unwritten_bytes / 2;
         context.fitness.tick(disk_delay, &Vec::from_iter(context.peers.list_recent_fitness_reports()), now);
         context.peers.set_own_fitness(context.fitness.build_report());
         if context.fitness.is_withdrawn_for(WithdrawalReason::SlowDisk)

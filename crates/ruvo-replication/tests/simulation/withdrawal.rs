@@ -36,6 +36,14 @@ fn leader_with_a_slow_disk_withdraws_until_that_is_repaired() {
 }
 
 #[test]
+fn blocked_disk_withdraws_sooner_if_its_wal_fills() {
+    let mut cluster = start_cluster(0, Options { max_unwritten_bytes: 60_000, ..Options::default() });
+    cluster.machines[0].max_job_ms = 1 << 40;
+    run_load(&mut cluster, 100);
+    assert_eq!(cluster.list_leaders(SHARD), [1]);
+}
+
+#[test]
 fn majority_of_slow_disks_moves_nothing() {
     for (seed, slow_node_count) in (0..10).zip([2, 3].into_iter().cycle()) {
         let mut cluster = start_cluster(seed, Options::default());

@@ -1,5 +1,7 @@
 //! Scripted sequences of faults that random seeds rarely draw.
 
+mod withdrawal;
+
 use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_node::{Node, RecoveryAdvisor, RecoveryWait, ShardStatus};
 use ruvo_protocol::{FEATURE_VERSION, NodeId};
