@@ -11,6 +11,9 @@ use crate::wal_latency::LatencyBounds;
 
 /// A delay counts only if it is this many times the median of the peers.
 const MIN_PEER_RATIO: u32 = 4;
+/// The time constants of the mean that a node reports.
+const MEAN_RISE_TICKS: u32 = 4;
+const MEAN_DECAY_TICKS: u32 = 32;
 /// A disk with a shorter delay is never slow.
 const MIN_DISK_DELAY: Duration = Duration::from_millis(50);
 /// A shorter wait for a processor is ordinary scheduling.
@@ -62,7 +65,8 @@ struct Withdrawal {
 
 #[derive(Default)]
 struct Signal {
-    /// A moving average, with which the peers compare themselves.
+    /// A moving average, with which the peers compare themselves. It falls slowly, since nodes that compete for
+    /// processors are slow in turns.
     mean_delay: Duration,
     /// Slow ticks add to it, and others subtract.
     slow_time: Duration,
@@ -70,7 +74,8 @@ struct Signal {
 
 impl Signal {
     fn record_tick(&mut self, delay: Duration, is_slow: bool, weight: Duration) {
-        self.mean_delay = (self.mean_delay * 3 + delay) / 4;
+        let tick_count = if delay > self.mean_delay { MEAN_RISE_TICKS } else { MEAN_DECAY_TICKS };
+        self.mean_delay = (self.mean_delay * (tick_count - 1) + delay) / tick_count;
         self.slow_time = if is_slow { self.slow_time + weight } else { self.slow_time.saturating_sub(weight) };
     }
 }
@@ -112,7 +117,9 @@ impl Fitness {
         // A node that is too slow to keep its connections open must not return for the lack of a comparison.
         let default_median = self.withdrawal.is_some().then_some(Duration::ZERO);
         let exceeds_peers = |delay: Duration, min_delay: Duration, get_delay_ms: fn(&FitnessReport) -> u32| {
-            compute_median(peer_reports.iter().map(get_delay_ms).collect())
+            // An unfit peer has short delays only because it has no load.
+            let delays_ms = peer_reports.iter().map(|it| it.withdrawal_reason.map_or(get_delay_ms(it), |_| u32::MAX));
+            compute_median(delays_ms.collect())
                 .or(default_median)
                 .is_some_and(|median| delay * factor >= min_delay.max(median * MIN_PEER_RATIO))
         };
@@ -197,6 +204,20 @@ mod tests {
         for (timer_delay_ms, cpu_ms, peer_delay_ms) in [(400, 400, 0), (100, 50, 0), (400, 200, 0), (100, 10, 45)] {
             let mut fitness = Fitness::default();
             assert_eq!((0..600).find_map(|_| run_tick(&mut fitness, timer_delay_ms, cpu_ms, peer_delay_ms)), None);
+        }
+    }
+
+    #[test]
+    fn nodes_that_stall_in_turns_do_not_withdraw_in_turns() {
+        let (mut nodes, start) = (<[Fitness; 3]>::default(), Instant::now());
+        for tick in 0..600 {
+            let reports = nodes.each_ref().map(Fitness::build_report);
+            nodes[tick / 15 % 3].record_timer_delay(Duration::from_millis(90), Duration::ZERO);
+            for (index, fitness) in nodes.iter_mut().enumerate() {
+                let peer_reports = [1, 2].map(|offset| reports[(index + offset) % 3]);
+                fitness.tick(None, &peer_reports, start + Duration::from_millis(100 * tick as u64));
+            }
+            assert_eq!((nodes[1].reason(), nodes[2].reason()), (None, None));
         }
     }
 
