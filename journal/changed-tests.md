@@ -627,3 +627,9 @@ A model that wrote neither change read them.
 |---|---|
 | `269877b` | As strict. An operation is late in at most one round, since only its first receipt counts, and a round with a late operation is never the last. So the last round has the former obligations, after empty outboxes. Duplicates, order and wrong recipients are checked in every round |
 | `7fd44b0` | As strict. The expected texts are the same, and each must now also come with a wake-up of high priority. A wake-up for another envelope gives another text, and fails |
+
+## Convergence after a withdrawal
+
+Replication's `random_faults` took the first moment with all preferred leaders for the end of a run. In seed 50928, an unfit node still led
+then, because its quorum had needed it until that tick, and it withdrew during the final checks. The wait now also requires that every node
+is fit, within the same timeout.

@@ -336,11 +336,14 @@ impl Run {
                 retire_orphans(cluster);
             }
             cluster.list_shards().for_each(|shard| force_recovery_if_needed(cluster, shard));
+            let is_fit =
+                |node| cluster.get_process(node).replication.get_withdrawal_reason(NodeId(node as u32)).is_none();
             let has_preferred_leader = |shard| cluster.list_leaders(shard) == cluster.list_members(shard)[..1];
             cluster.is_converged()
                 && cluster.map.shards.values().all(|info| info.pending_split.is_none())
                 && cluster.list_shards().all(has_preferred_leader)
                 && cluster.machines.iter().all(|machine| machine.process.is_some())
+                && (0..cluster.machines.len()).all(is_fit)
         });
         if cluster.checker.permits_epoch_change {
             retire_orphans(cluster);
