@@ -15,6 +15,7 @@ use fjall::{AbstractTree, Database, Keyspace, PersistMode};
 
 use super::fjall::convert_error;
 use super::fjall_files::CurrentVersion;
+use super::fjall_snapshot::SnapshotPublisher;
 use crate::background::BackgroundThread;
 use crate::error::{Result, StorageError};
 use crate::file_system::{DiskSpace, read_disk_space};
@@ -38,6 +39,7 @@ pub(super) struct CompactionThread {
 }
 
 struct Compactor {
+    publisher: Arc<SnapshotPublisher>,
     keyspace: Keyspace,
     database: Database,
     path: Arc<Path>,
@@ -53,8 +55,13 @@ pub(super) fn build_inactive_strategy() -> Leveled {
 }
 
 impl CompactionThread {
-    pub fn spawn(database: Database, keyspace: Keyspace, path: Arc<Path>) -> Result<Self> {
-        let compactor = Arc::new(Compactor::new(database, keyspace, path));
+    pub fn spawn(
+        database: Database,
+        keyspace: Keyspace,
+        publisher: Arc<SnapshotPublisher>,
+        path: Arc<Path>,
+    ) -> Result<Self> {
+        let compactor = Arc::new(Compactor::new(database, keyspace, publisher, path));
         let shared_compactor = Arc::clone(&compactor);
         let run_step = move || match read_disk_space(&compactor.path).and_then(|space| compactor.run_step(space)) {
             Ok(has_compacted) => Ok(if has_compacted { Duration::ZERO } else { CHECK_INTERVAL }),
@@ -84,10 +91,11 @@ impl CompactionThread {
 }
 
 impl Compactor {
-    fn new(database: Database, keyspace: Keyspace, path: Arc<Path>) -> Self {
+    fn new(database: Database, keyspace: Keyspace, publisher: Arc<SnapshotPublisher>, path: Arc<Path>) -> Self {
         Self {
             // The deletions before this start are unknown, so all entries count as deleted.
             deleted_count: AtomicUsize::new(keyspace.approximate_len()),
+            publisher,
             keyspace,
             database,
             path,
@@ -124,6 +132,7 @@ impl Compactor {
         if lacks_space {
             return Ok(false);
         }
+        self.publisher.refresh_snapshot();
         let watermark = self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
         let (old_version_id, old_table_ids) = (self.keyspace.tree.current_version().id(), self.list_table_ids());
         self.run_compaction(|| Ok(self.keyspace.tree.compact(Arc::new(Leveled::default()), watermark)?))?;
@@ -186,7 +195,7 @@ impl Compactor {
         // Synced like every batch, so that a failed write of the journal poisons it before a later batch is confirmed.
         let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
         batch.remove(&self.keyspace, UNUSED_KEY);
-        let result = batch.commit().and_then(|()| self.keyspace.rotate_memtable_and_wait());
+        let result = self.publisher.commit_batch(batch).and_then(|()| self.keyspace.rotate_memtable_and_wait());
         result.map_err(|error| self.convert_error(error))
     }
 
@@ -228,7 +237,9 @@ mod tests {
     fn create_compactor(path: &Path) -> Compactor {
         let database = Database::builder(path).disable_write_stalls(true).open().unwrap();
         let options = || KeyspaceCreateOptions::default().compaction_strategy(Arc::new(build_inactive_strategy()));
-        let compactor = Compactor::new(database.clone(), database.keyspace("data", options).unwrap(), path.into());
+        let keyspace = database.keyspace("data", options).unwrap();
+        let publisher = Arc::new(SnapshotPublisher::new(database.clone(), keyspace.clone(), path.into()));
+        let compactor = Compactor::new(database.clone(), keyspace, publisher, path.into());
         for first_key in 0..5 {
             (first_key..200_u8).step_by(5).for_each(|key| compactor.keyspace.insert([key], vec![key; 50_000]).unwrap());
             compactor.flush_memtable().unwrap();

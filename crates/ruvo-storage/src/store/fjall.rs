@@ -7,14 +7,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy, PartitioningPolicy};
-use fjall::{
-    AbstractTree, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, LsmError, PersistMode, Readable,
-    Snapshot,
-};
-use parking_lot::Mutex;
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, LsmError, PersistMode};
 
 use super::compaction::{CompactionThread, build_inactive_strategy};
 use super::fjall_files::{discard_last_batch, persist_files, verify_version_files};
+use super::fjall_snapshot::SnapshotPublisher;
 use super::{ScanVisitor, Store, StoreView, WriteBatch};
 use crate::error::{Result, StorageError};
 use crate::file_system::{DISK_SPACE_POLL_INTERVAL, read_disk_space};
@@ -39,18 +36,10 @@ const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The caller serializes commits, and writes each key at most once in a batch.
 pub(crate) struct FjallStore {
     compaction_thread: CompactionThread,
-    /// What readers see during a commit. A flush or compaction that ends meanwhile publishes a later sequence number,
-    /// so a new snapshot would show the part of the batch that has been inserted so far.
-    pre_commit_snapshot: Mutex<Option<Snapshot>>,
+    publisher: Arc<SnapshotPublisher>,
     keyspace: Keyspace,
     database: Database,
     path: Arc<Path>,
-}
-
-pub(super) struct FjallSnapshot {
-    pub snapshot: Snapshot,
-    pub keyspace: Keyspace,
-    pub path: Arc<Path>,
 }
 
 impl FjallStore {
@@ -79,14 +68,10 @@ impl FjallStore {
         let keyspace =
             database.keyspace(KEYSPACE_NAME, create_options).map_err(|error| convert_error("open", &path, error))?;
         let path = Arc::<Path>::from(path);
-        let compaction_thread = CompactionThread::spawn(database.clone(), keyspace.clone(), path.clone())?;
-        Ok(Self { compaction_thread, pre_commit_snapshot: Mutex::new(None), keyspace, database, path })
-    }
-
-    fn create_snapshot(&self) -> FjallSnapshot {
-        let pre_commit_snapshot = self.pre_commit_snapshot.lock();
-        let snapshot = pre_commit_snapshot.clone().unwrap_or_else(|| self.database.snapshot());
-        FjallSnapshot { snapshot, keyspace: self.keyspace.clone(), path: self.path.clone() }
+        let publisher = Arc::new(SnapshotPublisher::new(database.clone(), keyspace.clone(), path.clone()));
+        let compaction_thread =
+            CompactionThread::spawn(database.clone(), keyspace.clone(), Arc::clone(&publisher), path.clone())?;
+        Ok(Self { compaction_thread, publisher, keyspace, database, path })
     }
 
     /// Frees the flushed memtables and the replaced tables that no snapshot reads. fjall itself does that only at the next
@@ -95,6 +80,7 @@ impl FjallStore {
         if self.keyspace.tree.version_free_list_len() == 0 {
             return Ok(());
         }
+        self.publisher.refresh_snapshot();
         let tracker = &self.database.supervisor.snapshot_tracker;
         (0..SNAPSHOTS_PER_WATERMARK_UPDATE).for_each(|_| drop(tracker.open()));
         let mut versions = self.keyspace.tree.get_version_history_lock();
@@ -137,17 +123,17 @@ impl FjallStore {
 
 impl StoreView for FjallStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        self.create_snapshot().get(key)
+        self.publisher.get_snapshot().get(key)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
-        self.create_snapshot().scan(start, end, visit)
+        self.publisher.get_snapshot().scan(start, end, visit)
     }
 }
 
 impl Store for FjallStore {
     fn snapshot(&self) -> Arc<dyn StoreView> {
-        Arc::new(self.create_snapshot())
+        self.publisher.get_snapshot()
     }
 
     fn commit(&self, batch: WriteBatch) -> Result<()> {
@@ -159,31 +145,8 @@ impl Store for FjallStore {
             Some(value) => engine_batch.insert(&self.keyspace, key, value),
             None => engine_batch.remove(&self.keyspace, key),
         });
-        *self.pre_commit_snapshot.lock() = Some(self.database.snapshot());
-        engine_batch.commit().map_err(|error| convert_error("write", &self.path, error))?;
-        *self.pre_commit_snapshot.lock() = None;
+        self.publisher.commit_batch(engine_batch).map_err(|error| convert_error("write", &self.path, error))?;
         self.compaction_thread.count_deletions(deletion_count);
-        Ok(())
-    }
-}
-
-// Values are copied, because a reference to a small value would retain its whole block.
-impl StoreView for FjallSnapshot {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let value = self.snapshot.get(&self.keyspace, key).map_err(|error| convert_error("read", &self.path, error))?;
-        Ok(value.as_deref().map(Bytes::copy_from_slice))
-    }
-
-    fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
-        if start >= end {
-            return Ok(());
-        }
-        for entry in self.snapshot.range(&self.keyspace, start..end) {
-            let (key, value) = entry.into_inner().map_err(|error| convert_error("read", &self.path, error))?;
-            if visit(&key, Bytes::copy_from_slice(&value)).is_break() {
-                break;
-            }
-        }
         Ok(())
     }
 }
@@ -228,6 +191,38 @@ pub(super) fn convert_error(operation: &'static str, path: &Path, error: fjall::
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reads_do_not_wait_for_a_change_of_the_version() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = FjallStore::open(directory.path().join("store"), &StorageOptions::default()).unwrap();
+        let mut batch = WriteBatch::new();
+        ["a", "b", "c"].into_iter().for_each(|key| batch.put(key, "flushed"));
+        store.commit(batch).unwrap();
+        store.keyspace.rotate_memtable_and_wait().unwrap();
+        let mut batch = WriteBatch::new();
+        batch.delete("b");
+        batch.put("c", "recent");
+        store.commit(batch).unwrap();
+
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let result = std::thread::scope(|scope| {
+            let _version_guard = store.keyspace.tree.get_version_history_lock();
+            scope.spawn(|| {
+                let mut scanned_values = Vec::new();
+                let mut collect_value = |_: &[u8], value| {
+                    scanned_values.push(value);
+                    std::ops::ControlFlow::Continue(())
+                };
+                store.snapshot().scan(b"a", b"z", &mut collect_value).unwrap();
+                sender.send(([b"a", b"b", b"c", b"d"].map(|key| store.get(key).unwrap()), scanned_values)).unwrap();
+            });
+            receiver.recv_timeout(Duration::from_secs(60))
+        });
+        let (values, scanned_values) = result.expect("a read waits for the lock of the version history");
+        assert_eq!(values, [Some("flushed".into()), None, Some("recent".into()), None]);
+        assert_eq!(scanned_values, ["flushed", "recent"]);
+    }
 
     #[test]
     fn flushed_memtable_is_freed_once_no_snapshot_reads_it() {

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use fjall::{Database, KeyspaceCreateOptions};
 use tempfile::TempDir;
 
-use super::fjall::{FjallSnapshot, FjallStore, KEYSPACE_NAME, convert_error, open_database};
+use super::fjall::{FjallStore, KEYSPACE_NAME, convert_error, open_database};
 use super::fjall_files::{find_used_length, parse_journal_id};
 use super::fjall_journal::select_valid_batches;
+use super::fjall_snapshot::FjallSnapshot;
 use super::{ScanVisitor, StoreView};
 use crate::damaged_disk::check_damage;
 use crate::error::{Result, StorageError};
@@ -79,7 +80,7 @@ impl FjallCopy {
         // Without workers, nothing is flushed or compacted.
         let database = open_database(directory.path(), options, 0).map_err(convert)?;
         let keyspace = database.keyspace(KEYSPACE_NAME, KeyspaceCreateOptions::default).map_err(convert)?;
-        let snapshot = FjallSnapshot { snapshot: database.snapshot(), keyspace, path: store_path.into() };
+        let snapshot = FjallSnapshot::open(&database, keyspace, store_path.into());
         Ok(Arc::new(Self { snapshot, _database: database, _directory: directory }))
     }
 }

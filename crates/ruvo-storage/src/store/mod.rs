@@ -10,6 +10,7 @@ mod fjall;
 mod fjall_copy;
 mod fjall_files;
 mod fjall_journal;
+mod fjall_snapshot;
 mod memory;
 mod value_header;
 mod value_log;
