@@ -2,6 +2,8 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Read};
+use std::num::NonZeroU64;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -68,6 +70,10 @@ pub(crate) trait File: Send + Sync {
     fn read_length(&self) -> Result<u64>;
     /// Reads `length` bytes at `offset`, or returns `None` if the file ends before them.
     fn read_at(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>>;
+    /// Makes each later read fetch only its own pages. It is a hint, like [`File::prefetch_range`].
+    fn disable_readahead(&self) {}
+    /// Starts to read `range` into the page cache.
+    fn prefetch_range(&self, _range: Range<u64>) {}
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;
     /// Writes without the page cache, if possible. The address, `offset` and the length must be aligned for direct I/O.
     fn write_direct(&self, offset: u64, bytes: &[u8]) -> Result<()> {
@@ -194,6 +200,16 @@ impl File for OsFile {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
             Err(error) => Err(StorageError::io("read", &self.path, error)),
         }
+    }
+
+    fn disable_readahead(&self) {
+        // A hint that fails changes no result.
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
+    }
+
+    fn prefetch_range(&self, range: Range<u64>) {
+        let length = NonZeroU64::new(range.end - range.start);
+        let _ = rustix::fs::fadvise(&self.file, range.start, length, rustix::fs::Advice::WillNeed);
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {

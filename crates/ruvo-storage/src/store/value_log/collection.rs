@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::files::{FileId, Reference, StoredValue, format_file_name, list_file_ids};
+use super::readahead::Readahead;
 use super::{ValueLog, try_scan};
 use crate::error::{Result, StorageError};
 use crate::store::{RESERVED_KEY_PREFIX, WriteBatch};
@@ -129,6 +130,7 @@ impl Collector {
 
     /// Copies the live values of `file_ids` to the active file. Each step excludes commits, so none is overwritten.
     fn relocate_values(&self, file_ids: &BTreeSet<FileId>) -> Result<()> {
+        let mut readahead = Readahead::default();
         let mut next_key = Some(Vec::new());
         while let Some(start_key) = next_key {
             next_key = self.log.use_writer(|writer| {
@@ -137,7 +139,7 @@ impl Collector {
                     if !file_ids.contains(&reference.file_id) {
                         return Ok(0);
                     }
-                    batch.put(key, self.log.reader.read_value(reference)?);
+                    batch.put(key, self.log.reader.read_value(reference, &mut readahead)?);
                     Ok(reference.length.into())
                 })?;
                 if !batch.is_empty() {

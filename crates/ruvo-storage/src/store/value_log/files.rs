@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use parking_lot::Mutex;
 
+use super::readahead::Readahead;
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, File};
@@ -187,17 +188,21 @@ impl ValueReader {
     }
 
     /// Returns the value that the engine holds as `stored_bytes`.
-    pub fn resolve_value(&self, stored_bytes: Bytes) -> Result<Bytes> {
+    pub fn resolve_value(&self, stored_bytes: Bytes, readahead: &mut Readahead) -> Result<Bytes> {
         match StoredValue::decode(stored_bytes)? {
             StoredValue::Inline(value) => Ok(value),
-            StoredValue::Referenced(reference, _) => self.read_value(reference),
+            StoredValue::Referenced(reference, _) => self.read_value(reference, readahead),
         }
     }
 
-    pub fn read_value(&self, reference: Reference) -> Result<Bytes> {
+    pub fn read_value(&self, reference: Reference, readahead: &mut Readahead) -> Result<Bytes> {
         let create_error = || StorageError::corrupt(format!("the value at {reference:?} is damaged or missing"));
         let file = self.open_file(reference.file_id)?.ok_or_else(create_error)?;
-        let value = file.read_at(reference.offset.into(), reference.length as usize)?;
+        let offset = u64::from(reference.offset);
+        if let Some(range) = readahead.advance_window(reference.file_id, offset..offset + u64::from(reference.length)) {
+            file.prefetch_range(range);
+        }
+        let value = file.read_at(offset, reference.length as usize)?;
         value.filter(|value| crc32fast::hash(value) == reference.checksum).map(Bytes::from).ok_or_else(create_error)
     }
 
@@ -213,6 +218,7 @@ impl ValueReader {
         }
         let file = self.directory.open_file_for_reading(&format_file_name(file_id))?;
         Ok(file.inspect(|file| {
+            file.disable_readahead();
             let mut open_files = self.open_files.lock();
             open_files.truncate(MAX_OPEN_FILE_COUNT - 1);
             open_files.push_front((file_id, Arc::clone(file)));

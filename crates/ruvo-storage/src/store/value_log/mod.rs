@@ -5,6 +5,7 @@
 
 mod collection;
 mod files;
+mod readahead;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use parking_lot::{FairMutex, Mutex};
 use self::collection::Collector;
 pub(crate) use self::files::parse_value_file_name;
 use self::files::{REFERENCE_BYTES, StoredValue, ValueReader, ValueWriter, encode_inline_value};
+use self::readahead::Readahead;
 use super::value_header::locate_header;
 use super::{KeyVisitor, ScanVisitor, Store, StoreView, WriteBatch};
 use crate::background::BackgroundThread;
@@ -190,13 +192,17 @@ impl ValueLogView {
 
 impl StoreView for ValueLogView {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let resolve = |stored_bytes| self.reader.resolve_value(stored_bytes);
+        let resolve = |stored_bytes| self.reader.resolve_value(stored_bytes, &mut Readahead::default());
         self.engine.get(key)?.map(resolve).transpose().inspect_err(|error| self.record_failure(error))
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
+        let mut readahead = Readahead::default();
         try_scan(&*self.engine, start, end, |key, stored_bytes| {
-            let value = self.reader.resolve_value(stored_bytes).inspect_err(|error| self.record_failure(error))?;
+            let value = self
+                .reader
+                .resolve_value(stored_bytes, &mut readahead)
+                .inspect_err(|error| self.record_failure(error))?;
             Ok(visit(key, value))
         })
     }
