@@ -69,7 +69,7 @@ impl EventLoop {
                 self.begin_shutdown("the node was removed from the cluster", now);
             }
             let round_time = now.instant.elapsed();
-            self.node.record_round_time(round_time);
+            self.node.record_round_time(round_time.max(self.transport.devices.measure_write_lag()));
             self.round_durations.observe(round_time.as_secs_f64());
             let handover_deadline = self.shutdown_deadline.filter(|_| !self.node.is_draining());
             let is_drained = self.node.is_drained() && self.count_proxied_connections() == 0;

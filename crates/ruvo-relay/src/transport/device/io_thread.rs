@@ -1,9 +1,10 @@
 //! A [`DeviceServer`] on a thread of its own, which exchanges one batch per round with the node's thread.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ruvo_node::ConnectionId;
 
@@ -25,6 +26,8 @@ const FULL_QUEUE_RETRY_DELAY: Duration = Duration::from_millis(1);
 /// The node thread's handle to an I/O thread.
 pub struct IoThread {
     batch: CommandBatch,
+    /// When the latest batches were handed to the thread. It includes all that the thread has yet to complete.
+    flush_times: VecDeque<Instant>,
     command_sender: WakingSender<CommandBatch>,
     event_receiver: mpsc::Receiver<EventBatch>,
     queue_sizes: Arc<QueueSizes>,
@@ -44,6 +47,7 @@ struct EventBatch {
 
 #[derive(Default)]
 struct QueueSizes {
+    command_batch_count: AtomicUsize,
     command_bytes: AtomicUsize,
     event_bytes: AtomicUsize,
 }
@@ -71,7 +75,13 @@ impl IoThread {
         let queue_sizes = Arc::<QueueSizes>::default();
         let mut io_loop = IoLoop { poller, server, command_receiver, event_sender, queue_sizes: queue_sizes.clone() };
         spawn_thread(&format!("io-{server_index}"), move || while io_loop.run_round() {})?;
-        Ok(Self { batch: CommandBatch::default(), command_sender, event_receiver, queue_sizes })
+        Ok(Self {
+            batch: CommandBatch::default(),
+            flush_times: VecDeque::new(),
+            command_sender,
+            event_receiver,
+            queue_sizes,
+        })
     }
 
     pub fn add_socket(&mut self, accepted: AcceptedSocket) {
@@ -92,7 +102,16 @@ impl IoThread {
         }
         self.wait_for_commands(MAX_QUEUED_COMMAND_BYTES);
         self.queue_sizes.command_bytes.fetch_add(self.batch.size_bytes, Ordering::Relaxed);
+        let incomplete_count = self.queue_sizes.command_batch_count.fetch_add(1, Ordering::Relaxed);
+        self.flush_times.drain(..self.flush_times.len() - incomplete_count);
+        self.flush_times.push_back(Instant::now());
         self.command_sender.send(std::mem::take(&mut self.batch));
+    }
+
+    /// Returns when the oldest batch that the thread has yet to complete was handed to it.
+    pub fn find_oldest_flush_time(&self) -> Option<Instant> {
+        let incomplete_count = self.queue_sizes.command_batch_count.load(Ordering::Relaxed);
+        self.flush_times.get(self.flush_times.len() - incomplete_count).copied()
     }
 
     /// Blocks until the thread has applied and written all flushed commands but at most `max_queued_bytes`.
@@ -126,13 +145,15 @@ impl IoLoop {
         } else {
             std::thread::sleep(FULL_QUEUE_RETRY_DELAY);
         }
-        let mut received_bytes = 0;
+        let (mut batch_count, mut received_bytes) = (0, 0);
         for batch in self.command_receiver.try_iter() {
+            batch_count += 1;
             received_bytes += batch.size_bytes;
             batch.sockets.into_iter().for_each(|accepted| self.server.add_socket(accepted));
             batch.commands.into_iter().for_each(|(id, command)| self.server.apply_command(id, command));
         }
         self.server.flush();
+        self.queue_sizes.command_batch_count.fetch_sub(batch_count, Ordering::Relaxed);
         self.queue_sizes.command_bytes.fetch_sub(received_bytes, Ordering::Relaxed);
         self.send_events();
         Arc::strong_count(&self.queue_sizes) > 1
@@ -148,5 +169,32 @@ impl IoLoop {
         let size_bytes = frame_sizes.sum::<usize>() + events.len() * QUEUE_ITEM_BYTES;
         self.queue_sizes.event_bytes.fetch_add(size_bytes, Ordering::Relaxed);
         self.event_sender.send(EventBatch { events, size_bytes });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oldest_flush_time_follows_the_completed_batches() {
+        let (command_sender, _command_receiver) = Poller::new(Duration::ZERO).unwrap().create_channel();
+        let (batch, flush_times, queue_sizes) = Default::default();
+        let mut thread =
+            IoThread { batch, flush_times, command_sender, event_receiver: mpsc::channel().1, queue_sizes };
+        for _ in 0..2 {
+            let flush_intervals = [0, 1, 2].map(|number| {
+                let started_at = Instant::now();
+                thread.queue_command(ConnectionId(number), DeviceCommand::Close);
+                thread.flush();
+                started_at..=Instant::now()
+            });
+            assert_eq!(thread.flush_times.len(), 3);
+            for interval in flush_intervals {
+                assert!(interval.contains(&thread.find_oldest_flush_time().unwrap()));
+                thread.queue_sizes.command_batch_count.fetch_sub(1, Ordering::Relaxed);
+            }
+            assert_eq!(thread.find_oldest_flush_time(), None);
+        }
     }
 }

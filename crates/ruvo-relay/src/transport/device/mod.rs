@@ -209,6 +209,12 @@ impl Devices {
         }
     }
 
+    /// Returns for how long the oldest unwritten output of a [`Self::flush`] has waited for its I/O thread.
+    pub fn measure_write_lag(&self) -> Duration {
+        let Servers::Threads { threads, .. } = &self.servers else { return Duration::ZERO };
+        threads.iter().filter_map(IoThread::find_oldest_flush_time).min().map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
     /// Blocks until the output of every [`Self::flush`] has been offered to its socket.
     pub fn wait_for_writes(&self) {
         if let Servers::Threads { threads, .. } = &self.servers {
