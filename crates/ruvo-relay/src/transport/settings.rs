@@ -16,6 +16,8 @@ use crate::{LoadBalancerOptions, RelayConfig};
 /// The file descriptors that devices cannot take, besides those of the peers: for the store's tables, the WAL's
 /// segments, the admin connections and the threads' epoll instances.
 const RESERVED_FILE_COUNT: usize = 768;
+/// Each takes 8 bytes of kernel memory.
+const MAX_PREALLOCATED_DESCRIPTOR_COUNT: usize = 1 << 18;
 /// One in this many device sockets is kept for connections that the node does not admit, so that it can redirect them.
 const REDIRECT_SOCKET_DIVISOR: usize = 32;
 /// The node's thread cannot keep more I/O threads busy.
@@ -29,7 +31,7 @@ pub struct TransportSettings {
 }
 
 impl TransportSettings {
-    /// Also raises the process's soft limit of open files to the hard one.
+    /// Also raises the process's soft limit of open files to the hard one, and grows its table of file descriptors.
     pub fn new(config: &RelayConfig, cluster_map: &ClusterMap, tls: &NodeTls) -> Self {
         let options = &config.transport;
         let counters = SharedCounters::default();
@@ -47,13 +49,17 @@ impl TransportSettings {
             handshake_timeout: options.handshake_timeout,
             counters: counters.clone(),
         });
+        let file_limit = raise_file_limit();
+        if let Err(error) = grow_descriptor_table(file_limit.min(MAX_PREALLOCATED_DESCRIPTOR_COUNT)) {
+            tracing::warn!(%error, file_limit, "cannot grow the table of file descriptors");
+        }
         let devices = DeviceSettings {
             server,
             ingress,
             io_thread_count: options
                 .io_thread_count
                 .unwrap_or_else(|| choose_io_thread_count(config.node_id, cluster_map, core_count)),
-            max_socket_count: compute_max_socket_count(raise_file_limit(), cluster_map.nodes.len()),
+            max_socket_count: compute_max_socket_count(file_limit, cluster_map.nodes.len()),
         };
         let peers = PeerSettings {
             cluster_id: cluster_map.cluster_id,
@@ -113,6 +119,13 @@ fn raise_file_limit() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
 
+/// Once a process has threads, each doubling of the table waits for an RCU grace period, which stops `accept` and so the
+/// event loop for about 20 ms. The table never shrinks.
+fn grow_descriptor_table(descriptor_count: usize) -> std::io::Result<()> {
+    let (reader, _writer) = std::io::pipe()?;
+    Ok(rustix::io::fcntl_dupfd_cloexec(reader, descriptor_count as i32 - 1).map(drop)?)
+}
+
 /// Under a small `file_limit`, devices and the reserve get half each.
 fn compute_max_socket_count(file_limit: usize, node_count: usize) -> usize {
     let reserved_count = RESERVED_FILE_COUNT + MAX_UNIDENTIFIED_LINK_COUNT + node_count;
@@ -123,6 +136,17 @@ fn compute_max_socket_count(file_limit: usize, node_count: usize) -> usize {
 mod tests {
     use super::*;
     use crate::testing::TestCluster;
+
+    #[test]
+    fn descriptor_table_has_a_slot_for_each_socket() {
+        let max_socket_count = TestCluster::new(1).build_settings(0).devices.max_socket_count;
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let slot_count = status.lines().find_map(|line| line.strip_prefix("FDSize:")?.trim().parse::<usize>().ok());
+        assert!(
+            slot_count >= Some(max_socket_count.min(MAX_PREALLOCATED_DESCRIPTOR_COUNT)),
+            "FDSize is {slot_count:?}"
+        );
+    }
 
     #[test]
     fn nodes_on_one_host_divide_its_cores() {
