@@ -1,9 +1,10 @@
 //! Decides which connections read their next page from the store.
 //!
 //! A returning device receives no live envelope before it has caught up, so a short catch-up is as urgent as live
-//! traffic. Backlogs are not, and get the time that the event loop has to spare. See `journal/reconnect-storms.md`.
+//! traffic. Backlogs are not, and get the time that the event loop has to spare. See `journal/reconnect-storms.md`
+//! and `journal/backlog-drain.md`.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use ruvo_shard::Page;
@@ -12,8 +13,12 @@ use crate::effect::ConnectionId;
 
 /// A catch-up of at most this many envelopes needs a page or two, and is urgent.
 const MAX_URGENT_COUNT: u64 = 256;
-/// The same limit for a device that has a live envelope waiting behind its catch-up.
-const MAX_URGENT_COUNT_WITH_LIVE_TRAFFIC: u64 = 8_192;
+/// A catch-up with a live envelope behind it counts as this many times shorter.
+const LIVE_TRAFFIC_FACTOR: u64 = 32;
+/// A page goes after those of shorter backlogs that are requested up to this much later, per envelope of the difference.
+const DELAY_PER_ENVELOPE: Duration = Duration::from_micros(500);
+/// Longer catch-ups count as this long, so none is overtaken for more than 2 s.
+const MAX_WEIGHTED_COUNT: u64 = 4_000;
 /// The pages of each priority that are being read or wait to be written. This bounds the memory of catch-up.
 const MAX_PAGE_COUNTS: [usize; 2] = [24, 3];
 /// A backlog's page is this many times `page_bytes`, and one starts per round. A connection reads one page at a time, so
@@ -24,16 +29,16 @@ const MAX_ROUND_TIME: Duration = Duration::from_millis(4);
 /// Backlogs nevertheless get a page this often, so that they progress on an overloaded node.
 const MAX_BACKLOG_PAGE_INTERVAL: Duration = Duration::from_millis(50);
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Priority {
+#[derive(Clone, Copy)]
+enum Priority {
     Urgent,
     Backlog,
 }
 
-/// The connections whose next envelopes are in the store. Those of one priority are served round-robin, one page each.
+/// The connections whose next envelopes are in the store. Urgent ones take turns, and shorter backlogs precede longer ones.
 pub struct CatchUpQueue {
-    /// By priority. A promoted connection leaves a stale entry behind.
-    waiting_ids: [VecDeque<ConnectionId>; 2],
+    /// By priority, and in the order of their deadlines.
+    waiting_ids: [BTreeSet<(Instant, ConnectionId)>; 2],
     page_counts: [usize; 2],
     states: BTreeMap<ConnectionId, State>,
     /// Read, and not yet written to their connections.
@@ -43,18 +48,10 @@ pub struct CatchUpQueue {
     last_backlog_page_at: Instant,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 enum State {
-    Waiting(Priority),
+    Waiting { priority: Priority, deadline: Instant },
     Reading(Priority),
-}
-
-impl Priority {
-    /// Returns the priority of a connection that is `remaining_count` envelopes behind its mailbox.
-    pub fn select(remaining_count: u64, has_live_traffic: bool) -> Self {
-        let max_count = if has_live_traffic { MAX_URGENT_COUNT_WITH_LIVE_TRAFFIC } else { MAX_URGENT_COUNT };
-        if remaining_count <= max_count { Self::Urgent } else { Self::Backlog }
-    }
 }
 
 impl CatchUpQueue {
@@ -63,14 +60,28 @@ impl CatchUpQueue {
         Self { waiting_ids, page_counts, states, pages, round_time, last_backlog_page_at: now }
     }
 
-    /// Queues the connection or promotes it, unless its page is being read.
-    pub fn request_page(&mut self, connection_id: ConnectionId, priority: Priority) {
-        let is_new_or_promoted =
-            |&state: &State| state == State::Waiting(Priority::Backlog) && priority == Priority::Urgent;
-        if self.states.get(&connection_id).is_none_or(is_new_or_promoted) {
-            self.states.insert(connection_id, State::Waiting(priority));
-            self.waiting_ids[priority as usize].push_back(connection_id);
+    /// Queues a connection that is `remaining_count` envelopes behind its mailbox or promotes it, unless its page is being
+    /// read.
+    pub fn request_page(
+        &mut self,
+        connection_id: ConnectionId,
+        remaining_count: u64,
+        has_live_traffic: bool,
+        now: Instant,
+    ) {
+        let weighted_count = remaining_count.div_ceil(if has_live_traffic { LIVE_TRAFFIC_FACTOR } else { 1 });
+        let priority = if weighted_count <= MAX_URGENT_COUNT { Priority::Urgent } else { Priority::Backlog };
+        let mut deadline = now + DELAY_PER_ENVELOPE * weighted_count.clamp(MAX_URGENT_COUNT, MAX_WEIGHTED_COUNT) as u32;
+        match self.states.get(&connection_id) {
+            Some(State::Reading(_)) => return,
+            Some(&State::Waiting { priority: old_priority, deadline: old_deadline }) => {
+                self.waiting_ids[old_priority as usize].remove(&(old_deadline, connection_id));
+                deadline = deadline.min(old_deadline);
+            }
+            None => {}
         }
+        self.states.insert(connection_id, State::Waiting { priority, deadline });
+        self.waiting_ids[priority as usize].insert((deadline, connection_id));
     }
 
     /// Returns the connections that read a page in this round, each with the page's size as a multiple of `page_bytes`.
@@ -112,16 +123,13 @@ impl CatchUpQueue {
 
     fn start_page_read(&mut self, priority: Priority) -> Option<ConnectionId> {
         let index = priority as usize;
-        while self.page_counts[index] < MAX_PAGE_COUNTS[index] {
-            let connection_id = self.waiting_ids[index].pop_front()?;
-            if let Some(state) = self.states.get_mut(&connection_id).filter(|state| **state == State::Waiting(priority))
-            {
-                *state = State::Reading(priority);
-                self.page_counts[index] += 1;
-                return Some(connection_id);
-            }
+        if self.page_counts[index] == MAX_PAGE_COUNTS[index] {
+            return None;
         }
-        None
+        let (_, connection_id) = self.waiting_ids[index].pop_first()?;
+        self.states.insert(connection_id, State::Reading(priority));
+        self.page_counts[index] += 1;
+        Some(connection_id)
     }
 }
 
@@ -131,7 +139,7 @@ mod tests {
 
     fn queue_backlogs(backlog_count: u64, now: Instant) -> CatchUpQueue {
         let mut queue = CatchUpQueue::new(now);
-        (0..backlog_count).for_each(|number| queue.request_page(ConnectionId(number), Priority::Backlog));
+        (0..backlog_count).for_each(|number| queue.request_page(ConnectionId(number), 2_000, false, now));
         queue
     }
 
@@ -145,7 +153,7 @@ mod tests {
         let mut queue = queue_backlogs(100, now);
         assert_eq!(start_page_reads(&mut queue, now), [0]);
         queue.record_round_time(10 * MAX_ROUND_TIME);
-        queue.request_page(ConnectionId(100), Priority::Urgent);
+        queue.request_page(ConnectionId(100), MAX_URGENT_COUNT, false, now);
         assert_eq!(start_page_reads(&mut queue, now), [100]);
         assert_eq!(start_page_reads(&mut queue, now + MAX_BACKLOG_PAGE_INTERVAL), [1]);
     }
@@ -154,10 +162,29 @@ mod tests {
     fn promoted_connection_reads_one_page() {
         let now = Instant::now();
         let mut queue = queue_backlogs(3, now);
-        queue.request_page(ConnectionId(1), Priority::Urgent);
+        queue.request_page(ConnectionId(1), 2_001, true, now);
         assert_eq!(start_page_reads(&mut queue, now), [1, 0]);
-        queue.request_page(ConnectionId(0), Priority::Urgent);
+        queue.request_page(ConnectionId(0), 2_001, true, now);
         assert_eq!(start_page_reads(&mut queue, now), [2]);
+    }
+
+    #[test]
+    fn long_catch_up_with_live_traffic_overtakes_other_backlogs_within_their_budget() {
+        let now = Instant::now();
+        let mut queue = queue_backlogs(100, now);
+        queue.request_page(ConnectionId(100), 20_000, true, now + MAX_BACKLOG_PAGE_INTERVAL);
+        assert_eq!(start_page_reads(&mut queue, now + MAX_BACKLOG_PAGE_INTERVAL), [100]);
+    }
+
+    #[test]
+    fn shorter_backlogs_overtake_a_long_one_for_a_limited_time() {
+        let now = Instant::now();
+        let mut queue = CatchUpQueue::new(now);
+        queue.request_page(ConnectionId(0), u64::MAX, false, now);
+        queue.request_page(ConnectionId(1), 300, false, now + Duration::from_secs(1));
+        let now = now + Duration::from_secs(2);
+        queue.request_page(ConnectionId(2), 300, false, now);
+        assert_eq!((0..3).flat_map(|_| start_page_reads(&mut queue, now)).collect::<Vec<_>>(), [1, 0, 2]);
     }
 
     #[test]

@@ -7,7 +7,6 @@ use ruvo_shard::format::{Trim, command};
 use ruvo_shard::{MailboxReader, Page, ReadStatus};
 use ruvo_storage::{Job, JobQueue, StorageError};
 
-use super::catch_up::Priority;
 use super::connection::Session;
 use super::{Devices, DevicesView};
 use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
@@ -250,8 +249,8 @@ impl DevicesView<'_> {
             ReadStatus::Declined => drop(self.state.connections.schedule_write(connection_id)),
             ReadStatus::PageRequired { last_sequence } => {
                 let has_live_traffic = delivery.caught_up.is_none_or(|caught_up| caught_up.sequence < last_sequence);
-                let priority = Priority::select(last_sequence - delivery.delivered_sequence, has_live_traffic);
-                self.state.catch_up.request_page(connection_id, priority);
+                let (remaining_count, now) = (last_sequence - delivery.delivered_sequence, self.context.now.instant);
+                self.state.catch_up.request_page(connection_id, remaining_count, has_live_traffic, now);
             }
             _ => {}
         }
