@@ -41,6 +41,7 @@ pub(crate) enum JobOutput {
     PeekPage { pending: Box<PendingPeek>, page: Page },
     MailboxSenders { source: QuerySource, senders: MailboxSenders },
     BacklogPages { shard_id: ShardId, read_id: u64, pages: BacklogPages },
+    LoginsPrefetched(Vec<ConnectionId>),
     MapStored,
     BootstrapIdStored(u64),
 }

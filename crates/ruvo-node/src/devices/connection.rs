@@ -349,6 +349,7 @@ impl DevicesView<'_> {
     }
 
     fn remove_connection(&mut self, connection_id: ConnectionId) -> Option<Box<Connection>> {
+        self.state.login_prefetches.remove_login(connection_id);
         let mut connection = self.state.connections.by_id.remove(&connection_id)?;
         if let ConnectionState::Standby(standby) = &connection.state {
             self.state.standbys.remove(connection_id, standby.device, standby.primary_node_id);

@@ -162,7 +162,7 @@ impl DevicesView<'_> {
             is_replacing_any_incarnation: false,
             next_request: None,
         }));
-        self.shards.request_read_check(shard_id, ReadWaiter::Login(connection_id));
+        self.state.login_prefetches.add_login(connection_id);
         Ok(())
     }
 
@@ -191,7 +191,7 @@ impl DevicesView<'_> {
         }
     }
 
-    fn get_pending_login(&mut self, connection_id: ConnectionId) -> Option<&mut PendingLogin> {
+    pub(super) fn get_pending_login(&mut self, connection_id: ConnectionId) -> Option<&mut PendingLogin> {
         match &mut self.state.connections.by_id.get_mut(&connection_id)?.state {
             ConnectionState::LoggingIn(pending) => Some(pending),
             _ => None,

@@ -29,6 +29,7 @@ impl Node {
             Ok(JobResult(JobOutput::BacklogPages { shard_id, read_id, pages })) => {
                 self.shards().handle_backlog_pages(shard_id, read_id, pages)
             }
+            Ok(JobResult(JobOutput::LoginsPrefetched(ids))) => self.devices().complete_login_prefetch(ids),
             Ok(JobResult(JobOutput::MapStored)) => {}
             Ok(JobResult(JobOutput::BootstrapIdStored(id))) => self.control.handle_bootstrap_id_stored(id),
             Err(error) => self.record_failure(Err(error)),
@@ -132,6 +133,7 @@ impl Node {
     }
 
     fn advance_logins(&mut self) -> Result<(), StorageError> {
+        self.devices().start_login_prefetches();
         self.devices().advance_checked_logins()?;
         self.handle_replication_events()
     }
