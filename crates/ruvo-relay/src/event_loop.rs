@@ -16,6 +16,7 @@ use crate::RelayError;
 use crate::admin::{AdminRequest, AdminResponse, CertificateStatus, RelayStatus};
 use crate::disk_watchdog::DiskWatchdog;
 use crate::jobs::JobRunner;
+use crate::monitoring::MIN_LOGGED_DELAY;
 use crate::push::submit_wake_up;
 use crate::reloadable::Reloadable;
 use crate::transport::{
@@ -88,7 +89,11 @@ impl EventLoop {
                 self.acknowledge_job(result, now)?;
             }
             self.transport.receive(Some(deadline), &mut events).map_err(RelayError::Runtime)?;
-            now = Now::read_system_clocks();
+            let previous_round = std::mem::replace(&mut now, Now::read_system_clocks());
+            let interval = now.instant - previous_round.instant;
+            if interval >= MIN_LOGGED_DELAY {
+                tracing::warn!(?interval, ?round_time, "the event loop was delayed");
+            }
             self.handle_inputs(&mut events, now);
             // After the inputs, so that a stall of this process is not taken for the silence of a peer.
             if self.node.poll_timeout() <= now.instant {

@@ -8,7 +8,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use ruvo_storage::{Job, JobQueue, StorageError};
 
 use crate::disk_watchdog::DiskWatchdog;
-use crate::monitoring::Durations;
+use crate::monitoring::{Durations, MIN_LOGGED_DELAY};
 use crate::threads::{lower_thread_priority, spawn_thread};
 use crate::transport::{Poller, WakingSender};
 
@@ -93,7 +93,11 @@ fn spawn_queue<T: Send + 'static>(
             while let Some(job) = receive_job() {
                 let started_at = Instant::now();
                 let result = job.run();
-                histogram.observe(started_at.elapsed().as_secs_f64());
+                let duration = started_at.elapsed();
+                histogram.observe(duration.as_secs_f64());
+                if queue == JobQueue::Wal && duration >= MIN_LOGGED_DELAY {
+                    tracing::warn!(?duration, "a WAL append was slow");
+                }
                 // A later write could build on the one that failed.
                 let has_failed = result.is_err();
                 if !result_sender.send(result) || has_failed {

@@ -24,6 +24,15 @@ pub struct Counters {
     pub accepted_send_count: u64,
     /// Retryable refusals of sends.
     pub refused_send_count: u64,
+    /// Timeouts after which a device was asked for its unaccepted sends again.
+    #[serde(default)]
+    pub send_timeout_count: u64,
+    /// Timeouts after which the unanswered batches for another shard were sent again.
+    #[serde(default)]
+    pub forward_timeout_count: u64,
+    /// Times that applying paused because the store was behind.
+    #[serde(default)]
+    pub apply_pause_count: u64,
     /// Sends and requests that were refused for a rate limit.
     pub rate_limited_count: u64,
     /// Envelopes written to devices.

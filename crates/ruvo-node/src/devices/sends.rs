@@ -253,6 +253,7 @@ impl DevicesView<'_> {
             if self.shards.get_replica(shard_id).is_unavailable_for(ELECTION_TIMEOUT, now) {
                 self.redirect_connection(connection_id, shard_id, true);
             } else if stall >= RETRANSMIT_TIMEOUT {
+                self.context.counters.send_timeout_count += 1;
                 self.abandon_unaccepted_sends(connection_id, None);
             } else if stall >= STALL_TIMEOUT {
                 let key = self.shards.get_replica(shard_id).get_route_key();

@@ -75,6 +75,7 @@ impl ShardsView<'_> {
 
         let is_apply_paused = total_bytes >= limit * 3;
         if is_apply_paused != std::mem::replace(&mut self.state.is_apply_paused, is_apply_paused) {
+            self.context.counters.apply_pause_count += u64::from(is_apply_paused);
             for &shard_id in self.state.replicas.keys() {
                 self.context.replication.set_apply_paused(shard_id, is_apply_paused);
             }

@@ -156,6 +156,7 @@ impl ShardsView<'_> {
                 true
             });
         }
+        self.context.counters.forward_timeout_count += rewound.len() as u64;
         stalled_keys.into_iter().for_each(|(key, silence)| self.routing().search_silent_leader(key, silence));
         rewound.into_iter().for_each(|(shard_id, first_hash)| self.send_batches(shard_id, first_hash));
     }

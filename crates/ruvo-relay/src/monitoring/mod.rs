@@ -27,6 +27,8 @@ use crate::transport::WakingSender;
 
 /// The connections that are served at a time. Further ones are closed at once.
 const MAX_CONNECTION_COUNT: usize = 64;
+/// A WAL append, or an interval between two rounds, of this length is logged. The histograms do not show when one occurred.
+pub(crate) const MIN_LOGGED_DELAY: Duration = Duration::from_millis(300);
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 /// The time for a connection's one request and its response.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
