@@ -116,7 +116,8 @@ pub fn build_origin(device: DeviceAddress, incarnation: u64) -> Origin {
 impl Connection {
     pub fn has_completed_login(&self) -> bool {
         match &self.state {
-            ConnectionState::Challenged { .. } | ConnectionState::Held(_) => false,
+            ConnectionState::Challenged { .. } => false,
+            ConnectionState::Held(login) => login.is_takeover(),
             ConnectionState::LoggingIn(login) => login.is_takeover(),
             ConnectionState::LoggedIn(_) | ConnectionState::Standby(_) => true,
         }

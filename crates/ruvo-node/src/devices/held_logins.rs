@@ -6,10 +6,11 @@ use std::time::{Duration, Instant};
 
 use prost::Message;
 use ruvo_protocol::ShardId;
-use ruvo_protocol::wire::Login;
+use ruvo_protocol::wire::{Login, StandbyReady, server_message};
 
 use super::DevicesView;
 use super::connection::ConnectionState;
+use super::standbys::Standby;
 use crate::effect::ConnectionId;
 use crate::timing::MAX_LEADER_WAIT;
 
@@ -18,10 +19,23 @@ const MAX_HELD_LOGIN_BYTES: usize = 1_024;
 /// Bounds the length of a round. It is several times the logins that a core completes in a tick.
 const MAX_RELEASES_PER_TICK: usize = 1_024;
 
+/// The state of a connection before its login.
+#[derive(Clone, Copy)]
+pub enum LoginOrigin {
+    Challenge { nonce: [u8; 32] },
+    Standby(Standby),
+}
+
 pub struct HeldLogin {
-    nonce: [u8; 32],
+    origin: LoginOrigin,
     /// Encoded again, since the decoded fields keep their whole frame in memory.
     encoded_login: Vec<u8>,
+}
+
+impl HeldLogin {
+    pub fn is_takeover(&self) -> bool {
+        matches!(self.origin, LoginOrigin::Standby(_))
+    }
 }
 
 /// Each shard's held connections, by deadline.
@@ -32,7 +46,7 @@ impl DevicesView<'_> {
     pub(super) fn hold_login(
         &mut self,
         connection_id: ConnectionId,
-        nonce: [u8; 32],
+        origin: LoginOrigin,
         login: &Login,
         shard_hash: u64,
     ) -> bool {
@@ -44,13 +58,35 @@ impl DevicesView<'_> {
         else {
             return false;
         };
-        let deadline =
-            self.context.now.instant + MAX_LEADER_WAIT.min(Duration::from_millis(login.leader_wait_ms.into()));
+        let leader_wait = MAX_LEADER_WAIT.min(Duration::from_millis(login.leader_wait_ms.into()));
+        if let LoginOrigin::Standby(standby) = origin {
+            // This is no election: the replica is probably cut off, and the device has yet to try the others.
+            if self.shards.get_replica(shard_id).is_unavailable_for(leader_wait, self.context.now.instant) {
+                return false;
+            }
+            self.state.standbys.remove(connection_id, standby.device, standby.primary_node_id);
+            self.state.connections.queue_message(connection_id, server_message::Kind::StandbyReady(StandbyReady {}));
+        }
+        let deadline = self.context.now.instant + leader_wait;
         let encoded_login = Login { leader_wait_ms: 0, ..login.clone() }.encode_to_vec();
         let connection = self.state.connections.by_id.get_mut(&connection_id).expect("the login's connection is open");
-        connection.state = ConnectionState::Held(HeldLogin { nonce, encoded_login });
+        connection.state = ConnectionState::Held(HeldLogin { origin, encoded_login });
         self.state.held_logins.entry(shard_id).or_default().insert((deadline, connection_id));
         true
+    }
+
+    /// Like [`Self::hold_login`], for a takeover that arrived before its replica lost the leader.
+    pub(super) fn hold_stalled_takeover(&mut self, connection_id: ConnectionId) -> bool {
+        let state = self.state.connections.by_id.get(&connection_id).map(|connection| &connection.state);
+        let Some(ConnectionState::LoggingIn(pending)) = state else { return false };
+        pending.find_repeatable_takeover().is_some_and(|(standby, login)| {
+            self.hold_login(
+                connection_id,
+                LoginOrigin::Standby(standby),
+                &login,
+                standby.device.account_id.shard_hash(),
+            )
+        })
     }
 
     /// Handles each held login again whose shard has a leader, or whose deadline has passed.
@@ -71,7 +107,10 @@ impl DevicesView<'_> {
             let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) else { continue };
             let ConnectionState::Held(held) = &connection.state else { continue };
             let login = Login::decode(&held.encoded_login[..]).expect("hold_login encoded it");
-            connection.state = ConnectionState::Challenged { nonce: held.nonce };
+            connection.state = match held.origin {
+                LoginOrigin::Challenge { nonce } => ConnectionState::Challenged { nonce },
+                LoginOrigin::Standby(standby) => ConnectionState::Standby(standby),
+            };
             if let Err(error) = self.handle_login(connection_id, login) {
                 self.close_with_error(connection_id, error);
             }

@@ -17,6 +17,7 @@ use ruvo_storage::StorageError;
 
 use super::connection::{ConnectionState, MessageError, Session, build_origin};
 use super::delivery::Delivery;
+use super::held_logins::LoginOrigin;
 use super::requests::{Requester, check_prekey};
 use super::sends::{SendTracker, select_send_window};
 use super::standbys::Standby;
@@ -33,6 +34,8 @@ pub struct PendingLogin {
     pub device: DeviceAddress,
     /// What the device had to sign, or `None` in the takeover of a standby connection.
     signed_text: Option<Vec<u8>>,
+    /// What the connection was before a takeover.
+    standby: Option<Standby>,
     login: Login,
     /// The key whose signature the connection has presented.
     verified_key: Option<[u8; 32]>,
@@ -45,7 +48,12 @@ pub struct PendingLogin {
 
 impl PendingLogin {
     pub fn is_takeover(&self) -> bool {
-        self.signed_text.is_none()
+        self.standby.is_some()
+    }
+
+    /// Returns what repeats this login, if it is a takeover that has not replaced an incarnation.
+    pub fn find_repeatable_takeover(&self) -> Option<(Standby, Login)> {
+        self.standby.filter(|_| self.replaced_incarnations.is_empty()).map(|standby| (standby, self.login.clone()))
     }
 
     fn verify(&mut self, public_key: &[u8; 32]) -> Result<(), Error> {
@@ -87,9 +95,11 @@ impl Devices {
 impl DevicesView<'_> {
     pub(super) fn handle_login(&mut self, connection_id: ConnectionId, login: Login) -> Result<(), Error> {
         let Some(connection) = self.state.connections.by_id.get(&connection_id) else { return Ok(()) };
-        let (nonce, standby) = match connection.state {
-            ConnectionState::Challenged { nonce } => (Some(nonce), None),
-            ConnectionState::Standby(standby) if login.standby.is_none() => (None, Some(standby)),
+        let (origin, nonce, standby) = match connection.state {
+            ConnectionState::Challenged { nonce } => (LoginOrigin::Challenge { nonce }, Some(nonce), None),
+            ConnectionState::Standby(standby) if login.standby.is_none() => {
+                (LoginOrigin::Standby(standby), None, Some(standby))
+            }
             _ => return Err(Error::new(ErrorCode::Malformed, "a connection has only one Login")),
         };
         if login.protocol_version != PROTOCOL_VERSION {
@@ -121,9 +131,7 @@ impl DevicesView<'_> {
         }
         let has_capacity =
             !self.state.is_shutting_down && self.state.connection_count() <= self.context.options.max_connection_count;
-        if has_capacity
-            && nonce.is_some_and(|nonce| self.hold_login(connection_id, nonce, &login, account_id.shard_hash()))
-        {
+        if has_capacity && self.hold_login(connection_id, origin, &login, account_id.shard_hash()) {
             return Ok(());
         }
         let can_serve = |shard_id: &ShardId| {
@@ -157,6 +165,7 @@ impl DevicesView<'_> {
             device,
             signed_text: nonce.map(|nonce| build_login_text(cluster_id, &nonce, account_id, login.device_index)),
             login,
+            standby,
             verified_key: standby.map(|standby| standby.verified_key),
             replaced_incarnations: Vec::new(),
             is_replacing_any_incarnation: false,

@@ -52,7 +52,11 @@ impl DevicesView<'_> {
     pub fn redirect_from_unavailable_replicas(&mut self) {
         let now = self.context.now.instant;
         let logins = self.shards.take_stalled_logins(ELECTION_TIMEOUT, now);
-        logins.into_iter().for_each(|(id, shard_id)| self.redirect_connection(id, shard_id, true));
+        for (connection_id, shard_id) in logins {
+            if !self.hold_stalled_takeover(connection_id) {
+                self.redirect_connection(connection_id, shard_id, true);
+            }
+        }
         let unavailable = self.shards.list_replicas().filter(|&(shard_id, replica)| {
             replica.is_unavailable_for(UNAVAILABLE_TIMEOUT, now)
                 && (self.state.count_connected_accounts(shard_id) > 0 || replica.has_read_waiters())

@@ -24,6 +24,8 @@ const MAX_ROUND_RETRY_COUNT: u32 = 3;
 const LEADER_WAIT_RETRY_COUNT: u32 = 5;
 /// Bounds the attempts that share one idle delay, and thus the attempt rate of a device without a network.
 const MAX_IDLE_ATTEMPT_COUNT: usize = 8;
+/// The `leader_wait_ms` of a takeover. It outlasts a second round of an election.
+const TAKEOVER_LEADER_WAIT: Duration = Duration::from_secs(3);
 
 impl Session {
     /// Handles one binary WebSocket message of the current connection.
@@ -329,6 +331,10 @@ impl Session {
                 }
                 self.handle_welcome(welcome, now)
             }
+            (Kind::StandbyReady(_), State::AwaitingWelcome { is_takeover: true, leader_wait: Duration::ZERO, .. }) => {
+                self.await_welcome(TAKEOVER_LEADER_WAIT, None, true, now);
+                Ok(())
+            }
             // The relay wrote these before it received the takeover.
             (Kind::Pong(_) | Kind::TakeOver(_), State::AwaitingWelcome { is_takeover: true, .. }) => Ok(()),
             (kind, &State::Established { epoch, .. }) => self.dispatch_established_message(kind, epoch, now),
@@ -400,7 +406,7 @@ impl Session {
 
     /// Without `challenge`, the login is a takeover of the standby connection.
     fn start_login(&mut self, challenge: Option<&Challenge>, now: Instant) {
-        let leader_wait = self.draw_leader_wait();
+        let leader_wait = if challenge.is_some() { self.draw_leader_wait() } else { TAKEOVER_LEADER_WAIT };
         let login = self.login.as_ref().expect("only a session with credentials logs in");
         let login_frame = FrameBuilder::encode_message(client_message::Kind::Login(Login {
             incarnation: login.incarnation,
@@ -415,9 +421,15 @@ impl Session {
             opens_standby: self.needs_standby(),
             ..login.build_identification(self.config.cluster_id, challenge)
         }));
+        // The timeout of a takeover covers that wait only once the relay has reported it.
+        let is_takeover = challenge.is_none();
+        self.await_welcome(if is_takeover { Duration::ZERO } else { leader_wait }, login_frame, is_takeover, now);
+    }
+
+    fn await_welcome(&mut self, leader_wait: Duration, login_frame: Option<Bytes>, is_takeover: bool, now: Instant) {
         let timeout = leader_wait + self.detector.scale_timeout(self.config.options.login_timeout);
         let timer = Timer { start: now, timeout };
-        self.state = State::AwaitingWelcome { leader_wait, timer, login_frame, is_takeover: challenge.is_none() };
+        self.state = State::AwaitingWelcome { leader_wait, timer, login_frame, is_takeover };
     }
 
     fn handle_welcome(&mut self, mut welcome: Welcome, now: Instant) -> Result<(), Failure> {

@@ -125,7 +125,17 @@ fn failed_takeover_continues_with_the_next_replica() {
     let mut fixture = start_with_standby();
     fixture.lose_connection();
     assert_takeover(&mut fixture);
-    assert_eq!(fixture.wait_for_connect().0, "c");
+    let (address, delay) = fixture.wait_for_connect();
+    assert_eq!((address.as_str(), delay), ("c", SessionOptions::default().login_timeout));
+}
+
+#[test]
+fn held_takeover_waits_for_the_election() {
+    let mut fixture = start_with_standby();
+    fixture.lose_connection();
+    assert_takeover(&mut fixture);
+    fixture.receive(Server::StandbyReady(StandbyReady {}));
+    assert_eq!(fixture.wait_for_connect().1, Duration::from_secs(3) + SessionOptions::default().login_timeout);
 }
 
 #[test]

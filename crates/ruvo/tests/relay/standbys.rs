@@ -82,6 +82,20 @@ fn takeover_sees_what_was_committed_since_the_standby_login() {
 }
 
 #[test]
+fn takeover_is_held_until_the_shard_has_a_leader() {
+    let cluster = start_cluster(build_cluster_options());
+    RawDevice::sign_up(&cluster, 1);
+    let mut device = open_standby(&cluster, 1);
+    // The first node notices a pause only after a second, so the takeover has started its read-index check by then.
+    cluster.nodes()[1..].iter().for_each(|node| node.pause().unwrap());
+    let signature = Default::default();
+    device.send(ClientKind::Login(wire::Login { leader_wait_ms: 10_000, signature, ..build_login(&device, 1) }));
+    assert!(matches!(device.receive(), Some(ServerKind::StandbyReady(_))));
+    cluster.nodes()[1..].iter().for_each(|node| node.resume().unwrap());
+    assert!(matches!(device.receive(), Some(ServerKind::Welcome(_))));
+}
+
+#[test]
 fn primary_connections_evict_silent_connections_and_then_standbys() {
     let mut options = build_cluster_options();
     options.spec.node.max_connection_count = 3;
