@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, Read};
+use std::net::SocketAddr;
 
 use ruvo_checker::{DeviceNumber, Operation, OperationId, Report};
 use serde::de::DeserializeOwned;
@@ -30,6 +31,7 @@ pub struct WorkerSetup {
     pub node_addresses: Vec<String>,
     /// In ascending order of `first_hash`.
     pub shards: Vec<ShardRoute>,
+    pub push_service_address: Option<SocketAddr>,
 }
 
 /// Where the devices of one hash range connect first.

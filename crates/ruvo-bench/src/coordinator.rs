@@ -7,6 +7,7 @@ mod fault_plan;
 mod faults;
 mod local_relay;
 mod machines;
+mod push_service;
 mod sdk_sample;
 mod traffic;
 mod worker_pool;
@@ -135,6 +136,7 @@ fn run_in_directory(
             (Some(relay), client_config, Some(cluster_map))
         }
         RelayTarget::Existing { client_config, cluster_map, faults, .. } => {
+            ensure!(workload.push.is_none(), "a workload with [push] needs a local cluster");
             validate_external_faults(faults, &workload, cluster_map.as_deref())?;
             external_faults = Some(faults).zip(cluster_map.as_deref());
             if let Some(cluster_map) = cluster_map {
@@ -158,6 +160,7 @@ fn run_in_directory(
         key_seed: if relay.is_some() { workload.seed } else { rand::random() },
         node_addresses,
         shards,
+        push_service_address: relay.as_ref().and_then(|relay| Some(relay.push_service.as_ref()?.generator_address)),
     };
     let clock = Clock::new(clock_origin);
     let spawn_workers = || WorkerPool::spawn(&options.binary_path, &setup, clock_origin);

@@ -52,6 +52,8 @@ pub struct Measurements {
     pub acknowledged_by_second: Vec<u64>,
     /// The envelopes of the operations in `acknowledged_by_second`.
     pub acknowledged_envelope_count: u64,
+    /// By the second of their `CaughtUp`.
+    pub logins_by_second: Vec<u64>,
     /// All envelopes that arrived during the phase, including its warm-up.
     pub received_envelope_count: u64,
     /// One per rate step.
@@ -172,6 +174,16 @@ impl Measurements {
         }
     }
 
+    /// Records a login that took from `started_us` to `now_us`.
+    pub fn record_login(&mut self, started_us: u64, now_us: u64) {
+        if let Some(step) = self.find_step(started_us) {
+            step.login.record_latency(now_us.saturating_sub(started_us), 1);
+        }
+        if let Some(second) = self.find_second(now_us) {
+            *get_or_grow(&mut self.logins_by_second, second) += 1;
+        }
+    }
+
     /// Records that the worker did at `now_us` what was due at `due_us`.
     pub fn record_lag(&mut self, due_us: u64, now_us: u64) {
         if let Some(step) = self.find_step(due_us) {
@@ -198,6 +210,7 @@ impl Measurements {
         merge_elements(&mut self.delivery_by_class, &other.delivery_by_class, LatencyHistogram::merge);
         merge_elements(&mut self.delivery_by_second, &other.delivery_by_second, LatencyHistogram::merge);
         merge_elements(&mut self.acknowledged_by_second, &other.acknowledged_by_second, |sum, count| *sum += count);
+        merge_elements(&mut self.logins_by_second, &other.logins_by_second, |sum, count| *sum += count);
         merge_elements(&mut self.max_drain_us, &other.max_drain_us, |max, &drain_us| *max = drain_us.max(*max));
         self.acknowledged_envelope_count += other.acknowledged_envelope_count;
         self.received_envelope_count += other.received_envelope_count;

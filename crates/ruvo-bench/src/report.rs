@@ -122,6 +122,7 @@ struct BacklogReport {
 struct Window {
     second: usize,
     acknowledged_count: u64,
+    login_count: u64,
     delivery_p99_ms: f64,
     delivery_max_ms: f64,
 }
@@ -194,6 +195,7 @@ impl TrafficReport {
         let build_window = |second| Window {
             second,
             acknowledged_count: measurements.acknowledged_by_second.get(second).copied().unwrap_or(0),
+            login_count: measurements.logins_by_second.get(second).copied().unwrap_or(0),
             delivery_p99_ms: summarize(&measurements.delivery_by_second, second).p99,
             delivery_max_ms: summarize(&measurements.delivery_by_second, second).max,
         };

@@ -94,6 +94,8 @@ pub struct Operation {
     pub audience: Audience,
     /// The size of the body.
     pub body_bytes: u32,
+    /// Whether it is an edit or a delete.
+    pub is_revision: bool,
 }
 
 /// The recipient accounts of an operation.
@@ -193,7 +195,7 @@ impl<'a> Schedule<'a> {
             Phase::Traffic(plan) => self.generate_traffic(plan),
             Phase::Upload => {
                 for (device, audiences) in std::mem::take(&mut self.offline_operations) {
-                    audiences.into_iter().for_each(|audience| self.emit_send(0, device, audience));
+                    audiences.into_iter().for_each(|audience| self.emit_send(0, device, audience, true));
                 }
             }
         }
@@ -263,7 +265,7 @@ impl<'a> Schedule<'a> {
         for round in 0..round_count {
             for &(sender, audience, operation_count) in &streams {
                 if (round + 1) * operation_count / round_count > round * operation_count / round_count {
-                    self.emit_send(0, sender, audience);
+                    self.emit_send(0, sender, audience, false);
                 }
             }
         }
@@ -299,7 +301,7 @@ impl<'a> Schedule<'a> {
             }
             self.senders.insert(event.device);
             for audience in self.offline_operations.remove(&event.device).unwrap_or_default() {
-                self.emit_send(event.time_us, event.device, audience);
+                self.emit_send(event.time_us, event.device, audience, true);
             }
         }
     }
@@ -307,7 +309,7 @@ impl<'a> Schedule<'a> {
     fn generate_operation(&mut self, time_us: u64) {
         let draw = self.sources.draw_operation(&mut self.random, |device| self.senders.contains(&device));
         let Some(Draw { sender, audience, is_revision }) = draw else { return };
-        self.emit_send(time_us, sender, audience);
+        self.emit_send(time_us, sender, audience, is_revision);
         let population = self.population;
         let is_offline = |device: &u32| !self.senders.contains(device) && !population.slow_readers.contains_key(device);
         if is_revision
@@ -319,9 +321,9 @@ impl<'a> Schedule<'a> {
         }
     }
 
-    fn emit_send(&mut self, time_us: u64, device: DeviceNumber, audience: Audience) {
+    fn emit_send(&mut self, time_us: u64, device: DeviceNumber, audience: Audience, is_revision: bool) {
         let body_bytes = self.workload.traffic.body_bytes.sample_value(&mut self.random);
-        let action = Action::Send(Operation { id: self.next_operation_id, audience, body_bytes });
+        let action = Action::Send(Operation { id: self.next_operation_id, audience, body_bytes, is_revision });
         self.events.push(Event { time_us, device, action });
         self.next_operation_id = self.next_operation_id.saturating_add(self.partition.count);
     }

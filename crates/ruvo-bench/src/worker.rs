@@ -8,6 +8,7 @@ mod journal;
 mod ledger;
 mod link;
 mod phase;
+mod push;
 mod session_events;
 mod storage;
 mod tasks;

@@ -1,6 +1,7 @@
 //! The workload file. `docs/benchmark.md` describes each key.
 
 mod fault;
+mod liveness;
 
 use std::fmt::Display;
 use std::ops::RangeInclusive;
@@ -12,6 +13,7 @@ use ruvo_protocol::limits::{MAX_BODY_BYTES, MAX_DEVICE_COUNT, MAX_HEADER_BYTES, 
 use serde::Deserialize;
 
 pub(crate) use self::fault::{FaultAction, FaultSpec, FaultTarget};
+pub(crate) use self::liveness::PushSpec;
 use crate::distribution::{Distribution, WeightError};
 
 /// The highest rate, in operations or reconnects per second.
@@ -64,6 +66,9 @@ pub(crate) struct Workload {
     pub private_network: bool,
     #[serde(default = "get_default_standby_connections")]
     pub standby_connections: bool,
+    keepalive_interval_s: Option<f64>,
+    min_keepalive_interval_s: Option<f64>,
+    pub push: Option<PushSpec>,
     pub population: PopulationSpec,
     pub conversations: ConversationSpec,
     pub traffic: TrafficSpec,
@@ -313,6 +318,7 @@ impl Workload {
         check_range("unreachable.max_fraction", workload.unreachable.max_fraction, 0.0..=1.0)?;
         workload.validate_population()?;
         workload.validate_traffic()?;
+        workload.validate_liveness()?;
         workload.validate_events()?;
         Ok(workload)
     }

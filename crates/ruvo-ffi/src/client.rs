@@ -48,6 +48,15 @@ impl Client {
         self.call(sdk::Client::connect)
     }
 
+    /// Checks the connection at once, and replaces it if the relay does not answer. A client that is reconnecting ends
+    /// its idle backoff. Call it after a change of network and after a push wake-up. It returns at once, and does nothing
+    /// while the client is disconnected.
+    pub fn probe_connection(&self) {
+        if let Ok(client) = self.get_sdk_client() {
+            client.probe_connection();
+        }
+    }
+
     /// Closes the connection, if there is one. Unacknowledged operations stay in the outbox. On iOS, call it before the
     /// app is suspended.
     pub fn disconnect(&self) {

@@ -42,6 +42,11 @@ pub struct SessionOptions {
     /// The time from a login to the opening of the standby connection, to which the relay adds a delay of its own.
     /// `None` disables standby connections.
     pub standby_delay: Option<Duration>,
+    /// If present, the keepalive interval starts at this after each login or message other than a pong, and doubles with
+    /// the idle time. Recently active devices then leave a silent machine sooner. It is off because it does nothing for
+    /// idle devices and costs active ones several pings per envelope. Turn it on for a few devices on paths that fail
+    /// silently, or where no standby connection is possible. See `journal/silent-machines.md`.
+    pub min_keepalive_interval: Option<Duration>,
     /// The failure timeout from a ping to any frame.
     pub pong_timeout: Duration,
     /// The failure timeout from the start of a connection to `Challenge`.
@@ -69,6 +74,7 @@ impl Default for SessionOptions {
             keepalive_interval: Duration::from_secs(55),
             standby_keepalive_interval: Duration::from_secs(170),
             standby_delay: Some(Duration::from_secs(1)),
+            min_keepalive_interval: None,
             pong_timeout: Duration::from_millis(600),
             connect_timeout: Duration::from_millis(500),
             failover_connect_timeout: Duration::from_secs(3),

@@ -178,6 +178,19 @@ impl Session {
         }
     }
 
+    /// Pings on both connections at once, and replaces them if the primary one does not answer within `pong_timeout`.
+    /// While the session reconnects, this ends the longer backoff of an idle device. It does nothing while it is offline.
+    pub fn probe_connection(&mut self, now: Instant) {
+        match self.state {
+            State::Offline => {}
+            State::Established { .. } => {
+                self.detector.request_probe();
+                self.standby.request_probe(now);
+            }
+            _ => self.connect(now),
+        }
+    }
+
     /// Declares whether the caller waits for a login, for example with operations that it has not queued yet. The
     /// session then reconnects as if a send waited, without the longer backoff of an idle device.
     pub fn set_waiting_work(&mut self, has_waiting_work: bool) {

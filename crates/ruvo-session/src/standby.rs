@@ -138,6 +138,18 @@ impl Standby {
         }
     }
 
+    /// Makes a ping due at `now`, unless one is outstanding.
+    pub fn request_probe(&mut self, now: Instant) {
+        if let State::Ready { ping_at } = &mut self.state {
+            *ping_at = now;
+        }
+    }
+
+    /// Whether a ping has been unanswered for `timeout`.
+    pub fn is_pong_overdue(&self, timeout: Duration, now: Instant) -> bool {
+        matches!(self.state, State::AwaitingPong { deadline } if deadline + timeout <= now + ANSWER_TIMEOUT)
+    }
+
     pub fn reset_backoff(&mut self) {
         self.failure_count = 0;
     }

@@ -64,7 +64,11 @@ pub(crate) struct FailureDetector {
     silent_since: Instant,
     /// The start of the wait for something other than a pong, if the relay owes the device an answer.
     stalled_since: Option<Instant>,
+    /// The login, or the last message other than a pong.
+    progressed_at: Instant,
     is_waiting: bool,
+    /// Whether the next ping is due at once.
+    is_probe_due: bool,
     ping_sent_at: Option<Instant>,
     fruitless_pong_count: u32,
 }
@@ -76,7 +80,9 @@ impl FailureDetector {
             estimated_at: now,
             silent_since: now,
             stalled_since: None,
+            progressed_at: now,
             is_waiting: false,
+            is_probe_due: false,
             ping_sent_at: None,
             fruitless_pong_count: 0,
         }
@@ -119,7 +125,10 @@ impl FailureDetector {
             let limit = if self.ping_sent_at.is_some() { MAX_LATENCY_ESTIMATE } else { self.latency_estimate };
             self.record_latency(now.saturating_duration_since(start).min(limit), now);
         }
+        // The message may have arrived before the change of network that caused the probe.
+        let is_probe_due = self.is_probe_due;
         self.reset_connection(now);
+        self.is_probe_due = is_probe_due;
     }
 
     pub fn record_pong(&mut self, now: Instant) {
@@ -146,14 +155,25 @@ impl FailureDetector {
     /// When the next ping is due, unless one is outstanding.
     pub fn compute_ping_time(&self, options: &SessionOptions, keepalive_interval: Duration) -> Option<Instant> {
         let delay = match self.is_waiting {
+            _ if self.is_probe_due => Duration::ZERO,
             true => options.ping_delay * (1 << self.fruitless_pong_count),
-            false => keepalive_interval,
+            false => options.min_keepalive_interval.map_or(keepalive_interval, |min_interval| {
+                self.silent_since
+                    .saturating_duration_since(self.progressed_at)
+                    .max(min_interval)
+                    .min(keepalive_interval)
+            }),
         };
         self.ping_sent_at.is_none().then(|| self.silent_since + delay)
     }
 
+    /// Makes a ping due at once, or after the answer to an outstanding one.
+    pub fn request_probe(&mut self) {
+        self.is_probe_due = true;
+    }
+
     pub fn record_ping(&mut self, now: Instant) {
-        self.ping_sent_at = Some(now);
+        (self.ping_sent_at, self.is_probe_due) = (Some(now), false);
     }
 
     /// Returns the timer that ends the connection first.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::ErrorKind;
+use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -15,7 +16,8 @@ use ruvo_cluster::{ClusterOptions, ClusterSpec, LocalCluster};
 use serde_json::json;
 use walkdir::WalkDir;
 
-use super::machines::{DEVICE_HOST_INDEX, Machines, TmpfsDisk};
+use super::machines::{DEVICE_HOST_INDEX, Machines, ROUTER_ADDRESS, TmpfsDisk};
+use super::push_service::PushService;
 use crate::options::{BenchOptions, CpuList};
 use crate::print_message;
 use crate::report::Counters;
@@ -37,6 +39,7 @@ pub struct LocalRelay {
     /// Per node, if the workload fills a disk. They are unmounted before `cluster` deletes its directory.
     pub disks: Vec<TmpfsDisk>,
     pub machines: Machines,
+    pub push_service: Option<PushService>,
     /// Only [`Self::add_node`] writes.
     cluster: RwLock<LocalCluster>,
     initial_free_bytes: u64,
@@ -84,6 +87,9 @@ impl LocalRelay {
             Some(network) => cluster_options.node_addresses = network.list_node_addresses(),
             None => cluster_options.has_partition_proxies = workload.has_fault(FaultAction::Partition),
         }
+        let ip_address = if machines.network.is_some() { ROUTER_ADDRESS } else { Ipv4Addr::LOCALHOST };
+        let push_service = workload.push.as_ref().map(|_| PushService::start(ip_address, directory)).transpose()?;
+        cluster_options.spec.push = push_service.as_ref().map(|service| service.config.clone());
         let cluster = if options.keep_data {
             LocalCluster::create_or_open(&directory.join("cluster"), cluster_options)?
         } else {
@@ -101,6 +107,7 @@ impl LocalRelay {
         let relay = Self {
             disks,
             machines,
+            push_service,
             cluster: RwLock::new(cluster),
             initial_free_bytes: read_free_bytes(directory)?,
             state: Mutex::new(state),
@@ -245,7 +252,7 @@ impl LocalRelay {
 
     fn sample_counters(&self, index: usize) {
         if let Some(status) = self.read_cluster().get_node_status(index).ok().and_then(|status| status.relay) {
-            let groups = json!({"transport": status.transport, "node": status.node.counters, "replication": status.node.replication});
+            let groups = json!({"transport": status.transport, "node": status.node.counters, "replication": status.node.replication, "push": status.push});
             let mut counters = Counters::new();
             for (group, fields) in groups.as_object().into_iter().flatten() {
                 let fields = fields.as_object().into_iter().flatten();

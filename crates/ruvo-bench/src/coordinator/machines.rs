@@ -12,7 +12,7 @@ use std::sync::{Arc, mpsc};
 
 use anyhow::Context;
 
-pub use self::network::{DEVICE_HOST_INDEX, Network, find_node_host_index};
+pub use self::network::{DEVICE_HOST_INDEX, Network, ROUTER_ADDRESS, find_node_host_index};
 pub use self::sync_delay::SyncDelay;
 pub use self::tmpfs_disk::TmpfsDisk;
 use crate::options::CpuList;

@@ -40,6 +40,7 @@ pub struct Device {
     pub drain_started_us: Option<u64>,
     pub slow_reader: Option<SlowReader>,
     pub task: Option<Task>,
+    pub push_token_request_id: Option<u64>,
     /// The sends after `retired_sequence`. A completed one is `None` until all earlier ones have completed.
     pending_sends: VecDeque<Option<PendingSend>>,
     retired_sequence: u64,
@@ -99,6 +100,7 @@ impl Device {
             drain_started_us: None,
             slow_reader: None,
             task: None,
+            push_token_request_id: None,
             pending_sends: VecDeque::new(),
             restored_operation_id: None,
         }

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use ruvo_checker::DeviceNumber;
 use ruvo_protocol::{AccountId, ClientConfig};
 use ruvo_session::transport::Connector;
-use ruvo_session::{Action, SessionConfig, SessionOptions};
+use ruvo_session::{Action, SessionConfig};
 
 use super::Environment;
 use super::device::Device;
@@ -19,6 +19,7 @@ use super::journal::Journal;
 use super::ledger::{Ledger, Record};
 use super::link::{Link, ReadyQueue, STANDBY_FLAG};
 use super::phase::PhaseState;
+use super::push::PushReceiver;
 use super::storage::Storage;
 use crate::clock::Clock;
 use crate::control::WorkerSetup;
@@ -63,6 +64,7 @@ pub struct Worker<'a> {
     /// Present in a remote worker.
     pub storage: Option<Storage>,
     pub monitor: Option<MachineMonitor>,
+    pub push_receiver: Option<PushReceiver>,
     pub client_config: ClientConfig,
     pub session_config: Arc<SessionConfig>,
     /// The accounts that the worker owns or addresses.
@@ -128,8 +130,6 @@ impl<'a> Worker<'a> {
             client_config.addresses.clone_from(&setup.node_addresses);
         }
         let (clock, clock_error) = environment.read_clock()?;
-        let mut session_options = SessionOptions::default();
-        session_options.standby_delay.take_if(|_| !workload.standby_connections);
         let mut worker = Self {
             setup,
             workload,
@@ -144,7 +144,9 @@ impl<'a> Worker<'a> {
             ledger,
             storage,
             monitor,
-            session_config: Arc::new(SessionConfig::new(&client_config, session_options)),
+            push_receiver: (setup.push_service_address.map(PushReceiver::connect).transpose())
+                .context("cannot connect to the mock push service")?,
+            session_config: Arc::new(SessionConfig::new(&client_config, workload.build_session_options())),
             account_ids: HashMap::default(),
             devices: Vec::with_capacity(device_count),
             first_device_indexes,
@@ -234,6 +236,7 @@ impl<'a> Worker<'a> {
         }
         // A session must not time out on an answer that arrived while the worker was busy.
         self.fire_timers(polled_at)?;
+        self.deliver_wake_ups(polled_at)?;
         let bulk_time = polled_at.elapsed().max(MIN_BULK_TIME);
         self.advance_connects(bulk_time)?;
         self.read_backlogs(bulk_time)?;

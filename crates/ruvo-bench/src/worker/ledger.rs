@@ -236,11 +236,7 @@ impl Ledger {
                 }
             }
             Record::SendDeferred { now_us } => measurements.record_refusal(now_us),
-            Record::Login { started_us, now_us } => {
-                if let Some(step) = measurements.find_step(started_us) {
-                    step.login.record_latency(now_us.saturating_sub(started_us), 1);
-                }
-            }
+            Record::Login { started_us, now_us } => measurements.record_login(started_us, now_us),
             Record::BacklogDrained { index, entry_index, drain_us } => {
                 self.drained_indexes.insert(index);
                 measurements.record_drain(entry_index, drain_us);

@@ -15,6 +15,7 @@ use super::device::{Device, PendingSend};
 use super::event_loop::{Worker, compute_account_seed};
 use super::grouping::FaultState;
 use super::ledger::Record;
+use super::push::select_push_priority;
 use crate::latency_groups::{FaultPlan, LatencyGroup};
 use crate::measurements::{
     DISCONNECTED_SENDER_FLAG, Measurements, UNAVAILABLE_SHARD_FLAG, UNSIZED_CLASS, find_latency_class,
@@ -303,6 +304,12 @@ impl Worker<'_> {
                 account_id: account_id.to_bytes(),
                 device_list_version: devices.len() as u32,
                 headers,
+                push_priority: select_push_priority(
+                    self.workload.push.as_ref(),
+                    operation,
+                    account_id == sender_account_id,
+                )
+                .into(),
                 ..Recipient::default()
             });
         }

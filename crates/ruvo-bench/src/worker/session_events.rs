@@ -49,7 +49,9 @@ impl Worker<'_> {
             Event::LoggedIn(welcome) => {
                 device.logged_in_us = now_us;
                 self.continue_sign_up(index, welcome.device_list_version);
+                self.register_push_token(index);
             }
+            Event::Response { request_id, result: Ok(_) } if device.push_token_request_id == Some(request_id) => {}
             Event::Response { result: Ok(_), .. } => match device.drain_started_us.take() {
                 Some(started_us) => self.complete_backlog_drain(index, now_us.saturating_sub(started_us)),
                 None => self.continue_sign_up(index, 0),

@@ -45,6 +45,7 @@ enum Command {
         reply: Reply,
     },
     Subscribe,
+    Probe,
     /// The outbox has a new operation.
     Wake,
     Decrypted(DecryptedBatch),
@@ -140,6 +141,10 @@ impl ConnectionHandle {
 
     pub fn subscribe(&self) {
         self.send_command(Command::Subscribe);
+    }
+
+    pub fn probe_connection(&self) {
+        self.send_command(Command::Probe);
     }
 
     pub fn wake(&self) {
@@ -247,6 +252,7 @@ impl Worker {
                         self.session.set_standby_enabled(true);
                         self.session.subscribe();
                     }
+                    Command::Probe => self.session.probe_connection(Instant::now()),
                     Command::Wake => {}
                     Command::Decrypted(batch) => input.decrypted_batches.push(batch),
                     Command::Close => return self.end_session(),

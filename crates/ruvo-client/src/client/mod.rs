@@ -110,6 +110,17 @@ impl Client {
         self.open_connection(true).map(|connection| connection.subscribe())
     }
 
+    /// Checks the connection at once, and replaces it if the relay does not answer. A client that is reconnecting ends
+    /// its idle backoff. Call it after a change of network and after a push wake-up. It returns at once, and does nothing
+    /// while the client is disconnected.
+    pub fn probe_connection(&self) {
+        if self.shared.process_id.is_current()
+            && let Some(connection) = &*self.connection.lock()
+        {
+            connection.handle().probe_connection();
+        }
+    }
+
     /// Closes the connection, if there is one. Unacknowledged operations stay in the outbox. Until the next call, the
     /// client then has no transaction and writes nothing, so that iOS can suspend the app.
     pub fn disconnect(&self) {

@@ -57,6 +57,10 @@ impl Session {
                 State::AwaitingWelcome { leader_wait, .. } => self.detector.record_timeout(timeout - leader_wait),
                 _ => self.detector.record_timeout(timeout),
             }
+            // After a change of network both connections are dead, and a takeover would cost another timeout.
+            if self.standby.is_pong_overdue(pong_timeout / 2, now) {
+                self.standby.handle_failure(&mut self.backoff, now);
+            }
             self.handle_failure(Failure::Reconnect(DisconnectReason::Timeout { timeout }), now);
         }
     }

@@ -4,6 +4,7 @@ mod delivery;
 mod failover;
 mod fixture;
 mod login;
+mod probes;
 mod rollbacks;
 mod sends;
 mod standby;

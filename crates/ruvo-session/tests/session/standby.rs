@@ -194,3 +194,19 @@ fn proxy_with_a_short_idle_timeout_makes_standby_logins_rare() {
     let (_, login_count) = run_idle(&mut start_without_standby(), Duration::from_secs(36_000), true);
     assert!((20..50).contains(&login_count), "{login_count} logins in 10 hours");
 }
+
+#[test]
+fn failed_probe_takes_over_only_a_standby_that_answered() {
+    for has_standby_pong in [true, false] {
+        let mut fixture = start_with_standby();
+        fixture.session.probe_connection(fixture.now);
+        assert!(matches!(fixture.wait_for_frame().0[..], [Client::Ping(_)]));
+        assert!(matches!(wait_for_standby_frame(&mut fixture)[..], [Client::Ping(_)]));
+        if has_standby_pong {
+            receive_on_standby(&mut fixture, Server::Pong(Pong::default()));
+            assert_takeover(&mut fixture);
+        } else {
+            assert_eq!(fixture.wait_for_connect(), ("b".to_owned(), SessionOptions::default().pong_timeout));
+        }
+    }
+}

@@ -47,6 +47,24 @@ fn drop_packets_targets_a_zone_after_a_partition_and_an_added_node() {
 }
 
 #[test]
+fn wake_ups_make_idle_devices_leave_a_silent_node() {
+    // Without wake-ups only the few senders would time out, because the fault is shorter than the keepalive interval.
+    let workload = "duration_s = 14
+        standby_connections = false
+        push = { delay_ms = [[50, 1]] }
+        population = { account_count = 4, devices_per_account = [[1, 1]], offline_fraction = 0 }
+        conversations = { per_account = 1, member_count = [[2, 1]] }
+        traffic = { rate = [[0, 200]], mix = { send = 1 }, body_bytes = [[160, 1]] }
+        idle_account = [{ account_count = 300, devices_per_account = 1, inbound_share = 0.9 }]
+        fault = [{ at_s = 2, duration_s = 10, action = 'drop_packets', target = 'busiest' }]";
+    let report = run_without_violations(workload, &[]);
+    assert_at_least(&report, "/relay_counters/push.delivered_count", 40.0);
+    assert_at_least(&report, "/disconnect_counts/timeout", 40.0);
+    let login_count: f64 = (2..12).map(|second| get_number(&report, &format!("/windows/{second}/login_count"))).sum();
+    assert!(login_count >= 40.0, "login_count is {login_count} during the fault");
+}
+
+#[test]
 fn slow_disk_delays_commits() {
     let report =
         run_without_violations(&build_workload("action = 'slow_disk', target = 'majority', delay_ms = 300"), &[]);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ruvo_client::{Change, Content, Direction, Event, Identity, Notification, StateScope, fetch_notification};
 use ruvo_protocol::limits::MAX_PUSH_TOKEN_BYTES;
 use ruvo_relay::PushConfig;
+use ruvo_session::{DisconnectReason, SessionOptions};
 use serde_json::{Value, json};
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
@@ -265,4 +266,25 @@ fn notification_hides_a_message_that_a_removal_in_the_mailbox_voids() {
     assert_eq!(fetch_last_text(&cluster, &phone), "Unavailable");
     phone.sync_once();
     assert_eq!(phone.read_texts(group_id).len(), 257);
+}
+
+#[test]
+fn probe_detects_silent_nodes_and_the_client_receives_afterwards() {
+    let cluster = TestCluster::start();
+    let (phone, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&phone);
+    run_sync_rounds(&[&phone, &friend]);
+    phone.connect().unwrap();
+    phone.sync(TIMEOUT).unwrap();
+    let (sender, events) = std::sync::mpsc::channel();
+    phone.set_listener(move |event| drop(sender.send(event)));
+
+    cluster.nodes().iter().for_each(|node| node.pause().unwrap());
+    phone.probe_connection();
+    let timeout = SessionOptions::default().keepalive_interval / 2;
+    while !matches!(events.recv_timeout(timeout).unwrap(), Event::Disconnected(DisconnectReason::Timeout { .. })) {}
+
+    cluster.nodes().iter().for_each(|node| node.resume().unwrap());
+    friend.send(conversation_id, "Hello");
+    wait_until("the message", || phone.read_texts(conversation_id) == ["Hello"]);
 }

@@ -17,7 +17,7 @@ use super::namespaces::{enter_network_namespace, run_in_thread};
 /// The host of all generators. The nodes' hosts follow.
 pub const DEVICE_HOST_INDEX: usize = 0;
 /// In the range that RFC 2544 reserves for benchmarks. The hosts' addresses follow.
-const ROUTER_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
+pub const ROUTER_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 const LINK_MAC_ADDRESS: &str = "02:00:00:00:00:01";
 const MISMATCHED_MAC_ADDRESS: &str = "02:00:00:00:00:02";
 

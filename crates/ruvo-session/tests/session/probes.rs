@@ -1,0 +1,75 @@
+//! Probes that the app requests, and adaptive keepalives.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::wire::client_message::Kind as Client;
+use ruvo_protocol::wire::server_message::Kind as Server;
+use ruvo_protocol::wire::{Error, ErrorCode, Ping, Pong, SendAck};
+use ruvo_session::{Session, SessionOptions};
+
+use crate::fixture::{Fixture, build_challenge, build_config};
+
+#[test]
+fn probe_leaves_a_silent_node_despite_an_earlier_frame_and_further_probes() {
+    let mut fixture = Fixture::start_logged_in(false);
+    let half_timeout = SessionOptions::default().pong_timeout / 2;
+    fixture.session.probe_connection(fixture.now);
+    fixture.receive(Server::SendAck(SendAck::default()));
+    assert_eq!(fixture.take_messages(), [Client::Ping(Ping {})]);
+    fixture.now += half_timeout;
+    fixture.session.probe_connection(fixture.now);
+    assert_eq!(fixture.take_messages(), []);
+    assert_eq!(fixture.wait_for_connect(), ("b".to_owned(), half_timeout));
+}
+
+#[test]
+fn answered_probe_keeps_the_connection() {
+    let mut fixture = Fixture::start_logged_in(false);
+    fixture.session.probe_connection(fixture.now);
+    for expected_delay in [Duration::ZERO, SessionOptions::default().keepalive_interval] {
+        assert_eq!(fixture.wait_for_frame(), (vec![Client::Ping(Ping {})], expected_delay));
+        fixture.receive(Server::Pong(Pong::default()));
+    }
+    assert_eq!(fixture.take_events(), []);
+}
+
+#[test]
+fn probe_ends_the_idle_backoff_but_not_retry_after_or_a_disconnect() {
+    let mut fixture = Fixture::start_logged_in(false);
+    for _ in 0..100 {
+        fixture.lose_connection();
+        fixture.wait_for_connect();
+    }
+    for is_probed in [false, true] {
+        fixture.lose_connection();
+        if is_probed {
+            fixture.session.probe_connection(fixture.now);
+        }
+        assert_eq!(fixture.wait_for_connect().1 <= SessionOptions::default().max_backoff, is_probed);
+    }
+
+    fixture.receive(Server::Error(Error { retry_after_ms: 30_000, ..Error::new(ErrorCode::Overloaded, "") }));
+    fixture.session.probe_connection(fixture.now);
+    assert!(fixture.wait_for_connect().1 >= Duration::from_secs(30));
+
+    fixture.session.disconnect();
+    fixture.session.probe_connection(fixture.now);
+    assert_eq!(fixture.session.poll_timeout(), None);
+}
+
+#[test]
+fn adaptive_keepalive_doubles_and_restarts_after_a_message() {
+    let (mut config, now) = (build_config(), Instant::now());
+    Arc::make_mut(&mut config).options.min_keepalive_interval = Some(Duration::from_secs(4));
+    let mut fixture = Fixture { session: Session::without_login(config, now, 1), now };
+    fixture.session.connect(now);
+    fixture.wait_for_connect();
+    for message in [Server::Challenge(build_challenge()), Server::SendAck(SendAck::default())] {
+        fixture.receive(message);
+        for expected_delay_s in [4, 4, 8, 16, 32, 55, 55] {
+            assert_eq!(fixture.wait_for_frame(), (vec![Client::Ping(Ping {})], Duration::from_secs(expected_delay_s)));
+            fixture.receive(Server::Pong(Pong::default()));
+        }
+    }
+}
