@@ -613,6 +613,7 @@ A model that wrote none of these changes reviewed them.
 Two cases of `find_next_shard` after a forked row were found by reading, and not run. A covered row from version 0.1.0 has no
 `split_version`, so it is now always skipped, even if the parent's next version created it. And a fork's own later split can also have
 the parent's version plus 1, which the test's last assertion cannot tell from the parent's.
+
 ## The idle delay after a refused connection
 
 `idle_device_backs_off_with_the_outage_until_something_waits` expected a whole idle delay after each connection that failed at once, which was
@@ -633,3 +634,11 @@ A model that wrote neither change read them.
 Replication's `random_faults` took the first moment with all preferred leaders for the end of a run. In seed 50928, an unfit node still led
 then, because its quorum had needed it until that tick, and it withdrew during the final checks. The wait now also requires that every node
 is fit, within the same timeout.
+A model that did not write `968d446` reviewed it. The changed test is as strict for slow failures, and fails if those share the delay too.
+The new test fails without the division. There were two gaps, which `known_replicas_share_the_idle_delay_until_a_send_waits` closes:
+
+- The new test's session never logs in, so both tests passed with the number of known replicas removed from the divisor.
+- Neither test checked any longer that waiting work ends the idle delay after a connection that failed at once.
+
+Found by reading, and not changed: an address that is both configured and a known replica counts twice, and an overloaded node that closes
+a socket before `Challenge` within 500 ms gets the divided delay, like a removed one.

@@ -165,6 +165,22 @@ fn idle_device_shares_one_delay_among_addresses_that_refuse_connections() {
 }
 
 #[test]
+fn known_replicas_share_the_idle_delay_until_a_send_waits() {
+    let mut fixture = Fixture::start_logged_in(true);
+    let mut delays = std::iter::repeat_with(|| {
+        fixture.lose_connection();
+        fixture.wait_for_connect().1
+    })
+    .skip(100)
+    .take(20);
+    // Three replicas and one configured address share 60 to 120 s.
+    assert_eq!(delays.find(|delay| !(15..30).contains(&delay.as_secs())), None);
+    fixture.lose_connection();
+    fixture.send_operation();
+    assert!(fixture.wait_for_connect().1 <= Duration::from_secs(4));
+}
+
+#[test]
 fn idle_device_follows_one_redirect_after_an_outage_without_waiting_again() {
     let mut fixture = Fixture::start_logged_in(true);
     for _ in 0..40 {
