@@ -28,6 +28,8 @@ pub(crate) struct Context {
     /// When each leader that has deferred messages sends them, unless its quorum answers first.
     pub quorum_deadlines: BTreeMap<ShardId, Instant>,
     pub is_shutting_down: bool,
+    /// At the last tick, a voter on this node had a leader and was not current.
+    pub is_catching_up: bool,
     /// Every node understands this version.
     pub feature_version: u32,
     /// A leader has just proved that this disk lacks an entry that it acknowledged.

@@ -205,6 +205,9 @@ pub(crate) struct HeartbeatResponse {
     /// Its disk is full, and it drops appends and snapshots.
     #[prost(bool, tag = "4")]
     pub is_suspended: bool,
+    /// Some voter on its node is catching up, so it would be a slow leader.
+    #[prost(bool, tag = "5")]
+    pub is_node_catching_up: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

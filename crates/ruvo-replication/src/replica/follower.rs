@@ -77,6 +77,7 @@ impl Replica {
                 && !self.is_withdrawn(self.node_id(), context),
             needs_commit_notification: self.needs_commit_notification,
             is_suspended: self.suspension.is_active,
+            is_node_catching_up: context.is_catching_up,
         })
     }
 

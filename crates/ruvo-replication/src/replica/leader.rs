@@ -63,6 +63,7 @@ pub(super) struct Follower {
     /// The consecutive ticks in which it could lead and kept up.
     stable_ticks: u32,
     can_lead: bool,
+    is_node_catching_up: bool,
     pub needs_commit_notification: bool,
     pub is_suspended: bool,
     sent_commit_index: u64,
@@ -130,7 +131,10 @@ impl Replica {
             None
         } else {
             list_candidates().find(|&(node, follower)| {
-                follower.stable_ticks >= STABLE_TICKS && self.is_preferred_to_self(node) && context.is_fit(node)
+                follower.stable_ticks >= STABLE_TICKS
+                    && !follower.is_node_catching_up
+                    && self.is_preferred_to_self(node)
+                    && context.is_fit(node)
             })
         };
         if let Some((node, _)) = successor {
@@ -265,6 +269,7 @@ impl Replica {
         follower.silent_ticks = 0;
         follower.can_lead = response.can_lead;
         follower.is_suspended = response.is_suspended;
+        follower.is_node_catching_up = response.is_node_catching_up;
         follower.needs_commit_notification = response.needs_commit_notification;
         let message = build_raft_message(MessageType::MsgHeartbeatResponse, from, self.raft.term());
         self.step_raft(Message { context: response.read_context, ..message }, context);

@@ -396,6 +396,11 @@ impl Replica {
         self.applied.epoch == 0 && self.membership.checkpointed.range().is_some()
     }
 
+    /// Whether it is a voter that receives what it has missed. A replica without a leader receives nothing.
+    pub fn is_catching_up(&self) -> bool {
+        self.is_voter() && self.leader().is_some() && !self.is_current()
+    }
+
     /// A recovery counts only once it is durable: an operator takes this as permission to reboot the next node.
     fn is_current(&self) -> bool {
         self.persistence.durable_condition == ReplicaCondition::Intact

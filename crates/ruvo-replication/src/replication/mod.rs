@@ -79,6 +79,7 @@ impl Replication {
             instant: now.instant,
             quorum_deadlines: BTreeMap::new(),
             is_shutting_down: false,
+            is_catching_up: false,
             feature_version: FEATURE_VERSION,
             is_disk_behind: false,
             is_disk_full: false,
@@ -204,6 +205,7 @@ impl Replication {
         self.context.wall_time_ms = now.wall_time_ms;
         self.context.peers.tick();
         self.tick_fitness(now.instant);
+        self.context.is_catching_up = self.replicas.values().any(Replica::is_catching_up);
         self.update_all_replicas(Replica::tick);
         for node in self.context.peers.take_late_disconnections(now, self.context.options.tick_interval) {
             self.update_shared_replicas(node, |replica, context| replica.handle_peer_disconnected(node, context));

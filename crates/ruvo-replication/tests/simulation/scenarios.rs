@@ -193,6 +193,28 @@ fn a_restarted_leader_catches_up_from_the_wal_and_leads_again() {
 }
 
 #[test]
+fn a_wiped_node_leads_again_only_once_all_of_its_replicas_are_rebuilt() {
+    let options = Options { snapshot_chunk_bytes: 2 << 10, snapshot_bytes_per_second: 4 << 10, ..Options::default() };
+    let (mut cluster, large_shard) = (start_cluster(1, options), ShardId(1));
+    for _ in 0..4000 {
+        cluster.propose(large_shard, 500);
+        cluster.run_for(2);
+    }
+    cluster.run_for(1000);
+    write_checkpoints(&mut cluster);
+    wipe_node(&mut cluster, 0);
+    cluster.start_node(0);
+    let is_current = |cluster: &Cluster, shard| cluster.get_status(0, shard).is_some_and(|status| status.is_current);
+    cluster.run_until(5000, |cluster| is_current(cluster, SHARD));
+    let remaining_rebuild_ms = cluster.run_until(60_000, |cluster| {
+        assert!(!cluster.list_leaders(SHARD).contains(&0));
+        is_current(cluster, large_shard)
+    });
+    assert!(remaining_rebuild_ms > 3000, "{remaining_rebuild_ms} ms");
+    cluster.run_until(1000, |cluster| cluster.list_leaders(SHARD) == [0]);
+}
+
+#[test]
 fn wal_reads_have_a_low_priority_unless_the_quorum_needs_their_follower() {
     for is_needed in [false, true] {
         let mut cluster = start_cluster(1, Options { max_cached_bytes: 16 << 10, ..Options::default() });
