@@ -104,7 +104,7 @@ impl RoutingView<'_> {
     }
 
     pub fn handle_link_up(&mut self, node_id: NodeId) {
-        self.state.paths.handle_link_up(node_id);
+        self.state.paths.handle_link_up(node_id, self.context.now.instant);
         self.state.router.record_activity(node_id);
     }
 

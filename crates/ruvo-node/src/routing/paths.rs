@@ -35,14 +35,19 @@ pub struct Paths {
 }
 
 struct FallbackRoute {
-    hop: NodeId,
+    /// `None` after a return to the preferred hop, which is held like any other change.
+    hop: Option<NodeId>,
     since: Instant,
     expires_at: Instant,
 }
 
 impl FallbackRoute {
     fn new(hop: NodeId, now: Instant) -> Self {
-        Self { hop, since: now, expires_at: now + FALLBACK_ROUTE_LIFETIME }
+        Self { hop: Some(hop), since: now, expires_at: now + FALLBACK_ROUTE_LIFETIME }
+    }
+
+    fn new_ended(now: Instant) -> Self {
+        Self { hop: None, since: now, expires_at: now + FALLBACK_ROUTE_HOLD_TIME }
     }
 }
 
@@ -63,7 +68,7 @@ impl Paths {
     /// Returns the first hop toward `destination`.
     pub fn select_hop(&mut self, destination: NodeId, now: Instant) -> NodeId {
         let hops = self.list_hops(destination).into_iter().flatten();
-        let fallback_hop = self.fallback_routes.get(&destination).map(|route| route.hop);
+        let fallback_hop = self.fallback_routes.get(&destination).and_then(|route| route.hop);
         fallback_hop.into_iter().chain(hops).find(|&hop| self.check_link(hop, now)).unwrap_or(destination)
     }
 
@@ -71,7 +76,8 @@ impl Paths {
     pub fn bypasses_link(&self, destination: NodeId) -> bool {
         self.fallback_routes
             .get(&destination)
-            .is_some_and(|route| !self.down_links.contains_key(&route.hop) && route.hop != destination)
+            .and_then(|route| route.hop)
+            .is_some_and(|hop| !self.down_links.contains_key(&hop) && hop != destination)
     }
 
     /// Returns false if the link to `peer` is down, and then schedules a probe if one is due.
@@ -120,12 +126,18 @@ impl Paths {
     pub fn record_withdrawn_hop(&mut self, hop: NodeId, now: Instant) {
         // Without a grid, a hop is in use only because the direct link has failed.
         if self.grid.is_some() && self.withdrawn_hops.insert(hop, now + WITHDRAWN_HOP_LIFETIME).is_none() {
-            self.fallback_routes.retain(|&destination, route| route.hop != hop || destination == hop);
+            self.fallback_routes.retain(|&destination, route| route.hop != Some(hop) || destination == hop);
         }
     }
 
-    pub fn handle_link_up(&mut self, peer: NodeId) {
+    /// A probe through a follower races with the handshake of a node that has returned, so the new link replaces a
+    /// fallback route of about its own age. An older route remains, since the link may fail again.
+    pub fn handle_link_up(&mut self, peer: NodeId, now: Instant) {
         self.down_links.remove(&peer);
+        let is_recent = |route: &FallbackRoute| now < route.since + FALLBACK_ROUTE_HOLD_TIME;
+        if self.list_hops(peer).is_none() && self.fallback_routes.get(&peer).is_none_or(is_recent) {
+            self.fallback_routes.insert(peer, FallbackRoute::new_ended(now));
+        }
     }
 
     pub fn handle_link_down(&mut self, peer: NodeId, now: Instant) {
@@ -133,6 +145,9 @@ impl Paths {
     }
 
     pub fn remove_expired(&mut self, now: Instant) {
+        for route in self.fallback_routes.values_mut().filter(|route| route.hop.is_some() && route.expires_at <= now) {
+            *route = FallbackRoute::new_ended(now);
+        }
         self.fallback_routes.retain(|_, route| now < route.expires_at);
         self.withdrawn_hops.retain(|_, &mut expires_at| now < expires_at);
         self.down_links.retain(|_, &mut probe_at| now < probe_at + DOWN_LINK_LIFETIME);
@@ -171,7 +186,7 @@ mod tests {
         assert_eq!(paths.due_probes, [hops[0]]);
         paths.handle_link_down(hops[1], now);
         assert_eq!(paths.select_hop(DESTINATION, now), DESTINATION);
-        paths.handle_link_up(hops[0]);
+        paths.handle_link_up(hops[0], now);
         assert_eq!(paths.select_hop(DESTINATION, now), hops[0]);
     }
 
@@ -221,7 +236,28 @@ mod tests {
         };
         assert!((0..30).all(|second| select_hop_at(&mut paths, second) == follower));
         assert!(paths.bypasses_link(DESTINATION) && paths.due_probes.contains(&DESTINATION));
-        paths.handle_link_up(DESTINATION);
+        paths.handle_link_up(DESTINATION, start + Duration::from_secs(30));
         assert_eq!(select_hop_at(&mut paths, 35), DESTINATION);
+    }
+
+    #[test]
+    fn message_in_flight_does_not_restore_an_expired_fallback_route() {
+        let ((mut paths, hops), now) = (build_paths(), Instant::now());
+        assert!(paths.record_arrival(DESTINATION, hops[1], false, now));
+        let expired_at = now + FALLBACK_ROUTE_LIFETIME;
+        paths.remove_expired(expired_at);
+        assert!(!paths.record_arrival(DESTINATION, hops[1], false, expired_at));
+        assert_eq!(paths.select_hop(DESTINATION, expired_at), hops[0]);
+        paths.remove_expired(expired_at + FALLBACK_ROUTE_HOLD_TIME);
+        assert!(paths.fallback_routes.is_empty());
+    }
+
+    #[test]
+    fn new_link_replaces_the_path_of_a_concurrent_probe() {
+        let (mut paths, follower, now) = (Paths::new(ORIGIN), NodeId(7), Instant::now());
+        assert!(paths.record_arrival(DESTINATION, follower, true, now));
+        paths.handle_link_up(DESTINATION, now);
+        assert!(!paths.record_arrival(DESTINATION, follower, false, now));
+        assert_eq!(paths.select_hop(DESTINATION, now), DESTINATION);
     }
 }
