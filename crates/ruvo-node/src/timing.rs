@@ -26,6 +26,8 @@ pub const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(40);
 pub const LEADER_SILENCE_TIMEOUT: Duration = MAX_STALL_TIMEOUT.saturating_add(STALL_TIMEOUT);
 /// After this long without confirmation, a leader of any term is believed, since a recovery can lower the term.
 pub const LEADER_HINT_LIFETIME: Duration = RAFT_LEASE.saturating_mul(2);
+/// A replica announces a new leader to the nodes that had submitted or searched this recently when it lost the last one.
+pub const LEADER_SUBSCRIPTION_LIFETIME: Duration = LEADER_SILENCE_TIMEOUT;
 /// A stream without progress starts again after this long, although its destination's leader is unchanged.
 pub const MIN_STREAM_RETRY_TIMEOUT: Duration = convert_raft_ticks(10);
 pub const MAX_STREAM_RETRY_TIMEOUT: Duration = MIN_STREAM_RETRY_TIMEOUT.saturating_mul(4);
@@ -90,6 +92,8 @@ const _: () = {
     assert_ascending(&[MIN_SEARCH_INTERVAL, TICK_INTERVAL]);
     // A stream searches for the leader, and probes it through a follower, before it repeats its batches.
     assert_ascending(&[MAX_STALL_TIMEOUT, LEADER_SILENCE_TIMEOUT, MIN_STREAM_RETRY_TIMEOUT]);
+    // A subscription lasts until a stream without an answer searches, which renews it.
+    assert_ascending(&[MAX_STALL_TIMEOUT.saturating_add(TICK_INTERVAL), LEADER_SUBSCRIPTION_LIFETIME]);
     // A fallback route can change before a stream's next retry, and does not expire between two retries.
     assert_ascending(&[
         FALLBACK_ROUTE_HOLD_TIME,

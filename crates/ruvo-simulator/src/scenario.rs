@@ -352,7 +352,7 @@ impl Scenario {
     }
 }
 
-fn build_node_info(index: u32) -> NodeInfo {
+pub fn build_node_info(index: u32) -> NodeInfo {
     NodeInfo::new(NodeId(index), format!("zone-{}", index % 3), [1, 2, 3].map(|port| format!("node-{index}:{port}")))
 }
 

@@ -97,6 +97,13 @@ impl Router {
         (route.leader, route.confirmed_at) = (leader, now);
     }
 
+    /// Handles an election of the shard. A guess has no term, so a hint does not show that its leader was elected again.
+    fn mark_guess_changed(&mut self, key: RouteKey) {
+        if self.routes.get(&key).is_some_and(|route| route.term == 0) {
+            self.changed_shards.insert(key);
+        }
+    }
+
     /// Forgets the leaders on a node that cannot be reached. Where it was only a guess, the next replica is tried.
     pub fn forget_node(&mut self, node_id: NodeId, map: &ClusterMap, now: Instant) {
         self.failed_nodes.insert(node_id, now);
@@ -177,8 +184,11 @@ impl RoutingView<'_> {
     /// Considers the statement of `source` about a shard. If that follower has a leader which this node does not reach,
     /// it repeats the question through the follower. An answer then makes that the path (`journal/partial-partitions.md`).
     pub fn handle_leader_hint(&mut self, source: NodeId, hint: LeaderHint) {
-        let LeaderHint { first_hash, term, leader_node_id } = hint;
+        let LeaderHint { first_hash, term, leader_node_id, is_new_leader } = hint;
         let leader = leader_node_id.map(NodeId);
+        if is_new_leader {
+            self.state.router.mark_guess_changed(RouteKey(first_hash));
+        }
         self.state.router.handle_hint(RouteKey(first_hash), source, term, leader, self.context.now.instant);
         if let Some(leader) =
             leader.filter(|&leader| source != self.context.node_id && self.state.router.is_silent(leader))

@@ -1,11 +1,12 @@
 //! The part of routing that needs the local replicas, which know their leaders better than a route does.
 
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, ShardId};
 
 use super::ShardsView;
 use crate::peer_wire::LeaderHint;
 use crate::peer_wire::peer_message::Kind;
 use crate::routing::RouteKey;
+use crate::timing::LEADER_SUBSCRIPTION_LIFETIME;
 
 impl ShardsView<'_> {
     /// Sends `message` to the shard's leader. Without one, it is dropped, and the route changes once one is found.
@@ -19,17 +20,30 @@ impl ShardsView<'_> {
         }
     }
 
-    /// A replica without a leader sends another hint once it has one, so that `node_id` need not wait for its next search.
+    /// Tells `node_id` who leads the shard, and subscribes it to the next leader.
     pub fn send_leader_hint(&mut self, node_id: NodeId, key: RouteKey) {
-        if let Some(replica) =
-            self.state.find_local_shard(key.0).and_then(|shard_id| self.state.replicas.get_mut(&shard_id))
-        {
-            if replica.leader.is_none() {
-                replica.hint_waiters.insert(node_id, key);
-            }
-            let leader_node_id = replica.leader.map(|leader| leader.0);
-            let hint = LeaderHint { first_hash: key.0, term: replica.term, leader_node_id };
+        if let Some(shard_id) = self.state.find_local_shard(key.0) {
+            let replica = self.state.get_replica_mut(shard_id);
+            replica.leader_subscribers.insert(node_id, (key, self.context.now.instant));
+            let hint = replica.build_leader_hint(key);
             self.routing().send_to_node(node_id, Kind::LeaderHint(hint));
+        }
+    }
+
+    /// Handles a change of the replica's leader or term. Once it has a leader, its subscribers are told, so that they
+    /// repeat what the election has lost without waiting for a timeout. See `journal/node-returns.md`.
+    pub(super) fn announce_leader(&mut self, shard_id: ShardId, had_leader: bool) {
+        let (replica, now) = (self.state.get_replica_mut(shard_id), self.context.now.instant);
+        if had_leader {
+            replica
+                .leader_subscribers
+                .retain(|_, &mut (_, renewed_at)| now < renewed_at + LEADER_SUBSCRIPTION_LIFETIME);
+        }
+        if replica.leader.is_some() {
+            for (node_id, (key, _)) in std::mem::take(&mut replica.leader_subscribers) {
+                let hint = LeaderHint { is_new_leader: true, ..replica.build_leader_hint(key) };
+                self.routes.as_view(self.context).send_to_node(node_id, Kind::LeaderHint(hint));
+            }
         }
     }
 

@@ -14,6 +14,7 @@ use super::forwarding::Streams;
 use super::log_writer::LogWriter;
 use super::read_checks::ReadChecks;
 use super::splits::SplitState;
+use crate::peer_wire::LeaderHint;
 use crate::routing::RouteKey;
 use crate::timing::FIRST_ELECTION_DELAY;
 
@@ -29,8 +30,8 @@ pub struct Replica {
     pub(super) leader: Option<NodeId>,
     pub(super) is_leader: bool,
     pub(super) availability: Availability,
-    /// The nodes that were told that it has no leader, each with the key that it asked for.
-    pub(super) hint_waiters: BTreeMap<NodeId, RouteKey>,
+    /// The nodes that have submitted commands or asked for the leader, each with the key and the time of its last message.
+    pub(super) leader_subscribers: BTreeMap<NodeId, (RouteKey, Instant)>,
     pub(super) split: SplitState,
     pub(super) load_meter: LoadMeter,
     pub(super) streams: Streams,
@@ -61,7 +62,7 @@ impl Replica {
             leader: None,
             is_leader: false,
             availability: Availability::Unavailable { since: now },
-            hint_waiters: BTreeMap::new(),
+            leader_subscribers: BTreeMap::new(),
             split: SplitState::None,
             load_meter: LoadMeter::new(now),
             streams: Streams::new(),
@@ -126,6 +127,11 @@ impl Replica {
             Availability::Unavailable { since } => now >= since + duration,
             Availability::AwaitingFirstElection { split_at } => now >= split_at + FIRST_ELECTION_DELAY + duration,
         }
+    }
+
+    pub(super) fn build_leader_hint(&self, key: RouteKey) -> LeaderHint {
+        let leader_node_id = self.leader.map(|leader| leader.0);
+        LeaderHint { first_hash: key.0, term: self.term, leader_node_id, is_new_leader: false }
     }
 
     pub(super) fn set_status(&mut self, status: &ReplicaStatus, now: Instant) {

@@ -88,6 +88,7 @@ impl ShardsView<'_> {
             tracing::info!(%shard_id, status.term, "this node leads the shard");
             replica.log_writer.next_time_entry_at = now;
         }
+        let (previous_term, previous_leader) = (replica.term, replica.leader);
         replica.set_status(&status, now);
         // Until it splits, the replica also serves the later rows in its range.
         let (range, map) = (replica.shard.range(), &self.context.cluster_map);
@@ -96,10 +97,8 @@ impl ShardsView<'_> {
             self.routing().record_local_leader(key, status.term, status.leader);
         }
         self.routing().record_local_leader(RouteKey(range.first), status.term, status.leader);
-        if status.leader.is_some() {
-            for (node_id, key) in std::mem::take(&mut self.state.get_replica_mut(shard_id).hint_waiters) {
-                self.send_leader_hint(node_id, key);
-            }
+        if (status.term, status.leader) != (previous_term, previous_leader) {
+            self.announce_leader(shard_id, previous_leader.is_some());
         }
         self.reset_streams(shard_id);
     }

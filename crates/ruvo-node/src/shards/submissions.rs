@@ -121,8 +121,10 @@ impl ShardsView<'_> {
         match self.state.find_led_shard(submit.first_hash) {
             None => self.send_leader_hint(source, RouteKey(submit.first_hash)),
             Some(shard_id) if submit.commands.len() <= ruvo_replication::MAX_ENTRY_BYTES => {
-                let key = self.state.replicas[&shard_id].get_route_key();
-                self.state.submissions.submit_encoded(key, &submit.commands, self.context.now.instant);
+                let (replica, now) = (self.state.get_replica_mut(shard_id), self.context.now.instant);
+                replica.leader_subscribers.insert(source, (RouteKey(submit.first_hash), now));
+                let key = replica.get_route_key();
+                self.state.submissions.submit_encoded(key, &submit.commands, now);
             }
             Some(_) => {}
         }

@@ -1,5 +1,6 @@
 //! Scripted sequences of faults that random seeds rarely draw.
 
+mod forwarding_stalls;
 mod withdrawal;
 
 use ruvo_controller::CONTROLLER_SHARD_ID;

@@ -1,0 +1,121 @@
+//! How long operations wait in the outboxes of healthy nodes while others fail and return, in virtual time.
+
+use ruvo_controller::{ClusterMap, Policy};
+use ruvo_node::Routing;
+
+use super::*;
+use crate::scenario::{LONG_RETENTION, build_node_info};
+
+const NODE_COUNT: u32 = 12;
+/// The default of the transport's `peer_timeout`.
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The shortest timeout of a stream.
+const STALL_TIMEOUT: Duration = Duration::from_millis(150);
+/// The last follower campaigns 1.3 s after its leader's last message.
+const MAX_ELECTION_DURATION: Duration = Duration::from_millis(1_400);
+/// A node has its leaderships back within this time after its return.
+const RETURN_DURATION: Duration = Duration::from_secs(6);
+/// A path through a follower ends this long after the direct link has opened.
+const FALLBACK_ROUTE_LIFETIME: Duration = Duration::from_secs(10);
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+
+fn start_traffic(seed: u64, routing: Routing) -> Simulation {
+    let mut simulation = Simulation::new(seed, |random| {
+        let mut scenario = Scenario::generate_with_severity(Severity::Minority, random);
+        scenario.nodes = (0..NODE_COUNT).map(build_node_info).collect();
+        let ClusterMap { cluster_id, token_public_key, .. } = scenario.cluster_map;
+        let policy = Policy { shards_per_node: 1, is_balancing_enabled: false, ..Policy::default() };
+        scenario.cluster_map =
+            ClusterMap::new(cluster_id, LONG_RETENTION, token_public_key, scenario.nodes.clone(), policy);
+        scenario.change_weights.clear();
+        (scenario.has_default_limits, scenario.account_count, scenario.total_store_bytes) = (true, 36, 0);
+        (scenario.activity_weights, scenario.activity_interval) =
+            (vec![(Activity::Send, 1)], Duration::from_millis(10));
+        (scenario.peer_latency, scenario.disk_latency) = (Duration::from_millis(1), Duration::from_millis(2));
+        (scenario.device_latency, scenario.body_bytes) = (Duration::from_millis(1), 32..=64);
+        scenario
+    });
+    simulation.cluster.hosts.iter_mut().for_each(|host| host.config.options.routing = routing);
+    simulation.run_for(Duration::from_secs(5));
+    simulation.scheduler.schedule_after(Duration::ZERO, DeviceTask::PerformActivity);
+    simulation.run_for(Duration::from_secs(3));
+    simulation
+}
+
+impl Simulation {
+    /// Runs for `duration`, and returns the longest time for which one operation was the oldest in the outbox of a
+    /// leader that is not on `failed_ids`.
+    fn measure_outbox_stall(&mut self, failed_ids: &[u32], duration: Duration) -> Duration {
+        let (deadline, mut first_seen_times, mut max_stall) =
+            (self.scheduler.now + duration, BTreeMap::new(), Duration::ZERO);
+        while self.scheduler.now < deadline {
+            self.run_for(SAMPLE_INTERVAL);
+            for host in self.cluster.hosts.iter().filter(|host| !failed_ids.contains(&host.node_id().0)) {
+                for shard in host.process.iter().flat_map(|process| process.node.status().shards) {
+                    let Some(position) = shard.oldest_outbox_position.filter(|_| shard.replica.is_leader) else {
+                        continue;
+                    };
+                    let first_seen_at =
+                        first_seen_times.entry((shard.shard_id, position)).or_insert(self.scheduler.now);
+                    max_stall = max_stall.max(self.scheduler.now - *first_seen_at);
+                }
+            }
+        }
+        assert!(!first_seen_times.is_empty(), "no operation was forwarded");
+        max_stall
+    }
+
+    fn has_leader_on_node(&self, node_index: usize) -> bool {
+        let mut shards = self.cluster.hosts[node_index].process.iter().flat_map(|process| process.node.status().shards);
+        shards.any(|shard| shard.replica.is_leader)
+    }
+
+    fn count_relayed_messages(&self) -> u64 {
+        self.list_nodes().map(|node| node.status().counters.relayed_message_count).sum()
+    }
+}
+
+fn list_links(failed_ids: &[u32]) -> Vec<(NodeId, NodeId)> {
+    let pairs = (0..NODE_COUNT).flat_map(|from| (0..NODE_COUNT).map(move |to| (from, to)));
+    let is_failed = |&(from, to): &(u32, u32)| from != to && (failed_ids.contains(&from) || failed_ids.contains(&to));
+    pairs.filter(is_failed).map(|(from, to)| (NodeId(from), NodeId(to))).collect()
+}
+
+#[test]
+fn elections_at_the_return_of_a_wiped_node_cause_no_timeout() {
+    for seed in 0..4 {
+        let (mut simulation, node_id) = (start_traffic(seed, Routing::Direct), seed as u32 * 2);
+        simulation.stop_nodes(&[node_id]);
+        simulation.cluster.get_host(NodeId(node_id)).wipe_disk();
+        simulation.run_for(Duration::from_secs(1));
+        simulation.scheduler.schedule_after(Duration::ZERO, ClusterTask::Start(NodeId(node_id)));
+        let stall = simulation.measure_outbox_stall(&[], RETURN_DURATION);
+        assert!(stall < STALL_TIMEOUT, "seed {seed} stalled for {stall:?}");
+        assert!(simulation.has_leader_on_node(node_id as usize), "seed {seed}");
+    }
+}
+
+#[test]
+fn silent_zone_delays_forwarding_by_one_election_and_its_return_causes_no_timeout() {
+    const FAILED_IDS: [u32; 4] = [0, 3, 6, 9];
+    for (seed, routing) in [(0, Routing::Direct), (1, Routing::Direct), (0, Routing::Grid), (6, Routing::Grid)] {
+        let (mut simulation, links) = (start_traffic(seed, routing), list_links(&FAILED_IDS));
+        links.iter().for_each(|&(from, to)| simulation.cluster.get_peer_link(from, to).partition_count += 1);
+        let stall = simulation.measure_outbox_stall(&FAILED_IDS, PEER_TIMEOUT);
+        assert!(stall < MAX_ELECTION_DURATION, "seed {seed} with {routing:?} stalled for {stall:?} at the fault");
+
+        links
+            .iter()
+            .for_each(|&(from, to)| simulation.cluster.reset_peer_connection(from, to, &mut simulation.scheduler));
+        simulation.run_for(PEER_TIMEOUT);
+        links.iter().for_each(|&(from, to)| simulation.cluster.get_peer_link(from, to).partition_count -= 1);
+        let stall = simulation.measure_outbox_stall(&[], RETURN_DURATION);
+        assert!(stall < STALL_TIMEOUT, "seed {seed} with {routing:?} stalled for {stall:?} at the return");
+        assert!(simulation.has_leader_on_node(3), "seed {seed} with {routing:?}");
+
+        simulation.run_for(FALLBACK_ROUTE_LIFETIME);
+        let relayed_count = simulation.count_relayed_messages();
+        simulation.run_for(Duration::from_secs(1));
+        assert_eq!(simulation.count_relayed_messages() > relayed_count, routing == Routing::Grid, "seed {seed}");
+    }
+}
