@@ -31,6 +31,8 @@ pub struct Stream {
     sent_position: u64,
     /// The end of the last batch that was answered. The answer may not be logged yet.
     answered_position: u64,
+    /// The end of the last answer that arrived without its predecessor. The log ignores such an answer.
+    unordered_answer_position: u64,
     /// The last answer, or the start of the wait for one.
     silent_since: Instant,
     /// The logged progress at the last tick, and when it last advanced or the stream started again.
@@ -40,6 +42,31 @@ pub struct Stream {
 }
 
 impl Stream {
+    fn new(destination: RouteKey, progress: u64, now: Instant) -> Self {
+        Self {
+            destination,
+            intermediate_node: None,
+            sent_position: 0,
+            answered_position: 0,
+            unordered_answer_position: 0,
+            silent_since: now,
+            progress,
+            progressed_at: now,
+            retry_timeout: MIN_STREAM_RETRY_TIMEOUT,
+        }
+    }
+
+    fn record_answer(&mut self, previous_position: u64, last_position: u64) {
+        if previous_position > self.answered_position.max(self.progress) {
+            self.unordered_answer_position = last_position;
+        }
+        self.answered_position = self.answered_position.max(last_position);
+    }
+
+    fn has_ignored_answer(&self) -> bool {
+        self.progress < self.unordered_answer_position
+    }
+
     /// Whether it has batches without an answer, or has yet to find a leader for its first.
     fn is_waiting(&self) -> bool {
         self.sent_position == 0 || self.answered_position < self.sent_position
@@ -122,7 +149,7 @@ impl ShardsView<'_> {
             if let Some(stream) = replica.streams.get_mut(&destination_range.first) {
                 let answer_time = MAX_STALL_TIMEOUT.min(now - std::mem::replace(&mut stream.silent_since, now));
                 self.state.forward_answer_time = (self.state.forward_answer_time * 15 + answer_time) / 16;
-                stream.answered_position = stream.answered_position.max(header.last_position);
+                stream.record_answer(header.previous_position, header.last_position);
             }
             if replica.streams.values().any(Stream::is_waiting) {
                 delay = PARTIAL_PROGRESS_DELAY;
@@ -150,6 +177,11 @@ impl ShardsView<'_> {
                     stream.retry_timeout = MAX_STREAM_RETRY_TIMEOUT.min(stream.retry_timeout * 2);
                     (stream.sent_position, stream.answered_position, stream.progressed_at) = (0, 0, now);
                     rewound.push((shard_id, first_hash));
+                } else if stream.has_ignored_answer() && now >= stream.progressed_at + stall_timeout {
+                    // The path works, but a change of it has lost or reordered an answer.
+                    (stream.sent_position, stream.answered_position, stream.progressed_at) = (0, 0, now);
+                    stream.unordered_answer_position = 0;
+                    rewound.push((shard_id, first_hash));
                 } else if stream.is_waiting() && (leader.is_none() || now >= stream.silent_since + stall_timeout) {
                     stalled_keys.push((stream.destination, now - stream.silent_since));
                 }
@@ -166,15 +198,8 @@ impl ShardsView<'_> {
         let now = self.context.now.instant;
         let replica = self.state.replicas.get_mut(&shard_id).expect("the source shard is local");
         let Some(progress) = replica.shard.outbox().find_progress(first_hash) else { return };
-        let stream = replica.streams.entry(first_hash).or_insert_with(|| Stream {
-            destination: RouteKey(self.context.cluster_map.find_shard(first_hash).first_hash),
-            intermediate_node: None,
-            sent_position: 0,
-            answered_position: 0,
-            silent_since: now,
-            progress,
-            progressed_at: now,
-            retry_timeout: MIN_STREAM_RETRY_TIMEOUT,
+        let stream = replica.streams.entry(first_hash).or_insert_with(|| {
+            Stream::new(RouteKey(self.context.cluster_map.find_shard(first_hash).first_hash), progress, now)
         });
         let (destination, mut routing) = (stream.destination, self.routes.as_view(self.context));
         let Some(leader) = routing.select_leader(destination) else {
@@ -201,6 +226,24 @@ impl ShardsView<'_> {
                 );
             }
             self.state.submissions.submit(destination, command::Kind::ApplyForward(batch), now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lost_or_reordered_answer_is_detected_until_the_progress_passes_it() {
+        let cases = [([(10, 20), (20, 30)], false), ([(20, 30), (10, 20)], true), ([(10, 20), (25, 30)], true)];
+        for (answers, is_ignored) in cases {
+            let mut stream = Stream::new(RouteKey(0), 10, Instant::now());
+            answers.into_iter().for_each(|(previous, last)| stream.record_answer(previous, last));
+            stream.progress = 20;
+            assert_eq!(stream.has_ignored_answer(), is_ignored, "{answers:?}");
+            stream.progress = 30;
+            assert!(!stream.has_ignored_answer(), "{answers:?}");
         }
     }
 }

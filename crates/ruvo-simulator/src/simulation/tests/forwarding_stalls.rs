@@ -107,7 +107,8 @@ fn silent_zone_delays_forwarding_by_one_election_and_its_return_causes_no_timeou
         links
             .iter()
             .for_each(|&(from, to)| simulation.cluster.reset_peer_connection(from, to, &mut simulation.scheduler));
-        simulation.run_for(PEER_TIMEOUT);
+        let stall = simulation.measure_outbox_stall(&FAILED_IDS, PEER_TIMEOUT);
+        assert!(stall < 2 * STALL_TIMEOUT, "seed {seed} with {routing:?} stalled for {stall:?} as the links closed");
         links.iter().for_each(|&(from, to)| simulation.cluster.get_peer_link(from, to).partition_count -= 1);
         let stall = simulation.measure_outbox_stall(&[], RETURN_DURATION);
         assert!(stall < STALL_TIMEOUT, "seed {seed} with {routing:?} stalled for {stall:?} at the return");
