@@ -5,16 +5,19 @@ use std::time::Instant;
 
 use prost::Message;
 use ruvo_protocol::limits::MAX_PENDING_REQUEST_COUNT;
-use ruvo_protocol::wire::{Error, Request, Response, client_message, request, response};
+use ruvo_protocol::wire::{Error, ErrorCode, Request, Response, client_message, request, response};
 
 use crate::event::Event;
 use crate::frame::FrameBuilder;
 use crate::timing::Backoff;
 
+/// The part of the window that requests for unavailable shards may take, so that they delay no others.
+const MAX_UNAVAILABLE_COUNT: usize = MAX_PENDING_REQUEST_COUNT / 4;
+
 #[derive(Default)]
 pub(crate) struct Requests {
-    /// In order of creation. Only the first `MAX_PENDING_REQUEST_COUNT` are transmitted.
-    entries: VecDeque<Entry>,
+    /// The first is in order of creation. Each `UNAVAILABLE` moves a request to the end of the second.
+    queues: [VecDeque<Entry>; 2],
     last_request_id: u64,
 }
 
@@ -32,7 +35,7 @@ impl Requests {
     pub fn push(&mut self, kind: request::Kind) -> u64 {
         self.last_request_id += 1;
         let request = Request { request_id: self.last_request_id, kind: Some(kind) };
-        self.entries.push_back(Entry {
+        self.queues[0].push_back(Entry {
             request,
             is_transmitted: false,
             is_cancelled: false,
@@ -44,57 +47,65 @@ impl Requests {
     }
 
     pub fn cancel(&mut self, request_id: u64) {
-        self.entries.retain_mut(|entry| {
-            entry.is_cancelled |= entry.request.request_id == request_id;
-            entry.is_transmitted || !entry.is_cancelled
-        });
+        for queue in &mut self.queues {
+            queue.retain_mut(|entry| {
+                entry.is_cancelled |= entry.request.request_id == request_id;
+                entry.is_transmitted || !entry.is_cancelled
+            });
+        }
     }
 
     pub fn count(&self) -> usize {
-        self.entries.iter().filter(|entry| !entry.is_cancelled).count()
+        self.queues.iter().flatten().filter(|entry| !entry.is_cancelled).count()
     }
 
     pub fn find_refusal(&self) -> Option<&Error> {
-        self.entries.iter().take(MAX_PENDING_REQUEST_COUNT).find_map(|entry| entry.refusal.as_ref())
+        self.iterate_window().find_map(|entry| entry.refusal.as_ref())
     }
 
     pub fn reset_connection(&mut self) {
-        self.entries.retain(|entry| !entry.is_cancelled);
-        self.entries.iter_mut().for_each(|entry| entry.is_transmitted = false);
+        for queue in &mut self.queues {
+            queue.retain(|entry| !entry.is_cancelled);
+            queue.iter_mut().for_each(|entry| entry.is_transmitted = false);
+        }
     }
 
     pub fn is_owed_answer(&self) -> bool {
-        self.entries.iter().take(MAX_PENDING_REQUEST_COUNT).any(|entry| entry.is_transmitted)
+        self.iterate_window().any(|entry| entry.is_transmitted)
     }
 
     pub fn find_retry_time(&self) -> Option<Instant> {
-        self.entries.iter().take(MAX_PENDING_REQUEST_COUNT).filter_map(|entry| entry.retry_at).min()
+        self.iterate_window().filter_map(|entry| entry.retry_at).min()
     }
 
     pub fn handle_response(&mut self, response: Response, backoff: &mut Backoff, now: Instant) -> Option<Event> {
         let Response { request_id, kind } = response;
-        let index = self.entries.binary_search_by_key(&request_id, |entry| entry.request.request_id).ok()?;
+        let find_index = |queue: &VecDeque<Entry>| queue.iter().position(|it| it.request.request_id == request_id);
+        let (queue_index, index) =
+            self.queues.iter().enumerate().find_map(|(queue_index, queue)| Some((queue_index, find_index(queue)?)))?;
+        let entry = &mut self.queues[queue_index][index];
         let result = match kind {
-            Some(response::Kind::Error(error)) if error.code().is_retryable() && !self.entries[index].is_cancelled => {
-                let entry = &mut self.entries[index];
+            Some(response::Kind::Error(error)) if error.code().is_retryable() && !entry.is_cancelled => {
+                let is_unavailable = error.code() == ErrorCode::Unavailable;
                 entry.is_transmitted = false;
                 entry.retry_at = Some(now + backoff.draw_delay(entry.retry_count, error.retry_after_ms));
                 entry.retry_count += 1;
                 entry.refusal = Some(error);
+                if is_unavailable {
+                    let entry = self.remove_entry(queue_index, index)?;
+                    self.queues[1].push_back(entry);
+                }
                 return None;
             }
             Some(response::Kind::Error(error)) => Err(error),
             kind => Ok(kind),
         };
-        let entry = self.entries.remove(index)?;
-        if self.entries.is_empty() {
-            self.entries.shrink_to_fit();
-        }
-        (!entry.is_cancelled).then_some(Event::Response { request_id, result })
+        (!self.remove_entry(queue_index, index)?.is_cancelled).then_some(Event::Response { request_id, result })
     }
 
     pub fn write_requests(&mut self, frame: &mut FrameBuilder, now: Instant) {
-        for entry in self.entries.iter_mut().take(MAX_PENDING_REQUEST_COUNT) {
+        let window_sizes = self.compute_window_sizes();
+        for entry in self.queues.iter_mut().zip(window_sizes).flat_map(|(queue, size)| queue.iter_mut().take(size)) {
             entry.retry_at = entry.retry_at.filter(|&retry_at| retry_at > now);
             if !entry.is_transmitted && entry.retry_at.is_none() {
                 if !frame.try_reserve(entry.request.encoded_len()) {
@@ -104,5 +115,24 @@ impl Requests {
                 entry.is_transmitted = true;
             }
         }
+    }
+
+    /// Returns how many entries at the front of each queue may be transmitted.
+    fn compute_window_sizes(&self) -> [usize; 2] {
+        let unavailable_count = self.queues[1].len().min(MAX_UNAVAILABLE_COUNT);
+        [MAX_PENDING_REQUEST_COUNT - unavailable_count, unavailable_count]
+    }
+
+    fn iterate_window(&self) -> impl Iterator<Item = &Entry> {
+        self.queues.iter().zip(self.compute_window_sizes()).flat_map(|(queue, size)| queue.iter().take(size))
+    }
+
+    fn remove_entry(&mut self, queue_index: usize, index: usize) -> Option<Entry> {
+        let queue = &mut self.queues[queue_index];
+        let entry = queue.remove(index);
+        if queue.is_empty() {
+            queue.shrink_to_fit();
+        }
+        entry
     }
 }

@@ -23,6 +23,9 @@ use crate::record_overlay::RecordChanges;
 use crate::shard::Shard;
 use crate::{FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
 
+/// In a step of a checkpoint, this many pending sends count as one more account.
+const PENDING_SENDS_PER_ACCOUNT: usize = 256;
+
 /// The state of a shard's checkpoint.
 #[derive(Default)]
 pub struct CheckpointProgress {
@@ -113,9 +116,13 @@ impl Shard {
     /// Returns the write once it has them all.
     pub fn prepare_checkpoint_write(&mut self, max_account_count: usize) -> Option<CheckpointWrite> {
         let write = self.checkpoint.captured.as_mut().expect("begin_checkpoint precedes prepare_checkpoint_write");
-        let remaining_count = self.checkpoint.account_ids.len().saturating_sub(max_account_count);
-        for account_id in self.checkpoint.account_ids.drain(remaining_count..) {
+        let mut account_count = 0;
+        while account_count < max_account_count
+            && let Some(account_id) = self.checkpoint.account_ids.pop()
+        {
             let (AccountCapture { mut record, tails }, account) = self.accounts.take_capture(account_id);
+            let sends = record.devices.iter().flat_map(|device| &device.sends);
+            account_count += 1 + sends.map(|it| it.pending_sequences.len()).sum::<usize>() / PENDING_SENDS_PER_ACCOUNT;
             for (device_record, tail) in record.devices.iter_mut().zip(tails) {
                 let address = DeviceAddress { account_id, device_index: DeviceIndex(device_record.device_index) };
                 let mailbox = match account.find_device_mut(address.device_index) {
@@ -133,7 +140,7 @@ impl Shard {
             }
             write.accounts.push((account_id, record));
         }
-        self.checkpoint.captured.take_if(|_| remaining_count == 0)
+        self.checkpoint.captured.take_if(|_| self.checkpoint.account_ids.is_empty())
     }
 
     /// Frees what the store now holds. Call it once the write is durable.

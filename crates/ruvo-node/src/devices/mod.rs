@@ -21,6 +21,7 @@ mod shutdown;
 mod standbys;
 mod timeouts;
 mod traces;
+mod unresponsive_shards;
 mod withdrawal;
 
 use std::collections::VecDeque;

@@ -18,6 +18,7 @@ use ruvo_storage::StorageError;
 use super::DevicesView;
 use super::connection::MessageError;
 use super::rate_limits::Usage;
+use super::unresponsive_shards::UnresponsiveShards;
 use crate::effect::ConnectionId;
 use crate::peer_wire::peer_message;
 use crate::routing::RouteKey;
@@ -34,6 +35,7 @@ const APPEND_REQUEST_COUNT: u32 = 100;
 /// A node of feature version 1 wakes no device that has a longer token.
 const VERSION_1_PUSH_TOKEN_BYTES: usize = 512;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const UNRESPONSIVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MIN_LINK_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The unanswered requests, oldest first.
@@ -41,6 +43,7 @@ pub struct Requests {
     pending: BTreeMap<u64, PendingRequest>,
     pending_bytes: usize,
     last_id: u64,
+    unresponsive_shards: UnresponsiveShards,
 }
 
 struct PendingRequest {
@@ -60,7 +63,12 @@ pub enum Requester {
 impl Requests {
     /// `seed` must differ between starts, since the log still has the requests of earlier processes.
     pub fn new(seed: u64) -> Self {
-        Self { pending: BTreeMap::new(), pending_bytes: 0, last_id: seed >> 1 }
+        Self {
+            pending: BTreeMap::new(),
+            pending_bytes: 0,
+            last_id: seed >> 1,
+            unresponsive_shards: UnresponsiveShards::default(),
+        }
     }
 
     /// Returns an ID for a request or a login. It exceeds this process's earlier ones, and differs from any other's.
@@ -142,6 +150,13 @@ impl DevicesView<'_> {
         let fence = session.filter(|session| overwrites_value && !session.is_requests_only()).map(|it| it.fence);
         let (reply_node_id, feature_version) = (self.context.node_id.0, self.context.cluster_map.feature_version);
         let request = ShardRequest { reply_node_id, request_id, origin, kind: Some(kind), fence, feature_version };
+        let key = self.shards.find_route_key(request.shard_hash(), &self.context.cluster_map);
+        if matches!(requester, Requester::Device { .. })
+            && !self.state.requests.unresponsive_shards.admit_request(key, request_id)
+        {
+            let error = self.build_timeout_error(&request).with_retry_delay(UNRESPONSIVE_RETRY_DELAY);
+            return self.answer_requester(connection_id, requester, Some(response::Kind::Error(error)));
+        }
         self.transmit_request(request.clone());
         self.state.requests.pending_bytes += request.encoded_len() + REQUEST_OVERHEAD_BYTES;
         let pending = PendingRequest { connection_id, requester, request, started_at: self.context.now.instant };
@@ -150,6 +165,10 @@ impl DevicesView<'_> {
 
     pub fn handle_shard_response(&mut self, response: Response) {
         let Some(pending) = self.state.requests.remove(response.request_id) else { return };
+        if !self.state.requests.unresponsive_shards.is_empty() {
+            let key = self.shards.find_route_key(pending.request.shard_hash(), &self.context.cluster_map);
+            self.state.requests.unresponsive_shards.record_answer(key);
+        }
         let session = self.state.connections.get_session(pending.connection_id);
         let has_mailbox_session = session.is_some_and(|session| !session.is_requests_only());
         match response.kind {
@@ -187,18 +206,25 @@ impl DevicesView<'_> {
             if now < pending.started_at + self.shards.compute_stall_timeout() {
                 break;
             }
-            let hash = pending.request.shard_hash();
-            stalled_keys.push((self.shards.find_route_key(hash, &self.context.cluster_map), now - pending.started_at));
+            let key = self.shards.find_route_key(pending.request.shard_hash(), &self.context.cluster_map);
+            stalled_keys.push((key, now - pending.started_at));
             if now >= pending.started_at + REQUEST_TIMEOUT {
-                let message = format!("shard {} did not answer", self.context.cluster_map.find_shard(hash).shard_id);
-                timed_out.push((request_id, Error::new(ErrorCode::Unavailable, message)));
+                timed_out.push((request_id, key));
             }
         }
         stalled_keys.into_iter().for_each(|(key, silence)| self.routing().search_silent_leader(key, silence));
-        for (request_id, error) in timed_out {
+        self.state.requests.unresponsive_shards.remove_expired(now);
+        for (request_id, key) in timed_out {
+            self.state.requests.unresponsive_shards.record_timeout(key, request_id, now);
             let pending = self.state.requests.remove(request_id).expect("it was found above");
+            let error = self.build_timeout_error(&pending.request);
             self.answer_requester(pending.connection_id, pending.requester, Some(response::Kind::Error(error)));
         }
+    }
+
+    fn build_timeout_error(&self, request: &ShardRequest) -> Error {
+        let shard_id = self.context.cluster_map.find_shard(request.shard_hash()).shard_id;
+        Error::new(ErrorCode::Unavailable, format!("shard {shard_id} did not answer"))
     }
 
     fn transmit_request(&mut self, request: ShardRequest) {

@@ -5,6 +5,7 @@ mod failover;
 mod fixture;
 mod login;
 mod probes;
+mod requests;
 mod rollbacks;
 mod sends;
 mod standby;

@@ -186,6 +186,15 @@ fn send_in_two_backlogs_completes_with_the_last_and_reports_each_result_once() {
 }
 
 #[test]
+fn checkpoint_step_counts_pending_sends() {
+    let mut fixture = Fixture::new();
+    (0..600).for_each(|index| fixture.send_operation(index % 2, &[0]));
+    fixture.source.shard.begin_checkpoint();
+    assert!(fixture.source.shard.prepare_checkpoint_write(2).is_none());
+    assert!(fixture.source.shard.prepare_checkpoint_write(2).is_some());
+}
+
+#[test]
 fn shard_without_a_branch_has_no_backlog() {
     let mut fixture = Fixture::new();
     fixture.source = TestShard::new(SOURCE_RANGE, &fixture.senders.each_ref());

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use ruvo_cluster::ClusterOptions;
 use ruvo_protocol::ShardId;
-use ruvo_protocol::limits::SEND_WINDOW;
+use ruvo_protocol::limits::{MAX_PENDING_REQUEST_COUNT, SEND_WINDOW};
+use ruvo_protocol::wire::{GetDeviceList, request};
 
 use crate::device::Device;
 use crate::fixture::{TestCluster, create_options, start_with_feature_version_1, wait_until};
@@ -132,6 +133,23 @@ async fn full_budget_refuses_only_the_largest_contributor() {
         sender.complete_sends().await;
         outage.unavailable_recipient.assert_received(sender.account_id(), 0..100).await;
     }
+}
+
+#[tokio::test]
+async fn requests_for_an_unavailable_shard_block_no_other_request() {
+    let outage = Outage::start(|_| {}).await;
+    let mut device = outage.create_sender(0, 0).await;
+    let build_request = |device: &Device| {
+        request::Kind::GetDeviceList(GetDeviceList { account_id: device.account_id().to_bytes(), ..Default::default() })
+    };
+    for _ in 0..8 * MAX_PENDING_REQUEST_COUNT {
+        device.session.send_request(build_request(&outage.unavailable_recipient));
+    }
+    assert!(device.send_request(build_request(&outage.available_recipient)).await.is_some());
+    assert_eq!(device.session.request_count(), 8 * MAX_PENDING_REQUEST_COUNT);
+
+    outage.cluster.start_stopped_nodes();
+    device.run_until(|device| device.session.request_count() == 0).await;
 }
 
 #[tokio::test]
