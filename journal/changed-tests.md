@@ -642,3 +642,11 @@ The new test fails without the division. There were two gaps, which `known_repli
 
 Found by reading, and not changed: an address that is both configured and a known replica counts twice, and an overloaded node that closes
 a socket before `Challenge` within 500 ms gets the divided delay, like a removed one.
+## Refusals beside one full disk
+
+`shards_continue_without_one_full_disk_which_restarts_and_catches_up` asserted that no send is ever refused. At idle priority and a load
+average near 100, a second node stalled (it withdrew for `slow_cpu`), the suspended replica resumed, and a send was refused. That is the
+specified behavior when a quorum needs the full disk. The test now permits a refusal only if a leader has logged that it had no quorum
+without that disk. Every send must still complete while the disk is full. In virtual time,
+`quorum_keeps_its_space_while_another_node_withdraws_and_the_full_one_restarts` asserts at every step that the same events without a stall
+lose no quorum.

@@ -76,6 +76,9 @@ impl Replica {
         let is_degraded = quorum_space < suspension.quorum_space;
         suspension.degraded_ticks = if is_degraded { suspension.degraded_ticks + 1 } else { 0 };
         if !is_degraded || suspension.degraded_ticks > DEGRADATION_DELAY_TICKS {
+            if is_degraded && active.list_voters().any(|node| !context.has_disk_space(node)) {
+                tracing::warn!(shard = %self.shard, ?quorum_space, "the quorum needs a node that lacks disk space");
+            }
             suspension.quorum_space = quorum_space;
         }
     }

@@ -105,3 +105,22 @@ fn full_leader_is_suspended_beside_a_slow_node() {
     run_load(&mut cluster, 300);
     assert_eq!((list_suspended_nodes(&cluster), has_quorum_with_space(&cluster)), (vec![0], true));
 }
+
+#[test]
+fn quorum_keeps_its_space_while_another_node_withdraws_and_the_full_one_restarts() {
+    for (seed, slow_node) in (0..20).zip([1, 2].into_iter().cycle()) {
+        let mut cluster = start_with_full_disk(seed, Options::default());
+        set_reason(&mut cluster, slow_node, WithdrawalReason::SlowCpu);
+        for step in 0..600 {
+            if step == 300 {
+                cluster.stop_node(0, true);
+                cluster.start_node(0);
+            } else if step == 301 {
+                set_disk_full(&mut cluster, 0, true);
+            }
+            run_load(&mut cluster, 1);
+            assert!(has_quorum_with_space(&cluster), "seed {seed}, step {step}");
+        }
+        assert_eq!(list_suspended_nodes(&cluster), [0]);
+    }
+}

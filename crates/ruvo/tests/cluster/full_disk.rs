@@ -5,21 +5,23 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use ruvo_cluster::LocalCluster;
+use ruvo_cluster::{LocalCluster, LocalNode};
 use ruvo_protocol::wire::ErrorCode;
 use ruvo_relay::RelayConfig;
 
 use crate::device::Device;
 use crate::fixture::{TestCluster, create_options, wait_until};
+use crate::membership::{count_replicas, send_until};
 use crate::restarts::Conversation;
 
 /// Names the tmpfs, in the process that runs in the mount namespace.
 const MOUNT_PATH_VARIABLE: &str = "RUVO_TEST_MOUNT_PATH";
 
 /// Returns a cluster on a small tmpfs. Outside of its mount namespace, runs the calling test inside and returns `None`.
-fn start_cluster_on_tmpfs(size: &str) -> Option<TestCluster> {
+fn start_cluster_on_tmpfs(size: &str, node_count: usize) -> Option<TestCluster> {
     if let Some(mount_path) = std::env::var_os(MOUNT_PATH_VARIABLE) {
         let mut options = create_options();
+        options.node_count = node_count;
         options.spec.node.checkpoint_bytes = 4 << 20;
         options.spec.node.max_checkpoint_interval = Duration::from_secs(1);
         // Other processes see no subdirectory of the tmpfs, and would end the port reservations of a cluster in one.
@@ -57,6 +59,17 @@ fn is_refused_for_disk_space(device: &Device) -> bool {
     device.deferrals.iter().any(|error| error.code() == ErrorCode::DiskFull)
 }
 
+/// Restarts node 0 with its data on a tmpfs of its own.
+fn separate_first_disk(cluster: &TestCluster) -> &LocalNode {
+    let node = &cluster.nodes()[0];
+    node.kill().unwrap();
+    let script = r#"mv "$1" "$1.old" && mkdir "$1" && mount -t tmpfs -o size=256m tmpfs "$1" &&
+        cp -a --sparse=never "$1.old/." "$1""#;
+    assert!(Command::new("sh").args(["-c", script, "sh"]).arg(node.data_directory()).status().unwrap().success());
+    cluster.start_stopped_nodes();
+    node
+}
+
 fn fill_disk(filler_path: &Path) {
     let mut filler = std::fs::File::options().create(true).append(true).open(filler_path).unwrap();
     while filler.write_all(&[1; 4096]).is_ok() {}
@@ -64,14 +77,9 @@ fn fill_disk(filler_path: &Path) {
 
 #[tokio::test]
 async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
-    let Some(cluster) = start_cluster_on_tmpfs("1500m") else { return };
+    let Some(cluster) = start_cluster_on_tmpfs("1500m", 3) else { return };
     let mut conversation = Conversation::create(&cluster).await;
-    let node = &cluster.nodes()[0];
-    node.kill().unwrap();
-    let script = r#"mv "$1" "$1.old" && mkdir "$1" && mount -t tmpfs -o size=256m tmpfs "$1" &&
-        cp -a --sparse=never "$1.old/." "$1""#;
-    assert!(Command::new("sh").args(["-c", script, "sh"]).arg(node.data_directory()).status().unwrap().success());
-    cluster.start_stopped_nodes();
+    let node = separate_first_disk(&cluster);
     conversation.send_messages(100).await;
 
     let filler_path = node.data_directory().join("filler");
@@ -92,7 +100,9 @@ async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
         conversation.send_messages(100).await;
         conversation.assert_delivered().await;
     }
-    assert!(!is_refused_for_disk_space(&conversation.sender));
+    // If a busy machine stalls another node for over a second, the quorum needs the full disk.
+    let has_lost_quorum = |node: &LocalNode| std::fs::read_to_string(node.log_path()).unwrap().contains("=NoQuorum");
+    assert!(!is_refused_for_disk_space(&conversation.sender) || cluster.nodes().iter().any(has_lost_quorum));
 
     std::fs::remove_file(filler_path).unwrap();
     wait_until("the catch-up", || cluster.get_node_state(0).is_some_and(|node| node.ready && !node.is_disk_low));
@@ -104,8 +114,33 @@ async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
 }
 
 #[tokio::test]
+async fn node_that_stays_full_is_emptied_survives_a_reboot_and_is_refilled() {
+    let Some(cluster) = start_cluster_on_tmpfs("1500m", 4) else { return };
+    let mut conversation = Conversation::create(&cluster).await;
+    let node = separate_first_disk(&cluster);
+    cluster.run_admin(&["set-policy", "dead_node_timeout=4s"]);
+    let filler_path = node.data_directory().join("filler");
+    fill_disk(&filler_path);
+    send_until(&cluster, &mut conversation, |map| count_replicas(map, 0) == 0).await;
+    node.check_running().unwrap();
+
+    node.simulate_reboot().unwrap();
+    fill_disk(&filler_path);
+    let read_log = || std::fs::read_to_string(node.log_path()).unwrap();
+    let log_length = read_log().len();
+    std::thread::scope(|scope| {
+        scope.spawn(|| node.start().unwrap());
+        wait_until("the start to wait for space", || read_log()[log_length..].contains("the disk is full"));
+        std::fs::remove_file(filler_path).unwrap();
+    });
+    send_until(&cluster, &mut conversation, |map| count_replicas(map, 0) > 0).await;
+    conversation.assert_delivered().await;
+    check_and_remove_nodes(&cluster);
+}
+
+#[tokio::test]
 async fn disk_that_another_program_fills_delivers_and_then_recovers() {
-    let Some(cluster) = start_cluster_on_tmpfs("256m") else { return };
+    let Some(cluster) = start_cluster_on_tmpfs("256m", 3) else { return };
     let mut conversation = Conversation::create(&cluster).await;
     conversation.send_messages(2000).await;
 
@@ -149,7 +184,7 @@ async fn disk_that_another_program_fills_delivers_and_then_recovers() {
 
 #[tokio::test]
 async fn disk_that_a_backlog_fills_recovers_when_the_backlog_is_trimmed() {
-    let Some(cluster) = start_cluster_on_tmpfs("1500m") else { return };
+    let Some(cluster) = start_cluster_on_tmpfs("1500m", 3) else { return };
     let shard_id = cluster.list_shard_ids()[0];
     let (mut sender, mut recipient) = (cluster.create_device(shard_id).await, cluster.create_device(shard_id).await);
     recipient.disconnect().await;

@@ -19,7 +19,7 @@ fn start_cluster(node_count: usize) -> TestCluster {
 }
 
 /// Keeps sending until the map satisfies `is_done` and nothing moves or splits.
-async fn send_until(cluster: &TestCluster, conversation: &mut Conversation, is_done: impl Fn(&ClusterMap) -> bool) {
+pub async fn send_until(cluster: &TestCluster, conversation: &mut Conversation, is_done: impl Fn(&ClusterMap) -> bool) {
     let is_finished = |map: ClusterMap| is_done(&map) && map.list_groups().all(ShardInfo::is_settled);
     let sends = async {
         while !is_finished(cluster.administrator().fetch_cluster_map()) {
@@ -30,7 +30,7 @@ async fn send_until(cluster: &TestCluster, conversation: &mut Conversation, is_d
     result.unwrap_or_else(|_| panic!("the map did not settle: {:#?}", cluster.administrator().fetch_cluster_map()));
 }
 
-fn count_replicas(map: &ClusterMap, index: u32) -> usize {
+pub fn count_replicas(map: &ClusterMap, index: u32) -> usize {
     map.list_node_groups(NodeId(index)).count()
 }
 
