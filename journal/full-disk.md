@@ -63,6 +63,20 @@ reasons, and the present design answers each.
 The leader's verdict has three values. With two, a second low disk would resume the suspended replica, which would spend its reserve on
 entries that no quorum needs from it.
 
+### Measurements
+
+`full-disk.toml`, shortened to 25 s without space, with 12 nodes on 6 CPUs of a busy machine, 35,000 connections and 6,000 operations/s.
+The figures are upper bounds. The later build also has withdrawal and standby connections.
+
+| Build | Refused sends | Worst second's p99, ms | The same from 5 s after the fault |
+|---|---|---|---|
+| Any low disk refuses | 50,382; 49,043 | 28,312; 27,918 | 23,200; 23,069 |
+| Withdrawal and suspension | 0; 0; 0 | 183; 184; 73 | 84; 154; 55 |
+
+The 154 ms came 4 s after the space returned, about when the leaderships move back. Three earlier runs competed with compilers for their
+CPUs: 34,865 ms before the change, and 4,555 and 1,155 ms after it, without standby connections. In the worse one, the median login took 1.3 s.
+Withdrawal was not measured without suspension.
+
 ### Exits that the refusal had hidden
 
 Refusing all sends had kept the WAL from running out. A test with one full node and continuing sends showed two exits:
