@@ -300,8 +300,8 @@ impl DevicesView<'_> {
         let subscribe = pending.login.subscribe.take();
         let uses_partial_acks = pending.login.accepts_partial_acks && welcome.position.is_some();
         welcome.send_window = select_send_window(uses_partial_acks);
-        let opens_standby = pending.login.opens_standby;
-        self.context.counters.takeover_count += u64::from(pending.is_takeover());
+        let (opens_standby, is_takeover) = (pending.login.opens_standby, pending.is_takeover());
+        self.context.counters.takeover_count += u64::from(is_takeover);
         connection.state = ConnectionState::LoggedIn(Session {
             shard_id,
             device,
@@ -318,7 +318,8 @@ impl DevicesView<'_> {
         let replicas = self.order_replicas(self.shards.get_replica(shard_id).get_route_key());
         welcome.replica_addresses = self.list_device_addresses(&replicas);
         let is_primary = device.device_index.0 != 0 && !is_peek_only;
-        welcome.standby_offer = is_primary.then(|| self.build_standby_offer(shard_id, &replicas, opens_standby));
+        welcome.standby_offer =
+            is_primary.then(|| self.build_standby_offer(shard_id, &replicas, opens_standby, is_takeover));
         self.state.connections.queue_message(connection_id, server_message::Kind::Welcome(welcome));
         self.context.output.effects.push_back(Effect::DeviceLoggedIn { connection_id });
         self.context.counters.login_count += 1;
