@@ -26,6 +26,11 @@ const MAX_PAGE_COUNTS: [usize; 2] = [24, 3];
 const BACKLOG_PAGE_FACTOR: usize = 3;
 /// Backlogs wait while the rounds take longer than this. A delivery passes about eight rounds.
 const MAX_ROUND_TIME: Duration = Duration::from_millis(4);
+/// The time between two pages of backlogs is what the commits of sends take above this. The length of a round does not
+/// show the queues that pages cause in the network, the disk or the followers.
+const TARGET_COMMIT_TIME: Duration = Duration::from_millis(10);
+/// The commit time is forgotten after this long without a send.
+const COMMIT_TIME_LIFETIME: Duration = Duration::from_millis(250);
 /// Backlogs nevertheless get a page this often, so that they progress on an overloaded node.
 const MAX_BACKLOG_PAGE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -45,6 +50,9 @@ pub struct CatchUpQueue {
     pages: Vec<(ConnectionId, Page)>,
     /// A moving average over about four rounds.
     round_time: Duration,
+    /// A moving average over about 16 sends.
+    commit_time: Duration,
+    last_commit_at: Instant,
     last_backlog_page_at: Instant,
 }
 
@@ -56,8 +64,17 @@ enum State {
 
 impl CatchUpQueue {
     pub fn new(now: Instant) -> Self {
-        let (waiting_ids, page_counts, states, pages, round_time) = Default::default();
-        Self { waiting_ids, page_counts, states, pages, round_time, last_backlog_page_at: now }
+        let (waiting_ids, page_counts, states, pages, round_time, commit_time) = Default::default();
+        Self {
+            waiting_ids,
+            page_counts,
+            states,
+            pages,
+            round_time,
+            commit_time,
+            last_commit_at: now,
+            last_backlog_page_at: now,
+        }
     }
 
     /// Queues a connection that is `remaining_count` envelopes behind its mailbox or promotes it, unless its page is being
@@ -89,7 +106,7 @@ impl CatchUpQueue {
     pub fn start_page_reads(&mut self, now: Instant) -> Vec<(ConnectionId, usize)> {
         let urgent_ids = std::iter::from_fn(|| self.start_page_read(Priority::Urgent));
         let mut page_reads: Vec<_> = urgent_ids.map(|connection_id| (connection_id, 1)).collect();
-        if (self.round_time <= MAX_ROUND_TIME || now >= self.last_backlog_page_at + MAX_BACKLOG_PAGE_INTERVAL)
+        if now >= self.compute_backlog_page_time(now)
             && let Some(connection_id) = self.start_page_read(Priority::Backlog)
         {
             page_reads.push((connection_id, BACKLOG_PAGE_FACTOR));
@@ -116,9 +133,30 @@ impl CatchUpQueue {
         self.round_time = (self.round_time * 3 + round_time) / 4;
     }
 
-    /// Whether connections wait although a page could start and none is in progress, whose result would start a round.
-    pub fn is_stalled(&self) -> bool {
-        self.round_time <= MAX_ROUND_TIME && self.page_counts == [0, 0] && !self.states.is_empty()
+    /// Records the time from the submission of a send until its acceptance.
+    pub fn record_commit_time(&mut self, commit_time: Duration, now: Instant) {
+        let commit_time = commit_time.min(TARGET_COMMIT_TIME + MAX_BACKLOG_PAGE_INTERVAL);
+        (self.commit_time, self.last_commit_at) = ((self.estimate_commit_time(now) * 15 + commit_time) / 16, now);
+    }
+
+    /// Returns when the next page may start, if connections wait and no page is in progress, whose result would start a round.
+    pub fn find_page_deadline(&self, now: Instant) -> Option<Instant> {
+        let has_urgent_page = !self.waiting_ids[Priority::Urgent as usize].is_empty();
+        (self.page_counts == [0, 0] && !self.states.is_empty())
+            .then(|| if has_urgent_page { now } else { self.compute_backlog_page_time(now).max(now) })
+    }
+
+    fn compute_backlog_page_time(&self, now: Instant) -> Instant {
+        let interval = if self.round_time > MAX_ROUND_TIME {
+            MAX_BACKLOG_PAGE_INTERVAL
+        } else {
+            self.estimate_commit_time(now).saturating_sub(TARGET_COMMIT_TIME)
+        };
+        self.last_backlog_page_at + interval
+    }
+
+    fn estimate_commit_time(&self, now: Instant) -> Duration {
+        if now < self.last_commit_at + COMMIT_TIME_LIFETIME { self.commit_time } else { Duration::ZERO }
     }
 
     fn start_page_read(&mut self, priority: Priority) -> Option<ConnectionId> {
@@ -156,6 +194,27 @@ mod tests {
         queue.request_page(ConnectionId(100), MAX_URGENT_COUNT, false, now);
         assert_eq!(start_page_reads(&mut queue, now), [100]);
         assert_eq!(start_page_reads(&mut queue, now + MAX_BACKLOG_PAGE_INTERVAL), [1]);
+    }
+
+    #[test]
+    fn slow_commits_space_the_pages_of_backlogs_until_the_sends_end() {
+        let now = Instant::now();
+        let mut queue = queue_backlogs(100, now);
+        assert_eq!(start_page_reads(&mut queue, now), [0]);
+        queue.finish_page_read(ConnectionId(0));
+        (0..100).for_each(|_| queue.record_commit_time(TARGET_COMMIT_TIME, now));
+        assert_eq!(queue.find_page_deadline(now), Some(now));
+
+        (0..100).for_each(|_| queue.record_commit_time(TARGET_COMMIT_TIME + Duration::from_millis(20), now));
+        let deadline = queue.find_page_deadline(now).unwrap();
+        assert_eq!((deadline - now).as_millis(), 19);
+        queue.request_page(ConnectionId(100), MAX_URGENT_COUNT, false, now);
+        assert_eq!(queue.find_page_deadline(now), Some(now));
+        assert_eq!(start_page_reads(&mut queue, now), [100]);
+        assert_eq!(start_page_reads(&mut queue, deadline), [1]);
+
+        let now = now + COMMIT_TIME_LIFETIME;
+        assert_eq!((0..2).flat_map(|_| start_page_reads(&mut queue, now)).collect::<Vec<_>>(), [2, 3]);
     }
 
     #[test]

@@ -130,7 +130,12 @@ impl Devices {
 
     /// Whether the next round has work without any input.
     pub fn has_work(&self) -> bool {
-        self.connections.has_scheduled_writes() || !self.checked_logins.is_empty() || self.catch_up.is_stalled()
+        self.connections.has_scheduled_writes() || !self.checked_logins.is_empty()
+    }
+
+    /// Returns when a round must start the next page of a catch-up.
+    pub fn find_page_deadline(&self, now: Instant) -> Option<Instant> {
+        self.catch_up.find_page_deadline(now)
     }
 }
 

@@ -182,6 +182,9 @@ impl DevicesView<'_> {
             return;
         };
         let tracker = &mut session.sends;
+        if let Some(progressed_at) = tracker.progressed_at {
+            self.state.catch_up.record_commit_time(self.context.now.instant - progressed_at, self.context.now.instant);
+        }
         tracker.release_through(send_sequence, &mut devices.send_load);
         tracker.accepted_sequence = send_sequence;
         tracker.progressed_at = tracker.progressed_at.map(|_| self.context.now.instant);

@@ -71,10 +71,16 @@ impl Node {
 
     fn find_timer_deadline(&self) -> Instant {
         let deadline = self.next_tick_at.min(self.context.replication.poll_timeout());
-        [self.shards.find_submission_deadline(), self.context.output.batch_deadline, self.find_cpu_probe_deadline()]
-            .into_iter()
-            .flatten()
-            .fold(deadline, Instant::min)
+        let page_deadline = self.devices.find_page_deadline(self.context.now.instant);
+        [
+            page_deadline,
+            self.shards.find_submission_deadline(),
+            self.context.output.batch_deadline,
+            self.find_cpu_probe_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(deadline, Instant::min)
     }
 
     /// Proposes the round's input and starts its WAL append, so that the disk works during the rest of the round. Calling
