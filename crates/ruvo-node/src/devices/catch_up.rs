@@ -15,10 +15,8 @@ use crate::effect::ConnectionId;
 const MAX_URGENT_COUNT: u64 = 256;
 /// A catch-up with a live envelope behind it counts as this many times shorter.
 const LIVE_TRAFFIC_FACTOR: u64 = 32;
-/// A page goes after those of shorter backlogs that are requested up to this much later, per envelope of the difference.
-const DELAY_PER_ENVELOPE: Duration = Duration::from_micros(500);
-/// Longer catch-ups count as this long, so none is overtaken for more than 2 s.
-const MAX_WEIGHTED_COUNT: u64 = 4_000;
+/// One in this many pages of backlogs goes to the one that has waited longest, and the others to the shortest.
+const OLDEST_BACKLOG_PERIOD: u64 = 4;
 /// The pages of each priority that are being read or wait to be written. This bounds the memory of catch-up.
 const MAX_PAGE_COUNTS: [usize; 2] = [24, 3];
 /// A backlog's page is this many times `page_bytes`, and one starts per round. A connection reads one page at a time, so
@@ -42,8 +40,11 @@ enum Priority {
 
 /// The connections whose next envelopes are in the store. Urgent ones take turns, and shorter backlogs precede longer ones.
 pub struct CatchUpQueue {
-    /// By priority, and in the order of their deadlines.
+    /// By priority, and by the time of the request.
     waiting_ids: [BTreeSet<(Instant, ConnectionId)>; 2],
+    /// The waiting backlogs again, by their weighted number of envelopes.
+    backlogs_by_length: BTreeSet<(u64, ConnectionId)>,
+    started_backlog_page_count: u64,
     page_counts: [usize; 2],
     states: BTreeMap<ConnectionId, State>,
     /// Read, and not yet written to their connections.
@@ -58,7 +59,7 @@ pub struct CatchUpQueue {
 
 #[derive(Clone, Copy)]
 enum State {
-    Waiting { priority: Priority, deadline: Instant },
+    Waiting { priority: Priority, requested_at: Instant, weighted_count: u64 },
     Reading(Priority),
 }
 
@@ -67,6 +68,8 @@ impl CatchUpQueue {
         let (waiting_ids, page_counts, states, pages, round_time, commit_time) = Default::default();
         Self {
             waiting_ids,
+            backlogs_by_length: BTreeSet::new(),
+            started_backlog_page_count: 0,
             page_counts,
             states,
             pages,
@@ -88,17 +91,15 @@ impl CatchUpQueue {
     ) {
         let weighted_count = remaining_count.div_ceil(if has_live_traffic { LIVE_TRAFFIC_FACTOR } else { 1 });
         let priority = if weighted_count <= MAX_URGENT_COUNT { Priority::Urgent } else { Priority::Backlog };
-        let mut deadline = now + DELAY_PER_ENVELOPE * weighted_count.clamp(MAX_URGENT_COUNT, MAX_WEIGHTED_COUNT) as u32;
-        match self.states.get(&connection_id) {
-            Some(State::Reading(_)) => return,
-            Some(&State::Waiting { priority: old_priority, deadline: old_deadline }) => {
-                self.waiting_ids[old_priority as usize].remove(&(old_deadline, connection_id));
-                deadline = deadline.min(old_deadline);
-            }
-            None => {}
+        if matches!(self.states.get(&connection_id), Some(State::Reading(_))) {
+            return;
         }
-        self.states.insert(connection_id, State::Waiting { priority, deadline });
-        self.waiting_ids[priority as usize].insert((deadline, connection_id));
+        let requested_at = self.remove_from_queues(connection_id).unwrap_or(now);
+        self.states.insert(connection_id, State::Waiting { priority, requested_at, weighted_count });
+        self.waiting_ids[priority as usize].insert((requested_at, connection_id));
+        if matches!(priority, Priority::Backlog) {
+            self.backlogs_by_length.insert((weighted_count, connection_id));
+        }
     }
 
     /// Returns the connections that read a page in this round, each with the page's size as a multiple of `page_bytes`.
@@ -111,6 +112,7 @@ impl CatchUpQueue {
         {
             page_reads.push((connection_id, BACKLOG_PAGE_FACTOR));
             self.last_backlog_page_at = now;
+            self.started_backlog_page_count += 1;
         }
         page_reads
     }
@@ -146,6 +148,16 @@ impl CatchUpQueue {
             .then(|| if has_urgent_page { now } else { self.compute_backlog_page_time(now).max(now) })
     }
 
+    /// Returns the time of the connection's request, if it was waiting. The caller replaces its state.
+    fn remove_from_queues(&mut self, connection_id: ConnectionId) -> Option<Instant> {
+        let &State::Waiting { priority, requested_at, weighted_count } = self.states.get(&connection_id)? else {
+            return None;
+        };
+        self.waiting_ids[priority as usize].remove(&(requested_at, connection_id));
+        self.backlogs_by_length.remove(&(weighted_count, connection_id));
+        Some(requested_at)
+    }
+
     fn compute_backlog_page_time(&self, now: Instant) -> Instant {
         let interval = if self.round_time > MAX_ROUND_TIME {
             MAX_BACKLOG_PAGE_INTERVAL
@@ -164,7 +176,13 @@ impl CatchUpQueue {
         if self.page_counts[index] == MAX_PAGE_COUNTS[index] {
             return None;
         }
-        let (_, connection_id) = self.waiting_ids[index].pop_first()?;
+        let connection_id = match priority {
+            Priority::Backlog if !self.started_backlog_page_count.is_multiple_of(OLDEST_BACKLOG_PERIOD) => {
+                self.backlogs_by_length.first()?.1
+            }
+            _ => self.waiting_ids[index].first()?.1,
+        };
+        self.remove_from_queues(connection_id);
         self.states.insert(connection_id, State::Reading(priority));
         self.page_counts[index] += 1;
         Some(connection_id)
@@ -228,22 +246,17 @@ mod tests {
     }
 
     #[test]
-    fn long_catch_up_with_live_traffic_overtakes_other_backlogs_within_their_budget() {
+    fn long_catch_up_with_live_traffic_gets_three_of_four_pages_however_long_other_backlogs_have_waited() {
         let now = Instant::now();
         let mut queue = queue_backlogs(100, now);
-        queue.request_page(ConnectionId(100), 20_000, true, now + MAX_BACKLOG_PAGE_INTERVAL);
-        assert_eq!(start_page_reads(&mut queue, now + MAX_BACKLOG_PAGE_INTERVAL), [100]);
-    }
-
-    #[test]
-    fn shorter_backlogs_overtake_a_long_one_for_a_limited_time() {
-        let now = Instant::now();
-        let mut queue = CatchUpQueue::new(now);
-        queue.request_page(ConnectionId(0), u64::MAX, false, now);
-        queue.request_page(ConnectionId(1), 300, false, now + Duration::from_secs(1));
-        let now = now + Duration::from_secs(2);
-        queue.request_page(ConnectionId(2), 300, false, now);
-        assert_eq!((0..3).flat_map(|_| start_page_reads(&mut queue, now)).collect::<Vec<_>>(), [1, 0, 2]);
+        let now = now + Duration::from_secs(10);
+        let read_next_page = |_| {
+            queue.request_page(ConnectionId(100), 20_000, true, now);
+            let numbers = start_page_reads(&mut queue, now);
+            numbers.iter().for_each(|&number| queue.finish_page_read(ConnectionId(number)));
+            numbers
+        };
+        assert_eq!((0..8).flat_map(read_next_page).collect::<Vec<_>>(), [0, 100, 100, 100, 1, 100, 100, 100]);
     }
 
     #[test]
