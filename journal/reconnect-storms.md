@@ -128,3 +128,23 @@ checkpoint cannot stop a catch-up. The rate limit is the commit "Limit the rate 
 The target of 50 ms is thus still missed in one or two seconds. With the low priority, the leaders' loops are up to 77% busy in
 those seconds, against 65% before, and the store's threads take most of the rest. The restarted node also reads and writes
 the disk that all six share, which was not measured apart.
+
+## Logins with a cold store
+
+A login read its key on the event loop, from a block of each level of the store. The benchmark's store is in the page cache, which hides
+that. A read thread now reads those records first, and the loop finds them in the block cache.
+
+A quarter of `reconnect-storm.toml` ran on 3 cores at 8,000 operations/s, as in `no-fault-stalls.md`. Each figure is one run. "Cold" is a
+block cache of 2 MiB, and a shim that adds 0.5 ms to each read.
+
+| Store | Prefetch | p99 of the return, ms | Its worst second, ms | Relay CPU per operation, µs |
+|---|---|---|---|---|
+| Cold | No | 96 | 118 | 294 |
+| Cold | **Yes** | 73 | 80 | 335 |
+| Cached | **Yes** | 44; 33; 31 | 58; 43; 36 | 312; 300; 322 |
+
+The gain is smaller than I expected, and the CPU time is higher, from the second read and from shorter rounds. With 2 generator cores
+instead of 5, an earlier build had a p99 of 627 ms on 12 nodes while the generators lagged by 512 ms.
+
+The second in which the devices leave had a p99 of 203, 83 and 79 ms in the cached runs. Each generator closes about 1,000 sockets at once
+there. In a traced run, that tick took 52 ms, the relay's longest round 17 ms, and the p99 was 88 ms.
