@@ -146,7 +146,13 @@ impl Cluster {
         }
     }
 
+    /// Whether the transport times out. Other partitions hold frames without limit, except where latencies are checked.
     fn is_link_silent(&mut self, first: NodeId, second: NodeId) -> bool {
+        if self.scenario.outage.is_some() {
+            return self.get_peer_link(first, second).partition_count
+                + self.get_peer_link(second, first).partition_count
+                > 0;
+        }
         self.get_host(first).silence_count + self.get_host(second).silence_count > 0
     }
 
