@@ -51,6 +51,7 @@ pub enum Scope {
 pub struct Outage {
     pub fault: Fault,
     pub scope: Scope,
+    node_count: u32,
     /// The time without traffic before [`LEAD_TIME`].
     pub idle_time: Duration,
     pub duration: Duration,
@@ -72,8 +73,10 @@ impl Outage {
             Scope::Majority => &FAULTS[..4],
             Scope::Cluster => &[Fault::SlowDisk, Fault::ThrottledCpu],
         });
+        let node_count = random.choose(if scope == Scope::Majority { &[6, 9, 12] } else { &[3, 6, 9, 12] });
         Self {
             fault,
+            node_count,
             scope,
             idle_time: random.draw_millis(5_000..=130_000),
             duration: random.draw_millis(1_500..=40_000),
@@ -82,13 +85,17 @@ impl Outage {
 
     /// Whether the relay meets the bounds. `docs/simulator.md` lists the outages for which it does not.
     pub fn is_tolerated(self) -> bool {
-        matches!((self.fault, self.scope), (Fault::Kill | Fault::Reboot, Scope::Zone) | (_, Scope::Cluster))
+        match self.fault {
+            _ if self.scope != Scope::Machine => true,
+            Fault::Isolate => false,
+            Fault::Silence | Fault::Pause | Fault::PowerLoss | Fault::ThrottledCpu => self.node_count == 3,
+            _ => true,
+        }
     }
 
     /// Draws a cluster and devices with default settings, in a network whose latency is far below the bounds.
     pub fn draw_scenario(self, random: &mut Random) -> Scenario {
-        let node_counts: &[u32] = if self.scope == Scope::Majority { &[6, 9, 12] } else { &[3, 6, 9, 12] };
-        let mut scenario = Scenario::generate_with_default_limits(random.choose(node_counts), random);
+        let mut scenario = Scenario::generate_with_default_limits(self.node_count, random);
         scenario.session_config.options = SessionOptions::default();
         scenario.peer_latency = random.draw_micros(100..=1_000);
         scenario.disk_latency = random.draw_micros(200..=2_000);

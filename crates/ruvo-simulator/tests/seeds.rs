@@ -32,6 +32,7 @@ fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
         "starts.Rebooted",
         "stops.CloneDetected",
         "stops.Revoked",
+        "timed_deliveries",
     ] {
         assert!(summary.counters.get(name).is_some_and(|&count| count > 0), "no seed reached {name}");
     }

@@ -159,6 +159,10 @@ impl Cluster {
                     return self.send_segment_to_device(connection_id, Segment::Close, scheduler);
                 }
                 Segment::Open => Input::DeviceConnected(connection_id),
+                // A rebooted machine resets the connections that it has lost. Other seeds also cover the loss of that reset.
+                Segment::Frame(_) if !link.is_open_at_node && self.scenario.outage.is_some() => {
+                    return self.send_segment_to_device(connection_id, Segment::Close, scheduler);
+                }
                 _ if !link.is_open_at_node => continue,
                 Segment::Frame(frame) => Input::DeviceFrame(connection_id, frame),
                 Segment::Close => Input::DeviceClosed(connection_id),
