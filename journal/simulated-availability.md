@@ -23,7 +23,8 @@ delays that load hides.
 - A node learns of a silent leader only at its first forward to that shard, after `STALL_TIMEOUT`. Announcing an election
   reaches only the nodes that have used the shard lately.
 - In one seed with an isolated leader, 18 devices were redirected after 0.75 s. They then waited 3.7 s for a login,
-  although the new leaders were elected after 2 s.
+  although the new leaders were elected after 2 s. The timing suggests that the isolated leader found one follower
+  unresponsive before the other, told that node's devices to take over on itself, and then held their logins.
 
 ## Limits of the model
 
