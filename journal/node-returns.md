@@ -32,6 +32,10 @@ The second rule waits for the latter. The simulator had changed meanwhile, so th
 A direct link that opens more than 0.5 s after the probe still leaves the follower in the path for 10 s. Replacing every route at
 once was rejected on paper: a link that completes its handshake and then loses data would stall the pair after each redial.
 
+With sparse traffic, a node that shares no shard with a silent leader learns of it at its first forward, which takes 175 to 215 ms
+even long after the fault. I tried dropping all routes of a leader that a follower reports as replaced. Six seeds of
+`ruvo simulate --availability` had 21 late deliveries before and 22 after, so it was not kept. Every node would have to be told.
+
 ## Wrong guesses
 
 | Guess | Finding |
@@ -43,4 +47,4 @@ once was rejected on paper: a link that completes its handshake and then loses d
 
 One wiped node of 12, with 4,239 devices, gave a p99 of 8.4 s and 2,652 connection timeouts in the run. Two later ones, with 2,600 devices,
 gave 2.9 and 2.7 s, and in the first of those the logins of all nodes paused together for 0.5 to 0.8 s. The benchmark then had no priority over
-the machine's compilers, which may be the whole cause.
+the machine's compilers, which may be the whole cause. With that priority and the first three changes, the same two faults gave 1.1 and 0.9 s.
