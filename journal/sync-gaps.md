@@ -225,3 +225,16 @@ Wrong steps:
 
 Two holds still end only by a release, because an answer may not confirm its author's membership: that of a restored admin with one other
 member, and that after a blocked or deleted admin's change when only one other member can answer.
+
+## A leaving that the relay lost
+
+Seed 32011093 at 405a82d failed with `leak`. A relay restore lost a leaving. Its device synced several times, but supplied it only in
+answer to a request, and each request was lost or had expired by then. Another device of the account answered, which ended the holds.
+
+| Option | Assessment |
+|---|---|
+| Await every device of each member | One unused device would hold the group for everybody |
+| Store a transfer when the loss is detected | A stored transfer of the same conversation would take precedence, and a restart of the answers drops it |
+| **Send the leavings before each request to a device that has not answered since the loss** | Chosen. It needs no stored state, and repeats with the daily request |
+
+Only the leavings are sent. What precedes them becomes a hole on the receiver, which asks for it.

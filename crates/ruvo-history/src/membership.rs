@@ -188,6 +188,16 @@ impl Membership {
         self.grants.keys().copied().filter_map(find_timestamp).collect()
     }
 
+    /// Returns the dots of the published operations with which `account_id` left, unless it is a member again.
+    pub fn list_leaving_dots(&self, account_id: AccountId) -> Vec<crate::Dot> {
+        if self.has_role(account_id, Role::Member) {
+            return Vec::new();
+        }
+        let indexes = self.list_grants(account_id, Role::Member).flat_map(|grant| &grant.removal_indexes);
+        let leavings = indexes.map(|&index| &self.nodes[index]).filter(|node| node.author() == account_id);
+        leavings.flat_map(|node| node.list_published_copies()).map(Header::dot).collect()
+    }
+
     /// Whether `account_id` is in every audience that includes `other_id`: it was a member at each add of that account,
     /// and was never removed.
     pub fn is_in_all_audiences_of(&self, account_id: AccountId, other_id: AccountId) -> bool {

@@ -269,6 +269,22 @@ impl History<'_> {
         Ok(vector)
     }
 
+    /// Returns the operations with which the local account left a group, if `account_id` may read them.
+    pub fn read_leavings(
+        &mut self,
+        conversation_id: ConversationId,
+        account_id: AccountId,
+    ) -> Result<Vec<Operation>, HistoryError> {
+        let dots = self.load_membership(conversation_id)?.list_leaving_dots(self.local_account_id());
+        if dots.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut known = self.list_known_dots(conversation_id, account_id, SyncFilter::Control)?;
+        dots.into_iter().for_each(|dot| known.remove(dot));
+        let request = SyncRequest { conversation_id, account_id, known: &known, filter: SyncFilter::Control };
+        Ok(self.read_missing_operations(&request, None, crate::MAX_OPERATION_BYTES)?.operations)
+    }
+
     /// Returns the sealed operations and tombstones after `cursor` that the requester lacks and may read.
     ///
     /// As a repeated Protobuf field, the page takes at most `max_bytes`, unless it is a single operation.

@@ -581,6 +581,25 @@ fn leaving_that_expired_for_everybody_holds_a_message_until_its_device_answers()
 }
 
 #[test]
+fn leaving_that_the_relay_lost_is_supplied_without_a_request() {
+    let cluster = TestCluster::start();
+    let ([admin, laptop, member], id) = create_group(&cluster);
+    let phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop, &admin, &member]);
+    back_up_relay(&cluster);
+    laptop.publish(id, Change::RemoveMembers(vec![laptop.account_id()]));
+    restore_relay(&cluster);
+    // Its only sync precedes every request of the other devices.
+    laptop.sync_once();
+
+    run_sync_rounds(&[&admin, &phone, &member]);
+    member.send_text(id, "secret").unwrap();
+    run_sync_rounds(&[&member, &admin, &phone]);
+    assert_eq!(admin.read_texts(id), ["secret"]);
+    assert!(phone.read_texts(id).is_empty());
+}
+
+#[test]
 fn recovered_account_shows_a_gap_in_a_group_that_a_former_member_reveals_later() {
     let cluster = TestCluster::start();
     let former_member = SdkDevice::create_account(&cluster);

@@ -166,6 +166,23 @@ impl HistorySync {
     }
 }
 
+/// Sends the account's leavings to a `peer` that has not answered since the relay lost data. The peer's own request may
+/// expire before this device returns, and an own device that lacks a leaving would answer for the account meanwhile.
+fn supply_leavings(context: &mut Context, uplink: &mut Uplink<'_>, peer: DeviceAddress) -> Result<()> {
+    let lost_at = context.progress.unknown_senders_at;
+    if lost_at == 0 || context.store.sync_peers().load_answer(peer)?.0 > lost_at {
+        return Ok(());
+    }
+    let ids = context.history.run(&context.store, |history| history.list_shared_conversations(peer.account_id))?;
+    for id in ids.into_iter().filter(|id| id.is_group()) {
+        let leavings = context.history.run(&context.store, |history| history.read_leavings(id, peer.account_id))?;
+        if !leavings.is_empty() {
+            uplink.supply_operations(context, peer, &leavings)?;
+        }
+    }
+    Ok(())
+}
+
 fn send_sync_request(
     context: &mut Context,
     uplink: &mut Uplink<'_>,
@@ -173,6 +190,10 @@ fn send_sync_request(
     request_id: u64,
     is_reply: bool,
 ) -> Result<()> {
+    // A reply accompanies an answer, which has the leavings.
+    if !is_reply {
+        supply_leavings(context, uplink, peer)?;
+    }
     let (own_account_id, named_ids) = (context.account_id(), context.store.group_suppliers().list_groups(peer)?);
     let has_own_gap = context.store.gaps().find(own_account_id)?.is_some();
     let conversations = context.history.run(&context.store, |history| {
