@@ -650,3 +650,14 @@ specified behavior when a quorum needs the full disk. The test now permits a ref
 without that disk. Every send must still complete while the disk is full. In virtual time,
 `quorum_keeps_its_space_while_another_node_withdraws_and_the_full_one_restarts` asserts at every step that the same events without a stall
 lose no quorum.
+
+## An admin whose own leaving is held
+
+Seed 32017492 at 405a82d failed with `endless_hold`. The only admin of two groups sent a removal, which expired for every recipient, and was
+then restored from an earlier backup. The relay's count shows a lost change of members and names no group, so both groups stay
+[held until a release](../docs/sending.md#holds). The restored outbox has that removal too, but nothing proves that it is the counted change.
+
+`can_confirm_members` already expects this hold when an admin has lost a change, but it took the admins from the holder's own view. That
+view includes pending operations, and the admin's own held leaving had removed it. The holder's account now also counts as an admin if it
+has an unsent leaving or demotion of itself in that group and a device lists it as an admin at the end. The SDK is unchanged, and the seed
+passes with the same trace hash.

@@ -146,6 +146,19 @@ impl Oracle<'_> {
         let is_witness = |it| it != account && self.find_status(conversation, it, &window) == Status::Member;
         members.keys().filter(|&&it| is_witness(it)).count() > 1
             && !members.iter().any(|(&member, &is_admin)| is_admin && self.has_lost_member_change(member))
+            && !(self.is_admin_with_pending_resignation(conversation, observation)
+                && self.has_lost_member_change(account))
+    }
+
+    /// Whether the observed account is an admin on another device, while its own view has its unsent leaving or demotion.
+    fn is_admin_with_pending_resignation(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
+        let account = self.get_account(observation);
+        let mut views = self.final_observations.iter().filter_map(|other| other.views.get(&conversation));
+        views.any(|view| view.members.get(&account) == Some(&true))
+            && self.record.operations.iter().any(|it| {
+                (it.device, it.conversation, it.settled_at) == (observation.device, conversation, NEVER)
+                    && matches!(it.action, Action::Remove(target) | Action::Demote(target) if target == account)
+            })
     }
 
     /// Whether `account` may have uploaded a change of members that none of its devices has got back. The relay's count
