@@ -48,12 +48,12 @@ an outage of about 40 s, and the figure is the worst second's p99 of `available_
 | Variant | Before | After |
 |---|---|---|
 | 300 accounts at 6,000 operations/s, so a device sends three quarters of what it does in an hour of the full workload. `backlog_start_bytes` is 128 KiB | 23,331 ms, from second 19 | 70 ms, and 11 to 36 ms during the outage. Two other runs: 766 and 7,012 ms |
-| 2,000 accounts at 1,500 operations/s, half with 48 KiB | 1,098 ms | 578 ms, when the shards return |
+| 2,000 accounts at 1,500 operations/s, half with 48 KiB | 1,098 ms | 578 ms, when the shards return. A run with priority over builds: 10 to 34 ms during the outage, 395 ms at the return, and 52 to 266 ms afterwards |
 | 10,000 accounts at 3,000 operations/s, a fifth with 16 KiB. It does not show the problem | 602 ms | 2,114 ms, in the second of the crash |
 
 The first row is the gain of the window by itself: its queues stay below the old limits of the outbox. The run with 7,012 ms
 had the same binary as the one with 70 ms. Its relay got half of the CPU time, from about when a build started at its priority. In the
-last two rows, the benchmark competed with builds throughout.
+last two rows, the other runs competed with builds throughout.
 
 The gain of the pages by themselves: after two accounts had each sent 50 messages of 90 KB to an unavailable shard, sends to a
 healthy shard stayed pending before, and are acknowledged now.
