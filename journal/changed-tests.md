@@ -642,6 +642,7 @@ The new test fails without the division. There were two gaps, which `known_repli
 
 Found by reading, and not changed: an address that is both configured and a known replica counts twice, and an overloaded node that closes
 a socket before `Challenge` within 500 ms gets the divided delay, like a removed one.
+
 ## Refusals beside one full disk
 
 `shards_continue_without_one_full_disk_which_restarts_and_catches_up` asserted that no send is ever refused. At idle priority and a load
@@ -661,3 +662,7 @@ then restored from an earlier backup. The relay's count shows a lost change of m
 view includes pending operations, and the admin's own held leaving had removed it. The holder's account now also counts as an admin if it
 has an unsent leaving or demotion of itself in that group and a device lists it as an admin at the end. The SDK is unchanged, and the seed
 passes with the same trace hash.
+Independent review: the exception is right, since a shard with one stalled and one full replica has no quorum with space. But it was too
+wide. One `NoQuorum` line of any shard excused every refusal, even if the full node had logged it about its own blocked WAL. Each refusal
+now needs such a line for its own shard, from a node with space. The exception hid no fault in 10 concurrent runs on a busy machine, none of
+which had a refusal or such a line. The evidence is still the product's own verdict, which only the test in virtual time checks.

@@ -36,6 +36,10 @@ pub(crate) struct Context {
     pub is_disk_behind: bool,
     /// Followers are suspended, unless their quorums need them.
     pub is_disk_full: bool,
+    /// The bytes that can be written before the disk is full.
+    pub disk_headroom_bytes: u64,
+    /// The entries of all shards that are in no checkpoint. Appends increase it, and each tick recomputes it.
+    pub uncheckpointed_bytes: u64,
     pub peers: Peers,
     pub fitness: Fitness,
     pub wal_writer: WalWriter,
@@ -142,6 +146,11 @@ impl Context {
 
     pub fn has_disk_space(&self, node: NodeId) -> bool {
         self.get_withdrawal_reason(node) != Some(WithdrawalReason::FullDisk)
+    }
+
+    /// Whether the accepted entries may fill the disk, as each is written to the WAL and then to the store.
+    pub fn is_disk_overcommitted(&self) -> bool {
+        self.uncheckpointed_bytes > self.disk_headroom_bytes / 2
     }
 
     /// Whether the disk is too far behind for more entries.

@@ -51,6 +51,7 @@ impl ShardsView<'_> {
         let min_free_bytes = self.context.options.min_free_disk_bytes.min(total_bytes / 5);
         self.state.usable_disk_bytes = available_bytes.saturating_sub(min_free_bytes);
         self.state.spare_disk_bytes = Some(available_bytes.saturating_sub(min_free_bytes + min_free_bytes / 4));
+        self.context.replication.set_disk_headroom(available_bytes.saturating_sub(min_free_bytes / 2));
         let previous_level = self.state.get_node_disk_level(self.context.node_id);
         let level = compute_disk_level(available_bytes, min_free_bytes, previous_level);
         if level != previous_level {

@@ -26,6 +26,7 @@ impl Replica {
                 || self.snapshot_receiver.is_installing()
                 || context.is_wal_overloaded()
                 || self.suspension.is_active
+                || (!entries.is_empty() && self.is_catch_up_throttled(context))
             {
                 return;
             }

@@ -168,6 +168,7 @@ impl Replica {
     pub(super) fn record_new_entries(&mut self, first_index: u64, entry_bytes: u64, context: &mut Context) {
         self.persistence.written_index = self.persistence.written_index.min(first_index - 1);
         context.wal_writer.add_dirty_bytes(entry_bytes);
+        context.uncheckpointed_bytes += entry_bytes;
         self.require_write(context);
     }
 

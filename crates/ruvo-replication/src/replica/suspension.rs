@@ -56,6 +56,26 @@ impl Replica {
         }
     }
 
+    /// Whether this follower drops appends until checkpoints complete. A catch-up can fill the disk before a suspension starts,
+    /// and the checkpoint that would free the WAL then never fits. The verdict counts only current replicas.
+    pub fn is_catch_up_throttled(&self, context: &Context) -> bool {
+        context.is_disk_overcommitted()
+            && !self.is_current()
+            && self.has_quorum_with_space()
+            && self.membership.active.range().is_some()
+    }
+
+    pub fn count_uncheckpointed_bytes(&self) -> u64 {
+        let log = self.log();
+        log.count_bytes_after(self.checkpoint.position.index.clamp(log.base().index, log.last_index()))
+    }
+
+    pub fn checkpoint_applied_entries(&mut self, context: &mut Context) {
+        if self.applied.position.index > self.checkpoint.position.index {
+            self.request_checkpoint(context);
+        }
+    }
+
     pub fn has_quorum_with_space(&self) -> bool {
         self.suspension.quorum_space == QuorumSpace::Sufficient
     }

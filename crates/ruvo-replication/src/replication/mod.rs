@@ -83,6 +83,8 @@ impl Replication {
             feature_version: FEATURE_VERSION,
             is_disk_behind: false,
             is_disk_full: false,
+            disk_headroom_bytes: u64::MAX,
+            uncheckpointed_bytes: 0,
             peers: Peers::default(),
             fitness: Default::default(),
             wal_latency: Default::default(),
@@ -204,6 +206,7 @@ impl Replication {
         budgets.retained_entry_count = self.replicas.values().map(Replica::entry_count).sum();
         self.context.wall_time_ms = now.wall_time_ms;
         self.context.peers.tick();
+        self.tick_disk_headroom();
         self.tick_fitness(now.instant);
         self.context.is_catching_up = self.replicas.values().any(Replica::is_catching_up);
         self.update_all_replicas(Replica::tick);

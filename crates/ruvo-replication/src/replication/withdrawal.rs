@@ -30,6 +30,20 @@ impl Replication {
         self.context.is_disk_full = is_disk_full;
     }
 
+    /// Limits catch-ups to the `headroom_bytes` that can be written before the disk is full.
+    pub fn set_disk_headroom(&mut self, headroom_bytes: u64) {
+        self.context.disk_headroom_bytes = headroom_bytes;
+    }
+
+    /// Requests the checkpoints for which a throttled catch-up waits. Any shard's entries can pin the shared WAL.
+    pub(super) fn tick_disk_headroom(&mut self) {
+        let Self { replicas, context, .. } = self;
+        context.uncheckpointed_bytes = replicas.values().map(|replica| replica.count_uncheckpointed_bytes()).sum();
+        if !context.is_disk_full && replicas.values().any(|replica| replica.is_catch_up_throttled(context)) {
+            replicas.values_mut().for_each(|replica| replica.checkpoint_applied_entries(context));
+        }
+    }
+
     /// Whether `shard` commits without the nodes that are unfit for [`WithdrawalReason::FullDisk`].
     pub fn has_quorum_with_space(&self, shard: ShardId) -> bool {
         self.replicas[&shard].has_quorum_with_space()

@@ -124,3 +124,27 @@ fn quorum_keeps_its_space_while_another_node_withdraws_and_the_full_one_restarts
         assert_eq!(list_suspended_nodes(&cluster), [0]);
     }
 }
+
+#[test]
+fn catch_up_stays_within_the_disk_headroom_and_completes() {
+    const HEADROOM_BYTES: u64 = 16 << 10;
+    for seed in 0..10 {
+        let mut cluster = start_with_full_disk(seed, Options { max_append_bytes: 512, ..Options::default() });
+        run_load(&mut cluster, 1_000);
+        let count_wal_bytes = |cluster: &Cluster| cluster.get_process(0).replication.counters().wal_entry_bytes;
+        let get_status = |cluster: &Cluster| cluster.get_status(0, SHARD).unwrap();
+        let (start_bytes, start_index) = (count_wal_bytes(&cluster), get_status(&cluster).last_index);
+        cluster.update_node(0, |process, _| process.replication.set_disk_headroom(HEADROOM_BYTES));
+        set_disk_full(&mut cluster, 0, false);
+        let max_entry_count = std::cell::Cell::new(0);
+        cluster.run_until(50_000, |cluster| {
+            let status = get_status(cluster);
+            max_entry_count.update(|count| count.max(status.last_index - status.checkpoint_index.max(start_index)));
+            cluster.is_converged()
+        });
+        let total_bytes = count_wal_bytes(&cluster) - start_bytes;
+        let peak_bytes = total_bytes * max_entry_count.get() / (get_status(&cluster).last_index - start_index);
+        assert!(total_bytes > 2 * HEADROOM_BYTES, "seed {seed}: the catch-up has only {total_bytes} bytes");
+        assert!(peak_bytes <= HEADROOM_BYTES, "seed {seed}: {peak_bytes} bytes were in no checkpoint");
+    }
+}

@@ -101,11 +101,49 @@ async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
         conversation.assert_delivered().await;
     }
     // If a busy machine stalls another node for over a second, the quorum needs the full disk.
-    let has_lost_quorum = |node: &LocalNode| std::fs::read_to_string(node.log_path()).unwrap().contains("=NoQuorum");
-    assert!(!is_refused_for_disk_space(&conversation.sender) || cluster.nodes().iter().any(has_lost_quorum));
+    let logs = [1, 2].map(|index| std::fs::read_to_string(cluster.nodes()[index].log_path()).unwrap()).concat();
+    for error in conversation.sender.deferrals.iter().filter(|error| error.code() == ErrorCode::DiskFull) {
+        let shard_id = error.message.split(' ').nth(1).unwrap();
+        assert!(logs.contains(&format!("shard={shard_id} quorum_space=NoQuorum")), "{error:?}");
+    }
 
     std::fs::remove_file(filler_path).unwrap();
     wait_until("the catch-up", || cluster.get_node_state(0).is_some_and(|node| node.ready && !node.is_disk_low));
+    cluster.nodes()[1].kill().unwrap();
+    conversation.send_messages(10).await;
+    conversation.assert_delivered().await;
+    cluster.start_stopped_nodes();
+    check_and_remove_nodes(&cluster);
+}
+
+#[tokio::test]
+async fn disk_that_its_own_backlog_fills_is_rebuilt_after_an_operator_empties_it() {
+    let Some(cluster) = start_cluster_on_tmpfs("3000m", 3) else { return };
+    let mut conversation = Conversation::create(&cluster).await;
+    let node = separate_first_disk(&cluster);
+    conversation.sender.body_bytes = 50_000;
+    while !cluster.get_node_state(0).is_some_and(|node| node.shards.iter().all(|shard| shard.replica.is_suspended)) {
+        if cluster.get_node_state(0).is_some_and(|node| node.is_disk_low) {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
+        conversation.send_messages(10).await;
+    }
+    conversation.assert_delivered().await;
+    for recipient in &mut conversation.recipients {
+        recipient.disconnect().await;
+    }
+    wait_until("the trims", || {
+        conversation.recipients.iter().all(|recipient| {
+                let result = cluster.run_admin(&["inspect-mailbox", &recipient.account_id().to_string()]);
+                result["mailboxes"][0]["trimmed_sequence"] == conversation.sender.session.completed_sequence()
+            })
+    });
+
+    node.kill().unwrap();
+    let mut deletion = Command::new("find");
+    assert!(deletion.arg(node.data_directory()).args(["-mindepth", "1", "-delete"]).status().unwrap().success());
+    cluster.start_stopped_nodes();
+    wait_until("the rebuild", || cluster.get_node_state(0).is_some_and(|node| node.ready && !node.is_disk_low));
     cluster.nodes()[1].kill().unwrap();
     conversation.send_messages(10).await;
     conversation.assert_delivered().await;
