@@ -88,6 +88,21 @@ Refusing all sends had kept the WAL from running out. A test with one full node 
 Both now wait for space. A start that fails on a full disk now retries, and a failed flush ends the process only once there is space,
 since the next start would repeat it. No test covers those two.
 
+### A catch-up that fills the disk again
+
+The test of one full disk timed out in 6 of 10 concurrent runs on a busy machine. We suspected a start that was not retried, or an endless
+withdrawal. In fact the replicas resumed, and their catch-up took the free space from 244 MB to 1 MB in 0.3 s, since each entry goes to the
+WAL and to the store. The next suspension came after its delay of 1 s. The checkpoint that would free the WAL then waited for space forever,
+although nearly all of the data had been trimmed on the leaders.
+
+| Option | Why not, or why |
+|---|---|
+| Suspend without a delay | Not built. Accepted entries still go to the store, and the log showed 8 MB at the first full reading |
+| **Drop a catch-up's appends while the entries outside of checkpoints exceed half of the headroom** | Chosen: 0 of 20 runs timed out. To Raft it is message loss, and it applies only while a quorum commits without the replica |
+
+Still open: a snapshot is not throttled, nor is a catch-up whose shard has no quorum with space. A replica whose own data fills its disk
+misses the trims, and needs an operator if no other node can take it. `status` says so, and a test follows the documented rebuild.
+
 ### Replacement
 
 The timeout is `dead_node_timeout`: version 0.1.0 refuses a policy with an unknown key, and a suspended replica costs as much redundancy

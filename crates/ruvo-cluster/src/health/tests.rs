@@ -219,6 +219,10 @@ fn replica_on_a_stalled_or_full_disk_does_not_count() {
     get_status(&mut survey, 0).node.is_disk_low = true;
     assert_eq!(describe_blockers(&survey, &[1]), ["node 0 has a full disk"]);
     assert!(describe_blockers(&survey, &[0]).is_empty());
+
+    get_status(&mut survey, 0).node.shards[0].replica.is_suspended = true;
+    let description = &survey.assess_health().node_problems[0].description;
+    assert!(description.contains("receive no trims; free or add space"), "{description}");
 }
 
 #[test]

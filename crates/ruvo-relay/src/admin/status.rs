@@ -68,6 +68,10 @@ impl RelayStatus {
     /// Returns why the node's replicas do not count as durable, whatever their Raft state.
     pub fn describe_disk_fault(&self) -> Option<&'static str> {
         match self.disk_stall {
+            _ if self.node.shards.iter().any(|shard| shard.replica.is_suspended) => Some(
+                "the disk is full, and its suspended replicas receive no trims; free or add space, add a node, or rebuild \
+                 this one as the runbook of RuvoDiskFull describes",
+            ),
             _ if self.node.is_disk_low && !self.node.shards.is_empty() => Some("the disk is almost full"),
             Some(DiskStall::Wal) => Some("the disk does not complete the WAL's syncs"),
             Some(DiskStall::Store) => Some("the disk does not complete the store's commits"),

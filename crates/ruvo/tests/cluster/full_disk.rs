@@ -70,6 +70,11 @@ fn separate_first_disk(cluster: &TestCluster) -> &LocalNode {
     node
 }
 
+/// Returns the suspended replicas of node 0, if it answers.
+fn count_suspended_replicas(cluster: &TestCluster) -> Option<usize> {
+    cluster.get_node_state(0).map(|node| node.shards.iter().filter(|shard| shard.replica.is_suspended).count())
+}
+
 fn fill_disk(filler_path: &Path) {
     let mut filler = std::fs::File::options().create(true).append(true).open(filler_path).unwrap();
     while filler.write_all(&[1; 4096]).is_ok() {}
@@ -83,8 +88,6 @@ async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
     conversation.send_messages(100).await;
 
     let filler_path = node.data_directory().join("filler");
-    let count_suspended_replicas =
-        || cluster.get_node_state(0).map(|node| node.shards.iter().filter(|shard| shard.replica.is_suspended).count());
     let shard_count = cluster.list_shard_ids().len();
     conversation.sender.body_bytes = 50_000;
     // Without the reserve, the sends before the suspension exhaust the WAL.
@@ -96,7 +99,7 @@ async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
             node.start().unwrap();
         }
         conversation.send_messages(100).await;
-        wait_until("the suspension", || count_suspended_replicas() == Some(shard_count));
+        wait_until("the suspension", || count_suspended_replicas(&cluster) == Some(shard_count));
         conversation.send_messages(100).await;
         conversation.assert_delivered().await;
     }
@@ -122,7 +125,8 @@ async fn disk_that_its_own_backlog_fills_is_rebuilt_after_an_operator_empties_it
     let mut conversation = Conversation::create(&cluster).await;
     let node = separate_first_disk(&cluster);
     conversation.sender.body_bytes = 50_000;
-    while !cluster.get_node_state(0).is_some_and(|node| node.shards.iter().all(|shard| shard.replica.is_suspended)) {
+    let shard_count = cluster.list_shard_ids().len();
+    while count_suspended_replicas(&cluster) != Some(shard_count) {
         if cluster.get_node_state(0).is_some_and(|node| node.is_disk_low) {
             tokio::time::sleep(Duration::from_millis(300)).await;
         }
@@ -134,9 +138,9 @@ async fn disk_that_its_own_backlog_fills_is_rebuilt_after_an_operator_empties_it
     }
     wait_until("the trims", || {
         conversation.recipients.iter().all(|recipient| {
-                let result = cluster.run_admin(&["inspect-mailbox", &recipient.account_id().to_string()]);
-                result["mailboxes"][0]["trimmed_sequence"] == conversation.sender.session.completed_sequence()
-            })
+            let result = cluster.run_admin(&["inspect-mailbox", &recipient.account_id().to_string()]);
+            result["mailboxes"][0]["trimmed_sequence"] == conversation.sender.session.completed_sequence()
+        })
     });
 
     node.kill().unwrap();
