@@ -47,6 +47,9 @@ Both include all accounts and the fixed buffers, so a standby connection takes 1
 - **The p99 was up to twice as high for 25 s after each fault** on the real machines, and 134 ms in one second, while devices moved
   back. That is as long as new standby connections took at 125 per second and node. After takeovers the rate is now 50. The gain
   is not measured; the cost is that a second silent machine finds devices without a standby connection for about a minute.
+- **A silent zone on the real machines left devices waiting for up to 25 s,** all until the same second. The setup's 5,800 logins per
+  node had reserved 46 s of offers, and every later login queued behind them. The logins of a storm now share the slower schedule of
+  the takeovers. The cause is inferred from that timing, and the run was not repeated.
 
 ## Costs
 

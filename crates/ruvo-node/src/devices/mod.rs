@@ -18,6 +18,7 @@ mod registry;
 mod requests;
 mod sends;
 mod shutdown;
+mod standby_offers;
 mod standbys;
 mod timeouts;
 mod traces;

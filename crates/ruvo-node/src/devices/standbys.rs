@@ -6,20 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use rand::RngExt;
 use ruvo_protocol::wire::{Error, ErrorCode, StandbyOffer, StandbyReady, TakeOver, server_message};
 use ruvo_protocol::{DeviceAddress, HashRange, NodeId, ShardId};
 use ruvo_shard::Shard;
 
 use super::connection::ConnectionState;
+use super::standby_offers::OfferSchedule;
 use super::{Devices, DevicesView};
 use crate::effect::{ConnectionId, Effect};
 
-/// The standby connections that follow one node's logins are this far apart: 125 per second, or 4% of a core.
-const LOGIN_OFFER_INTERVAL: Duration = Duration::from_millis(8);
-/// The same after takeovers. The cluster has then lost a node, and several nodes make offers at once.
-const TAKEOVER_OFFER_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_OFFER_DELAY: Duration = Duration::from_secs(300);
 /// The takeovers per tick of devices with unacknowledged envelopes.
 const MAX_URGENT_TAKEOVERS_PER_TICK: usize = 256;
 /// Those of the other devices are this many, or one in `IDLE_TAKEOVER_DIVISOR` of the remaining ones if that is more.
@@ -42,36 +37,12 @@ type StandbysByHash = BTreeMap<(u64, ConnectionId), DeviceAddress>;
 pub struct Standbys {
     /// By primary node. The key `None` has those that were told to take over.
     groups: BTreeMap<Option<NodeId>, StandbysByHash>,
-    login_offers: OfferSchedule,
-    takeover_offers: OfferSchedule,
-}
-
-/// Limits the rate at which devices open standby connections.
-struct OfferSchedule {
-    interval: Duration,
-    /// When the device of the next offer may connect.
-    next_offer_at: Instant,
-}
-
-impl OfferSchedule {
-    /// Returns the delay of an offer. Only one that `is_accepted` delays later ones.
-    fn draw_delay(&mut self, is_accepted: bool, now: Instant, rng: &mut impl RngExt) -> Duration {
-        let delay = self.next_offer_at.saturating_duration_since(now);
-        if delay >= MAX_OFFER_DELAY {
-            return rng.random_range(Duration::ZERO..MAX_OFFER_DELAY);
-        }
-        if is_accepted {
-            self.next_offer_at = now + delay + self.interval;
-        }
-        delay
-    }
+    offers: OfferSchedule,
 }
 
 impl Standbys {
     pub fn new(now: Instant) -> Self {
-        let [login_offers, takeover_offers] = [LOGIN_OFFER_INTERVAL, TAKEOVER_OFFER_INTERVAL]
-            .map(|interval| OfferSchedule { interval, next_offer_at: now });
-        Self { groups: BTreeMap::new(), login_offers, takeover_offers }
+        Self { groups: BTreeMap::new(), offers: OfferSchedule::new(now) }
     }
 
     /// Returns a connection of the largest group, whose loss leaves the other nodes' devices protected.
@@ -134,9 +105,10 @@ impl DevicesView<'_> {
         candidates.sort_by_key(|&(_, &replica)| {
             (self.context.replication.is_withdrawn(shard_id, replica), find_zone(replica) == find_zone(node_id))
         });
-        let standbys = &mut self.state.standbys;
-        let schedule = if is_takeover { &mut standbys.takeover_offers } else { &mut standbys.login_offers };
-        let delay = schedule.draw_delay(opens_standby, now, &mut self.context.rng);
+        let delay = match opens_standby {
+            true => self.state.standbys.offers.reserve_delay(is_takeover, now, &mut self.context.rng),
+            false => Duration::ZERO,
+        };
         let replica_indexes = candidates.into_iter().map(|(index, _)| index).collect();
         StandbyOffer { node_id: node_id.0, replica_indexes, delay_ms: delay.as_millis() as u32 }
     }
@@ -198,28 +170,5 @@ impl DevicesView<'_> {
         for (hash, connection_id) in moved {
             self.redirect_to_route(connection_id, self.shards.find_route_key(hash, &self.context.cluster_map), true);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::SeedableRng;
-
-    use super::*;
-
-    #[test]
-    fn offers_of_a_storm_are_spread_also_beyond_the_longest_delay() {
-        let (now, mut rng) = (Instant::now(), rand_chacha::ChaCha12Rng::seed_from_u64(1));
-        let mut schedule = OfferSchedule { interval: LOGIN_OFFER_INTERVAL, next_offer_at: now };
-        assert_eq!(
-            [false, true].map(|is_accepted| schedule.draw_delay(is_accepted, now, &mut rng)),
-            [Duration::ZERO; 2]
-        );
-        let mut counts_by_second = [0; MAX_OFFER_DELAY.as_secs() as usize];
-        for _ in 0..60_000 {
-            counts_by_second[schedule.draw_delay(true, now, &mut rng).as_secs() as usize] += 1;
-        }
-        assert!(counts_by_second.iter().all(|count| (150..250).contains(count)), "{counts_by_second:?}");
-        assert_eq!(schedule.draw_delay(true, now + MAX_OFFER_DELAY, &mut rng), Duration::ZERO);
     }
 }
