@@ -50,6 +50,8 @@ Both include all accounts and the fixed buffers, so a standby connection takes 1
 - **A silent zone on the real machines left devices waiting for up to 25 s,** all until the same second. The setup's 5,800 logins per
   node had reserved 46 s of offers, and every later login queued behind them. The logins of a storm now share the slower schedule of
   the takeovers. The cause is inferred from that timing, and the run was not repeated.
+- **An isolated leader attracted the devices of a healthy follower,** in the simulator. It withdrew one follower just before it lost
+  the other, and then held their takeovers for 3 s. A leader whose quorum is overdue now requests none.
 
 ## Costs
 

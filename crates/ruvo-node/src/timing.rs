@@ -56,6 +56,9 @@ pub const MIGRATION_START_DELAY: Duration = UNAVAILABLE_TIMEOUT.saturating_mul(2
 
 // Device connections.
 
+/// A leader requests no takeovers while half of its voters have been silent for this long. It exceeds the interval of
+/// heartbeats, by which the silences of an isolated leader's followers differ.
+pub const OVERDUE_FOLLOWER_SILENCE: Duration = convert_raft_ticks(LEASE_TICKS / 2);
 /// The mean time from a send's submission to its acknowledgement that admission permits. It is below the devices' ping
 /// delay, and a small part of `checkpoint_delay`.
 pub const TARGET_SEND_DELAY: Duration = Duration::from_millis(200);

@@ -160,7 +160,20 @@ impl Outage {
 
 #[cfg(test)]
 mod tests {
+    use rayon::prelude::*;
+
     use super::*;
+    use crate::simulation::Simulation;
+
+    /// With three nodes, an isolated leader has the standby connections of both followers' devices.
+    #[test]
+    fn isolated_leader_attracts_no_takeovers() {
+        let (idle_time, duration) = (Duration::from_secs(5), Duration::from_secs(6));
+        let outage = Outage { fault: Fault::Isolate, scope: Scope::Machine, node_count: 3, idle_time, duration };
+        let find_failure = |seed| Simulation::run(seed, |random| outage.draw_scenario(random)).0.err();
+        let failures: Vec<_> = (0..64).into_par_iter().filter_map(find_failure).collect();
+        assert!(failures.is_empty(), "{failures:#?}");
+    }
 
     #[test]
     fn failover_bound_applies_only_to_deliveries_that_overlap_the_failover() {

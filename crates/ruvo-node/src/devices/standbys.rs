@@ -14,6 +14,7 @@ use super::connection::ConnectionState;
 use super::standby_offers::OfferSchedule;
 use super::{Devices, DevicesView};
 use crate::effect::{ConnectionId, Effect};
+use crate::timing::OVERDUE_FOLLOWER_SILENCE;
 
 /// The takeovers per tick of devices with unacknowledged envelopes.
 const MAX_URGENT_TAKEOVERS_PER_TICK: usize = 256;
@@ -147,6 +148,9 @@ impl DevicesView<'_> {
             }
             for (node_id, group) in &self.state.standbys.groups {
                 let Some(node_id) = node_id.filter(|&node_id| is_withdrawn(node_id)) else { continue };
+                if self.may_be_isolated_leader(shard_id) {
+                    break;
+                }
                 for (connection_id, device) in list_range(group, replica.shard().range()) {
                     let is_urgent = has_unacknowledged_envelopes(replica.shard(), device);
                     if is_urgent { &mut urgent } else { &mut idle }.push((connection_id, device, node_id));
@@ -161,6 +165,19 @@ impl DevicesView<'_> {
             let message = server_message::Kind::TakeOver(TakeOver { primary_node_id: node_id.0 });
             self.state.connections.queue_message(connection_id, message);
         }
+    }
+
+    /// An isolated leader withdraws one follower slightly before it loses the others, and must not attract its devices.
+    fn may_be_isolated_leader(&self, shard_id: ShardId) -> bool {
+        let replication = &self.context.replication;
+        let is_overdue = |voter: &NodeId| {
+            replication
+                .list_follower_silences()
+                .any(|(node_id, silence)| node_id == *voter && silence >= OVERDUE_FOLLOWER_SILENCE)
+        };
+        let list_voters = || replication.configuration(shard_id).list_voters();
+        self.shards.get_replica(shard_id).is_leader()
+            && 2 * list_voters().filter(is_overdue).count() >= list_voters().count()
     }
 
     /// Redirects the standby connections whose shard no longer has a replica on this node.
