@@ -550,6 +550,18 @@ and so had permitted a fault that exceeds the severity `MajorityPerShard`.
 An undamaged voter whose log passes the commit index now starts no such risk. That is stricter: the range stays checked.
 A model that did not write the change agrees. It compares no terms, so a long forked log can fail a seed, but excuses nothing.
 
+## A complete log with an outdated configuration
+
+Seed 51,001,472 at `75c19d5` reported that `status` advised discarding a surviving majority. Node 3 committed the joint configuration
+of nodes 3, 1, 2 and 3, 4, 2 at index 47 and was killed. It restarted with commit index 46, so it and node 4 had every committed entry
+but reported the previous configuration. Old disks then formed a second cluster on nodes 0, 1 and 2, and `status` rightly named that side.
+Node 2 had been absent since before the move. The oracle permits the discard of such a voter, but it counted a log as complete
+only with the latest configuration version, and so found none. `e6bdc9d`, the first suspect, left that condition unchanged.
+
+The log of an undamaged voter in the last leader's term now counts too, if it reaches the commit index. A damaged disk or another term
+may be a fork's, and still needs the version. The relay is unchanged. With this change on `75c19d5` the seed passes, and all four
+ranges count as having kept their majority, so their completed sends must survive.
+
 ## A restored promotion of a former member
 
 If its first copy is lost, a promotion from a backup rightly fails once the promoted account has left. `wrong_failure` now accepts that.

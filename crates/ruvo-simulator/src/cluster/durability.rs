@@ -215,12 +215,14 @@ impl DurabilityOracle {
     pub fn record_discard(&mut self, node_id: NodeId) -> CheckResult {
         // An old disk counts as damaged although it may have every committed entry, and a lagging voter as undamaged.
         let is_redundant = |hash, model: &RangeModel| {
-            let has_committed_entries = |view: &ReplicaView| {
+            let has_committed_entries = |id, view: &ReplicaView| {
+                // A voter may have the last configuration's entry without knowing of its commit. A fork has another term.
+                let has_leader_log = model.has_intact_voter(id) && view.status.replica.term == model.term;
                 (view.status.shard_id, view.status.epoch) == (model.shard_id, model.epoch)
-                    && view.status.configuration_version >= model.version
+                    && (view.status.configuration_version >= model.version || has_leader_log)
                     && view.status.replica.last_index >= model.commit_index
             };
-            let has_copy = |id| list_views(&self.views, id, hash).any(has_committed_entries);
+            let has_copy = |id| list_views(&self.views, id, hash).any(|view| has_committed_entries(id, view));
             model.voter_sets.iter().all(|voters| {
                 is_majority(voters, |id| id != node_id && has_copy(id))
                     || (!has_copy(node_id) && voters.iter().any(|&id| model.has_intact_voter(id) && has_copy(id)))

@@ -83,3 +83,34 @@ fn discard_of_the_last_complete_log_fails_after_that_of_a_lagging_voter() {
         assert!(oracle.record_discard(complete_id).is_err(), "{risk:?}");
     }
 }
+
+#[test]
+fn log_with_an_outdated_configuration_is_complete_only_on_an_undamaged_voter_in_the_leader_term() {
+    let mut map = Scenario::generate(&mut Random::new(0)).cluster_map;
+    map.shards.truncate(1);
+    let [leader_id, lagging_id, empty_id] = map.shards[0].replicas[..] else { panic!("expected 3 replicas") };
+    let build_oracle = |last_index, term| {
+        let mut oracle = DurabilityOracle::new(&map, map.nodes.len(), true);
+        oracle.record_views(lagging_id, vec![build_view(&map, 2, COMMIT_INDEX - 1, None)]).unwrap();
+        // The leader commits version 3 and restarts without its commit index.
+        oracle.record_views(leader_id, vec![build_view(&map, 3, COMMIT_INDEX, Some(1))]).unwrap();
+        let mut restarted_view = build_view(&map, 2, last_index, None);
+        (restarted_view.status.replica.term, restarted_view.status.replica.commit_index) = (term, COMMIT_INDEX - 1);
+        oracle.record_views(leader_id, vec![restarted_view]).unwrap();
+        oracle.record_damage(empty_id, Damage::Empty, Vec::new());
+        oracle
+    };
+
+    let mut oracle = build_oracle(COMMIT_INDEX, 1);
+    oracle.record_discard(lagging_id).unwrap();
+    assert!(!oracle.get_risk(0).has_lost_majority);
+    assert!(oracle.record_discard(leader_id).is_err(), "the last complete log");
+
+    assert!(build_oracle(COMMIT_INDEX - 1, 1).record_discard(lagging_id).is_err(), "a short log");
+    assert!(build_oracle(COMMIT_INDEX, 2).record_discard(lagging_id).is_err(), "a log that may be a fork");
+
+    let mut oracle = build_oracle(COMMIT_INDEX, 1);
+    oracle.record_views(lagging_id, vec![build_view(&map, 3, COMMIT_INDEX, None)]).unwrap();
+    oracle.record_damage(empty_id, Damage::OldImage, vec![build_view(&map, 2, COMMIT_INDEX, None)]);
+    assert!(oracle.record_discard(leader_id).is_err(), "a majority that includes an old disk");
+}
