@@ -74,4 +74,4 @@ These failed when this was written, and a seed replays only with the same build:
 | None; a directed test | A longer hold | A recovered admin with an absent correspondent needs two witnesses after a relay restore. A member that answers before it can be one repeats its answer only when its own gaps close, so the hold can last until the next daily request or a release |
 | None; a directed test | A temporary wrong failure | A former member that lacks the confirmed removal of an admin applies that admin's stale confirmation, and hides its own message until an admin confirms its leaving. Found by [reading](membership-races.md#a-buffered-confirmation-of-a-removed-admin) |
 | 1013581 at 1b90b36 | `stale_state` | An admin lacks a title because it blocks its author, and adds a member. That add is now [held](sync-gaps.md#a-blocked-members-write-of-state), so it takes a release. That member shows the admin's value without a gap until the author reveals the title or the block ends. Naming the author in the add would reveal the block. A flag in the add would need an answer that ends the gap, which nobody can give once the admin has left a group of two |
-| 33201250 at 1a3e0ea | `false_gap` | An admin's control stream from before a relay restore has counters 1 to 10 and 14, so it keeps a hole of three own operations that no device supplies. Its changes of members were unacknowledged at the restore, and were sent afterwards in a new incarnation. Not confirmed: counters 11 to 13 are first copies of those changes, which were discarded when they became pending again |
+| None; found by reading | `false_gap` | The relay refuses an operation and acknowledges a later one of its stream. If a new incarnation starts before the no-op of the refused one is sealed, its old dot stays a [hole](sync-gaps.md#a-reissue-before-an-acknowledged-operation) |

@@ -238,3 +238,15 @@ answer to a request, and each request was lost or had expired by then. Another d
 | **Send the leavings before each request to a device that has not answered since the loss** | Chosen. It needs no stored state, and repeats with the daily request |
 
 Only the leavings are sent. What precedes them becomes a hole on the receiver, which asks for it.
+
+## A reissue before an acknowledged operation
+
+Seed 33201250 at 1a3e0ea failed with `false_gap`. An admin's control operations 11 to 13 waited for an unavailable shard, while 14 was
+acknowledged. A relay restore then lost the three. Their reissue discarded the first copies, so no device could fill the old dots.
+
+| Option | Assessment |
+|---|---|
+| The author ignores holes at the dots that it reissued | Each recipient of the later operation has the same hole |
+| The reissue names its old dot | A new field, and another copy of the store may have used that dot for another operation |
+| Keep every first copy | It could outrank that other operation |
+| **Keep the first copies that precede an acknowledged operation of their stream** | Chosen. The relay accepts sends in order, so those dots are this store's. Sync supplies them, and no rule of gaps changes |

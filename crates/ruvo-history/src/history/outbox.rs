@@ -10,8 +10,8 @@ use super::History;
 use crate::membership::list_new_roles;
 use crate::merge::Subject;
 use crate::{
-    Action, Header, HistoryError, Lane, Operation, OperationHandle, Payload, Placement, Position, Record, Role, Status,
-    StoreError,
+    Action, AuthenticOperation, Header, HistoryError, Lane, Operation, OperationHandle, Payload, Placement, Position,
+    Record, Role, Status, StoreError,
 };
 
 /// An operation that is ready for encryption.
@@ -120,6 +120,22 @@ impl History<'_> {
     /// to the members at its upload.
     pub fn reissue_only_copy(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
         self.move_to_incarnation(handle, false, 0)
+    }
+
+    /// Stores those of `first_copies` again whose dots precede an acknowledged operation. They are the outbox's
+    /// sealed operations as they were before its reissue.
+    ///
+    /// The relay accepts sends in order, so no other copy of the device has used those dots. It completes them in any
+    /// order and may have lost these, whose dots would then be holes that no device can fill.
+    pub fn retain_accepted_copies(&mut self, first_copies: Vec<Operation>) -> Result<(), HistoryError> {
+        let mut accepted_copies = Vec::new();
+        for operation in first_copies {
+            let (conversation_id, dot) = (operation.header.payload.conversation_id, operation.header.dot());
+            if dot.counter < self.load_stream(conversation_id, dot.stream)?.last_known_counter() {
+                accepted_copies.push(AuthenticOperation(operation));
+            }
+        }
+        self.apply(&accepted_copies)
     }
 
     fn move_to_incarnation(

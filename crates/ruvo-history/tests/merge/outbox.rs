@@ -98,6 +98,26 @@ fn refused_message_leaves_no_gap_and_its_edit_does_not_wait() {
 }
 
 #[test]
+fn reissue_retains_only_the_first_copies_before_an_acknowledged_operation() {
+    let ([mut a1, _, mut b1], id) = create_direct_conversation();
+    let texts = ["accepted", "acknowledged", "unconfirmed"];
+    let handles = texts.map(|text| create_pending(&mut a1, id, Change::Send(Content::from_text(text))));
+    let [accepted, _, unconfirmed] = handles.map(|handle| a1.seal(handle, 10).operation);
+    let outbox = [handles[0], handles[2]];
+    let mut a1 = restore_backup(&a1, 1, &outbox);
+    a1.open_history().retain_accepted_copies(vec![accepted.clone(), unconfirmed.clone()]).unwrap();
+
+    let stored_operations = export_operations(&mut a1, id);
+    assert_eq!([accepted, unconfirmed].map(|copy| stored_operations.contains(&copy)), [true, false]);
+    b1.receive(&outbox.map(|handle| a1.seal(handle, 20).operation));
+    b1.sync_from(&mut a1);
+    for device in [&mut a1, &mut b1] {
+        assert_texts(device, id, &texts);
+        assert!(!get_summary(device, id).has_gap);
+    }
+}
+
+#[test]
 fn restored_backup_reissues_without_duplicating_or_hiding_messages() {
     let ([mut original, _, mut b1], id) = create_direct_conversation();
     let backed_up = create_pending(&mut original, id, Change::Send(Content::from_text("backed up")));

@@ -12,7 +12,7 @@ use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
 use crate::sdk_device::{SdkDevice, assert_converged, generate_texts, list_files, run_sync_rounds};
 
 /// For a call that must time out.
-const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
+pub const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Returns an admin, two members and their group, which all of them know.
 pub fn create_group(cluster: &TestCluster) -> ([SdkDevice; 3], ConversationId) {

@@ -2,7 +2,8 @@
 
 use ruvo_client::{Change, Content, Error};
 
-use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, run_successfully};
+use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, run_successfully, wait_until};
+use crate::outbox::{SHORT_TIMEOUT, create_account_by_availability};
 use crate::sdk_device::{
     SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry, wait_for_trim,
 };
@@ -207,6 +208,33 @@ fn devices_recover_what_a_restored_relay_lost() {
     run_sync_rounds(&[&laptop, &friend, &colleague]);
     assert_converged(&[&laptop, &friend], conversation_id, &["received", "lost by the relay"]);
     assert_converged(&[&laptop, &colleague], new_conversation_id, &["after the restore"]);
+}
+
+#[test]
+fn lost_sends_before_an_acknowledged_one_leave_no_hole() {
+    let cluster = TestCluster::start_with(|options| options.node_count = 5);
+    let failed_nodes = &cluster.list_replicas(cluster.list_shard_ids()[0])[..2];
+    let [sender, absent] = [false, true].map(|it| create_account_by_availability(&cluster, failed_nodes, it));
+    let group_id = sender.upload(sender.create_group(&[absent.account_id()])).conversation_id;
+    run_sync_rounds(&[&absent, &sender]);
+    back_up_relay(&cluster);
+    failed_nodes.iter().for_each(|&index| cluster.nodes()[index].kill().unwrap());
+    let receipt = sender.send_text(group_id, "unacknowledged").unwrap();
+    let identity = ruvo_client::Identity { author: sender.account_id(), id: receipt.operation_id };
+    wait_until("the message to be sealed", || {
+        sender.wait_for_acknowledgement(&receipt, SHORT_TIMEOUT).unwrap_err();
+        sender.get_message(group_id, identity).unwrap().unwrap().time_ms().is_some()
+    });
+    sender.submit(group_id, Change::RemoveMembers(vec![absent.account_id()])).unwrap();
+    sender.wait_for_acknowledgement(&sender.send_text(group_id, "acknowledged").unwrap(), TIMEOUT).unwrap();
+    let directory = sender.close();
+
+    restore_relay(&cluster);
+    let sender = SdkDevice::open(directory);
+    run_sync_rounds(&[&sender, &absent]);
+    assert_eq!(sender.read_texts(group_id), ["unacknowledged", "acknowledged"]);
+    assert_eq!(absent.read_texts(group_id), ["unacknowledged"]);
+    assert_eq!([&sender, &absent].map(|device| device.has_gap(group_id)), [false, false]);
 }
 
 #[test]

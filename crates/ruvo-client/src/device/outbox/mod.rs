@@ -184,12 +184,17 @@ pub fn reissue_operations(context: &mut Context, is_restored: bool, time: ClockR
     // A time in the future came from a wrong clock of the relay.
     let backup_time_ms = Some(context.progress.caught_up_at_ms).filter(|&it| it <= time.relay_time_ms).unwrap_or(0);
     let first_created_handle = find_first_handle_of_copy(context)?.or(context.first_created_handle);
+    let mut first_copies = Vec::new();
     for handle in context.store.outbox().list_handles()? {
         let is_only_copy = !is_restored || first_created_handle.is_some_and(|first_handle| first_handle <= handle);
-        let age_ms = time.wall_time_ms.checked_sub(load_header(context, handle)?.payload.identity.id.wall_time_ms());
+        let header = load_header(context, handle)?;
+        let age_ms = time.wall_time_ms.checked_sub(header.payload.identity.id.wall_time_ms());
         let created_at_ms =
             age_ms.filter(|_| may_follow_restore).map_or(0, |age_ms| time.relay_time_ms.saturating_sub(age_ms));
         context.history.run(&context.store, |history| {
+            if !header.is_pending() {
+                first_copies.push(history.get_operation(handle)?);
+            }
             if is_only_copy {
                 history.reissue_only_copy(handle)
             } else {
@@ -197,6 +202,7 @@ pub fn reissue_operations(context: &mut Context, is_restored: bool, time: ClockR
             }
         })?;
     }
+    context.history.run(&context.store, |history| history.retain_accepted_copies(first_copies))?;
     for conversation_id in context.store.holds().list_groups()? {
         holds::end_hold(context, conversation_id)?;
     }
