@@ -130,12 +130,14 @@ impl Replica {
             // A new leader would start the snapshot again, or delay the change of voters.
             None
         } else {
-            list_candidates().find(|&(node, follower)| {
-                follower.stable_ticks >= STABLE_TICKS
+            // Waiting for the most preferred follower that keeps up avoids a second transfer.
+            let candidate = list_candidates().find(|&(node, follower)| {
+                follower.stable_ticks > 0
                     && !follower.is_node_catching_up
                     && self.is_preferred_to_self(node)
                     && context.is_fit(node)
-            })
+            });
+            candidate.filter(|(_, follower)| follower.stable_ticks >= STABLE_TICKS)
         };
         if let Some((node, _)) = successor {
             self.transfer_leadership(node, context);
