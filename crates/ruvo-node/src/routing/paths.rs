@@ -109,13 +109,11 @@ impl Paths {
         let is_changed = self.select_hop(origin, now) != hop
             && !is_avoided
             && !self.fallback_routes.get(&origin).is_some_and(is_held);
+        // The first arrival already dials, so that a working link opens while it can still replace the route.
+        let lacks_link = hop != origin && self.list_hops(origin).is_none() && !self.check_link(origin, now);
         if is_changed {
             self.fallback_routes.insert(origin, FallbackRoute::new(hop, now));
-        } else if hop != origin
-            && self.list_hops(origin).is_none()
-            && !self.check_link(origin, now)
-            && let Some(route) = self.fallback_routes.get_mut(&origin)
-        {
+        } else if lacks_link && let Some(route) = self.fallback_routes.get_mut(&origin) {
             // No other path exists until the link opens.
             route.expires_at = now + FALLBACK_ROUTE_LIFETIME;
         }
@@ -131,11 +129,13 @@ impl Paths {
     }
 
     /// A probe through a follower races with the handshake of a node that has returned, so the new link replaces a
-    /// fallback route of about its own age. An older route remains, since the link may fail again.
+    /// fallback route of about its own age. An older route through another node remains, since the link may fail again.
     pub fn handle_link_up(&mut self, peer: NodeId, now: Instant) {
         self.down_links.remove(&peer);
-        let is_recent = |route: &FallbackRoute| now < route.since + FALLBACK_ROUTE_HOLD_TIME;
-        if self.list_hops(peer).is_none() && self.fallback_routes.get(&peer).is_none_or(is_recent) {
+        let is_replaceable = |route: &FallbackRoute| {
+            route.hop.is_none_or(|hop| hop == peer) || now < route.since + FALLBACK_ROUTE_HOLD_TIME
+        };
+        if self.list_hops(peer).is_none() && self.fallback_routes.get(&peer).is_none_or(is_replaceable) {
             self.fallback_routes.insert(peer, FallbackRoute::new_ended(now));
         }
     }
@@ -250,6 +250,24 @@ mod tests {
         assert_eq!(paths.select_hop(DESTINATION, expired_at), hops[0]);
         paths.remove_expired(expired_at + FALLBACK_ROUTE_HOLD_TIME);
         assert!(paths.fallback_routes.is_empty());
+    }
+
+    #[test]
+    fn new_link_is_held_after_an_earlier_retry_on_the_direct_path() {
+        let (mut paths, follower, retried_at) = (Paths::new(ORIGIN), NodeId(7), Instant::now());
+        paths.avoid_hop(DESTINATION, DESTINATION, retried_at);
+        let now = retried_at + FALLBACK_ROUTE_HOLD_TIME;
+        paths.handle_link_up(DESTINATION, now);
+        assert!(!paths.record_arrival(DESTINATION, follower, false, now));
+        assert_eq!(paths.select_hop(DESTINATION, now), DESTINATION);
+    }
+
+    #[test]
+    fn first_arrival_through_a_follower_probes_the_direct_link() {
+        let (mut paths, follower, now) = (Paths::new(ORIGIN), NodeId(7), Instant::now());
+        paths.handle_link_down(DESTINATION, now);
+        assert!(paths.record_arrival(DESTINATION, follower, true, now));
+        assert_eq!(paths.due_probes, [DESTINATION]);
     }
 
     #[test]

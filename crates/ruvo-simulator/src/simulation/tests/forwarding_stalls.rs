@@ -14,9 +14,7 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(150);
 /// The last follower campaigns 1.3 s after its leader's last message.
 const MAX_ELECTION_DURATION: Duration = Duration::from_millis(1_400);
 /// A node has its leaderships back within this time after its return.
-const RETURN_DURATION: Duration = Duration::from_secs(6);
-/// A path through a follower ends this long after the direct link has opened.
-const FALLBACK_ROUTE_LIFETIME: Duration = Duration::from_secs(10);
+const RETURN_DURATION: Duration = Duration::from_secs(4);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
 fn start_traffic(seed: u64, routing: Routing) -> Simulation {
@@ -114,7 +112,6 @@ fn silent_zone_delays_forwarding_by_one_election_and_its_return_causes_no_timeou
         assert!(stall < STALL_TIMEOUT, "seed {seed} with {routing:?} stalled for {stall:?} at the return");
         assert!(simulation.has_leader_on_node(3), "seed {seed} with {routing:?}");
 
-        simulation.run_for(FALLBACK_ROUTE_LIFETIME);
         let relayed_count = simulation.count_relayed_messages();
         simulation.run_for(Duration::from_secs(1));
         assert_eq!(simulation.count_relayed_messages() > relayed_count, routing == Routing::Grid, "seed {seed}");
