@@ -150,10 +150,13 @@ impl Oracle<'_> {
                 && self.has_lost_member_change(account))
     }
 
-    /// Whether the observed account is an admin on another device, while its own view has its unsent leaving or demotion.
+    /// Whether the observed account is an admin on a member's device, while its own view has its unsent leaving or
+    /// demotion. A former member's view may have outdated roles.
     fn is_admin_with_pending_resignation(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
         let account = self.get_account(observation);
-        let mut views = self.final_observations.iter().filter_map(|other| other.views.get(&conversation));
+        let mut views = self.final_observations.iter().filter_map(|other| {
+            other.views.get(&conversation).filter(|view| view.members.contains_key(&self.get_account(other)))
+        });
         views.any(|view| view.members.get(&account) == Some(&true))
             && self.record.operations.iter().any(|it| {
                 (it.device, it.conversation, it.settled_at) == (observation.device, conversation, NEVER)
