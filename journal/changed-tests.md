@@ -678,3 +678,16 @@ Independent review: the exception is right, since a shard with one stalled and o
 wide. One `NoQuorum` line of any shard excused every refusal, even if the full node had logged it about its own blocked WAL. Each refusal
 now needs such a line for its own shard, from a node with space. The exception hid no fault in 10 concurrent runs on a busy machine, none of
 which had a refusal or such a line. The evidence is still the product's own verdict, which only the test in virtual time checks.
+
+## Review of five changes to oracles and fault tests
+
+A model that wrote none of them reviewed them.
+
+| Change | Verdict |
+|---|---|
+| `1a3e0ea1` | The hold is documented behavior, so the exception is right. It was too wide: a former member's outdated view could make a demoted account an admin. Only members' views count now. Seed 32017492 still passes on `405a82d` with the same trace hash. A member with a gap can still have an outdated view |
+| `b96d1a1a` | Stricter, by reading. It adds a condition within the same timeout, and changes no later check. A node that never becomes fit now fails the run |
+| `c7755c14` | Right, by reading: the transport closes a link after `peer_timeout` without an answer. Seeds without latency bounds keep unlimited one-way partitions |
+| `c34c4d35`, the reset | Right for a rebooted kernel, by reading, but weaker. If a firewall drops the reset, a takeover waits for its login timeout, and no seed bounds that latency |
+| `c34c4d35`, `is_tolerated` | Stricter than before, but its exclusions hide an open product fault. With `--availability`, 21 of the 400 seeds from 770000 miss 100 ms, with 106 to 217 ms. In each, one machine is paused, silent, isolated, throttled or without power. Default seeds check no latency bound for those faults above three nodes, not even the 3 s of a failover |
+| `forwarding_stalls.rs` | Weaker, and it hid [three product faults](node-returns.md#causes). A leadership returned in two transfers, and two faults kept a follower relaying beside a working link. They are fixed, and the test again checks both at 4 s |

@@ -32,6 +32,14 @@ The second rule waits for the latter. The simulator had changed meanwhile, so th
 A direct link that opens more than 0.5 s after the probe still leaves the follower in the path for 10 s. Replacing every route at
 once was rejected on paper: a link that completes its handshake and then loses data would stall the pair after each redial.
 
+A review found three more causes, in 12 seeds with a wiped node and 12 with a silent zone, all with direct routing.
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| The third replica leads. The fence restarts both followers' 20 stable ticks, and the second replica finishes first. It takes the leadership, and the wait starts again | Wait for the most preferred follower that keeps up | 4.2 to 4.3 s in 4 of 8 wipes | 2.3 to 2.6 s in all 12 |
+| A stream's retry during the fault leaves a fallback route whose hop is the destination. A new link kept that old route, which has no hold, so the late probe changed the path | A new link replaces such a route | 10 s of relaying after 7 of 8 zones | 1 of 12, and 2 of 12 wipes |
+| Only the second relayed message dialed the direct link, 0.5 to 1.1 s after the probe | The first one dials | Those 3 of 24 | 0 of 24; the last relayed message is at 3.2 s |
+
 With sparse traffic, a node that shares no shard with a silent leader learns of it at its first forward, which takes 175 to 215 ms
 even long after the fault. I tried dropping all routes of a leader that a follower reports as replaced. Six seeds of
 `ruvo simulate --availability` had 21 late deliveries before and 22 after, so it was not kept. Every node would have to be told.
