@@ -47,6 +47,8 @@ simulator's own fault with late links, which [changed-tests.md](changed-tests.md
 | `lost_read_marker` | The marker covered a reissue, and the first copy arrived later | Reading one copy reads all |
 | `unseen_read` after that fix | A marker covered a withheld copy, and so its reissue | Markers leave withheld copies out |
 | `display_order` after two restores of one backup | Their estimates of the messages' creation differed by 30 ms, and damage left one message only the later estimate | An operation takes the greatest estimate of its copies. Capping it by its successors would need a scan of the stream per seal |
+| `leak` to a removed member that was added again | A reissue kept a view from before the removal, and was withheld only from non-members, among which a later add in the outbox counted | Pending adds do not count, and a reissue stays withheld like its first copy. If that copy is missing, a repeated add holds it like a first add |
+| `display_order` of a cancelled message | After a restore in place that a new epoch hid, the device sent the message although it had its no-op | A stored no-op undoes a group's message or edit even if no restore was detected |
 | `not_held` for a listed operation | A held delete cannot be undone | `not_cancellable` |
 
 Options for the inbox, none of which was timed:

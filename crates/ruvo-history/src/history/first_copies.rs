@@ -1,8 +1,10 @@
 //! What the original of a restored device did with a group's reissued operations: it sent them, undid them, or neither.
 
+use ruvo_protocol::AccountId;
+
 use super::History;
 use crate::merge::Subject;
-use crate::{Action, ConversationId, Header, HistoryError, Lane, OperationHandle, Payload, Placement, Record};
+use crate::{Action, ConversationId, Header, HistoryError, Lane, OperationHandle, Payload, Placement, Record, Role};
 
 impl History<'_> {
     /// Whether the pending operation `handle` is from a backup, and a first copy that is not stored would decide who may
@@ -51,6 +53,26 @@ impl History<'_> {
         Ok(copies.min_by_key(|record| record.header.position()))
     }
 
+    /// Returns the accounts to which adding them again does not give the reissued operation `header`, ascending: its first
+    /// copy was withheld from them, or their add follows it in the outbox.
+    pub(super) fn list_excluded_accounts(&mut self, header: &Header) -> Result<Vec<AccountId>, HistoryError> {
+        if !header.placement.keeps_views {
+            return Ok(Vec::new());
+        }
+        let membership = self.load_membership(header.payload.conversation_id)?;
+        let mut account_ids = Vec::new();
+        if let Some(published) = membership.exclude_pending_operations() {
+            account_ids.extend(membership.members().iter().filter(|id| published.members().binary_search(id).is_err()));
+        }
+        // A member gets the current conversation state even if it was withheld.
+        if header.payload.lane == Lane::Message {
+            let first_copy = self.find_sealed_copy(header)?;
+            account_ids.extend(membership.list_withheld_accounts(first_copy.as_ref().map_or(header, |it| &it.header)));
+        }
+        account_ids.sort();
+        Ok(account_ids)
+    }
+
     /// Whether `header` is published, or another copy of its operation is sealed.
     pub(super) fn was_sealed(&self, header: &Header) -> Result<bool, HistoryError> {
         Ok(header.is_published() || self.find_sealed_copy(header)?.is_some())
@@ -59,7 +81,9 @@ impl History<'_> {
     /// Whether the original of this restored device has sent a no-op in place of the reissued operation `header`.
     pub(super) fn was_undone(&self, header: &Header) -> Result<bool, HistoryError> {
         let payload = &header.payload;
-        if !header.placement.keeps_views || header.is_published() || payload.action == Action::NoOp {
+        // In the message lane no two operations share an ID, so the no-op counts even if no restore was detected.
+        let may_have_copy = header.placement.keeps_views || payload.lane == Lane::Message;
+        if !may_have_copy || header.is_published() || payload.action == Action::NoOp {
             return Ok(false);
         }
         let mut no_ops =
@@ -79,15 +103,22 @@ impl History<'_> {
             && !self.was_undone(header)?)
     }
 
-    /// Whether the restored message or edit `header` omits a member that it would address if it were created now.
+    /// Whether the restored message or edit `header` omits a member that it would address if it were created now, or
+    /// addresses one that was removed and added again since.
     fn omits_added_member(&mut self, header: &Header) -> Result<bool, HistoryError> {
         let Payload { conversation_id, audience, action, .. } = &header.payload;
         let membership = self.load_membership(*conversation_id)?;
         let view = membership.extend_view(audience.last().cloned().unwrap_or_default(), header.placement.min_timestamp);
-        let addressed_ids = membership.list_audience(&[view]).unwrap_or_default();
+        let addressed_ids = membership.list_audience(std::slice::from_ref(&view)).unwrap_or_default();
         let target_ids = membership.list_audience(&audience[..1]).filter(|_| matches!(action, Action::Edit { .. }));
+        let was_added_again = |account_id| {
+            account_id != header.payload.identity.author
+                && membership.may_void(account_id)
+                && membership.has_role(account_id, Role::Member)
+                && !membership.includes_current_add(&view, account_id)
+        };
         Ok(self.list_published_members(*conversation_id)?.iter().any(|member| {
-            addressed_ids.binary_search(&member.account_id).is_err()
+            (addressed_ids.binary_search(&member.account_id).is_err() || was_added_again(member.account_id))
                 && target_ids.as_ref().is_none_or(|ids| ids.binary_search(&member.account_id).is_ok())
         }))
     }

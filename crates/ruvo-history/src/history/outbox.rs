@@ -156,6 +156,7 @@ impl History<'_> {
             cutoff: cutoff.clone(),
             is_cutoff_complete,
             omitted: omitted.clone(),
+            withheld: record.header.placement.withheld.clone(),
             keeps_views,
             keeps_payload: record.header.is_published() && payload.is_membership_operation(),
             // It keeps its position among the device's other operations, and the first copy still represents it.
@@ -201,7 +202,7 @@ impl History<'_> {
             let records = if is_edit { self.load_subject(&Subject::from_payload(payload))? } else { Vec::new() };
             let headers = records.iter().map(|record| &*record.header);
             let target_copies: Vec<_> = headers.filter(|header| header.payload.action == Action::Message).collect();
-            bitmap = membership.build_withheld_bitmap(payload, &target_copies);
+            bitmap = membership.build_withheld_bitmap(payload, &target_copies, &self.list_excluded_accounts(header)?);
         }
         let mut readers = self.compute_recipients(payload)?;
         let mut withheld_accounts = membership.decode_withheld_bitmap(payload, &bitmap);

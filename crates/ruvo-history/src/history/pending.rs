@@ -153,7 +153,7 @@ impl History<'_> {
                 failures.push((*handle, error));
                 // It keeps the previous counters, which later operations continue.
                 let payload = Payload { action: Action::NoOp, content_hash: None, ..new_header.payload };
-                new_header = Header::new(payload, new_header.placement);
+                new_header = Header::new(payload, Placement { withheld: Default::default(), ..new_header.placement });
             }
             pass.record_update(header, &new_header);
             self.save_header(*handle, new_header)?;
@@ -177,7 +177,10 @@ impl History<'_> {
     fn build_header(&mut self, old: &Header, payload: Payload) -> Result<Header, HistoryError> {
         let Placement { previous_counter, previous_exceptions, .. } =
             self.build_placement(&payload, old.placement.counter)?;
-        Ok(Header::new(payload, Placement { previous_counter, previous_exceptions, ..old.placement.clone() }))
+        // The bitmap indexes the accounts of the audience.
+        let keeps_bitmap = payload.can_be_withheld() && payload.audience == old.payload.audience;
+        let withheld = if keeps_bitmap { old.placement.withheld.clone() } else { Default::default() };
+        Ok(Header::new(payload, Placement { previous_counter, previous_exceptions, withheld, ..old.placement.clone() }))
     }
 
     /// Fails if the relay would refuse the operation `handle` with `header`.

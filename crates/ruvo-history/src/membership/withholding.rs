@@ -11,16 +11,24 @@ use crate::{Header, Payload};
 
 impl Membership {
     /// Returns [`Placement::withheld`](crate::Placement::withheld) for an own operation that is uploaded now. An edit
-    /// is also withheld from the accounts that may read none of `target_copies`.
-    pub fn build_withheld_bitmap(&self, payload: &Payload, target_copies: &[&Header]) -> Bytes {
+    /// is also withheld from the accounts that may read none of `target_copies`. So is any operation from the ascending
+    /// `excluded_ids`.
+    pub fn build_withheld_bitmap(
+        &self,
+        payload: &Payload,
+        target_copies: &[&Header],
+        excluded_ids: &[AccountId],
+    ) -> Bytes {
         let is_target_restricted =
             !target_copies.is_empty() && target_copies.iter().all(|copy| !copy.placement.withheld.is_empty());
-        if !payload.can_be_withheld() || (payload.audience.contains(&self.heads) && !is_target_restricted) {
+        let is_restricted = is_target_restricted || !excluded_ids.is_empty();
+        if !payload.can_be_withheld() || (payload.audience.contains(&self.heads) && !is_restricted) {
             return Bytes::new();
         }
         let target_restrictions: Vec<_> = target_copies.iter().map(|copy| self.list_withheld_accounts(copy)).collect();
         let is_withheld = |account_id: &AccountId| {
             self.members.binary_search(account_id).is_err()
+                || excluded_ids.binary_search(account_id).is_ok()
                 || (is_target_restricted && target_restrictions.iter().all(|ids| ids.binary_search(account_id).is_ok()))
         };
         let mut bitmap = Vec::new();
@@ -49,7 +57,7 @@ impl Membership {
         self.list_withheld_accounts(header).binary_search(&account_id).is_ok()
     }
 
-    pub(super) fn list_withheld_accounts(&self, header: &Header) -> Vec<AccountId> {
+    pub fn list_withheld_accounts(&self, header: &Header) -> Vec<AccountId> {
         self.decode_withheld_bitmap(&header.payload, &header.placement.withheld)
     }
 }

@@ -178,3 +178,66 @@ fn messages_keep_their_order_if_two_restores_estimate_their_creation_differently
         }
     }
 }
+
+/// Seals the reissued message `handle`, and asserts that its content is withheld from account 1.
+fn assert_reissue_is_withheld(restored: &mut TestDevice, id: ConversationId, handle: OperationHandle) {
+    assert!(restored.open_history().update_pending_operations(id).unwrap().is_empty());
+    let recipients = restored.seal(handle, 50).recipients;
+    assert!(!recipients.readers.contains(&TestDevice::derive_account_id(1)));
+    assert_eq!(recipients.withheld_accounts, [TestDevice::derive_account_id(1)]);
+}
+
+#[test]
+fn restored_message_is_withheld_from_a_former_member_whose_add_follows_it_in_the_outbox() {
+    let ([mut admin, _], id) = create_group(2);
+    let [handle] = create_messages(&mut admin, id, ["secret"]);
+    let mut restored = restore_backup(&admin, 0, &[handle]);
+    restored.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 20));
+    create_pending(&mut restored, id, Change::AddMembers(derive_account_ids([1])));
+    assert_reissue_is_withheld(&mut restored, id, handle);
+}
+
+#[test]
+fn reissue_of_a_withheld_message_stays_withheld_from_an_account_that_was_added_again() {
+    for is_sealed_in_backup in [false, true] {
+        let ([mut admin, _], id) = create_group(2);
+        let [handle] = create_messages(&mut admin, id, ["secret"]);
+        let mut restored = restore_backup(&admin, 0, &[handle]);
+        admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 20);
+        admin.seal(handle, 30);
+        if is_sealed_in_backup {
+            restored = restore_backup(&admin, 0, &[handle]);
+        } else {
+            restored.sync_from(&mut admin);
+        }
+        restored.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([1])), 40));
+        assert_reissue_is_withheld(&mut restored, id, handle);
+    }
+}
+
+#[test]
+fn backup_does_not_send_a_cancelled_message_after_an_undetected_restore() {
+    let ([mut reader, mut author], id) = create_group(2);
+    let [handle] = create_messages(&mut author, id, ["cancelled"]);
+    let mut restored = TestDevice::with_store(1, 1, author.store.clone());
+    assert_eq!(author.open_history().cancel(handle).unwrap(), [handle]);
+    reader.receive([&author.seal(handle, 20).operation, &author.send_text(id, "later", 30)]);
+
+    restored.local_device.incarnation += 1;
+    restored.open_history().reissue_only_copy(handle).unwrap();
+    restored.sync_from(&mut reader);
+    assert_eq!(restored.open_history().update_pending_operations(id).unwrap().len(), 1);
+    reader.receive([&restored.seal(handle, 40).operation]);
+    assert_texts(&mut reader, id, &["later"]);
+}
+
+#[test]
+fn restored_message_needs_its_first_copy_once_a_removed_recipient_is_added_again() {
+    let ([mut admin, mut author, _], id) = create_group(3);
+    let [handle] = create_messages(&mut author, id, ["secret"]);
+    let mut restored = restore_backup(&author, 1, &[handle]);
+    restored.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([2])), 20));
+    assert!(!restored.open_history().needs_first_copy(handle).unwrap());
+    restored.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([2])), 30));
+    assert!(restored.open_history().needs_first_copy(handle).unwrap());
+}
