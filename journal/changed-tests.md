@@ -691,3 +691,12 @@ A model that wrote none of them reviewed them.
 | `c34c4d35`, the reset | Right for a rebooted kernel, by reading, but weaker. If a firewall drops the reset, a takeover waits for its login timeout, and no seed bounds that latency |
 | `c34c4d35`, `is_tolerated` | Stricter than before, but its exclusions hide an open product fault. With `--availability`, 21 of the 400 seeds from 770000 miss 100 ms, with 106 to 217 ms. In each, one machine is paused, silent, isolated, throttled or without power. Default seeds check no latency bound for those faults above three nodes, not even the 3 s of a failover |
 | `forwarding_stalls.rs` | Weaker, and it hid [three product faults](node-returns.md#causes). A leadership returned in two transfers, and two faults kept a follower relaying beside a working link. They are fixed, and the test again checks both at 4 s |
+
+## Review of the oracles of discards and holds
+
+A model that wrote neither change reviewed both, by reading only.
+
+| Change | Verdict |
+|---|---|
+| `c4697e6c` | Right for its seed, since a voter can have an entry without knowing of its commit, but slightly too wide. `has_leader_log` compares the replica's current term, not that of its entry at `commit_index`. An undamaged former leader adopts the new term before its uncommitted suffix is truncated. If that suffix reaches `commit_index`, the log counts as complete, which can excuse the discard of a needed copy, or fail the right discard of that voter. The oracle already had this fault at the latest configuration version, and now has it at earlier ones. The test's fork has another current term, so it misses the case. Open: compare the terms of the entries at `commit_index` |
+| `c763afec` | Stricter: it only removes views from an exception, so it can hide no new failure. Its test of membership is the observer's own view, which is inexact in both directions. A removed account that lacks its removal still counts, with its outdated roles. A member with a held leaving does not count, which can fail a seed wrongly if no other view lists the admin. It has no directed test. Open: use `find_status`, as `is_witness` does |

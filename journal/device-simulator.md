@@ -67,6 +67,16 @@ been sent, and the simulator had missed the acknowledgement.
 
 The faults of membership and the livelock are in [membership-faults.md](membership-faults.md).
 
+## A leaving with a voided promotion
+
+In seed 77200392 at 7ab8343, the last admin demotes itself, is restored from an earlier backup and leaves. It promotes a successor again,
+under the ID of its leaving. The demotion voids that promotion, and the device reported the shared ID as failed, although the leaving
+took effect. Now only the removal decides the result. A restored outbox with a voided first copy of the promotion had the same fault,
+found by reading. The seed passes with the same trace hash after the first fix, and the 500 seeds from 77300000 pass after both, all with
+`--only membership,expiry,relay-restore,outage,damage,device-restore,prune`.
+
+I expected the own demotion to void a concurrent removal of another member too. It does not: only another admin's removal does.
+
 ## Open failures
 
 These failed when this was written, and a seed replays only with the same build:
@@ -80,4 +90,3 @@ These failed when this was written, and a seed replays only with the same build:
 | 34104918 at 7ab8343 | `false_gap` | The gap is real: a new member lacks conversation state that only former members have, because its copy expired. The author was removed before that add and does not know the member. The adder has left, and a former member supplies a third account's membership operations, but not its state |
 | 34114273 at 7ab8343 | `false_gap` | In a large group, envelopes of a device that was then lost expire for the admin and most members. Two ordinary members have no gap and could end it, but are never asked: only a hole or a hold names daily suppliers. Calling `name_daily_suppliers` in `review_group_suppliers` for a gap older than an hour passes the seed, with 2,242 sends instead of 1,714. Not adopted: each member with a gap would ask up to 32 others, which was not measured in a group of thousands |
 | 77200223 at 7ab8343, with `--only membership,expiry,relay-restore,outage,damage,device-restore,prune` | `endless_hold` | Not diagnosed. A member is removed, added again and restored three times, and still holds its messages a day later |
-| 77200392 at 7ab8343, with the same features | `wrong_failure` | Not diagnosed. An admin demotes itself and is restored from an earlier backup. Its held leaving is then reported as failed |

@@ -134,14 +134,21 @@ impl History<'_> {
         self.rewind_previous_counters(&messages)?;
         let mut failures = Vec::new();
         for (index, Record { handle, header, .. }) in records.iter().enumerate() {
+            let next = records.get(index + 1).map(|next| &next.header.payload);
             let result = match self.find_sealed_copy(header)? {
-                Some(copy) if pass.membership.is_voided(&copy.header) => Err(pass.describe_voiding(header)),
+                Some(copy) if pass.membership.is_voided(&copy.header) => {
+                    if find_next_removal(&header.payload, next).is_none() {
+                        Err(pass.describe_voiding(header))
+                    } else {
+                        Ok(None)
+                    }
+                }
                 Some(copy) => Ok(Some(copy.header.payload.clone()).filter(|_| !is_overwritten(&copy))),
                 None if cancelled_handles.contains(handle) => Ok(pass.build_announced_no_op(header)),
                 None if self.was_undone(header)? => {
                     Err(HistoryError::Undone { operation_id: header.payload.identity.id })
                 }
-                None => pass.update_payload(header, records.get(index + 1).map(|next| &next.header.payload)),
+                None => pass.update_payload(header, next),
             };
             let result = result.and_then(|payload| payload.map(|payload| pass.check_views(payload)).transpose());
             let payload = result.unwrap_or_else(|error| {
@@ -269,9 +276,7 @@ impl Pass {
         let Action::ChangeMembers { add_members, add_admins, removals, .. } = &payload.action else { return Ok(None) };
         if payload.is_claim() {
             Ok(self.membership.is_successor(self.account_id).then(|| payload.action.clone()))
-        } else if let Some(removal) =
-            next.filter(|next| next.identity == payload.identity && next.action.is_provisional())
-        {
+        } else if let Some(removal) = find_next_removal(payload, next) {
             let action = self.plan_again(removal, None).ok().flatten();
             Ok(action.and_then(|action| author.plan_succession(&action)))
         } else if !add_members.is_empty() {
@@ -361,4 +366,9 @@ impl Pass {
 /// take another copy for a new write.
 fn is_overwritten(record: &Record) -> bool {
     matches!(record.header.payload.action, Action::SetState { .. }) && record.resolution.status != Status::Latest
+}
+
+/// Returns `next` if it is the removal for which `payload` promotes a successor.
+fn find_next_removal<'a>(payload: &Payload, next: Option<&'a Payload>) -> Option<&'a Payload> {
+    next.filter(|next| next.identity == payload.identity && next.action.is_provisional())
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ruvo_protocol::AccountId;
 
 use super::{Authority, Grant, Membership, Node, list_new_roles};
-use crate::{Dot, Header, OperationId, Role, Stream};
+use crate::{Dot, Header, OperationId, Payload, Role, Stream};
 
 /// The operations to evaluate again, besides those that lack a membership operation. It has cutoffs for each affected
 /// account, and an operation that all of them cover is unaffected.
@@ -58,7 +58,14 @@ impl Membership {
         };
         let nodes = old.nodes.iter().enumerate();
         let nodes = nodes.filter(|(_, node)| node.author() == author && node.is_published());
-        nodes.filter(is_voided).map(|(_, node)| node.payload().identity.id).collect()
+        let payloads = nodes.filter(is_voided).map(|(_, node)| node.payload());
+        payloads.filter(|payload| !self.precedes_removal(payload)).map(|payload| payload.identity.id).collect()
+    }
+
+    /// Whether `payload` is a promotion with the identity of a removal. Only that removal decides the change's result.
+    fn precedes_removal(&self, payload: &Payload) -> bool {
+        let mut steps = self.nodes.iter().map(Node::payload).filter(|step| step.identity == payload.identity);
+        !payload.action.is_provisional() && steps.any(|step| step.action.is_provisional())
     }
 
     /// Whether the stored operation `header` has no effect, because its author had lost a role.

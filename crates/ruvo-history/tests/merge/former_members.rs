@@ -1,6 +1,6 @@
 //! What a removed account learns about its voided operations, and what it must not learn.
 
-use ruvo_history::Sealed;
+use ruvo_history::{Action, Sealed};
 
 use super::*;
 
@@ -123,4 +123,33 @@ fn admin_corrects_a_voided_confirmation_for_a_member_that_left() {
         assert!(!list_members(&mut second_device, id).contains(&4), "a later add must not be served");
         assert_eq!(run_maintenance(&mut creator, id, 40), []);
     }
+}
+
+#[test]
+fn leaving_succeeds_although_an_own_demotion_voids_its_succession() {
+    let ([mut admin, mut member], id) = create_group(2);
+    let mut outdated_device = TestDevice::new(0, 2);
+    outdated_device.sync_from(&mut admin);
+    let demotion = admin.publish(id, Change::RemoveAdmins(derive_account_ids([0])), 10);
+    let leaving = outdated_device.publish(id, Change::RemoveMembers(derive_account_ids([0])), 20);
+    assert_eq!(leaving[0].header.payload.action, Action::from_promotion(vec![member.account_id()]));
+
+    assert_eq!(outdated_device.receive(&demotion).voided, []);
+    member.sync_from(&mut outdated_device);
+    assert_eq!(list_members(&mut member, id), [1]);
+}
+
+#[test]
+fn removal_that_is_voided_with_its_succession_fails_once() {
+    let ([mut creator, mut admin, _], id) = create_group(3);
+    admin.receive(&creator.publish(id, Change::AddAdmins(derive_account_ids([1])), 5));
+    let mut second_device = TestDevice::new(0, 2);
+    second_device.sync_from(&mut creator);
+    let demotion = creator.publish(id, Change::RemoveAdmins(derive_account_ids([1])), 10);
+    admin.receive(&second_device.publish(id, Change::RemoveAdmins(derive_account_ids([0])), 10));
+    let removal = admin.publish(id, Change::RemoveMembers(derive_account_ids([1, 2])), 20);
+    assert_eq!(removal[0].header.payload.action, Action::from_promotion(vec![creator.account_id()]));
+
+    assert_eq!(admin.receive(&demotion).voided, [(id, get_id(&removal[0]))]);
+    assert_eq!(list_members(&mut admin, id), [0, 1, 2]);
 }

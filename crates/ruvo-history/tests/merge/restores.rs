@@ -241,3 +241,25 @@ fn restored_message_needs_its_first_copy_once_a_removed_recipient_is_added_again
     restored.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([2])), 30));
     assert!(restored.open_history().needs_first_copy(handle).unwrap());
 }
+
+#[test]
+fn restored_leaving_succeeds_although_its_first_succession_is_voided() {
+    let ([mut admin, mut member], id) = create_group(2);
+    let mut second_device = TestDevice::new(0, 2);
+    second_device.sync_from(&mut admin);
+    let demotion = second_device.publish(id, Change::RemoveAdmins(derive_account_ids([0])), 10);
+    let change = Change::RemoveMembers(derive_account_ids([0]));
+    let handles = admin.create(Draft::Change { conversation_id: id, change }, 20).unwrap().handles;
+    let mut restored = restore_backup(&admin, 0, &handles);
+    restored.receive(&Vec::from_iter(handles.iter().map(|&handle| admin.seal(handle, 20).operation)));
+    assert_eq!(restored.receive(&demotion).voided, []);
+
+    let failures = restored.open_history().update_pending_operations(id).unwrap();
+    assert!(failures.is_empty(), "{failures:?}");
+    for handle in handles {
+        restored.seal(handle, 30);
+    }
+    member.sync_from(&mut restored);
+    assert_eq!(list_members(&mut member, id), [1]);
+    assert!(!get_summary(&mut member, id).has_gap);
+}
