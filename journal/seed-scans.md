@@ -25,6 +25,9 @@ Each row followed the fixes for the row above. The checks and the generated faul
 | 0f9d066 | 7 of 198,000 | 8 of 20,000 | |
 | 5381fd7 | 4 of 223,000 | 4 of 20,000 | Four more narrowed exemptions of the relay's oracle |
 | 060f99d | 0 of 17,000 | 3 of 20,000 | |
+| f53c724 | 2 of 202,200 | 1 of 9,000 | Three more narrowed exemptions of the relay's oracle |
+| 89d04bd | | 0 of 20,100 | |
+| 405a82d | | 2 of 20,000 | A narrower exemption for holds |
 
 The causes are in [simulator.md](simulator.md) and [device-simulator.md](device-simulator.md), which also list the open failures.
 
@@ -35,6 +38,8 @@ The causes are in [simulator.md](simulator.md) and [device-simulator.md](device-
   full 20,000, which take about 4 core-hours.
 - The relay's rate has stayed between 2 and 7 in 100,000 for six scans. Many of the causes are forks of the controller's map that later
   merge, often with a split. Repairing each merged state has not converged. Refusing to merge forked maps has not been tried.
+- Neither failure at f53c724 lost a send: one was a check that ran too early, and one an idle device's backoff.
+- A scan without a failure bounds the rate only: 0 of 20,100 permits 3 in 20,000 at 95% confidence, and the next scan had 2.
 
 ## Failures that no fix explains
 
