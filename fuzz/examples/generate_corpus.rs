@@ -162,7 +162,7 @@ fn write_peer_inputs(recorder: &Recorder) -> Vec<Step> {
 }
 
 fn build_entry(kind: command::Kind) -> Step {
-    Step::new(0, LogEntry { commands: vec![Command { kind: Some(kind) }] }.encode_to_vec())
+    Step::new(0, LogEntry { commands: vec![Command { kind: Some(kind) }], ..LogEntry::default() }.encode_to_vec())
 }
 
 fn write_shard_inputs(entries: Vec<Step>) {
