@@ -87,3 +87,8 @@ duplicate would lose it.
 decided. A cap at the remaining lead also made timestamps fall in the last third of the lead. The origin is now the wrong time minus
 the next power of two above the lead. Two writers disagree on it only if the lead crosses such a power between their messages. The rate
 fell from 1/2 to 1/1,024, so that this origin adds under 0.1% to the lead.
+
+## A removed node that never exited
+
+`removed_nodes_with_old_disks_exit` failed once. Two nodes had destroyed all of their replicas before the notice of their removal
+arrived. They then waited for a map, which their peers never send to a removed node. Such a node now stops 5 s after the first notice.

@@ -13,7 +13,7 @@ use super::{Control, ControlView};
 use crate::context::Context;
 use crate::peer_wire::Removal;
 use crate::peer_wire::peer_message::Kind;
-use crate::timing::{CONTACT_CYCLE_ROUND_COUNT, REBOOT_LOGIN_DELAY};
+use crate::timing::{CONTACT_CYCLE_ROUND_COUNT, MAP_READ_TIMEOUT, REBOOT_LOGIN_DELAY};
 
 /// The nodes without a replica of the controller that contact former nodes too, since the controller may be down.
 const SUBSTITUTE_COUNT: usize = 3;
@@ -23,12 +23,14 @@ pub struct FormerNodes {
     round_index: usize,
     /// Until then, the node refuses logins.
     first_login_at: Instant,
+    /// When the first notice of this node's removal arrived.
+    removal_noticed_at: Option<Instant>,
 }
 
 impl FormerNodes {
     pub fn new(condition: DiskCondition, now: Instant) -> Self {
         let delay = if condition == DiskCondition::Rebooted { REBOOT_LOGIN_DELAY } else { Duration::ZERO };
-        Self { round_index: 0, first_login_at: now + delay }
+        Self { round_index: 0, first_login_at: now + delay, removal_noticed_at: None }
     }
 }
 
@@ -62,9 +64,13 @@ impl ControlView<'_> {
         }
     }
 
-    /// Stops this node, which keeps its files. One without replicas serves nothing, and waits for the map.
+    /// Stops this node, which keeps its files. One without replicas serves nothing, and first waits for the map. That
+    /// may never arrive, because its peers ignore it.
     pub fn handle_removal(&mut self) {
-        if self.context.replication.list_shards().next().is_some() && !self.state.is_removed(self.context) {
+        let now = self.context.now.instant;
+        let noticed_at = *self.state.former_nodes.removal_noticed_at.get_or_insert(now);
+        let awaits_map = self.context.replication.list_shards().next().is_none() && now < noticed_at + MAP_READ_TIMEOUT;
+        if !awaits_map && !self.state.is_removed(self.context) {
             tracing::error!("this node was removed from the cluster, and its disk is from before that");
             self.state.conflicts.is_removed = true;
         }
@@ -117,6 +123,24 @@ mod tests {
             let frame = PeerFrame { messages, bootstrap_id: Some(2), ..PeerFrame::default() };
             node.handle_peer_frame(NodeId(source), frame.encode_to_vec().into(), now);
             assert_eq!(node.is_removed(), is_removed, "source {source}, is_confirmed {is_confirmed}");
+        }
+    }
+
+    #[test]
+    fn removed_node_without_replicas_stops_if_no_map_arrives() {
+        let mut config = NodeConfig { node_id: NodeId(3), cluster_map: build_map(3), options: Default::default() };
+        config.cluster_map.nodes = build_nodes(4, |index| index);
+        let now = Now { instant: Instant::now(), wall_time_ms: 0 };
+        let mut node = Node::open(config, SimulatedDisk::new(0).open().unwrap(), now, [0; 32]).unwrap();
+        let messages = vec![PeerMessage { kind: Some(Kind::Removal(Removal { is_confirmed: true })) }];
+        let frame = PeerFrame { messages, ..PeerFrame::default() };
+        for (delay, is_removed) in [(Duration::ZERO, false), (MAP_READ_TIMEOUT, true)] {
+            node.handle_peer_frame(
+                NodeId(0),
+                frame.encode_to_vec().into(),
+                Now { instant: now.instant + delay, ..now },
+            );
+            assert_eq!(node.is_removed(), is_removed, "after {delay:?}");
         }
     }
 
