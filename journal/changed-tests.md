@@ -700,3 +700,9 @@ A model that wrote neither change reviewed both, by reading only.
 |---|---|
 | `c4697e6c` | Right for its seed, since a voter can have an entry without knowing of its commit, but slightly too wide. `has_leader_log` compares the replica's current term, not that of its entry at `commit_index`. An undamaged former leader adopts the new term before its uncommitted suffix is truncated. If that suffix reaches `commit_index`, the log counts as complete, which can excuse the discard of a needed copy, or fail the right discard of that voter. The oracle already had this fault at the latest configuration version, and now has it at earlier ones. The test's fork has another current term, so it misses the case. Open: compare the terms of the entries at `commit_index` |
 | `c763afec` | Stricter: it only removes views from an exception, so it can hide no new failure. Its test of membership is the observer's own view, which is inexact in both directions. A removed account that lacks its removal still counts, with its outdated roles. A member with a held leaving does not count, which can fail a seed wrongly if no other view lists the admin. It has no directed test. Open: use `find_status`, as `is_witness` does |
+
+## Pages that were compared before their acknowledgement
+
+`test_pages_cover_the_history_in_both_directions` failed once, because two reads of one message differed. The later read had the state
+`ACKNOWLEDGED`, and the log cut off the earlier one. `flush` waits only for the relay's acceptance, as in 571889e, so the state can change
+between the reads. The test now also waits for each acknowledgement. Its assertions are unchanged.

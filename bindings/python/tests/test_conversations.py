@@ -79,6 +79,8 @@ async def test_pages_cover_the_history_in_both_directions(laptop: Client, conver
     receipts = laptop.send_batch(conversation_id, [ruvo.Content("text/plain", text.encode()) for text in texts])
     assert read_texts(laptop, conversation_id) == texts
     await laptop.flush()
+    for receipt in receipts:
+        await laptop.wait_for_acknowledgement(receipt)
     newest_first = list(laptop.iter_messages(conversation_id, Direction.BACKWARD))
     assert [message.id for message in newest_first] == [receipt.message_id for receipt in reversed(receipts)]
     assert laptop.read_messages(conversation_id, Direction.BACKWARD, newest_first[9].position) == newest_first[10:60]
