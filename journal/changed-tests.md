@@ -706,3 +706,6 @@ A model that wrote neither change reviewed both, by reading only.
 `test_pages_cover_the_history_in_both_directions` failed once, because two reads of one message differed. The later read had the state
 `ACKNOWLEDGED`, and the log cut off the earlier one. `flush` waits only for the relay's acceptance, as in 571889e, so the state can change
 between the reads. The test now also waits for each acknowledgement. Its assertions are unchanged.
+
+Review: as strict, and the test assumed more than the manual promises. The cause is inferred, so a changed position is not excluded. The
+test no longer reads pages while acknowledgements arrive.

@@ -90,3 +90,4 @@ These failed when this was written, and a seed replays only with the same build:
 | 34104918 at 7ab8343 | `false_gap` | The gap is real: a new member lacks conversation state that only former members have, because its copy expired. The author was removed before that add and does not know the member. The adder has left, and a former member supplies a third account's membership operations, but not its state |
 | 34114273 at 7ab8343 | `false_gap` | In a large group, envelopes of a device that was then lost expire for the admin and most members. Two ordinary members have no gap and could end it, but are never asked: only a hole or a hold names daily suppliers. Calling `name_daily_suppliers` in `review_group_suppliers` for a gap older than an hour passes the seed, with 2,242 sends instead of 1,714. Not adopted: each member with a gap would ask up to 32 others, which was not measured in a group of thousands |
 | 77200223 at 7ab8343, with `--only membership,expiry,relay-restore,outage,damage,device-restore,prune` | `endless_hold` | Not diagnosed. A member is removed, added again and restored three times, and still holds its messages a day later |
+| 36005323 and 36009327 at e5c4543 | `endless_hold` | Not diagnosed. The wider `restored_outbox` hold of 191b8af is a candidate |

@@ -91,4 +91,8 @@ fell from 1/2 to 1/1,024, so that this origin adds under 0.1% to the lead.
 ## A removed node that never exited
 
 `removed_nodes_with_old_disks_exit` failed once. Two nodes had destroyed all of their replicas before the notice of their removal
-arrived. They then waited for a map, which their peers never send to a removed node. Such a node now stops 5 s after the first notice.
+arrived. They then waited for a map, which their peers never send to a removed node. Such a node now stops at a notice that arrives at
+least 5 s after the first.
+
+A review by reading found no loss of data, and left these open: a peer's stale map can stop a node whose removal a merge has undone;
+the time of the first notice is never reset; and the simulator still exempts removed nodes without replicas.

@@ -28,6 +28,9 @@ Each row followed the fixes for the row above. The checks and the generated faul
 | f53c724 | 2 of 202,200 | 1 of 9,000 | Three more narrowed exemptions of the relay's oracle |
 | 89d04bd | | 0 of 20,100 | |
 | 405a82d | | 2 of 20,000 | A narrower exemption for holds |
+| 7ab8343 with e2ca21d | 0 of 50,800 | 4 of 25,800 | Silent machines, blocked and full disks, CPU quotas, standby connections |
+| e5c4543 | | 2 of 10,000 | |
+| 143d1ea | 0 of 3,000 | | |
 
 The causes are in [simulator.md](simulator.md) and [device-simulator.md](device-simulator.md), which also list the open failures.
 
