@@ -63,3 +63,20 @@ is 12 KiB. The memory includes the accounts, and a [larger run](standby-connecti
 ## Not run on separate machines
 
 Wiped, old and corrupt disks, unavailable shards, reconnect storms, backlog drains and `no-fault.toml`.
+
+## Rolling upgrade
+
+Six local nodes were upgraded from 571889e to B's build one at a time, and the upgrade was finalized. Meanwhile 1,200 devices of each
+version sent 200 operations/s per version. The one run had no violation, and its slowest delivery took 334 ms.
+
+## Work added to hot paths
+
+These were found by reading, and none is measured:
+
+- `append_branch_ids` copies each log entry on the leader. It precedes 405a82d.
+- `FjallSnapshot::get` builds a range iterator for each point read, which probably bypasses the Bloom filters. It follows b96d1a1.
+
+## A failure that no fix explains
+
+`failover_workload_has_no_violations` failed once at a load average near 130, with "the relay stopped acknowledging sends". It passed
+afterwards without a fix, so its cause is still present.
