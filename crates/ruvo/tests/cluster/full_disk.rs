@@ -111,11 +111,7 @@ async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
     }
 
     std::fs::remove_file(filler_path).unwrap();
-    wait_until("the catch-up", || cluster.get_node_state(0).is_some_and(|node| node.ready && !node.is_disk_low));
-    cluster.nodes()[1].kill().unwrap();
-    conversation.send_messages(10).await;
-    conversation.assert_delivered().await;
-    cluster.start_stopped_nodes();
+    assert_first_node_rejoins_quorum(&cluster, &mut conversation, "the catch-up").await;
     check_and_remove_nodes(&cluster);
 }
 
@@ -147,11 +143,7 @@ async fn disk_that_its_own_backlog_fills_is_rebuilt_after_an_operator_empties_it
     let mut deletion = Command::new("find");
     assert!(deletion.arg(node.data_directory()).args(["-mindepth", "1", "-delete"]).status().unwrap().success());
     cluster.start_stopped_nodes();
-    wait_until("the rebuild", || cluster.get_node_state(0).is_some_and(|node| node.ready && !node.is_disk_low));
-    cluster.nodes()[1].kill().unwrap();
-    conversation.send_messages(10).await;
-    conversation.assert_delivered().await;
-    cluster.start_stopped_nodes();
+    assert_first_node_rejoins_quorum(&cluster, &mut conversation, "the rebuild").await;
     check_and_remove_nodes(&cluster);
 }
 
@@ -251,4 +243,12 @@ async fn disk_that_a_backlog_fills_recovers_when_the_backlog_is_trimmed() {
         assert!(!std::fs::read_to_string(node.log_path()).unwrap().contains("a write waits for space"));
     }
     check_and_remove_nodes(&cluster);
+}
+
+async fn assert_first_node_rejoins_quorum(cluster: &TestCluster, conversation: &mut Conversation, description: &str) {
+    wait_until(description, || cluster.get_node_state(0).is_some_and(|node| node.ready && !node.is_disk_low));
+    cluster.nodes()[1].kill().unwrap();
+    conversation.send_messages(10).await;
+    conversation.assert_delivered().await;
+    cluster.start_stopped_nodes();
 }
