@@ -6,12 +6,15 @@ use crate::Result;
 /// The first released format, which the `schema.sql` files create.
 pub(super) const OLDEST_FORMAT_VERSION: u32 = 5;
 
-/// The steps from format 5 to format 6, in order.
-const STEPS_TO_VERSION_6: &[fn(&Store) -> Result<()>] = &[
-    super::tables::device_lists::create_abandoned_lists,
-    super::tables::outbox::migrate,
-    crate::history_store::migrate,
-    super::tables::gaps::migrate,
+type Step = fn(&Store) -> Result<()>;
+
+/// The steps in order, each with the format to which it belongs.
+const STEPS: &[(u32, Step)] = &[
+    (6, super::tables::device_lists::create_abandoned_lists),
+    (6, super::tables::outbox::migrate),
+    (6, crate::history_store::migrate),
+    (6, super::tables::gaps::migrate),
+    (7, |store| Ok(store.connection.execute_batch(include_str!("format_7.sql"))?)),
 ];
 
 impl Store {
@@ -21,7 +24,7 @@ impl Store {
             return Ok(());
         }
         self.run_transaction(|| {
-            STEPS_TO_VERSION_6.iter().try_for_each(|step| step(self))?;
+            STEPS.iter().filter(|(step_version, _)| *step_version > version).try_for_each(|(_, step)| step(self))?;
             Ok(self.connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
         })
     }

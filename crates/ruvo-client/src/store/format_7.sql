@@ -1,0 +1,11 @@
+-- What format 7 adds to format 6.
+
+-- Received envelopes that wait for their sender's device list, in id order per sending device.
+CREATE TABLE deferred_envelopes (
+    id INTEGER PRIMARY KEY,
+    account_id BLOB NOT NULL,
+    device_index INTEGER NOT NULL,
+    header BLOB NOT NULL,
+    body BLOB NOT NULL
+);
+CREATE INDEX deferred_envelopes_by_sender ON deferred_envelopes (account_id, device_index, id);
