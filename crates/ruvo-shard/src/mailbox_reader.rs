@@ -29,6 +29,8 @@ pub struct MailboxReader {
     /// reader that is far behind would walk all of it for each frame.
     listed_addresses: SmallVec<[LogAddress; 2]>,
     newest_listed_sequence: u64,
+    /// The last sequence that a read has found to be in the store, or 0.
+    stored_sequence: u64,
 }
 
 #[derive(Default)]
@@ -57,12 +59,16 @@ pub struct PageRead {
     state: StateReader,
     device: DeviceAddress,
     first_sequence: u64,
+    is_required: bool,
     max_bytes: usize,
 }
 
 /// Consecutive chunks, each with its last sequence.
 pub struct Page {
     first_sequence: u64,
+    /// Whether `first_sequence` was known to be in the store, so that its absence proves corruption. It is false if the
+    /// connection has replaced the reader that asked for the page.
+    is_required: bool,
     chunks: Vec<(u64, ChunkView)>,
     size_bytes: usize,
 }
@@ -124,11 +130,12 @@ impl Shard {
             return Ok(ReadStatus::Resync(reader.build_resync(ResyncReason::Trimmed, resume_cursor)));
         }
         let mut flow = ControlFlow::Continue(());
-        if let Some(page) = page.filter(|page| page.first_sequence == reader.next_sequence()) {
+        if let Some(page) = page.filter(|page| page.is_required && page.first_sequence == reader.next_sequence()) {
             flow = reader.visit_page(&page, expired_period, &mut deliver)?;
         }
         if flow.is_continue() {
             if reader.next_sequence() <= mailbox.find_released_sequence(&self.envelope_log) {
+                reader.stored_sequence = reader.next_sequence();
                 return Ok(ReadStatus::PageRequired { last_sequence: mailbox.last_sequence() });
             }
             flow = reader.visit_log(mailbox, &self.envelope_log, expired_period, &mut deliver);
@@ -167,7 +174,9 @@ impl Shard {
 
     /// Prepares to read the chunks after the reader's position, ending with the one that reaches `max_bytes`.
     pub fn prepare_page_read(&self, reader: &MailboxReader, max_bytes: usize) -> PageRead {
-        PageRead { state: self.state.clone(), device: reader.device, first_sequence: reader.next_sequence(), max_bytes }
+        let (state, first_sequence) = (self.state.clone(), reader.next_sequence());
+        let is_required = first_sequence == reader.stored_sequence;
+        PageRead { state, device: reader.device, first_sequence, is_required, max_bytes }
     }
 
     pub(crate) fn build_cursor(&self, cluster_id: ClusterId, sequence: u64) -> Cursor {
@@ -188,7 +197,16 @@ impl MailboxReader {
 
     pub(crate) fn new(device: DeviceAddress, cluster_id: ClusterId, delivered_sequence: u64) -> Self {
         let listed_addresses = SmallVec::new();
-        Self { device, cluster_id, delivered_sequence, gap: None, listed_addresses, newest_listed_sequence: 0 }
+        let (newest_listed_sequence, stored_sequence) = (0, 0);
+        Self {
+            device,
+            cluster_id,
+            delivered_sequence,
+            gap: None,
+            listed_addresses,
+            newest_listed_sequence,
+            stored_sequence,
+        }
     }
 
     /// The last sequence that was delivered, or at which the reader started.
@@ -300,6 +318,6 @@ impl PageRead {
             chunks.push((last_sequence, chunk));
             if page_bytes < self.max_bytes { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        Ok(Page { first_sequence: self.first_sequence, chunks, size_bytes: page_bytes })
+        Ok(Page { first_sequence: self.first_sequence, is_required: self.is_required, chunks, size_bytes: page_bytes })
     }
 }

@@ -43,6 +43,24 @@ fn only_the_next_send_is_accepted_and_a_permanent_refusal_consumes_its_sequence(
 }
 
 #[test]
+fn page_for_a_reader_that_needs_none_is_no_corruption() {
+    let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
+    let mut fixture = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    fixture.apply(sender.build_send(1, &[&recipient], "stored"));
+    fixture.write_checkpoint();
+    fixture.apply(recipient.build_trim(1));
+    let cursor = fixture.shard.build_cursor(CLUSTER_ID, 1);
+    let mut reader = fixture.shard.open_reader(recipient.device, CLUSTER_ID, Some(&cursor)).unwrap().unwrap();
+    let page = fixture.shard.prepare_page_read(&reader, 1).run().unwrap();
+
+    // The envelope reaches the store only after the page was read.
+    fixture.apply(sender.build_send(2, &[&recipient], "later"));
+    fixture.write_checkpoint();
+    let status = fixture.shard.read_mailbox(&mut reader, Some(page), |_| true).unwrap();
+    assert!(matches!(status, ReadStatus::PageRequired { last_sequence: 2 }));
+}
+
+#[test]
 fn an_envelope_that_is_trimmed_during_the_checkpoint_delay_is_never_stored() {
     let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
     let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);

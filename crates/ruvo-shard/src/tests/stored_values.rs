@@ -33,6 +33,7 @@ fn read_with_edited_value<M: Message + Default>(key: Vec<u8>, edit: impl FnOnce(
 
     let mut shard = Shard::load(RANGE, state, ShardOptions { account_cache_capacity: 0 })?;
     let mut reader = shard.open_reader(recipient.device, CLUSTER_ID, None)?.unwrap();
+    shard.read_mailbox(&mut reader, None, |_| true)?;
     let page = shard.prepare_page_read(&reader, 1).run()?;
     shard.read_mailbox(&mut reader, Some(page), |_| true).map(drop)
 }
