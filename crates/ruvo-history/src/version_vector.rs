@@ -46,9 +46,11 @@ impl VersionVector {
         }
     }
 
-    /// Adds `dot`.
+    /// Adds `dot`, unless its counter is 0. In a cutoff, that names no operation.
     pub fn insert_dot(&mut self, dot: Dot) {
-        self.0.entry(dot.stream).or_default().insert(dot.counter..=dot.counter);
+        if dot.counter > 0 {
+            self.0.entry(dot.stream).or_default().insert(dot.counter..=dot.counter);
+        }
     }
 
     /// Removes `dot`.
