@@ -27,7 +27,10 @@ pub(crate) use graph::{list_action_roles, list_new_roles};
 pub(crate) use rescan::Rescan;
 use ruvo_protocol::AccountId;
 
-use crate::{Action, Header, Lane, MembershipId, Payload, Role, VersionVector, View};
+use crate::{Action, Header, Identity, Lane, MembershipId, Payload, Role, VersionVector, View};
+
+/// The grants of one role that an authorization names. An account gets one for each redundant add or promotion.
+const MAX_NAMED_GRANT_COUNT: usize = 32;
 
 /// The evaluated membership operations of one group. It is empty for a direct conversation.
 #[derive(Debug, Default)]
@@ -35,7 +38,12 @@ pub(crate) struct Membership {
     /// The operations that are not buffered, each after its parents.
     nodes: Vec<Node>,
     node_indexes: HashMap<MembershipId, usize>,
+    /// The indexes of the operations that grant a role, by identity. Reissues share one.
+    granting_indexes: HashMap<Identity, Vec<usize>>,
+    /// Each account's grants ascend by `node_index`.
     grants: BTreeMap<AccountId, Vec<Grant>>,
+    /// Whether the grants' `removal_indexes` and `witness_indexes` cover all of `nodes`.
+    are_removals_linked: bool,
     /// The deletion notices, by the account that they name.
     notice_indexes: BTreeMap<AccountId, Vec<usize>>,
     current: Arc<Evaluation>,
@@ -133,9 +141,10 @@ impl Membership {
         self.list_published_adds(account_id).last().map(|grant| self.get_id(grant))
     }
 
-    /// The operations through which `account_id` is currently a member.
+    /// The operations that authorize what `account_id` does as a member.
     pub fn list_authorization(&self, account_id: AccountId) -> Vec<MembershipId> {
-        self.list_live_grants(account_id, Role::Member, &self.current).map(|grant| self.get_id(grant)).collect()
+        let grants = self.list_live_grants(account_id, Role::Member, &self.current);
+        limit_named_grants(grants.map(|grant| self.get_id(grant)).collect())
     }
 
     /// The operations that authorize a change of members by the admin `account_id`. A grant that descends from another
@@ -160,6 +169,14 @@ impl Membership {
     pub fn list_unended_grants(&self, account_id: AccountId, role: Role) -> Vec<MembershipId> {
         let grants = self.list_grants(account_id, role).filter(|grant| !self.current.ends_grant(grant));
         grants.map(|grant| self.get_id(grant)).collect()
+    }
+
+    /// Whether the grants that `action` lists are ended.
+    pub fn has_ended_grants(&self, action: &Action) -> bool {
+        action.removals().iter().all(|removal| {
+            let unended_ids = BTreeSet::from_iter(self.list_unended_grants(removal.account_id, removal.role));
+            !removal.grants.iter().any(|id| unended_ids.contains(id))
+        })
     }
 
     /// The accounts that may not know of the removal of the admin that added them, each with the latest timestamp of
@@ -413,8 +430,8 @@ impl Membership {
     fn list_earliest_grants(&self, account_id: AccountId, role: Role) -> Vec<usize> {
         let indexes: Vec<_> =
             self.list_live_grants(account_id, role, &self.current).map(|grant| grant.node_index).collect();
-        let is_earliest = |&index: &usize| !indexes.iter().any(|&other| self.is_ancestor(other, index));
-        indexes.iter().copied().filter(is_earliest).collect()
+        let descendants = self.list_descendants(&indexes);
+        limit_named_grants(indexes.into_iter().filter(|&index| !descendants.contains(index)).collect())
     }
 
     /// Whether only an admin that outranks the admin `grant` can remove its account.
@@ -453,6 +470,15 @@ impl Membership {
     fn get_id(&self, grant: &Grant) -> MembershipId {
         self.nodes[grant.node_index].id
     }
+}
+
+/// Keeps the first and the last of an account's `grants`, which are in topological order. One grant suffices for an
+/// operation. The first ones survive the removal of their authors, and the last ones a concurrent removal of the account.
+fn limit_named_grants<T>(mut grants: Vec<T>) -> Vec<T> {
+    if grants.len() > MAX_NAMED_GRANT_COUNT {
+        grants.drain(MAX_NAMED_GRANT_COUNT / 2..grants.len() - MAX_NAMED_GRANT_COUNT / 2);
+    }
+    grants
 }
 
 impl Node {

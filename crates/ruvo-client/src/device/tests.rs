@@ -1,5 +1,7 @@
 //! Drives a device with scripted frames, for the answers that a real cluster does not give on demand.
 
+mod signed_operations;
+
 use std::time::{Duration, Instant};
 
 use prost::Message as _;
@@ -43,6 +45,8 @@ pub struct ScriptedDevice {
     requests: Vec<Request>,
     /// The greatest sequence that the device has acknowledged.
     acknowledged_sequence: u64,
+    /// The ID of the last transmitted check of the mailbox, unless a test has taken it.
+    last_check_id: Option<u64>,
     pub directory: tempfile::TempDir,
 }
 
@@ -87,6 +91,7 @@ impl ScriptedDevice {
             wall_time_ms: 0,
             requests: Vec::new(),
             acknowledged_sequence: 0,
+            last_check_id: None,
             directory,
         }
     }
@@ -195,6 +200,7 @@ impl ScriptedDevice {
                     Some(client_message::Kind::Send(send)) => sends.push(send),
                     Some(client_message::Kind::Request(request)) => self.requests.push(request),
                     Some(client_message::Kind::Ack(ack)) => self.acknowledged_sequence = ack.sequence,
+                    Some(client_message::Kind::CheckMailbox(check)) => self.last_check_id = Some(check.check_id),
                     _ => {}
                 }
             }

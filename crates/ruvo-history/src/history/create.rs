@@ -15,7 +15,8 @@ use crate::merge::{Subject, collect_superseded, derive_id_key};
 use crate::version_vector::subtract;
 use crate::{
     Action, Content, ConversationId, HistoryError, Identity, Lane, MAX_CONTENT_BYTES, MAX_MEMBER_COUNT, MAX_NAME_BYTES,
-    MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Record, Removal, Role, VersionVector, View, wire,
+    MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Record, Removal, Role, StoreError, VersionVector, View,
+    wire,
 };
 
 /// The heads of a view. Beyond it, a no-op merges them, so that messages do not grow with concurrent changes.
@@ -158,7 +159,19 @@ struct Builder<'a, 'history, R> {
 
 impl History<'_> {
     /// Checks `draft` and adds its operations as pending. They take effect on this device at once.
-    pub fn create(&mut self, mut draft: Draft, wall_time_ms: u64, rng: &mut impl Rng) -> Result<Created, HistoryError> {
+    pub fn create(&mut self, draft: Draft, wall_time_ms: u64, rng: &mut impl Rng) -> Result<Created, HistoryError> {
+        let (created, refusal) = self.create_until_refused(draft, wall_time_ms, rng)?;
+        refusal.map_or(Ok(created), Err)
+    }
+
+    /// Like [`Self::create`], for a caller that cannot roll back. If an operation of `draft` is refused, it returns the
+    /// cause with the preceding operations, which must still be uploaded.
+    pub fn create_until_refused(
+        &mut self,
+        mut draft: Draft,
+        wall_time_ms: u64,
+        rng: &mut impl Rng,
+    ) -> Result<(Created, Option<HistoryError>), StoreError> {
         let identity = Identity { author: self.local_account_id(), id: OperationId::generate(wall_time_ms, rng) };
         let (conversation_id, direct_peer) = match draft {
             Draft::OpenDirect { peer } => (ConversationId::derive_direct(identity.author, peer), Some(peer)),
@@ -171,26 +184,39 @@ impl History<'_> {
             | Draft::ReportDeletion { conversation_id, .. }
             | Draft::RevealOperation { conversation_id, .. }
             | Draft::Change { conversation_id, .. } => {
-                (conversation_id, self.require_conversation(conversation_id)?.decode_direct_peer()?)
+                (conversation_id, self.load_conversation(conversation_id)?.state.decode_direct_peer()?)
             }
         };
         let created = Created { conversation_id, operation_id: identity.id, handles: Vec::new() };
         let mut builder = Builder { history: self, wall_time_ms, rng, direct_peer, created };
-        match draft {
-            Draft::OpenDirect { .. } => builder.open_direct()?,
-            Draft::CreateGroup { members } => builder.create_group(members)?,
-            Draft::MergeMembership { removals, .. } => builder.merge_membership(removals)?,
-            Draft::ReportDeletion { account_id, .. } => builder.report_deletion(account_id)?,
-            Draft::RevealOperation { handle, .. } => builder.reveal_operation(handle)?,
-            Draft::Change { change, .. } => builder.add_change(change)?,
-        }
+        let refusal = match builder.add_draft(draft) {
+            Err(HistoryError::Store(error)) => return Err(error),
+            result => result.err(),
+        };
         let created = builder.created;
-        self.flush()?;
-        Ok(created)
+        // A refusal without operations is no change of the conversation, or its draft would be due again at once.
+        if refusal.is_none() || !created.handles.is_empty() {
+            self.flush()?;
+        }
+        Ok((created, refusal))
     }
 }
 
 impl<R: Rng> Builder<'_, '_, R> {
+    fn add_draft(&mut self, draft: Draft) -> Result<(), HistoryError> {
+        if !matches!(draft, Draft::OpenDirect { .. } | Draft::CreateGroup { .. }) {
+            self.history.require_conversation(self.created.conversation_id)?;
+        }
+        match draft {
+            Draft::OpenDirect { .. } => self.open_direct(),
+            Draft::CreateGroup { members } => self.create_group(members),
+            Draft::MergeMembership { removals, .. } => self.merge_membership(removals),
+            Draft::ReportDeletion { account_id, .. } => self.report_deletion(account_id),
+            Draft::RevealOperation { handle, .. } => self.reveal_operation(handle),
+            Draft::Change { change, .. } => self.add_change(change),
+        }
+    }
+
     fn open_direct(&mut self) -> Result<(), HistoryError> {
         if self.history.load_conversation(self.created.conversation_id)?.exists {
             return Ok(());
@@ -414,17 +440,27 @@ impl<R: Rng> Builder<'_, '_, R> {
         if let MemberChange::Remove(role) = change {
             account_ids.iter().try_for_each(|&account_id| author.check_role(account_id, role))?;
         }
-        let Some(action) = author.plan_change(change, account_ids)? else { return Ok(()) };
+        while self.add_member_change(change, account_ids)? {}
+        Ok(())
+    }
+
+    /// Adds the operations for `change`, and returns whether they end only a part of the grants.
+    fn add_member_change(&mut self, change: MemberChange, account_ids: &[AccountId]) -> Result<bool, HistoryError> {
+        let membership = self.load_membership()?;
+        let author = self.build_author(&membership);
+        let Some(action) = author.plan_change(change, account_ids)? else { return Ok(false) };
         let removals = action.is_provisional().then(|| action.removals().to_vec());
         // A removal, the promotion before it and its confirmation share an ID, so that they are cancelled together.
         for action in author.plan_succession(&action).into_iter().chain([action]) {
             let payload = self.authorize(self.build_payload(Lane::Control, action))?;
             self.add_operation(payload, None)?;
         }
-        let Some(removals) = removals else { return Ok(()) };
+        let Some(removals) = removals else { return Ok(false) };
         let removal = self.history.load_record(self.created.handles[self.created.handles.len() - 1])?.header;
         let (action, audience) = (Action::from_removals(removals, false), vec![vec![removal.compute_membership_id()]]);
-        self.add_operation(Payload { action, audience, ..removal.payload.clone() }, None)
+        self.add_operation(Payload { action, audience, ..removal.payload.clone() }, None)?;
+        let new_membership = self.load_membership()?;
+        Ok(author.is_partial(change, account_ids) && new_membership.has_ended_grants(&removal.payload.action))
     }
 
     /// Makes the local account an admin if it is the successor.

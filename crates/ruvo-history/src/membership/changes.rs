@@ -8,6 +8,9 @@ use super::{Membership, list_action_roles};
 use crate::error::check_limit;
 use crate::{Action, ConversationId, HistoryError, MAX_MEMBER_COUNT, MembershipId, Payload, Removal, Role};
 
+/// The grants of one role and account that one operation ends.
+const MAX_REMOVED_GRANT_COUNT: usize = 1_000;
+
 /// What a change of members does to the accounts that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum MemberChange {
@@ -66,6 +69,12 @@ impl Author<'_> {
         }
     }
 
+    /// Whether the action of [`Self::plan_change`] ends only a part of the grants, so that another must follow it.
+    pub fn is_partial(self, change: MemberChange, account_ids: &[AccountId]) -> bool {
+        matches!(change, MemberChange::Remove(role)
+            if find_partial_removal(&self.build_removals(list_ended_roles(role), account_ids)).is_some())
+    }
+
     /// Returns the promotion of the earliest member that `action` leaves alone, if `action` removes all admins.
     pub fn plan_succession(self, action: &Action) -> Option<Action> {
         let membership = self.membership;
@@ -78,10 +87,11 @@ impl Author<'_> {
         Some(Action::from_promotion(vec![membership.find_earliest_member(remaining_ids, &membership.current)?]))
     }
 
-    /// Returns the action of the notice that ends all roles of the deleted `account_id`.
+    /// Returns the action of the notice that ends all roles of the deleted `account_id`, or a part of its grants.
     pub fn plan_deletion_notice(self, account_id: AccountId) -> Result<Action, HistoryError> {
         self.check_role(account_id, Role::Member)?;
-        Ok(Action::from_removals(self.build_removals(&[Role::Member, Role::Admin], &[account_id]), true))
+        let removals = self.build_removals(&[Role::Member, Role::Admin], &[account_id]);
+        Ok(Action::from_removals(find_partial_removal(&removals).map_or(removals, |removal| vec![removal]), true))
     }
 
     fn plan_add(self, role: Role, mut account_ids: Vec<AccountId>) -> Result<Option<Action>, HistoryError> {
@@ -113,8 +123,8 @@ impl Author<'_> {
         if let Some(&account_id) = account_ids.iter().find(|&&account_id| !membership.may_remove(author, account_id)) {
             return Err(HistoryError::SeniorAdmin { conversation_id, account_id });
         }
-        let roles: &[_] = if role == Role::Member { &[Role::Member, Role::Admin] } else { &[Role::Admin] };
-        let removals = self.build_removals(roles, account_ids);
+        let removals = self.build_removals(list_ended_roles(role), account_ids);
+        let removals = find_partial_removal(&removals).map_or(removals, |removal| vec![removal]);
         Ok((!removals.is_empty()).then(|| Action::from_removals(removals, true)))
     }
 
@@ -127,4 +137,16 @@ impl Author<'_> {
         });
         removals.filter(|removal| !removal.grants.is_empty()).collect()
     }
+}
+
+/// Returns the roles that end with `role`.
+fn list_ended_roles(role: Role) -> &'static [Role] {
+    if role == Role::Member { &[Role::Member, Role::Admin] } else { &[Role::Admin] }
+}
+
+/// If one of `removals` has too many grants, returns a removal of its latest ones. The account keeps its role and its rank.
+fn find_partial_removal(removals: &[Removal]) -> Option<Removal> {
+    let &Removal { account_id, role, ref grants } =
+        removals.iter().find(|it| it.grants.len() > MAX_REMOVED_GRANT_COUNT)?;
+    Some(Removal { account_id, role, grants: grants[grants.len() - MAX_REMOVED_GRANT_COUNT..].to_vec() })
 }

@@ -5,7 +5,7 @@
 //! promotion descends from its own, so admins never remove each other in a cycle. A deletion notice names no grant,
 //! and so outranks every admin.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use fixedbitset::FixedBitSet;
@@ -13,7 +13,7 @@ use foldhash::{HashMap, HashMapExt};
 use ruvo_protocol::AccountId;
 
 use super::{Evaluation, Grant, Membership, Node};
-use crate::{Action, Header, MembershipId, Payload, Removal, Role};
+use crate::{Action, Header, MembershipId, Payload, Role};
 
 impl Membership {
     /// Adds the operations whose ancestors are all among `headers`.
@@ -45,6 +45,16 @@ impl Membership {
         closure
     }
 
+    /// Returns the indexes of the proper descendants of the operations at `indexes`.
+    pub(super) fn list_descendants(&self, indexes: &[usize]) -> FixedBitSet {
+        let roots: FixedBitSet = indexes.iter().copied().collect();
+        let mut descendants = FixedBitSet::with_capacity(self.nodes.len());
+        for (index, node) in self.nodes.iter().enumerate() {
+            descendants.set(index, node.parents.iter().any(|&parent| roots[parent] || descendants[parent]));
+        }
+        descendants
+    }
+
     /// Whether an author that names the admin grants `author_grants` outranks the admin grant at `grant_index`.
     pub(super) fn outranks(&self, author_grants: &[usize], grant_index: usize) -> bool {
         author_grants.iter().all(|&index| self.is_ancestor(index, grant_index))
@@ -52,8 +62,26 @@ impl Membership {
 
     /// The grants of `role` to the author of `payload` that its authorization names.
     pub(super) fn list_named_grants(&self, payload: &Payload, role: Role) -> impl Iterator<Item = &Grant> {
-        let grants = self.list_grants(payload.identity.author, role);
-        grants.filter(|grant| payload.authorization.contains(&self.get_id(grant)))
+        let account_id = payload.identity.author;
+        let node_indexes = payload.authorization.iter().filter_map(|id| self.node_indexes.get(id).copied());
+        let grant_indexes = self.locate_grants(account_id, role, node_indexes);
+        grant_indexes.into_iter().map(move |grant_index| &self.grants[&account_id][grant_index])
+    }
+
+    /// Returns the ascending indexes, among the grants of `account_id`, of those of `role` by the operations at
+    /// `node_indexes`.
+    fn locate_grants(
+        &self,
+        account_id: AccountId,
+        role: Role,
+        node_indexes: impl Iterator<Item = usize>,
+    ) -> Vec<usize> {
+        let Some(grants) = self.grants.get(&account_id) else { return Vec::new() };
+        let locate_grant = |index| grants.binary_search_by_key(&(index, role), |it| (it.node_index, it.role)).ok();
+        let mut grant_indexes: Vec<_> = node_indexes.filter_map(locate_grant).collect();
+        grant_indexes.sort_unstable();
+        grant_indexes.dedup();
+        grant_indexes
     }
 
     fn push_node(&mut self, id: MembershipId, copies: Vec<Arc<Header>>) {
@@ -81,6 +109,11 @@ impl Membership {
         if let Some(account_id) = payload.find_deleted_account() {
             self.notice_indexes.entry(account_id).or_default().push(node_index);
         }
+        let has_grant = list_new_roles(payload).next().is_some();
+        if has_grant {
+            self.granting_indexes.entry(payload.identity).or_default().push(node_index);
+        }
+        self.are_removals_linked &= !has_grant && payload.action.removals().is_empty();
         for (account_id, role) in list_new_roles(payload) {
             let grants = self.grants.entry(account_id).or_default();
             if !grants.last().is_some_and(|last| last.node_index == node_index && last.role == role) {
@@ -110,18 +143,15 @@ impl Membership {
     /// Whether the operation at `node_index` ends the membership of another account that is an admin among its
     /// ancestors and that its author does not outrank.
     fn removes_senior_admin(&mut self, node_index: usize, payload: &Payload) -> bool {
-        let mut senior_indexes = Vec::new();
-        let account_ids = payload.action.list_member_removals().map(|removal| removal.account_id);
-        for account_id in account_ids.filter(|&account_id| account_id != payload.identity.author) {
-            let grants = self.list_grants(account_id, Role::Admin).filter(|grant| {
-                let is_ended_by =
-                    |index| self.is_ancestor(index, node_index) && self.ends_grant(index, account_id, grant);
-                self.is_ancestor(grant.node_index, node_index)
-                    && !self.outranks(&self.nodes[node_index].admin_grant_indexes, grant.node_index)
-                    && !(0..node_index).any(is_ended_by)
-            });
-            senior_indexes.extend(grants.map(|grant| grant.node_index));
+        let removals = payload.action.list_member_removals().filter(|it| it.account_id != payload.identity.author);
+        let account_ids: BTreeSet<_> = removals.map(|removal| removal.account_id).collect();
+        if self.list_senior_grants(node_index, &account_ids).next().is_none() {
+            return false;
         }
+        self.link_removals();
+        let grants = self.list_senior_grants(node_index, &account_ids);
+        let grants = grants.filter(|it| !it.removal_indexes.iter().any(|&index| self.is_ancestor(index, node_index)));
+        let senior_indexes: Vec<_> = grants.map(|grant| grant.node_index).collect();
         // Without a deletion notice, every grant has a rank.
         if senior_indexes.is_empty() || self.notice_indexes.is_empty() {
             return !senior_indexes.is_empty();
@@ -130,69 +160,76 @@ impl Membership {
         senior_indexes.into_iter().any(|index| self.has_rank(index, &evaluation))
     }
 
-    /// Whether the operation at `node_index` ends `grant`, of `account_id`, while it is in force.
-    fn ends_grant(&self, node_index: usize, account_id: AccountId, grant: &Grant) -> bool {
-        let mut removals = self.nodes[node_index].payload().action.removals().iter();
-        removals.any(|removal| removal.account_id == account_id && self.is_ended_by(grant, node_index, removal))
+    /// The admin grants of `account_ids` among the ancestors of the operation at `node_index` that it does not outrank.
+    fn list_senior_grants(&self, node_index: usize, account_ids: &BTreeSet<AccountId>) -> impl Iterator<Item = &Grant> {
+        let grants = account_ids.iter().flat_map(|&account_id| self.list_grants(account_id, Role::Admin));
+        grants.filter(move |grant| {
+            self.is_ancestor(grant.node_index, node_index)
+                && !self.outranks(&self.nodes[node_index].admin_grant_indexes, grant.node_index)
+        })
     }
 
-    /// Whether `removal`, of the operation at `node_index`, ends `grant` of the account that it names.
-    fn is_ended_by(&self, grant: &Grant, node_index: usize, removal: &Removal) -> bool {
+    /// Whether the operation at `node_index`, which lists `grant` of `account_id`, ends it while it is in force.
+    fn is_ended_by(&self, grant: &Grant, account_id: AccountId, node_index: usize) -> bool {
         let node = &self.nodes[node_index];
-        self.is_listed_by(grant, node_index, removal)
-            && (grant.role == Role::Member
-                || removal.account_id == node.author()
-                || self.outranks(&node.admin_grant_indexes, grant.node_index))
+        grant.role == Role::Member
+            || account_id == node.author()
+            || self.outranks(&node.admin_grant_indexes, grant.node_index)
     }
 
-    /// Whether `removal`, of a valid operation at `node_index`, lists `grant` or an ancestor with its identity. A restored
-    /// device may issue an add again with another view, and that must not undo a removal.
-    fn is_listed_by(&self, grant: &Grant, node_index: usize, removal: &Removal) -> bool {
-        let identity = self.nodes[grant.node_index].payload().identity;
-        let mut indexes = removal.grants.iter().filter_map(|id| self.node_indexes.get(id).copied());
-        self.nodes[node_index].is_valid
-            && removal.role == grant.role
-            && indexes.any(|index| {
-                index == grant.node_index
-                    || (self.nodes[index].payload().identity == identity && self.is_ancestor(index, node_index))
-            })
-    }
-
-    /// Whether `removal`, of the operation at `node_index`, confirms that another account gave up the admin `grant`.
-    fn is_witnessed_by(&self, grant: &Grant, node_index: usize, removal: &Removal) -> bool {
+    /// Whether the operation at `node_index`, which lists `grant`, confirms that `account_id` gave up the admin role.
+    fn is_witnessed_by(&self, grant: &Grant, account_id: AccountId, node_index: usize) -> bool {
         let node = &self.nodes[node_index];
         let is_resignation =
-            |&index: &usize| self.nodes[index].author() == removal.account_id && self.is_ancestor(index, node_index);
+            |&index: &usize| self.nodes[index].author() == account_id && self.is_ancestor(index, node_index);
         grant.role == Role::Admin
-            && node.author() != removal.account_id
+            && node.author() != account_id
             && node.is_final()
-            && self.is_listed_by(grant, node_index, removal)
             && grant.removal_indexes.iter().any(is_resignation)
+    }
+
+    /// Returns the grants that the operation at `node_index` lists, each as its account and its index among that
+    /// account's grants. They include those with the identity of a listed ancestor: a restored device may issue an add
+    /// again with another view, and that must not undo a removal.
+    fn list_removed_grants(&self, node_index: usize) -> Vec<(AccountId, usize)> {
+        let mut listed_indexes = BTreeMap::<_, Vec<_>>::new();
+        for removal in self.nodes[node_index].payload().action.removals() {
+            let indexes = removal.grants.iter().filter_map(|id| self.node_indexes.get(id).copied());
+            listed_indexes.entry((removal.account_id, removal.role)).or_default().extend(indexes);
+        }
+        let mut removed_grants = Vec::new();
+        for ((account_id, role), indexes) in listed_indexes {
+            let ancestors = indexes.iter().filter(|&&index| self.is_ancestor(index, node_index));
+            let identities: BTreeSet<_> = ancestors.map(|&index| self.nodes[index].payload().identity).collect();
+            let reissues = identities.iter().filter_map(|identity| self.granting_indexes.get(identity)).flatten();
+            let grant_indexes = self.locate_grants(account_id, role, indexes.iter().chain(reissues).copied());
+            removed_grants.extend(grant_indexes.into_iter().map(|grant_index| (account_id, grant_index)));
+        }
+        removed_grants
     }
 
     /// Fills the index lists of all grants.
     fn link_removals(&mut self) {
-        self.link_grants(Self::is_ended_by, |grant| &mut grant.removal_indexes);
-        self.link_grants(Self::is_witnessed_by, |grant| &mut grant.witness_indexes);
-    }
-
-    /// Sets the list that `select_list` returns for each grant to the operations with a removal that `is_linked` to it.
-    fn link_grants(
-        &mut self,
-        is_linked: fn(&Self, &Grant, usize, &Removal) -> bool,
-        select_list: fn(&mut Grant) -> &mut Vec<usize>,
-    ) {
-        let mut links = Vec::new();
-        for (node_index, node) in self.nodes.iter().enumerate() {
-            for removal in node.payload().action.removals() {
-                let grants = self.grants.get(&removal.account_id).into_iter().flatten().enumerate();
-                let linked_grants = grants.filter(|(_, grant)| is_linked(self, grant, node_index, removal));
-                links.extend(linked_grants.map(|(grant_index, _)| (removal.account_id, grant_index, node_index)));
-            }
+        if std::mem::replace(&mut self.are_removals_linked, true) {
+            return;
         }
-        self.grants.values_mut().flatten().for_each(|grant| select_list(grant).clear());
-        for (account_id, grant_index, node_index) in links {
-            select_list(&mut self.grants.entry(account_id).or_default()[grant_index]).push(node_index);
+        for grant in self.grants.values_mut().flatten() {
+            grant.removal_indexes.clear();
+            grant.witness_indexes.clear();
+        }
+        // A resignation is linked before its witnesses, which descend from it.
+        for node_index in 0..self.nodes.len() {
+            if !self.nodes[node_index].is_valid {
+                continue;
+            }
+            for (account_id, grant_index) in self.list_removed_grants(node_index) {
+                let grant = &self.grants[&account_id][grant_index];
+                let is_ended = self.is_ended_by(grant, account_id, node_index);
+                let is_witnessed = self.is_witnessed_by(grant, account_id, node_index);
+                let grant = &mut self.grants.entry(account_id).or_default()[grant_index];
+                grant.removal_indexes.extend(is_ended.then_some(node_index));
+                grant.witness_indexes.extend(is_witnessed.then_some(node_index));
+            }
         }
     }
 }

@@ -10,6 +10,7 @@ mod messages;
 mod outbox;
 mod pruning;
 mod removals;
+mod repeated_grants;
 mod restores;
 mod scenarios;
 mod state;

@@ -59,7 +59,7 @@ fn handle_refusal(context: &mut Context, entry: &OutboxEntry, error: wire::Error
     } else {
         context.store.outbox().delete_entry(entry.position)?;
         let draft = Draft::RevealOperation { conversation_id: entry.conversation_id, handle: entry.handle };
-        super::add_draft(context, draft, context.relay_time_ms).map(drop)
+        super::add_automatic_draft(context, draft)
     }
 }
 

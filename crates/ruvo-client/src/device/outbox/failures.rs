@@ -146,11 +146,7 @@ pub(super) fn record_deleted_recipient(context: &mut Context, entry: &OutboxEntr
         Action::Message => {
             let key = format!("{UNDELIVERED_KEY_PREFIX}{}", header.payload.identity.id);
             let change = Change::SetState { scope: StateScope::Account, key, value: Default::default() };
-            super::add_draft(
-                context,
-                Draft::Change { conversation_id: entry.conversation_id, change },
-                context.relay_time_ms,
-            )?;
+            super::add_automatic_draft(context, Draft::Change { conversation_id: entry.conversation_id, change })?;
         }
         _ => {}
     }

@@ -28,7 +28,7 @@ pub use key_distribution::discard_backfill_keys;
 use key_waits::KeyWaits;
 use mailbox_checks::MailboxChecks;
 pub use receipt::Receipt;
-use ruvo_history::{Change, ConversationId, Draft, Header, OperationHandle, StateScope};
+use ruvo_history::{Change, ConversationId, Created, Draft, Header, HistoryError, OperationHandle, StateScope};
 use ruvo_protocol::AccountId;
 use upload::UploadPass;
 
@@ -120,11 +120,29 @@ pub fn add_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resu
     {
         remove_deleted_members(context, *conversation_id, ids, wall_time_ms)?;
     }
+    let (receipt, refusal) = append_draft(context, draft, wall_time_ms)?;
+    refusal.map_or(Ok(receipt), |error| Err(error.into()))
+}
+
+/// Like [`add_draft`], for a draft that a step creates. Other accounts can make the history refuse it, which must not
+/// fail the step: its envelopes would arrive again, and no later ones.
+pub fn add_automatic_draft(context: &mut Context, draft: Draft) -> Result<()> {
+    let (receipt, refusal) = append_draft(context, draft, context.relay_time_ms)?;
+    if let Some(error) = refusal {
+        tracing::warn!(conversation_id = %receipt.conversation_id, %error, "cannot create an automatic operation");
+    }
+    context.has_more_work |= !receipt.positions.is_empty();
+    Ok(())
+}
+
+/// Appends the operations of `draft` that precede its refusal, if any, to the outbox.
+fn append_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Result<(Receipt, Option<HistoryError>)> {
     let (opens_direct_conversation, prerequisite) =
         (matches!(draft, Draft::OpenDirect { .. }), select_prerequisite(&draft));
     let is_automatic = !matches!(draft, Draft::OpenDirect { .. } | Draft::CreateGroup { .. } | Draft::Change { .. });
-    let created =
-        context.history.run(&context.store, |history| history.create(draft, wall_time_ms, &mut rand::rng()))?;
+    let (created, refusal) = context
+        .history
+        .run(&context.store, |history| Ok(history.create_until_refused(draft, wall_time_ms, &mut rand::rng())?))?;
     for &handle in &created.handles {
         record_created_handle(context, handle)?;
         // Once a removal is sent, no gap holds its second step.
@@ -138,12 +156,8 @@ pub fn add_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resu
     }
     let end_position = context.store.outbox().find_last_position()? + 1;
     let positions = end_position - created.handles.len() as i64..end_position;
-    Ok(Receipt {
-        conversation_id: created.conversation_id,
-        operation_id: created.operation_id,
-        positions,
-        is_one_conversation: false,
-    })
+    let Created { conversation_id, operation_id, .. } = created;
+    Ok((Receipt { conversation_id, operation_id, positions, is_one_conversation: false }, refusal))
 }
 
 /// Before an admin gives up its role, removes the deleted accounts besides `named_ids`, which could otherwise succeed it.

@@ -41,8 +41,7 @@ impl HistorySync {
                 return Ok(false);
             }
             let draft = Draft::ReportDeletion { conversation_id: id, account_id };
-            outbox::add_draft(context, draft, context.relay_time_ms)?;
-            context.has_more_work = true;
+            outbox::add_automatic_draft(context, draft)?;
         }
         Ok(true)
     }

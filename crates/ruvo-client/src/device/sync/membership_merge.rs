@@ -27,8 +27,7 @@ impl HistorySync {
             && !(matches!(&draft, Draft::MergeMembership { removals, .. } if !removals.is_empty())
                 && self.must_postpone_confirmation(context, conversation_id)?)
         {
-            outbox::add_draft(context, draft, context.relay_time_ms)?;
-            context.has_more_work = true;
+            outbox::add_automatic_draft(context, draft)?;
         }
         self.supply_concurrent_removals(context, conversation_id)
     }

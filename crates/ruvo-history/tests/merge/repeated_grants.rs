@@ -1,0 +1,73 @@
+//! Accounts with thousands of grants, which redundant adds give them.
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use ruvo_history::{Action, Header, Removal, Role};
+
+use super::*;
+
+/// Returns an operation by the author of `creation` for each of `actions`. Each has only the creation in its view.
+fn build_concurrent_changes(creation: &Operation, actions: impl Iterator<Item = Action>) -> Vec<Operation> {
+    let (creation_id, mut rng) = (creation.header.compute_membership_id(), StdRng::seed_from_u64(0));
+    let build_change = |(counter, action)| {
+        let (mut payload, mut placement) = (creation.header.payload.clone(), creation.header.placement.clone());
+        (payload.audience, payload.authorization) = (vec![vec![creation_id]], vec![creation_id]);
+        (payload.identity.id, payload.action) = (OperationId::generate(counter, &mut rng), action);
+        (placement.counter, placement.previous_counter) = (counter, counter - 1);
+        Operation { header: Arc::new(Header::new(payload, placement).sign(|_| [0; 64])), content: None }
+    };
+    (2..).zip(actions).map(build_change).collect()
+}
+
+fn build_add(account_id: AccountId) -> Action {
+    let add_members = vec![account_id];
+    Action::ChangeMembers { add_members, add_admins: Vec::new(), removals: Vec::new(), is_provisional: false }
+}
+
+/// Returns an admin, a member that it has added 4,000 times, and their group.
+fn create_group_with_repeated_adds() -> ([TestDevice; 2], ConversationId) {
+    let (mut devices, id) = create_group(2);
+    let creation = export_operations(&mut devices[0], id).remove(0);
+    let actions = std::iter::repeat_n(build_add(devices[1].account_id()), 4_000);
+    deliver(&build_concurrent_changes(&creation, actions), &mut devices);
+    (devices, id)
+}
+
+#[test]
+fn member_with_thousands_of_grants_sends_and_leaves() {
+    let ([mut admin, mut member], id) = create_group_with_repeated_adds();
+    admin.receive(&member.publish(id, Change::Send(Content::from_text("text")), 10));
+    admin.receive(&member.publish(id, Change::RemoveMembers(vec![member.account_id()]), 20));
+    for device in [&mut admin, &mut member] {
+        assert_eq!(list_members(device, id), [0]);
+        assert_texts(device, id, &["text"]);
+    }
+}
+
+#[test]
+fn admin_removes_a_member_with_thousands_of_grants_although_the_membership_changes_before_the_upload() {
+    let ([mut admin, mut member], id) = create_group_with_repeated_adds();
+    let mut second_device = link_device(&admin, 0);
+    let change = Change::RemoveMembers(vec![member.account_id()]);
+    let handles = admin.create(Draft::Change { conversation_id: id, change }, 10).unwrap().handles;
+    let add = second_device.publish(id, Change::AddMembers(derive_account_ids([2])), 20);
+    deliver(&add, [&mut admin, &mut member]);
+    member.receive(&handles.into_iter().map(|handle| admin.seal(handle, 30).operation).collect::<Vec<_>>());
+    for device in [&mut admin, &mut member] {
+        assert_eq!(list_members(device, id), [0, 2]);
+    }
+}
+
+/// Linking each removal to each grant again for each claim would take 4 × 10^10 steps.
+#[test]
+fn invalid_claims_beside_thousands_of_grants_and_removals_are_evaluated() {
+    let ([mut admin, mut member], id) = create_group(2);
+    let removal = Removal { account_id: member.account_id(), role: Role::Member, grants: Vec::new() };
+    let actions = std::iter::repeat_n(build_add(member.account_id()), 1_000)
+        .chain(std::iter::repeat_n(Action::from_removals(vec![removal; 5_000], false), 2))
+        .chain(std::iter::repeat_n(Action::from_promotion(vec![admin.account_id()]), 2_000));
+    member.receive(&build_concurrent_changes(&export_operations(&mut admin, id)[0], actions));
+    assert_eq!(list_members(&mut member, id), [0, 1]);
+}
