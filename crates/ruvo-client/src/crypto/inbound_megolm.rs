@@ -120,7 +120,42 @@ impl From<PendingAdvances> for Vec<(InboundSessionId, u32)> {
 }
 
 /// Deletes the sessions that their senders no longer use. The mailbox must be empty.
+///
+/// Age alone does not show that, because a sender may upload what it has encrypted after any time offline. It uploads in
+/// order, so a session ends only once the sender has used a much later one, which has ended as well.
 pub fn delete_expired_sessions(store: &Store, relay_time_ms: u64) -> Result<()> {
-    let oldest_time_ms = relay_time_ms.saturating_sub(KEY_LIFETIME_MS);
-    store.execute("DELETE FROM inbound_megolm_sessions WHERE used_at_ms < ?", [oldest_time_ms]).map(drop)
+    let sql = "DELETE FROM inbound_megolm_sessions AS expired WHERE used_at_ms < ?1 - ?2 AND EXISTS (
+        SELECT 1 FROM inbound_megolm_sessions
+        WHERE account_id = expired.account_id AND device_index = expired.device_index
+            AND used_at_ms BETWEEN expired.used_at_ms + ?2 AND ?1)";
+    store.execute(sql, (relay_time_ms.saturating_sub(MAX_SESSION_AGE_MS), KEY_LIFETIME_MS)).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use ruvo_protocol::{AccountId, DeviceIndex};
+    use vodozemac::megolm::GroupSession;
+
+    use super::*;
+    use crate::store::tests::create_store;
+
+    #[test]
+    fn session_expires_only_after_its_sender_has_used_a_much_later_one() {
+        let (store, _directory) = create_store();
+        let save_session = |device_index, session_id, used_at_ms| {
+            let sender = DeviceAddress { account_id: AccountId([1; 16]), device_index: DeviceIndex(device_index) };
+            let key = GroupSession::new(SessionConfig::version_1()).session_key().to_bytes().into();
+            let id = InboundSessionId { sender, session_id };
+            id.save(&store, &InboundSession::import(&MegolmKey { session_id, key }).unwrap(), used_at_ms).unwrap();
+            id
+        };
+        let return_time_ms = 3 * KEY_LIFETIME_MS;
+        let ids = [save_session(1, 1, 1), save_session(2, 1, 1), save_session(2, 2, return_time_ms)];
+        let expire_sessions = |relay_time_ms| {
+            delete_expired_sessions(&store, relay_time_ms).unwrap();
+            ids.map(|id| id.load(&store).unwrap().is_some())
+        };
+        assert_eq!(expire_sessions(return_time_ms), [true; 3]);
+        assert_eq!(expire_sessions(return_time_ms + MAX_SESSION_AGE_MS), [true, false, true]);
+    }
 }

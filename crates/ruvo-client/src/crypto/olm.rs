@@ -11,8 +11,10 @@ use crate::Result;
 use crate::store::{Store, bind_address, decode_json, encode_json};
 use crate::wire::{DeliveryReceipt, DeviceMessage, OlmCiphertext, device_message};
 
-/// The sessions kept per peer. Beyond it, the least recently used is deleted.
-const MAX_SESSION_COUNT_PER_PEER: u32 = 8;
+/// The sessions kept per peer besides those to which it may still switch. Beyond it, the least recently used is deleted.
+const MAX_EVICTABLE_SESSION_COUNT: usize = 8;
+/// The sessions with one peer from which [`OlmChannel::rotate_session`] has no effect.
+const MAX_ROTATED_SESSION_COUNT: usize = 64;
 
 /// A plaintext, the advanced session, and the session's row unless it is new.
 type Decrypted = (Vec<u8>, Session, Option<i64>);
@@ -38,7 +40,7 @@ impl OlmChannel<'_> {
         let session = verify_prekey(peer_keys, prekey).and_then(|prekey| {
             identity.account.create_outbound_session(SessionConfig::version_1(), identity_key, prekey).ok()
         });
-        session.map_or(Ok(false), |session| self.insert_session(&session).map(|()| true))
+        session.map_or(Ok(false), |session| self.insert_session(identity, &session).map(|()| true))
     }
 
     /// Makes the existing sessions decrypt only, so that the next message to the peer starts a new one.
@@ -46,8 +48,13 @@ impl OlmChannel<'_> {
         retire_sessions(self.store, self.peer)
     }
 
+    /// Like [`Self::retire_sessions`], unless the peer has left too many sessions unanswered, which cannot be evicted.
+    pub fn rotate_session(&self, identity: &Identity) -> Result<()> {
+        if self.evict_sessions(identity)? < MAX_ROTATED_SESSION_COUNT { self.retire_sessions() } else { Ok(()) }
+    }
+
     /// Encrypts with the most recently used session. Returns `None` if there is no usable one.
-    pub fn encrypt(&self, kind: device_message::Kind) -> Result<Option<OlmCiphertext>> {
+    pub fn encrypt(&self, kind: impl Into<Option<device_message::Kind>>) -> Result<Option<OlmCiphertext>> {
         let row: Option<(i64, Vec<u8>)> = self.store.query_optional(
             "SELECT id, state FROM olm_sessions WHERE account_id = ? AND device_index = ? AND NOT is_retired
              ORDER BY use_order DESC LIMIT 1",
@@ -56,7 +63,7 @@ impl OlmChannel<'_> {
         )?;
         let Some((id, state)) = row else { return Ok(None) };
         let mut session = decode_session(&state)?;
-        let plaintext = DeviceMessage { route: encode_route(self.own_address, self.peer).into(), kind: Some(kind) };
+        let plaintext = DeviceMessage { route: encode_route(self.own_address, self.peer).into(), kind: kind.into() };
         let Ok(message) = session.encrypt(plaintext.encode_to_vec()) else {
             // The peer sent a weak ratchet key.
             return self.retire_sessions().map(|()| None);
@@ -79,7 +86,7 @@ impl OlmChannel<'_> {
         };
         match id {
             Some(id) => self.update_session(id, &session)?,
-            None => identity.save(self.store).and_then(|()| self.insert_session(&session))?,
+            None => identity.save(self.store).and_then(|()| self.insert_session(identity, &session))?,
         }
         Ok(self.parse_plaintext(plaintext))
     }
@@ -128,12 +135,7 @@ impl OlmChannel<'_> {
         let Ok(message) = &OlmMessage::from_parts(ciphertext.message_type as usize, &ciphertext.ciphertext) else {
             return Ok(None);
         };
-        let rows: Vec<(i64, Vec<u8>)> = self.store.query_all(
-            "SELECT id, state FROM olm_sessions WHERE account_id = ? AND device_index = ? ORDER BY use_order DESC",
-            bind_address(self.peer),
-            |row| row.try_into(),
-        )?;
-        for (id, state) in rows {
+        for (id, state) in self.load_states()? {
             let mut session = decode_session(&state)?;
             if matches!(message, OlmMessage::PreKey(message) if message.session_keys() != session.session_keys()) {
                 continue;
@@ -149,18 +151,44 @@ impl OlmChannel<'_> {
         Ok(start_session(message))
     }
 
-    fn insert_session(&self, session: &Session) -> Result<()> {
+    /// Returns the ID and the encoded state of each session, the most recently used first.
+    fn load_states(&self) -> Result<Vec<(i64, Vec<u8>)>> {
+        self.store.query_all(
+            "SELECT id, state FROM olm_sessions WHERE account_id = ? AND device_index = ? ORDER BY use_order DESC",
+            bind_address(self.peer),
+            |row| row.try_into(),
+        )
+    }
+
+    fn insert_session(&self, identity: &Identity, session: &Session) -> Result<()> {
         let (account_id, device_index) = bind_address(self.peer);
         self.store.execute(
             "INSERT INTO olm_sessions (account_id, device_index, use_order, state) VALUES (?, ?, ?, ?)",
             (account_id, device_index, self.find_next_use_order()?, encode_json(&session.pickle())),
         )?;
-        self.store.execute(
-            "DELETE FROM olm_sessions WHERE id IN (SELECT id FROM olm_sessions WHERE account_id = ? AND device_index = ?
-             ORDER BY use_order DESC LIMIT -1 OFFSET ?)",
-            (account_id, device_index, MAX_SESSION_COUNT_PER_PEER),
-        )?;
-        Ok(())
+        self.evict_sessions(identity).map(drop)
+    }
+
+    /// Deletes sessions in which the peer can no longer send, and returns the number of the others.
+    ///
+    /// The peer sends in the session that it used last, and may stop reading its mailbox anywhere. So an unanswered
+    /// session stays until the peer answers one that this device started later, and until then displaces no other.
+    fn evict_sessions(&self, identity: &Identity) -> Result<usize> {
+        let states = self.load_states()?;
+        if states.len() <= MAX_EVICTABLE_SESSION_COUNT {
+            return Ok(states.len());
+        }
+        let sessions = states.iter().map(|(id, state)| Ok((*id, decode_session(state)?)));
+        let sessions = sessions.collect::<Result<Vec<_>>>()?;
+        let is_own = |session: &Session| session.session_keys().identity_key == identity.account.curve25519_key();
+        let answered_sessions = sessions.iter().filter(|(_, it)| is_own(it) && it.has_received_message());
+        let last_answered_id = answered_sessions.map(|(id, _)| *id).max().unwrap_or(0);
+        let evictable_sessions = sessions.iter().filter(|(id, it)| it.has_received_message() || *id < last_answered_id);
+        let mut session_count = sessions.len();
+        for (id, _) in evictable_sessions.skip(MAX_EVICTABLE_SESSION_COUNT) {
+            session_count -= self.store.execute("DELETE FROM olm_sessions WHERE id = ?", [id])?;
+        }
+        Ok(session_count)
     }
 
     fn update_session(&self, id: i64, session: &Session) -> Result<()> {
@@ -237,5 +265,76 @@ mod tests {
 
         outbound.retire_sessions().unwrap();
         assert!(encrypt_key().is_none());
+    }
+
+    struct Endpoint {
+        store: (Store, tempfile::TempDir),
+        identity: Identity,
+        seeds: [u8; 2],
+    }
+
+    impl Endpoint {
+        /// Returns two endpoints that have exchanged a message in each direction.
+        fn create_pair() -> [Self; 2] {
+            let [mut first, mut second] =
+                [[1, 2], [2, 1]].map(|seeds| Self { store: create_store(), identity: Identity::generate(0), seeds });
+            assert!(second.decrypt(&first, &first.encrypt(&second)));
+            assert!(first.decrypt(&second, &second.encrypt(&first)));
+            [first, second]
+        }
+
+        fn open_channel(&self) -> OlmChannel<'_> {
+            let [own_address, peer] = self.seeds.map(build_address);
+            OlmChannel { store: &self.store.0, own_address, peer }
+        }
+
+        fn encrypt(&self, peer: &Self) -> OlmCiphertext {
+            let (channel, peer_keys) = (self.open_channel(), peer.identity.public_keys());
+            if !channel.can_encrypt().unwrap() {
+                assert!(
+                    channel.create_session(&self.identity, &peer_keys, &peer.identity.sign_fallback_key()).unwrap()
+                );
+            }
+            channel.encrypt(device_message::Kind::MegolmKey(MegolmKey::default())).unwrap().unwrap()
+        }
+
+        fn rotate_and_encrypt(&self, peer: &Self) -> OlmCiphertext {
+            self.open_channel().rotate_session(&self.identity).unwrap();
+            self.encrypt(peer)
+        }
+
+        fn decrypt(&mut self, peer: &Self, ciphertext: &OlmCiphertext) -> bool {
+            let [own_address, peer_address] = self.seeds.map(build_address);
+            let channel = OlmChannel { store: &self.store.0, own_address, peer: peer_address };
+            channel.decrypt(&mut self.identity, &peer.identity.public_keys(), ciphertext).unwrap().is_some()
+        }
+
+        fn count_sessions(&self) -> usize {
+            self.open_channel().load_states().unwrap().len()
+        }
+    }
+
+    #[test]
+    fn returning_peer_is_decryptable_at_every_point_of_its_mailbox() {
+        let [mut laptop, mut tablet] = Endpoint::create_pair();
+        let mut mailbox: std::collections::VecDeque<_> = (0..30).map(|_| laptop.rotate_and_encrypt(&tablet)).collect();
+        for index in 0..40 {
+            assert!(laptop.decrypt(&tablet, &tablet.encrypt(&laptop)), "after {index} envelopes");
+            mailbox.push_back(laptop.rotate_and_encrypt(&tablet));
+            assert!(tablet.decrypt(&laptop, &mailbox.pop_front().unwrap()));
+        }
+    }
+
+    #[test]
+    fn session_count_is_bounded_while_the_peer_is_absent_and_falls_when_it_answers() {
+        let [mut laptop, mut tablet] = Endpoint::create_pair();
+        let mailbox: Vec<_> = (0..MAX_ROTATED_SESSION_COUNT + 5).map(|_| laptop.rotate_and_encrypt(&tablet)).collect();
+        assert_eq!(laptop.count_sessions(), MAX_ROTATED_SESSION_COUNT);
+
+        assert!(mailbox.iter().all(|ciphertext| tablet.decrypt(&laptop, ciphertext)));
+        assert!(laptop.decrypt(&tablet, &tablet.encrypt(&laptop)));
+        laptop.rotate_and_encrypt(&tablet);
+        let session_counts = [&laptop, &tablet].map(Endpoint::count_sessions);
+        assert_eq!(session_counts, [MAX_EVICTABLE_SESSION_COUNT + 1, MAX_EVICTABLE_SESSION_COUNT]);
     }
 }

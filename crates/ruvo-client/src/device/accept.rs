@@ -1,5 +1,7 @@
 //! Decides which received operations are authentic, and applies them.
 
+use std::collections::BTreeSet;
+
 use rayon::prelude::*;
 use ruvo_history::{AuthenticOperation, Lane, Operation, OperationError};
 use ruvo_protocol::DeviceAddress;
@@ -91,11 +93,23 @@ fn check_deletion_notice(context: &mut Context, supplier: DeviceAddress, operati
     Ok(false)
 }
 
+/// Whether one of `operations` is in the control lane, or starts a direct conversation, which needs no creation.
+fn may_add_correspondent(context: &mut Context, operations: &[AuthenticOperation]) -> Result<bool> {
+    let payloads = operations.iter().map(|operation| &operation.operation().header.payload);
+    if payloads.clone().any(|payload| payload.lane == Lane::Control) {
+        return Ok(true);
+    }
+    let direct_ids: BTreeSet<_> = payloads.map(|payload| payload.conversation_id).filter(|id| !id.is_group()).collect();
+    context.history.run(&context.store, |history| {
+        direct_ids.into_iter().try_fold(false, |is_new, id| Ok(is_new || history.list_known_members(id)?.is_empty()))
+    })
+}
+
 pub fn apply_operations(context: &mut Context, operations: Vec<AuthenticOperation>) -> Result<()> {
     if operations.is_empty() {
         return Ok(());
     }
-    if operations.iter().any(|operation| operation.operation().header.payload.lane == Lane::Control) {
+    if may_add_correspondent(context, &operations)? {
         context.history.mark_control_operation();
     }
     context.history.run(&context.store, |history| history.apply(&operations))?;

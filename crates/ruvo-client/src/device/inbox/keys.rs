@@ -116,7 +116,10 @@ impl Inbox {
             )?;
             self.apply_decrypted_messages(context, sync, task.iter().map(DecryptionTask::run).collect())?;
         }
-        if next_index > i64::from(first_index) { sync.review_undecryptable_gap(context, sender) } else { Ok(()) }
+        if next_index > i64::from(first_index) && !self.deferred_senders.load(&context.store)?.contains(&sender) {
+            sync.review_undecryptable_gap(context, sender)?;
+        }
+        Ok(())
     }
 
     pub(super) fn apply_decrypted_messages(

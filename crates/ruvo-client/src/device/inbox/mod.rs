@@ -9,14 +9,16 @@
 //! After a crash between the stages, the relay delivers the envelopes again. Stage 1 then skips their Olm messages,
 //! which would no longer decrypt, and finds their keys in the store.
 
+mod deferral;
 mod keys;
 mod pacing;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use deferral::DeferredSenders;
 use keys::KeyCache;
 use pacing::{MAX_STEP_BATCH_COUNT, Pacing};
 use prost::Message;
@@ -34,7 +36,7 @@ use crate::crypto::olm::{OlmChannel, read_identity_key};
 use crate::directory::forks::keep_supplied_list;
 use crate::profile::StoredCursor;
 use crate::store::Durability;
-use crate::wire::{Body, CipherSuite, OlmCiphertext, body, device_message};
+use crate::wire::{Body, CipherSuite, DeviceMessage, OlmCiphertext, body, device_message};
 use crate::{GapCause, Result};
 
 /// With [`MAX_BATCH_BYTES`], the size of a decryption job: about 8 ms on one core.
@@ -46,13 +48,13 @@ const MAX_GROUP_LENGTH: usize = 16;
 const MAX_PIPELINE_DEPTH: usize = 96;
 /// The queued envelopes from which own operations take precedence over storing them.
 const MIN_BACKLOG_LENGTH: usize = 16;
-/// How long the mailbox waits for a sender's device list. Its envelopes then count as undecryptable.
+/// How long the mailbox waits for a sender's device list. Its envelopes then wait in the store.
 const DEVICE_LIST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The envelopes that are received and not stored.
 #[derive(Default)]
 pub struct Inbox {
-    envelopes: VecDeque<QueuedEnvelope>,
+    envelopes: VecDeque<(StoredCursor, QueuedEnvelope)>,
     batches: VecDeque<Batch>,
     jobs: Vec<DecryptionJob>,
     keys: KeyCache,
@@ -67,14 +69,13 @@ pub struct Inbox {
     is_draining: bool,
     /// Whether the envelopes wait for the list of blocked accounts, since a block may have withheld some among them.
     is_waiting_for_blocks: bool,
-    /// The accounts whose device list has timed out once, and for which the mailbox does not wait again.
-    unresolved_accounts: BTreeSet<AccountId>,
+    deferred_senders: DeferredSenders,
     /// Whether a device list has arrived that an unverified operation may be waiting for.
     must_retry_verification: bool,
 }
 
 struct QueuedEnvelope {
-    position: StoredCursor,
+    sequence: u64,
     sender: DeviceAddress,
     header: Bytes,
     body: Bytes,
@@ -145,9 +146,9 @@ impl Inbox {
         std::mem::take(&mut self.jobs)
     }
 
-    /// Examines the unverified operations again, after a device list has arrived.
+    /// Examines the unverified operations and the deferred envelopes again, after a device list has arrived.
     pub fn schedule_verification(&mut self) {
-        self.must_retry_verification = true;
+        (self.must_retry_verification, self.deferred_senders.are_waiting) = (true, false);
     }
 
     /// Whether a transaction that has stored `operation_count` operations must end with this step.
@@ -194,7 +195,7 @@ impl Inbox {
             let sender = DeviceAddress { account_id, device_index: DeviceIndex(sender_device_index) };
             context.directory.refresh_list(&context.store, account_id, sender_device_index)?;
             let position = StoredCursor { sequence, ..StoredCursor::from(cursor) };
-            self.envelopes.push_back(QueuedEnvelope { position, sender, header, body });
+            self.envelopes.push_back((position, QueuedEnvelope { sequence, sender, header, body }));
         }
         Ok(())
     }
@@ -246,6 +247,9 @@ impl Inbox {
         }
         context.has_more_work |= (self.can_start_batch() && self.stall_deadline.is_none())
             || self.batches.front().is_some_and(|batch| batch.messages.is_some());
+        if self.has_caught_up() && !self.is_waiting_for_blocks {
+            self.open_deferred_envelopes(context, sync)?;
+        }
         if self.has_caught_up() && std::mem::take(&mut self.must_retry_verification) {
             retry_verification(context, sync)?;
         }
@@ -290,32 +294,36 @@ impl Inbox {
         self.keys.start_batch();
         while envelope_count < MAX_BATCH_ENVELOPE_COUNT
             && byte_count < MAX_BATCH_BYTES
-            && let Some(envelope) = self.envelopes.pop_front()
+            && let Some((position, envelope)) = self.envelopes.pop_front()
         {
             let body = Body::decode(envelope.body.clone());
             let body_kind = body.as_ref().ok().and_then(|body| body.kind.as_ref());
-            let list = resolve_sender_list(context, &envelope, body_kind)?;
-            if list.is_none() && has_timed_out {
-                self.unresolved_accounts.insert(envelope.sender.account_id);
-            } else if list.is_none() && !self.unresolved_accounts.contains(&envelope.sender.account_id) {
+            let is_deferred = self.deferred_senders.load(&context.store)?.contains(&envelope.sender);
+            let list = if is_deferred { None } else { resolve_sender_list(context, &envelope, body_kind)? };
+            if list.is_none() && !is_deferred && !has_timed_out {
                 self.stall_deadline.get_or_insert(now + DEVICE_LIST_TIMEOUT);
-                self.envelopes.push_front(envelope);
+                self.envelopes.push_front((position, envelope));
                 break;
             }
             self.stall_deadline = None;
-            let sender_keys =
-                list.and_then(|list| list.find_device(envelope.sender.device_index).map(PublicKeys::from));
-            self.is_draining = (has_earlier_messages || !tasks.is_empty())
+            let sender_keys = list.as_ref().and_then(|list| find_sender_keys(list, envelope.sender));
+            self.is_draining = list.is_some()
+                && (has_earlier_messages || !tasks.is_empty())
                 && may_change_history(context, &envelope, body_kind)?
                 && !(sender_keys.is_some() && accept_receipt(context, &envelope, body_kind)?);
             if self.is_draining {
-                self.envelopes.push_front(envelope);
+                self.envelopes.push_front((position, envelope));
                 break;
             }
             (envelope_count, byte_count) =
                 (envelope_count + 1, byte_count + envelope.body.len() + envelope.header.len());
-            cursor = Some(envelope.position);
-            tasks.extend(self.open_envelope(context, sync, envelope, body, sender_keys)?);
+            cursor = Some(position);
+            if list.is_some() {
+                let is_new = envelope.sequence > context.progress.olm_sequence;
+                tasks.extend(self.open_envelope(context, sync, envelope, body, sender_keys, is_new)?);
+            } else {
+                self.defer_envelope(context, sync, &envelope, body_kind)?;
+            }
         }
         let Some(cursor) = cursor else { return Ok(()) };
         let job = DecryptionJob { batch_id: rand::random(), tasks };
@@ -329,7 +337,7 @@ impl Inbox {
         Ok(())
     }
 
-    /// Handles an envelope's Olm messages, and returns the task for its Megolm body.
+    /// Handles an envelope's Olm messages if it `is_new`, and returns the task for its Megolm body.
     fn open_envelope(
         &mut self,
         context: &mut Context,
@@ -337,8 +345,9 @@ impl Inbox {
         envelope: QueuedEnvelope,
         body: Result<Body, prost::DecodeError>,
         sender_keys: Option<PublicKeys>,
+        is_new: bool,
     ) -> Result<Option<DecryptionTask>> {
-        let QueuedEnvelope { position, sender, header, .. } = envelope;
+        let QueuedEnvelope { sequence, sender, header, .. } = envelope;
         let body = match body {
             Ok(body) if body.cipher_suite() == CipherSuite::OlmMegolmV1 => body,
             result => {
@@ -351,19 +360,22 @@ impl Inbox {
             }
         };
         let has_olm_message = !header.is_empty() || matches!(body.kind, Some(body::Kind::Olm(_)));
-        if has_olm_message && position.sequence > context.progress.olm_sequence {
-            context.progress.olm_sequence = position.sequence;
+        if has_olm_message && is_new {
+            context.progress.olm_sequence = sequence;
             // An undecryptable header needs no reaction: the bodies that need its key start a sync.
             if !header.is_empty()
                 && let Ok(ciphertext) = OlmCiphertext::decode(header)
                 && let Some(device_message::Kind::MegolmKey(key)) =
-                    self.decrypt_olm(context, sender, sender_keys, &ciphertext)?
+                    self.decrypt_olm(context, sender, sender_keys, &ciphertext)?.and_then(|message| message.kind)
             {
                 self.install_key(context, sync, sender, &key)?;
             }
             if let Some(body::Kind::Olm(ciphertext)) = &body.kind {
-                let message = self.decrypt_olm(context, sender, sender_keys, ciphertext)?;
-                self.handle_device_message(context, sync, sender, position.sequence, message)?;
+                match self.decrypt_olm(context, sender, sender_keys, ciphertext)?.map(|message| message.kind) {
+                    // Its kind is of a later version.
+                    Some(None) => {}
+                    kind => self.handle_device_message(context, sync, sender, sequence, kind.flatten())?,
+                }
             }
         }
         match body.kind {
@@ -378,7 +390,7 @@ impl Inbox {
         peer: DeviceAddress,
         peer_keys: Option<PublicKeys>,
         ciphertext: &OlmCiphertext,
-    ) -> Result<Option<device_message::Kind>> {
+    ) -> Result<Option<DeviceMessage>> {
         let Some(peer_keys) = peer_keys else { return Ok(None) };
         let old_key_count = context.identity.account.stored_one_time_key_count();
         let channel = OlmChannel { store: &context.store, own_address: context.membership.address, peer };
@@ -386,7 +398,7 @@ impl Inbox {
         if context.identity.account.stored_one_time_key_count() < old_key_count {
             context.prekeys.record_use();
         }
-        Ok(message.and_then(|message| message.kind))
+        Ok(message)
     }
 
     /// Handles the Olm body of envelope `sequence`, which is `None` if it could not be decrypted.
@@ -435,9 +447,13 @@ fn resolve_sender_list(
     context.directory.resolve_list(&context.store, list.account_id(), 0)
 }
 
+fn find_sender_keys(list: &DeviceList, sender: DeviceAddress) -> Option<PublicKeys> {
+    list.find_device(sender.device_index).map(PublicKeys::from)
+}
+
 /// Whether the Olm messages of `envelope` may apply operations or close a gap.
 fn may_change_history(context: &Context, envelope: &QueuedEnvelope, body_kind: Option<&body::Kind>) -> Result<bool> {
-    Ok(envelope.position.sequence > context.progress.olm_sequence
+    Ok(envelope.sequence > context.progress.olm_sequence
         && (matches!(body_kind, Some(body::Kind::Olm(_)))
             || (!envelope.header.is_empty() && context.store.undecryptable().has_messages(envelope.sender)?)))
 }
@@ -449,7 +465,7 @@ fn accept_receipt(context: &mut Context, envelope: &QueuedEnvelope, body_kind: O
         && envelope.header.is_empty()
         && let Some(receipt) = context.open_channel(envelope.sender).decrypt_receipt(ciphertext)?
     {
-        context.progress.olm_sequence = envelope.position.sequence;
+        context.progress.olm_sequence = envelope.sequence;
         return handle_delivery_receipt(context, envelope.sender, receipt).map(|()| true);
     }
     Ok(false)

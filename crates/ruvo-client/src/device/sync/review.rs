@@ -21,7 +21,7 @@ impl HistorySync {
 
     /// Runs after the first catch-up of a session, and then at intervals.
     pub(super) fn run_periodic_tasks(&mut self, context: &mut Context, is_inbox_drained: bool) -> Result<()> {
-        if is_inbox_drained {
+        if is_inbox_drained && context.store.deferred_envelopes().list_senders()?.is_empty() {
             inbound_megolm::delete_expired_sessions(&context.store, context.relay_time_ms)?;
             context.prekeys.rotate_fallback_key(&mut context.identity, context.relay_time_ms);
         }
@@ -116,7 +116,9 @@ impl HistorySync {
     ) -> Result<()> {
         for &device in devices {
             if peers.get(&device).is_none_or(&is_due) {
-                peers.entry(device).or_default().requested_at = self.schedule_exchange(context, device)?;
+                context.open_channel(device).rotate_session(&context.identity)?;
+                let requested_at = self.schedule_request(context, device, RequestState::Due)?;
+                peers.entry(device).or_default().requested_at = requested_at;
             }
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 pub mod backfills;
 pub mod conversation_gaps;
+pub mod deferred_envelopes;
 pub mod device_lists;
 pub mod failures;
 pub mod gaps;
