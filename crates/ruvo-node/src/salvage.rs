@@ -14,8 +14,8 @@ use crate::control::{
 };
 use crate::error::NodeError;
 
-/// Gives each shard without data in `storage` what `source` has for its range. A state that is not completely readable
-/// is loaded only for `incomplete_shards`. The replicas start as lost, like those of a restored backup.
+/// Gives each shard without a better copy in `storage` what `source` has for its range. A state that is not completely
+/// readable is loaded only for `incomplete_shards`. The replicas start as lost, like those of a restored backup.
 pub fn salvage_disk(
     config: NodeConfig,
     storage: &Storage,
@@ -52,7 +52,7 @@ pub fn salvage_disk(
         split: ruvo_shard::split_state,
     };
     let replicas = salvage_replicas(storage, cluster_map.cluster_id, source, &request)?;
-    if replicas.iter().any(|replica| replica.outcome != SalvageOutcome::Unneeded) {
+    if replicas.iter().any(|replica| !matches!(replica.outcome, SalvageOutcome::Unneeded | SalvageOutcome::Rejoined)) {
         write_restored_map(&*storage.store, &cluster_map.build_delta(0))?;
     }
     Ok(replicas)

@@ -118,7 +118,7 @@ pub fn restore_backup(
 
 /// Gives each of `children` its part of the shard in `input`, which is from before they split off.
 ///
-/// Any replica of a child itself takes precedence over that part. [`restore_backup`] must follow: until then, the next
+/// Any complete replica of a child itself takes precedence over that part. [`restore_backup`] must follow: until then, the next
 /// start finds the disk empty.
 pub fn restore_children(
     storage: &Storage,

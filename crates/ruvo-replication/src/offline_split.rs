@@ -43,7 +43,7 @@ impl ParentState<'_> {
             self.split_off(range.first)?;
         }
         // The parent's term could depose a serving child's leader. Without an epoch, the first leader draws one.
-        let position = LogPosition::new_derived(if is_complete { self.applied.position.index } else { 0 }, node_id);
+        let position = LogPosition::new_derived(is_complete.then_some(self.applied.position.index), node_id);
         Ok(Some(Checkpoint { state_id: self.state_id, position, epoch: 0, generation: 0 }))
     }
 

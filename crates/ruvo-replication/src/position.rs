@@ -24,6 +24,9 @@ const MAX_INDEX: u64 = 1 << 62;
 /// Separates the indexes of different nodes' incomplete states. A shard takes decades to commit this many entries.
 const INCOMPLETE_INDEX_STEP: u64 = 1 << 42;
 
+/// The indexes of complete derived states start here, above those of all incomplete states.
+const MIN_DERIVED_INDEX: u64 = MAX_INDEX / 2;
+
 /// The low bits of a derived state's index, which hold its node's ID.
 const DERIVED_NODE_BITS: u32 = 19;
 
@@ -59,17 +62,21 @@ impl LogPosition {
     ///
     /// No leader has the bootstrap's term, so every real log exceeds it, and matches neither it nor that of another node.
     pub(crate) fn to_incomplete(self, node_id: NodeId) -> Self {
-        let offset = (u64::from(node_id.0) % (MAX_INDEX / INCOMPLETE_INDEX_STEP - 1) + 1) * INCOMPLETE_INDEX_STEP;
+        let offset =
+            (u64::from(node_id.0) % (MIN_DERIVED_INDEX / INCOMPLETE_INDEX_STEP - 1) + 1) * INCOMPLETE_INDEX_STEP;
         Self { term: BOOTSTRAP_POSITION.term, index: offset + self.index % INCOMPLETE_INDEX_STEP }
     }
 
-    /// Returns the position for a state that `node_id` has split from an ancestor's copy at `ancestor_index`.
+    /// Returns the position for a state that `node_id` has split from an ancestor's copy at `ancestor_index`, which is
+    /// `None` for an incomplete copy.
     ///
-    /// As for an incomplete state, every real log exceeds it and no other node has it. The later copy ranks higher.
-    pub(crate) fn new_derived(ancestor_index: u64, node_id: NodeId) -> Self {
-        let (rank, node_bits) =
-            (ancestor_index % INCOMPLETE_INDEX_STEP + 1, u64::from(node_id.0) % (1 << DERIVED_NODE_BITS));
-        Self { term: BOOTSTRAP_POSITION.term, index: rank << DERIVED_NODE_BITS | node_bits }
+    /// As for an incomplete state, every real log exceeds it and no other node has it. The later copy ranks higher,
+    /// and a complete one ranks above every incomplete state.
+    pub(crate) fn new_derived(ancestor_index: Option<u64>, node_id: NodeId) -> Self {
+        let rank = ancestor_index.map_or(0, |index| index % (INCOMPLETE_INDEX_STEP / 2)) + 1;
+        let node_bits = u64::from(node_id.0) % (1 << DERIVED_NODE_BITS);
+        let offset = if ancestor_index.is_some() { MIN_DERIVED_INDEX } else { 0 };
+        Self { term: BOOTSTRAP_POSITION.term, index: offset + (rank << DERIVED_NODE_BITS | node_bits) }
     }
 
     /// Whether a log that ends here has reached the committed entry at `position`.
@@ -110,4 +117,21 @@ pub(crate) fn generate_epoch(term: u64, random: &mut impl RngExt) -> u64 {
 /// Whether a recovery started `epoch`, because entries may have been lost. Otherwise it follows a bootstrap.
 pub fn is_recovered_epoch(epoch: u64) -> bool {
     epoch >= MIN_RECOVERED_EPOCH
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn complete_derived_state_ranks_between_incomplete_states_and_real_logs() {
+        let indexes = [1, 1_000, INCOMPLETE_INDEX_STEP - 1];
+        for (node_id, index) in [0, 2, 5_000, u32::MAX].into_iter().flat_map(|id| indexes.map(|it| (NodeId(id), it))) {
+            let incomplete = LogPosition { term: 9, index }.to_incomplete(node_id);
+            assert!(LogPosition::new_derived(None, node_id) < incomplete);
+            assert!(incomplete < LogPosition::new_derived(Some(1), NodeId(0)), "{incomplete:?}");
+            let derived = LogPosition::new_derived(Some(index), node_id);
+            assert!(derived.is_valid() && derived < LogPosition { term: 2, index: 2 });
+        }
+    }
 }

@@ -15,10 +15,10 @@ use serde::Serialize;
 use crate::message::LogEntry;
 use crate::position::BOOTSTRAP_POSITION;
 use crate::record::{self, Checkpoint, ReplicaRecord};
-use crate::startup::{self, StoredReplica};
+use crate::startup::{self, StoredNode, StoredReplica};
 use crate::state::{StateId, StateRegion};
-use crate::wal_record::{EntryHeader, RecordHeader, ReplicaUpdate};
-use crate::{Configuration, LogPosition, OpenError, StateReader, StateSplit, StateWriter};
+use crate::wal_record::{EntryHeader, Fences, RecordHeader, ReplicaUpdate};
+use crate::{Configuration, LogPosition, OpenError, ReplicaCondition, StateReader, StateSplit, StateWriter};
 
 /// Makes an incomplete state with the given range consistent.
 pub type StateRepair = fn(HashRange, &StateReader, &mut StateWriter) -> Result<(), StorageError>;
@@ -72,8 +72,10 @@ pub enum SalvageOutcome {
     Incomplete,
     /// A part of its state is unreadable, which the caller did not accept.
     Damaged,
-    /// The present disk has data of the shard, or has left it, or the caller excluded it.
+    /// The present disk has the shard at the same or a later log position, or has left it, or the caller excluded it.
     Unneeded,
+    /// The present disk has an earlier log position, but its replica has rejoined the shard, and so catches up by itself.
+    Rejoined,
 }
 
 /// The readable entries after a replica's checkpoint, without a gap.
@@ -83,7 +85,8 @@ struct SalvagedLog {
     term: u64,
 }
 
-/// Gives each shard without data in `storage` its replica in `source`, or else its part of the nearest ancestor's.
+/// Gives each shard its replica in `source`, or else its part of the nearest ancestor's, if `storage` has no data of it,
+/// or only an earlier copy from a restore or a salvage.
 /// After an error, the call may be repeated.
 pub fn salvage_replicas(
     storage: &Storage,
@@ -97,46 +100,66 @@ pub fn salvage_replicas(
     }
     startup::claim_disk(storage, cluster_id)?;
     let stored = startup::load_node(storage)?;
-    let needs_data = |shard| {
-        stored.replicas.get(&shard).is_none_or(|replica| replica.log.last_index() == 0)
-            && !stored.tombstones.contains_key(&shard)
-    };
     let logs = read_logs(source)?;
     let mut children_by_parent = BTreeMap::<_, Vec<_>>::new();
     for (&shard, configuration) in &request.configurations {
-        if let Some(range) = configuration.range().filter(|_| needs_data(shard) && !logs.contains_key(&shard))
+        if let Some(range) = configuration.range().filter(|_| !logs.contains_key(&shard))
             && let Some(parent) = find_nearest_ancestor(&logs, range)
+            && let position = LogPosition::new_derived(Some(logs[&parent].get_last_position().index), request.node_id)
+            && stored.find_refusal(shard, position).is_none()
         {
             children_by_parent.entry(parent).or_default().push((shard, range));
         }
     }
     let (mut replicas, mut state_ids) = (Vec::new(), stored.last_state_id + 1..);
     for ((parent, children), state_id) in children_by_parent.into_iter().zip(&mut state_ids) {
-        replicas.extend(logs[&parent].salvage_children(children, state_id, storage, source, request)?);
+        replicas.extend(logs[&parent].salvage_children(children, state_id, &stored, storage, source, request)?);
     }
     for (state_id, (shard, log)) in state_ids.zip(logs) {
-        let last_index = log.record.checkpoint.position.index + log.entries.len() as u64;
+        let last_position = log.get_last_position();
         let range = log.record.configuration.range().filter(|_| request.incomplete_shards.contains(&shard));
         // `source` may be another node's disk.
         let is_member = request.configurations.contains_key(&shard) || log.has_member(request.node_id);
         let region = StateRegion::new_full(state_id);
-        let outcome = if !needs_data(shard) || !is_member || (request.is_excluded)(shard) {
+        let outcome = if !is_member || (request.is_excluded)(shard) {
             SalvageOutcome::Unneeded
+        } else if let Some(outcome) = stored.find_refusal(shard, last_position) {
+            outcome
         } else if log.record.region().copy_readable(source, &*storage.store, state_id)? {
             log.write(shard, region, storage, WriteBatch::new())?;
             SalvageOutcome::Complete
         } else if let Some(range) = range {
-            let batch = request.build_repair_batch(range, state_id, storage)?;
-            log.renumber(request.node_id).write(shard, region, storage, batch)?;
-            SalvageOutcome::Incomplete
+            let log = log.renumber(request.node_id);
+            match stored.find_refusal(shard, log.get_last_position()) {
+                Some(_) => SalvageOutcome::Damaged,
+                None => {
+                    log.write(shard, region, storage, request.build_repair_batch(range, state_id, storage)?)?;
+                    SalvageOutcome::Incomplete
+                }
+            }
         } else {
             // The next start deletes the keys, which no record owns.
             SalvageOutcome::Damaged
         };
-        replicas.push(SalvagedReplica { shard, outcome, last_index });
+        replicas.push(SalvagedReplica { shard, outcome, last_index: last_position.index });
     }
     replicas.sort_by_key(|replica| replica.shard);
     Ok(replicas)
+}
+
+impl StoredNode {
+    /// Returns why a copy of `shard` whose log ends at `position` must not replace what this disk has, if it must not.
+    fn find_refusal(&self, shard: ShardId, position: LogPosition) -> Option<SalvageOutcome> {
+        if self.tombstones.contains_key(&shard) {
+            return Some(SalvageOutcome::Unneeded);
+        }
+        let StoredReplica { log, hard_state, .. } = self.replicas.get(&shard).filter(|it| it.log.last_index() > 0)?;
+        if log.last_position() >= position {
+            return Some(SalvageOutcome::Unneeded);
+        }
+        let has_rejoined = hard_state.condition() != ReplicaCondition::Lost || hard_state.fences != Fences::default();
+        has_rejoined.then_some(SalvageOutcome::Rejoined)
+    }
 }
 
 /// Returns the shard in `logs` with the narrowest range that contains `child_range` and starts before it.
@@ -171,6 +194,12 @@ fn read_logs(source: &DamagedDisk) -> Result<BTreeMap<ShardId, SalvagedLog>, Sto
 }
 
 impl SalvagedLog {
+    fn get_last_position(&self) -> LogPosition {
+        let base = self.record.checkpoint.position;
+        let term = self.entries.last().map_or(base.term, |entry| entry.term);
+        LogPosition { term, index: base.index + self.entries.len() as u64 }
+    }
+
     /// Whether any configuration that the replica knows has `node_id`.
     fn has_member(&self, node_id: NodeId) -> bool {
         let logged = self.entries.iter().flat_map(|entry| &entry.control).map(|control| &control.configuration);

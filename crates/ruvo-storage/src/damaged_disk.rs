@@ -27,9 +27,9 @@ impl DamagedDisk {
     /// Opens `directory`. It copies the store's journals to `scratch_directory`, without their damaged batches.
     pub fn open(directory: &Path, scratch_directory: &Path) -> Result<Self> {
         let store_path = directory.join(STORE_NAME);
-        let (engine, has_all_tables) = FjallCopy::open_damaged(&store_path, scratch_directory)?;
+        let (engine, has_all_files) = FjallCopy::open_damaged(&store_path, scratch_directory)?;
         let directory = Arc::new(OsDirectory { path: directory.to_owned(), uses_direct_io: false, _lock: None });
-        let has_all_commits = has_all_tables && CountedStore::read_counts(&*engine).is_ok();
+        let has_all_commits = has_all_files && CountedStore::read_counts(&*engine).is_ok();
         Ok(Self { store: create_read_only_view(engine, directory.clone()), directory, has_all_commits })
     }
 

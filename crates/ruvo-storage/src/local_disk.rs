@@ -86,14 +86,26 @@ impl Disk for LocalDisk<'_> {
         is_on_tmpfs(&self.runtime_directory.path)
     }
 
-    fn open_store(&self) -> Result<Arc<dyn Store>> {
-        let store = FjallStore::open(self.data_directory.path.join(STORE_NAME), self.options)?;
+    fn open_store(&self, required_commit_count: u64) -> Result<Arc<dyn Store>> {
+        let (path, scratch_directory) = (self.data_directory.path.join(STORE_NAME), &self.runtime_directory.path);
+        let open = || {
+            FjallStore::open(path.clone(), self.options, |journals| {
+                FjallCopy::verify_journals(&path, journals, required_commit_count, scratch_directory, self.options)
+            })
+        };
+        let store = match open() {
+            // fjall and the standard library report some failed calls like damage, but only damage fails twice.
+            Err(StorageError::Corrupt { .. }) => open(),
+            result => result,
+        }?;
         self.data_directory.sync()?;
         Ok(Arc::new(store))
     }
 
     fn open_store_copy(&self) -> Result<Option<Arc<dyn StoreView>>> {
-        FjallCopy::open(&self.data_directory.path.join(STORE_NAME), &self.runtime_directory.path, self.options)
+        let copy =
+            FjallCopy::open(&self.data_directory.path.join(STORE_NAME), &self.runtime_directory.path, self.options)?;
+        Ok(copy.map(|copy| copy as Arc<dyn StoreView>))
     }
 
     fn quarantine_entries(&self, names: &[String]) -> Result<()> {

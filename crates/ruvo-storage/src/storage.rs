@@ -57,8 +57,9 @@ pub(crate) trait Disk {
     fn runtime_directory(&self) -> Arc<dyn Directory>;
     /// Whether a reboot is certain to empty that directory, so that it cannot have been restored along with the data.
     fn is_runtime_directory_volatile(&self) -> bool;
-    /// Opens the store engine, or creates an empty one.
-    fn open_store(&self) -> Result<Arc<dyn Store>>;
+    /// Opens the store engine, or creates an empty one. It discards no damaged data that has one of the first
+    /// `required_commit_count` commits, but fails.
+    fn open_store(&self, required_commit_count: u64) -> Result<Arc<dyn Store>>;
     /// Opens the store engine for reading, without changing any of its files. Returns `None` if there is none.
     fn open_store_copy(&self) -> Result<Option<Arc<dyn StoreView>>>;
     /// Moves the entries `names` out of the data directory, durably and in order.
@@ -162,7 +163,7 @@ impl VerifiedContents {
     }
 }
 
-/// Reads the disk without changing its WAL. Returns `None` if it has no data or was never activated.
+/// Reads the disk without changing its WAL or a damaged store. Returns `None` if it has no data or was never activated.
 fn verify_contents(disk: &dyn Disk) -> Result<Option<VerifiedContents>> {
     let directory = disk.data_directory();
     // The previous process may have ended between a rename and its sync, and this one acts on the names that it sees.
@@ -181,7 +182,7 @@ fn verify_contents(disk: &dyn Disk) -> Result<Option<VerifiedContents>> {
     }
 
     let log = RecoveredLog::scan(&*directory, &manifest)?;
-    let engine = disk.open_store()?;
+    let engine = disk.open_store(log.counts.store_commit_count)?;
     let store_counts = CountedStore::read_counts(&*engine)?;
     // Each side records how far the other had come, so neither can lose its end unnoticed while the other continues.
     if store_counts.store_commit_count < log.counts.store_commit_count
@@ -206,7 +207,7 @@ fn reset_disk(disk: &dyn Disk) -> Result<VerifiedContents> {
     let manifest = Manifest { disk_id: 0, wal_salt, first_segment: 1, released_counts: counts };
     manifest.write(&*directory)?;
     let log = RecoveredLog::scan(&*directory, &manifest)?;
-    Ok(VerifiedContents { manifest, log, engine: disk.open_store()?, counts })
+    Ok(VerifiedContents { manifest, log, engine: disk.open_store(0)?, counts })
 }
 
 /// Lists the entries that hold data. The manifest is first, so that an interrupted quarantine leaves a corrupt disk.

@@ -3,6 +3,7 @@
 
 mod claim;
 mod common;
+mod preload;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -116,10 +117,7 @@ fn reboot(root: &Path, lost_bytes: &DurableBytes) {
 #[test]
 fn failed_sync_of_any_file_loses_nothing_after_a_restart_and_a_reboot() {
     let library_directory = tempfile::tempdir().unwrap();
-    let library_path = library_directory.path().join("failed_sync.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/failed_sync.c");
-    let arguments = ["-shared", "-fPIC", "-Wall", "-Wextra", "-Werror", source, "-o"];
-    assert!(Command::new("cc").args(arguments).arg(&library_path).status().unwrap().success());
+    let library_path = preload::compile_library("failed_sync", library_directory.path());
 
     let check_failure = |failed_sync| {
         // tmpfs does not reuse inode numbers.

@@ -196,6 +196,10 @@ fn erase_journal_sector(select_sector: impl FnOnce(usize) -> usize) -> (DiskCond
     fs::remove_dir_all(&runtime_directory).unwrap();
 
     let storage = open();
+    if let Ok(quarantined_journal) = fs::read(data_directory.join("quarantine-1/store/0.jnl")) {
+        contents[sector_index * SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
+        assert!(quarantined_journal.ends_with(b"FJL\x03") && contents.starts_with(&quarantined_journal));
+    }
     let is_present = |&key: &u8| storage.store.get(&[key]).unwrap().is_some_and(|value| value == vec![key; 6000]);
     (storage.condition(), (1..=3).filter(is_present).count())
 }

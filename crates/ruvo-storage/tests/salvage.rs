@@ -4,9 +4,10 @@
 mod claim;
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use ruvo_storage::{DamagedDisk, Storage, StorageOptions, WriteBatch};
+use ruvo_storage::{DamagedDisk, DiskCondition, Storage, StorageOptions, WriteBatch};
 
 use crate::claim::CLAIM;
 
@@ -46,6 +47,7 @@ fn salvage_after(memtable_bytes: u64, value_length: usize, damage_disk: impl FnO
     let data_directory = directory.path().join("data");
     let options = StorageOptions { memtable_bytes, wal_reserve_bytes: 0, ..StorageOptions::default() };
     let storage = Storage::open(&data_directory, &directory.path().join("run"), &options, CLAIM).unwrap();
+    storage.activate().unwrap();
     for first_number in (0..KEY_COUNT).step_by(KEYS_PER_COMMIT as usize) {
         let mut batch = WriteBatch::new();
         for number in first_number..first_number + KEYS_PER_COMMIT {
@@ -109,4 +111,35 @@ fn damaged_metadata_loses_nothing_unless_it_lists_tables() {
     assert_eq!(salvage(8 << 20, "store/keyspaces/1/current"), (true, 0, 0));
     // The journal still has every commit, but nothing proves that.
     assert_eq!(salvage(16 << 10, "store/keyspaces/1/current"), (false, 0, 0));
+}
+
+fn erase_journal_bytes(directory: &Path, range: std::ops::Range<u64>) {
+    let journal = fs::File::options().write(true).open(directory.join("store/0.jnl")).unwrap();
+    journal.write_all_at(&vec![0; range.clone().count()], range.start).unwrap();
+}
+
+#[test]
+fn store_without_its_first_commits_is_incomplete() {
+    let result = salvage_after(8 << 20, 400, |directory| erase_journal_bytes(directory, 0..50_000));
+    assert_eq!(result, (false, 2 * KEYS_PER_COMMIT, 0));
+}
+
+#[test]
+fn start_quarantines_a_damaged_journal_unchanged() {
+    // fjall truncates the journal at the first range, and rejects it for the second, which is within a value.
+    for range in [50_000..51_000, 100..110] {
+        let result = salvage_after(8 << 20, 400, |directory| {
+            erase_journal_bytes(directory, range);
+            let journal = fs::read(directory.join("store/0.jnl")).unwrap();
+            let runtime_directory = directory.with_file_name("run");
+            let storage = Storage::open(directory, &runtime_directory, &StorageOptions::default(), CLAIM).unwrap();
+            assert_eq!(storage.condition(), DiskCondition::Corrupt);
+            drop(storage);
+            let reset_directory = directory.with_file_name("reset");
+            fs::rename(directory, &reset_directory).unwrap();
+            fs::rename(reset_directory.join("quarantine-1"), directory).unwrap();
+            assert!(fs::read(directory.join("store/0.jnl")).unwrap() == journal, "the start changed the journal");
+        });
+        assert_eq!(result, (false, KEYS_PER_COMMIT, 0));
+    }
 }

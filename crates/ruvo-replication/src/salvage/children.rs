@@ -7,6 +7,7 @@ use super::{SalvageOutcome, SalvageRequest, SalvagedLog, SalvagedReplica};
 use crate::offline_split::ParentState;
 use crate::position::BOOTSTRAP_POSITION;
 use crate::record::ReplicaRecord;
+use crate::startup::StoredNode;
 use crate::state::{StateId, StateRegion};
 
 impl SalvagedLog {
@@ -16,6 +17,7 @@ impl SalvagedLog {
         &self,
         mut children: Vec<(ShardId, HashRange)>,
         state_id: StateId,
+        stored: &StoredNode,
         storage: &Storage,
         source: &DamagedDisk,
         request: &SalvageRequest<'_>,
@@ -46,6 +48,11 @@ impl SalvagedLog {
         children.sort_by_key(|(_, range)| std::cmp::Reverse(range.first));
         for (shard, range) in children {
             let Some(checkpoint) = state.split_child(range, request.node_id, is_complete)? else { continue };
+            if let Some(refusal) = stored.find_refusal(shard, checkpoint.position) {
+                let outcome = if is_complete { refusal } else { SalvageOutcome::Damaged };
+                replicas.push(SalvagedReplica { shard, outcome, last_index });
+                continue;
+            }
             let outcome = if is_complete { SalvageOutcome::Complete } else { SalvageOutcome::Incomplete };
             let record = ReplicaRecord::new(0, checkpoint, request.configurations[&shard].clone());
             let log = SalvagedLog { record, entries: Vec::new(), term: BOOTSTRAP_POSITION.term };

@@ -91,7 +91,7 @@ impl Disk for Process {
         true
     }
 
-    fn open_store(&self) -> Result<Arc<dyn Store>> {
+    fn open_store(&self, _required_commit_count: u64) -> Result<Arc<dyn Store>> {
         // An empty file stands for the store's directory.
         let directory = self.data_directory();
         if directory.open_file(STORE_NAME)?.is_none() {

@@ -3,6 +3,7 @@
 //! fjall silently truncates a journal at the first entry that does not decode, and still replays later journals.
 //! Each commit therefore inserts a marker key with its number and deletes the previous one. An intact store has exactly
 //! one marker: lost commits at the end leave an old number, and lost commits in the middle leave a second marker.
+//! Lost commits at the start leave neither, so a store without tables must have its first commit in a journal.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -37,7 +38,7 @@ impl CountedStore {
     pub fn read_counts(engine: &dyn StoreView) -> Result<WriteCounts> {
         let mut markers = Vec::new();
         engine.scan(MARKER_PREFIX, MARKER_END, &mut |key, value| {
-            markers.push((decode_count(&key[MARKER_PREFIX.len()..]), decode_count(&value)));
+            markers.push((parse_marker_key(key), decode_count(&value)));
             if markers.len() > 1 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
         match markers[..] {
@@ -84,6 +85,11 @@ impl Store for CountedStore {
         *is_poisoned = false;
         Ok(())
     }
+}
+
+/// Returns the number of the commit whose marker has `key`.
+pub(super) fn parse_marker_key(key: &[u8]) -> Option<u64> {
+    decode_count(key.strip_prefix(MARKER_PREFIX)?)
 }
 
 fn decode_count(bytes: &[u8]) -> Option<u64> {

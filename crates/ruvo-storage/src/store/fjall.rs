@@ -11,6 +11,7 @@ use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, KvSeparatio
 
 use super::compaction::{CompactionThread, build_inactive_strategy};
 use super::fjall_files::{discard_last_batch, persist_files, verify_version_files};
+use super::fjall_journal::Journals;
 use super::fjall_snapshot::SnapshotPublisher;
 use super::{ScanVisitor, Store, StoreView, WriteBatch};
 use crate::error::{Result, StorageError};
@@ -43,11 +44,17 @@ pub(crate) struct FjallStore {
 }
 
 impl FjallStore {
-    /// Opens the store in the directory `path`, or creates it.
-    pub fn open(path: PathBuf, options: &StorageOptions) -> Result<Self> {
+    /// Opens the store in the directory `path`, or creates it. If `verify_journals` fails, no file has changed.
+    pub fn open(
+        path: PathBuf,
+        options: &StorageOptions,
+        verify_journals: impl FnOnce(&Journals) -> Result<()>,
+    ) -> Result<Self> {
         persist_files(&path).map_err(|error| convert_error("sync", &path, error.into()))?;
-        let database =
-            open_database(&path, options, WORKER_THREAD_COUNT).map_err(|error| convert_error("open", &path, error))?;
+        let journals = Journals::read(&path).map_err(|error| convert_error("read", &path, error.into()))?;
+        verify_journals(&journals)?;
+        let database = open_database(&path, &journals, options, WORKER_THREAD_COUNT)
+            .map_err(|error| convert_error("open", &path, error))?;
         if database.seqno() > MAX_SEQUENCE_NUMBER {
             return Err(StorageError::corrupt(format!("the store's sequence number is {}", database.seqno())));
         }
@@ -151,7 +158,13 @@ impl Store for FjallStore {
     }
 }
 
-pub(super) fn open_database(path: &Path, options: &StorageOptions, worker_count: usize) -> fjall::Result<Database> {
+/// Opens the database that has `journals`. After a failure, they have their previous contents.
+pub(super) fn open_database(
+    path: &Path,
+    journals: &Journals,
+    options: &StorageOptions,
+    worker_count: usize,
+) -> fjall::Result<Database> {
     verify_version_files(path)?;
     let open = || {
         Database::builder(path)
@@ -162,15 +175,19 @@ pub(super) fn open_database(path: &Path, options: &StorageOptions, worker_count:
             .max_cached_files(Some(MAX_OPEN_TABLE_COUNT))
             .open()
     };
-    match open() {
+    let result = match open() {
         // Only the last batch can be torn. If it was confirmed and then damaged, the commit count reveals the loss.
         Err(fjall::Error::JournalRecovery(error)) => {
             tracing::warn!(?error, "the store's journal has an invalid batch; retrying without its last batch");
-            discard_last_batch(path)?;
-            open()
+            discard_last_batch(path).map_err(fjall::Error::from).and_then(|()| open())
         }
         result => result,
-    }
+    };
+    let result = result.and_then(|database| match journals.has_lost_valid_batches()? {
+        true => Err(io::Error::from(rustix::io::Errno::IO).into()),
+        false => Ok(database),
+    });
+    result.or_else(|error| journals.restore_files().map_err(fjall::Error::from).and(Err(error)))
 }
 
 /// Separates failures of the environment, which a restart may cure, from damaged contents.
@@ -195,7 +212,7 @@ mod tests {
     #[test]
     fn reads_do_not_wait_for_a_change_of_the_version() {
         let directory = tempfile::tempdir().unwrap();
-        let store = FjallStore::open(directory.path().join("store"), &StorageOptions::default()).unwrap();
+        let store = FjallStore::open(directory.path().join("store"), &StorageOptions::default(), |_| Ok(())).unwrap();
         let mut batch = WriteBatch::new();
         ["a", "b", "c"].into_iter().for_each(|key| batch.put(key, "flushed"));
         store.commit(batch).unwrap();
@@ -227,7 +244,7 @@ mod tests {
     #[test]
     fn flushed_memtable_is_freed_once_no_snapshot_reads_it() {
         let directory = tempfile::tempdir().unwrap();
-        let store = FjallStore::open(directory.path().join("store"), &StorageOptions::default()).unwrap();
+        let store = FjallStore::open(directory.path().join("store"), &StorageOptions::default(), |_| Ok(())).unwrap();
         let put_value = |value: Vec<u8>| {
             let mut batch = WriteBatch::new();
             batch.put("key", value);

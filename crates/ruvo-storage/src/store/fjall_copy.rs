@@ -1,6 +1,6 @@
 //! Reads a store without changing it. fjall has no read-only mode, so it opens a copy that shares the tables.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
@@ -10,10 +10,10 @@ use fjall::{Database, KeyspaceCreateOptions};
 use tempfile::TempDir;
 
 use super::fjall::{FjallStore, KEYSPACE_NAME, convert_error, open_database};
-use super::fjall_files::{find_used_length, parse_journal_id};
-use super::fjall_journal::select_valid_batches;
+use super::fjall_files::{extract_io_error, parse_journal_id};
+use super::fjall_journal::{Journals, read_journal, select_valid_batches};
 use super::fjall_snapshot::FjallSnapshot;
-use super::{ScanVisitor, StoreView};
+use super::{CountedStore, ScanVisitor, StoreView};
 use crate::damaged_disk::check_damage;
 use crate::error::{Result, StorageError};
 use crate::options::StorageOptions;
@@ -26,47 +26,85 @@ const DATA_KEYSPACE_PATH: &str = "keyspaces/1";
 /// A store's engine, in a temporary directory.
 pub(crate) struct FjallCopy {
     snapshot: FjallSnapshot,
+    /// Whether the tables or the journals have the store's first commit, if it has any.
+    has_first_commit: bool,
     _database: Database,
     _directory: TempDir,
 }
 
 impl FjallCopy {
     /// Opens the store at `store_path`, if it exists. The copy in `scratch_directory` has the journals' valid batches.
-    pub fn open(
-        store_path: &Path,
-        scratch_directory: &Path,
-        options: &StorageOptions,
-    ) -> Result<Option<Arc<dyn StoreView>>> {
+    pub fn open(store_path: &Path, scratch_directory: &Path, options: &StorageOptions) -> Result<Option<Arc<Self>>> {
         if !store_path.try_exists().map_err(|error| StorageError::io("stat", store_path, error))? {
             return Ok(None);
         }
-        let directory = create_directory(scratch_directory)?;
-        copy_files(store_path, directory.path(), |_| true).map_err(|error| convert_copy_error(&directory, error))?;
-        Self::open_copy(store_path, directory, options).map(Some)
+        Self::open_files(store_path, scratch_directory, options, |_| true).map(Some)
+    }
+
+    /// Fails with [`StorageError::Corrupt`] if the store at `store_path` would lack a commit once fjall has truncated
+    /// `journals` at their damage: one through `required_commit_count`, or one before another that it keeps.
+    pub fn verify_journals(
+        store_path: &Path,
+        journals: &Journals,
+        required_commit_count: u64,
+        scratch_directory: &Path,
+        options: &StorageOptions,
+    ) -> Result<()> {
+        let has_tables =
+            || has_table_files(store_path).map_err(|error| convert_error("list", store_path, error.into()));
+        if !journals.has_invalid_batch() && (!journals.requires_tables() || has_tables()?) {
+            return Ok(());
+        }
+        let tables = Self::open_files(store_path, scratch_directory, options, |path| parse_journal_id(path).is_none())?;
+        let mut commit_count = CountedStore::read_counts(&*tables)?.store_commit_count;
+        for &number in &journals.commit_numbers {
+            commit_count += u64::from(number == commit_count + 1);
+        }
+        let last_number = journals.commit_numbers.last().map_or(0, |&number| number).max(required_commit_count);
+        if commit_count < last_number {
+            let detail = format!("the store's commit {} of {last_number} is damaged or missing", commit_count + 1);
+            return Err(StorageError::corrupt(detail));
+        }
+        Ok(())
     }
 
     /// Opens the store at `store_path`. If its metadata is damaged, a new store gets its journals and tables, or else only
-    /// its journals. Also returns whether no table was left out.
+    /// its journals. Also returns whether it has the first commit and every table.
     pub fn open_damaged(store_path: &Path, scratch_directory: &Path) -> Result<(Arc<dyn StoreView>, bool)> {
         let error = match Self::open(store_path, scratch_directory, &StorageOptions::default()) {
-            Ok(Some(engine)) => return Ok((engine, true)),
+            Ok(Some(copy)) => return Ok(copy.into_view(true)),
             Ok(None) => return Err(StorageError::io("open", store_path, io::ErrorKind::NotFound)),
             Err(error) => check_damage(error)?,
         };
         tracing::warn!(%error, "replacing the store's damaged metadata");
-        Self::rebuild(store_path, scratch_directory, true).map(|engine| (engine, true)).or_else(|error| {
+        Self::rebuild(store_path, scratch_directory, true).map(|copy| copy.into_view(true)).or_else(|error| {
             tracing::warn!(error = %check_damage(error)?, "reading only the store's journals");
-            let tables = fs::read_dir(store_path.join(DATA_KEYSPACE_PATH).join("tables"));
-            let has_no_table = tables.is_ok_and(|mut entries| entries.next().is_none());
-            Ok((Self::rebuild(store_path, scratch_directory, false)?, has_no_table))
+            let has_no_table = has_table_files(store_path).is_ok_and(|has_tables| !has_tables);
+            Ok(Self::rebuild(store_path, scratch_directory, false)?.into_view(has_no_table))
         })
     }
 
-    fn rebuild(store_path: &Path, scratch_directory: &Path, includes_tables: bool) -> Result<Arc<dyn StoreView>> {
+    fn into_view(self: Arc<Self>, has_all_tables: bool) -> (Arc<dyn StoreView>, bool) {
+        let has_all_files = has_all_tables && self.has_first_commit;
+        (self, has_all_files)
+    }
+
+    fn open_files(
+        store_path: &Path,
+        scratch_directory: &Path,
+        options: &StorageOptions,
+        is_included: impl Fn(&Path) -> bool,
+    ) -> Result<Arc<Self>> {
+        let directory = create_directory(scratch_directory)?;
+        copy_files(store_path, directory.path(), is_included).map_err(|error| convert_copy_error(&directory, error))?;
+        Self::open_copy(store_path, directory, options)
+    }
+
+    fn rebuild(store_path: &Path, scratch_directory: &Path, includes_tables: bool) -> Result<Arc<Self>> {
         let (directory, options) = (create_directory(scratch_directory)?, StorageOptions::default());
         // The copy links to this store's tables, so both need the same lifetime.
         let new_path = directory.path().join("new");
-        drop(FjallStore::open(new_path.clone(), &options)?);
+        drop(FjallStore::open(new_path.clone(), &options, |_| Ok(()))?);
         let is_kept =
             |path: &Path| parse_journal_id(path).is_some() || (includes_tables && path.starts_with(DATA_KEYSPACE_PATH));
         copy_files(&new_path, directory.path(), |path| !is_kept(path))
@@ -75,13 +113,15 @@ impl FjallCopy {
         Self::open_copy(store_path, directory, &options)
     }
 
-    fn open_copy(store_path: &Path, directory: TempDir, options: &StorageOptions) -> Result<Arc<dyn StoreView>> {
+    fn open_copy(store_path: &Path, directory: TempDir, options: &StorageOptions) -> Result<Arc<Self>> {
         let convert = |error| convert_error("open", store_path, error);
+        let journals = Journals::read(directory.path()).map_err(|error| convert_copy_error(&directory, error))?;
         // Without workers, nothing is flushed or compacted.
-        let database = open_database(directory.path(), options, 0).map_err(convert)?;
+        let database = open_database(directory.path(), &journals, options, 0).map_err(convert)?;
         let keyspace = database.keyspace(KEYSPACE_NAME, KeyspaceCreateOptions::default).map_err(convert)?;
+        let has_first_commit = !journals.requires_tables() || keyspace.table_count() > 0;
         let snapshot = FjallSnapshot::open(&database, keyspace, store_path.into());
-        Ok(Arc::new(Self { snapshot, _database: database, _directory: directory }))
+        Ok(Arc::new(Self { snapshot, has_first_commit, _database: database, _directory: directory }))
     }
 }
 
@@ -93,6 +133,10 @@ impl StoreView for FjallCopy {
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
         self.snapshot.scan(start, end, visit)
     }
+}
+
+fn has_table_files(store_path: &Path) -> io::Result<bool> {
+    Ok(fs::read_dir(store_path.join(DATA_KEYSPACE_PATH).join("tables"))?.next().transpose()?.is_some())
 }
 
 fn create_directory(scratch_directory: &Path) -> Result<TempDir> {
@@ -108,7 +152,7 @@ fn convert_copy_error(directory: &TempDir, error: io::Error) -> StorageError {
 fn copy_files(store_path: &Path, copy_path: &Path, is_included: impl Fn(&Path) -> bool) -> io::Result<()> {
     let store_path = std::path::absolute(store_path)?;
     for entry in walkdir::WalkDir::new(&store_path).min_depth(1) {
-        let entry = entry?;
+        let entry = entry.map_err(extract_io_error)?;
         let source = entry.path();
         let relative_path = source.strip_prefix(&store_path).expect("an entry is below the root");
         let target = copy_path.join(relative_path);
@@ -120,8 +164,7 @@ fn copy_files(store_path: &Path, copy_path: &Path, is_included: impl Fn(&Path) -
         {
             std::os::unix::fs::symlink(source, target)?;
         } else if parse_journal_id(source).is_some() {
-            let (journal, mut contents) = (fs::File::open(source)?, Vec::new());
-            (&journal).take(find_used_length(&journal)?).read_to_end(&mut contents)?;
+            let contents = read_journal(source)?;
             let mut copy = fs::File::create(target)?;
             select_valid_batches(&contents).into_iter().try_for_each(|batches| copy.write_all(batches))?;
         } else {

@@ -32,7 +32,7 @@ pub(super) fn verify_version_files(store_path: &Path) -> io::Result<()> {
     }
     for entry in fs::read_dir(store_path.join("keyspaces"))? {
         let keyspace_path = entry?.path();
-        if !keyspace_path.is_dir() {
+        if !fs::metadata(&keyspace_path)?.is_dir() {
             continue;
         }
         let CurrentVersion { version_id, checksum } = CurrentVersion::read(&keyspace_path)?;
@@ -49,7 +49,7 @@ pub(super) fn verify_version_files(store_path: &Path) -> io::Result<()> {
 /// fjall assumes that a power loss leaves a prefix of an unsynced batch. It refuses to open if a sector inside a value
 /// is missing and the trailer is not.
 pub(super) fn discard_last_batch(store_path: &Path) -> io::Result<()> {
-    let path = find_last_journal(store_path)?.ok_or(io::ErrorKind::NotFound)?;
+    let path = list_journals(store_path)?.pop().ok_or(io::ErrorKind::NotFound)?;
     let journal = fs::File::options().read(true).write(true).open(path)?;
     journal.set_len(find_used_length(&journal)?.saturating_sub(1))
 }
@@ -64,9 +64,9 @@ pub(super) fn persist_files(store_path: &Path) -> io::Result<()> {
         return Ok(());
     }
     for entry in walkdir::WalkDir::new(store_path).into_iter().filter_entry(|entry| entry.file_type().is_dir()) {
-        fs::File::open(entry?.path())?.sync_all()?;
+        fs::File::open(entry.map_err(extract_io_error)?.path())?.sync_all()?;
     }
-    let Some(path) = find_last_journal(store_path)? else { return Ok(()) };
+    let Some(path) = list_journals(store_path)?.pop() else { return Ok(()) };
     let journal = fs::File::options().read(true).write(true).open(path)?;
     // If the file system loses a page again, the eviction turns its batch, which was never confirmed, into a torn one.
     match rewrite_journal(&journal) {
@@ -91,9 +91,17 @@ pub(super) fn parse_journal_id(path: &Path) -> Option<u64> {
     path.file_name()?.to_str()?.strip_suffix(".jnl")?.parse().ok()
 }
 
-fn find_last_journal(store_path: &Path) -> io::Result<Option<PathBuf>> {
-    let paths = fs::read_dir(store_path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    Ok(paths.into_iter().filter_map(|path| Some((parse_journal_id(&path)?, path))).max().map(|(_, path)| path))
+/// Returns the paths of the journals, oldest first.
+pub(super) fn list_journals(store_path: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = fs::read_dir(store_path)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    paths.retain(|path| parse_journal_id(path).is_some());
+    paths.sort_by_key(|path| parse_journal_id(path));
+    Ok(paths)
+}
+
+/// Unlike walkdir's own conversion, it keeps the error number, which distinguishes a failed call from damaged contents.
+pub(super) fn extract_io_error(error: walkdir::Error) -> io::Error {
+    error.into_io_error().expect("a walk that follows no link finds no loop")
 }
 
 /// A batch's trailer ends with a nonzero byte, and only preallocated zeros follow the last one.

@@ -52,7 +52,10 @@ pub fn salvage_disk(arguments: SalvageArguments, output: Output) -> Result<(), F
                 SalvageOutcome::Complete => "loaded",
                 SalvageOutcome::Incomplete => "loaded without its unreadable part",
                 SalvageOutcome::Damaged => "not loaded, since a part is unreadable",
-                SalvageOutcome::Unneeded => "not loaded, since a newer copy replaces it or the node has left the shard",
+                SalvageOutcome::Unneeded => {
+                    "not loaded, since the node has the same or a later log position, or has left the shard"
+                }
+                SalvageOutcome::Rejoined => "not loaded, since the node's earlier copy has rejoined the shard",
             };
             format!("{}, through index {}: {outcome}\n", format_shard_ids(&[replica.shard]), replica.last_index)
         });

@@ -341,3 +341,30 @@ async fn salvage_from_before_a_split_fills_the_empty_children_and_keeps_the_serv
         shard_ids
     );
 }
+
+#[tokio::test]
+async fn salvage_replaces_an_earlier_copy_from_a_restore() {
+    let cluster = TestCluster::start();
+    let directory = tempfile::tempdir().unwrap();
+    let [backup_path, copy_path] = ["backup", "copy"].map(|name| directory.path().join(name));
+    let (mut sender, mut recipient) =
+        (cluster.create_device(ShardId(0)).await, cluster.create_device(ShardId(0)).await);
+    recipient.disconnect().await;
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    sender.send_messages(&[recipient.account_id()], 0..10).await;
+    sender.disconnect().await;
+    // A node that is ready after a restart has every committed entry on its disk.
+    cluster.nodes()[0].kill().unwrap();
+    cluster.start_stopped_nodes();
+    copy_data_directory(&cluster, &cluster.nodes()[0], &copy_path);
+
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    restore_backup(&cluster, cluster.nodes(), backup_path.to_str().unwrap());
+    for expected_outcome in ["complete", "unneeded"] {
+        assert_eq!(salvage_directory(&cluster.nodes()[0], &copy_path, &[])[&ShardId(0)], expected_outcome);
+    }
+    cluster.start_stopped_nodes();
+    recipient.allows_epoch_change = true;
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..10));
+}
