@@ -24,6 +24,7 @@ mod gaps;
 #[path = "../../../ruvo-push/tests/webhook/gateway.rs"]
 mod gateway;
 mod groups;
+mod hold_evidence;
 mod interrupted_handshakes;
 mod interruptions;
 mod linking;

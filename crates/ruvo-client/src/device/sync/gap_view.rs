@@ -131,6 +131,18 @@ impl GapView {
             || self.may_lack_own_operations(history, id)?)
     }
 
+    /// Whether this device has everything in the group `id` that was addressed to `account_id`.
+    pub(super) fn is_complete_for(
+        &self,
+        history: &mut History<'_>,
+        id: ConversationId,
+        account_id: AccountId,
+    ) -> Result<bool, HistoryError> {
+        Ok(!history.get_conversation(id)?.has_gap
+            && history.receives_all_messages_of(id, self.own_account_id, account_id)?
+            && !self.affects_conversation(history, id)?)
+    }
+
     /// Whether the account is a former member of the group `id`, and a gap may hide that it was added again. It does
     /// not know the current admins, so that can be any account's gap.
     pub fn may_hide_add(&self, history: &mut History<'_>, id: ConversationId) -> Result<bool, HistoryError> {

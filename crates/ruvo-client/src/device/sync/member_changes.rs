@@ -12,6 +12,7 @@ use crate::device::context::Context;
 use crate::device::outbox::load_header;
 use crate::store::tables::conversation_gaps::{GroupCheck, REVIEW_ONLY};
 use crate::store::tables::gaps::GapRow;
+use crate::store::tables::group_answers::Coverage;
 use crate::store::tables::sync_peers::Peers;
 use crate::{GapCause, Result};
 
@@ -142,13 +143,18 @@ impl HistorySync {
     }
 }
 
-/// Whether this device has every change of the members of the group `id` that any device can still supply.
-pub(super) fn has_current_members(
+/// Returns what this device can confirm about the group `id`, although it may lack messages.
+pub(super) fn compute_coverage(
     context: &mut Context,
     id: ConversationId,
     gaps: &[GapRow],
     peers: &Peers,
-) -> Result<bool> {
+) -> Result<Coverage> {
+    Ok(if has_current_members(context, id, gaps, peers)? { Coverage::Members } else { Coverage::Unconfirmed })
+}
+
+/// Whether this device has every change of the members of the group `id` that any device can still supply.
+fn has_current_members(context: &mut Context, id: ConversationId, gaps: &[GapRow], peers: &Peers) -> Result<bool> {
     let members = context.history.run(&context.store, |history| history.list_published_members(id))?;
     // Only the sealing of an own operation checks what a block has withheld.
     let is_member = |gap: &GapRow| members.binary_search_by_key(&gap.account_id, |member| member.account_id).is_ok();

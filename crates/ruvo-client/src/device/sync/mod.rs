@@ -15,6 +15,7 @@
 //! The exchange:
 //! - `requester` sends requests and takes their answers.
 //! - `responder` sends the missing operations, without those of `delivered`, and ends with a `report` of its own gaps.
+//! - `group_answers` updates the answers that have become outdated.
 //! - `damage` adds the dots of damaged headers to that, which become holes on the requester.
 
 mod answers;
@@ -24,6 +25,7 @@ mod deleted_accounts;
 mod delivered;
 mod gap_view;
 mod gaps;
+mod group_answers;
 mod group_suppliers;
 mod holes;
 mod late_groups;
@@ -115,6 +117,7 @@ impl HistorySync {
         self.review_holes(context)?;
         if self.must_review {
             self.review_gaps(context, uplink)?;
+            self.repeat_unconfirmed_answers(context)?;
             self.must_review = false;
         }
         // An answer reports the own gap, which the counts may be about to close.

@@ -7,12 +7,15 @@ use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::HistorySync;
 use super::gap_view::GapView;
+use super::group_answers::record_group_answer;
 use super::group_suppliers::select_filter;
-use super::member_changes::has_current_members;
+use super::member_changes::compute_coverage;
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::parse_ids;
 use crate::store::tables::gaps::GapRow;
-use crate::wire::{MissingMembership, ReportedGaps};
+use crate::store::tables::group_answers::Coverage;
+use crate::wire::{MissingMembership, ReportedGaps, SyncRequest};
 
 /// The accounts and conversations that fit in one `SyncComplete`.
 const MAX_REPORTED_ID_COUNT: usize = 6_000;
@@ -52,15 +55,14 @@ impl HistorySync {
     }
 }
 
-/// Returns what a device of `requester` is told. It knows `known_ids`, and has asked for all authors of
-/// `named_group_ids`.
+/// Returns what `peer` is told in the answer to `request`, which asks for all authors of `named_group_ids`.
 pub(super) fn report_gaps(
     context: &mut Context,
-    requester: AccountId,
-    known_ids: &BTreeSet<ConversationId>,
+    peer: DeviceAddress,
+    request: &SyncRequest,
     named_group_ids: &BTreeSet<ConversationId>,
 ) -> Result<ReportedGaps> {
-    let own_account_id = context.account_id();
+    let (own_account_id, requester) = (context.account_id(), peer.account_id);
     let report = if requester == own_account_id {
         let report = report_to_own_device(context)?;
         let id_count = report.account_ids.len() + report.unrecoverable_conversation_ids.len();
@@ -71,7 +73,7 @@ pub(super) fn report_gaps(
         )?;
         ReportedGaps { complete_group_ids, supplied_account_ids, ..report }
     } else {
-        report_to_correspondent(context, requester, known_ids, named_group_ids)?
+        report_to_correspondent(context, peer, request, named_group_ids)?
     };
     let device_list_version = context.directory.load_list(&context.store, own_account_id)?.version();
     let lacks_counted_changes = context.progress.own_gap.lacks_counted_changes && report.includes(own_account_id);
@@ -148,11 +150,11 @@ fn list_complete_groups(context: &mut Context, max_count: usize) -> Result<Vec<b
 
 fn report_to_correspondent(
     context: &mut Context,
-    requester: AccountId,
-    known_ids: &BTreeSet<ConversationId>,
+    peer: DeviceAddress,
+    request: &SyncRequest,
     named_group_ids: &BTreeSet<ConversationId>,
 ) -> Result<ReportedGaps> {
-    let (own_account_id, own_gap) = (context.account_id(), context.progress.own_gap);
+    let (own_account_id, requester, own_gap) = (context.account_id(), peer.account_id, context.progress.own_gap);
     let (gaps, peers) = (context.store.gaps().load_all()?, context.store.sync_peers().load_all()?);
     let mut report = ReportedGaps::default();
     for gap in gaps.iter().filter(|gap| [own_account_id, requester].contains(&gap.account_id)) {
@@ -166,7 +168,8 @@ fn report_to_correspondent(
     // Without their members, any requester may be in these groups. Once the own gap is closed, that may be for good.
     let group_ids = context.history.run(&context.store, |history| history.list_groups_with_unservable_operations())?;
     let has_own_gap = gaps.iter().any(|gap| gap.account_id == own_account_id);
-    if group_ids.iter().any(|id| has_own_gap || known_ids.contains(id)) {
+    let mut known_ids = parse_ids(request.conversations.iter().map(|version| &version.conversation_id));
+    if (has_own_gap && !group_ids.is_empty()) || known_ids.any(|id: ConversationId| group_ids.contains(&id)) {
         report.account_ids.push(own_account_id.to_bytes());
     }
     report.account_ids.sort();
@@ -180,20 +183,22 @@ fn report_to_correspondent(
                 select_filter(history, id, requester, own_account_id, is_named).map(|filter| filter == SyncFilter::All)
             };
             let (is_member, is_supplied) = (is_supplier(true)?, is_supplier(named_group_ids.contains(&id))?);
-            let is_complete = is_verified
-                && !history.get_conversation(id)?.has_gap
-                && history.receives_all_messages_of(id, own_account_id, requester)?
-                && !view.affects_conversation(history, id)?;
-            Ok((is_member, is_supplied, is_complete))
+            Ok((is_member, is_supplied, is_verified && view.is_complete_for(history, id, requester)?))
         })?;
+        let coverage = match is_supplied && is_verified {
+            true if is_complete => Coverage::MAX,
+            true => compute_coverage(context, id, &gaps, &peers)?,
+            false => Coverage::Unconfirmed,
+        };
+        if is_supplied {
+            record_group_answer(context, id, peer, request, coverage)?;
+        }
         let group_ids = match (is_supplied, is_complete) {
             _ if !is_member => continue,
             (false, true) => &mut report.offered_complete_group_ids,
             (false, false) => &mut report.offered_group_ids,
             (true, true) => &mut report.complete_group_ids,
-            (true, false) if is_verified && has_current_members(context, id, &gaps, &peers)? => {
-                &mut report.current_group_ids
-            }
+            (true, false) if coverage >= Coverage::Members => &mut report.current_group_ids,
             (true, false) => continue,
         };
         group_ids.push(id.to_bytes());

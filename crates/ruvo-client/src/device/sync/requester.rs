@@ -204,7 +204,8 @@ fn send_sync_request(
         };
         ids.into_iter().map(describe).collect()
     })?;
-    let has_no_gap = !context.store.gaps().has_repairable()? && context.store.holes().list_conversations()?.is_empty();
+    // A block can hold a group too.
+    let has_no_gap = context.store.gaps().is_empty()? && context.store.holes().list_conversations()?.is_empty();
     let request = Bytes::from(
         SyncRequest { request_id, conversations, is_reply, has_no_gap, reads_damage: true }.encode_to_vec(),
     );

@@ -13,7 +13,6 @@ use super::report::report_gaps;
 use super::{HistorySync, Reachability, check_reachability};
 use crate::crypto::outbound_megolm;
 use crate::device::context::Context;
-use crate::device::parse_ids;
 use crate::device::uplink::Uplink;
 use crate::store::tables::sync_peers::RequestState;
 use crate::store::tables::sync_transfers::{ConversationTransfer, Transfer};
@@ -80,8 +79,7 @@ impl HistorySync {
             self.record_incomplete_answer(context, peer)?;
         }
         // It reports the current gaps, because the pages may lack the operations that close one during the transfer.
-        let known_ids = parse_ids(request.conversations.iter().map(|version| &version.conversation_id)).collect();
-        let gaps = Some(report_gaps(context, peer.account_id, &known_ids, &named_group_ids)?);
+        let gaps = Some(report_gaps(context, peer, request, &named_group_ids)?);
         let mut complete = SyncComplete { request_id: request.request_id, gaps, ..SyncComplete::default() };
         report_damage(context, peer.account_id, request.reads_damage, &mut complete)?;
         context.store.sync_transfers().insert_completion(peer, &complete)

@@ -106,6 +106,10 @@ impl GapTable<'_> {
         self.0.query_optional(sql, (), read_gap)
     }
 
+    pub fn is_empty(&self) -> Result<bool> {
+        self.0.query_value("SELECT NOT EXISTS (SELECT 1 FROM gaps)", ())
+    }
+
     /// Whether there is a gap that answers can close.
     pub fn has_repairable(&self) -> Result<bool> {
         self.0.query_value("SELECT EXISTS (SELECT 1 FROM gaps WHERE cause != ?)", [GapCause::Block as u8])

@@ -6,6 +6,7 @@ pub mod deferred_envelopes;
 pub mod device_lists;
 pub mod failures;
 pub mod gaps;
+pub mod group_answers;
 pub mod holds;
 pub mod outbox;
 pub mod receipts;
