@@ -11,6 +11,7 @@ mod deletions;
 mod evaluation;
 mod graph;
 mod rescan;
+mod resignations;
 mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -269,6 +270,15 @@ impl Membership {
         self.list_grants(account_id, Role::Member).flat_map(|grant| {
             let copies = self.nodes[grant.node_index].copies.iter();
             copies.map(|copy| (&copy.placement.omitted, self.current.is_effective[grant.node_index]))
+        })
+    }
+
+    /// The copies of the effective adds of current members that list the conversation state `write` as overwritten.
+    pub fn list_adds_that_omit(&self, write: &Header) -> impl Iterator<Item = &Header> {
+        let nodes = self.nodes.iter().zip(&self.current.is_effective).filter(|(_, is_effective)| **is_effective);
+        nodes.flat_map(|(node, _)| node.list_published_copies()).filter(|copy| {
+            copy.placement.omitted.contains(write.dot())
+                && list_new_roles(&copy.payload).any(|(account_id, _)| self.members.binary_search(&account_id).is_ok())
         })
     }
 

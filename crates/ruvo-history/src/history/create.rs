@@ -14,9 +14,9 @@ use crate::membership::{Author, MemberChange, Membership, list_action_roles};
 use crate::merge::{Subject, collect_superseded, derive_id_key};
 use crate::version_vector::subtract;
 use crate::{
-    Action, Content, ConversationId, HistoryError, Identity, Lane, MAX_CONTENT_BYTES, MAX_MEMBER_COUNT, MAX_NAME_BYTES,
-    MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Record, Removal, Role, StoreError, VersionVector, View,
-    wire,
+    Action, Content, ConversationId, Header, HistoryError, Identity, Lane, MAX_CONTENT_BYTES, MAX_MEMBER_COUNT,
+    MAX_NAME_BYTES, MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Position, Record, Removal, Role,
+    StoreError, VersionVector, View, wire,
 };
 
 /// The heads of a view. Beyond it, a no-op merges them, so that messages do not grow with concurrent changes.
@@ -234,8 +234,12 @@ impl<R: Rng> Builder<'_, '_, R> {
         let (conversation_id, membership) = (self.created.conversation_id, self.load_membership()?);
         let partitions = membership.partition_confirmations(removals);
         let mut actions: Vec<_> = partitions.map(|removals| Action::from_removals(removals, false)).collect();
-        if actions.is_empty() || self.history.has_unrevealed_state(conversation_id)? {
+        let has_unrevealed_state = self.history.has_unrevealed_state(conversation_id)?;
+        if actions.is_empty() || has_unrevealed_state {
             actions.push(Action::NoOp);
+        }
+        if has_unrevealed_state && membership.is_admin(self.history.local_account_id()) {
+            self.repeat_omitted_writes()?;
         }
         let state = self.history.edit_conversation(conversation_id)?;
         state.last_state_view.clear();
@@ -246,6 +250,18 @@ impl<R: Rng> Builder<'_, '_, R> {
                 _ => self.build_auxiliary_payload(Lane::Control, action),
             };
             self.add_merge_operation(payload)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the current state again that an add omits. Each write directly follows its original, so that it replaces
+    /// no later one.
+    fn repeat_omitted_writes(&mut self) -> Result<(), HistoryError> {
+        for write in self.history.list_omitted_current_writes(self.created.conversation_id)? {
+            let payload = self.build_auxiliary_payload(Lane::Control, write.payload.action.clone());
+            let timestamp = (write.placement.timestamp + 1).min(Position::FIRST_PENDING_TIMESTAMP - 1);
+            let payload = self.authorize(payload)?;
+            self.add_operation_at(payload, None, timestamp)?;
         }
         Ok(())
     }
@@ -530,6 +546,16 @@ impl<R: Rng> Builder<'_, '_, R> {
     }
 
     fn add_operation(&mut self, payload: Payload, content: Option<Bytes>) -> Result<(), HistoryError> {
+        self.add_operation_at(payload, content, 0)
+    }
+
+    /// Adds an operation that gets `reserved_timestamp` at its upload, unless that is 0.
+    fn add_operation_at(
+        &mut self,
+        payload: Payload,
+        content: Option<Bytes>,
+        reserved_timestamp: u64,
+    ) -> Result<(), HistoryError> {
         let size = wire::Payload::from(&payload).encoded_len() + content.as_ref().map_or(0, Bytes::len);
         check_limit("operation_bytes", size, MAX_OPERATION_BYTES - PLACEMENT_BYTES)?;
         let mut placement = self.history.assign_placement(&payload)?;
@@ -539,6 +565,10 @@ impl<R: Rng> Builder<'_, '_, R> {
             self.created.handles.push(self.history.insert_pending(no_op, placement, None)?);
             placement = self.history.assign_placement(&payload)?;
         }
+        if payload.changes_roles() {
+            self.history.check_omitted_state(&Header::new(payload.clone(), placement.clone()))?;
+        }
+        placement.reserved_timestamp = reserved_timestamp;
         self.created.handles.push(self.history.insert_pending(payload, placement, content)?);
         Ok(())
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::History;
 use crate::merge::{Subject, Winners, resolve};
+use crate::version_vector::subtract;
 use crate::{ConversationId, Header, Lane, Record, Status, StoreError, VersionVector};
 
 /// The sealed conversation state of a group.
@@ -12,6 +13,8 @@ use crate::{ConversationId, Header, Lane, Record, Status, StoreError, VersionVec
 pub(super) struct ClassifiedState {
     /// One for each register.
     pub current_writes: Vec<Arc<Header>>,
+    /// The current writes of the registers whose value a removal may have changed.
+    pub contested_writes: Vec<Arc<Header>>,
     /// It includes the writes that the local account never got.
     pub overwritten_dots: VersionVector,
 }
@@ -40,6 +43,9 @@ impl History<'_> {
             let latest = records.iter().find(|record| record.resolution.status == Status::Latest);
             let latest_identity = latest.map(|record| record.header.payload.identity);
             state.current_writes.extend(latest.map(|record| record.header.clone()));
+            if records.iter().any(|record| membership.may_void(record.header.payload.identity.author)) {
+                state.contested_writes.extend(latest.map(|record| record.header.clone()));
+            }
             for Record { header, resolution, .. } in &records {
                 if Some(header.payload.identity) != latest_identity && !resolution.status.is_buffered() {
                     state.overwritten_dots.insert_dot(header.dot());
@@ -61,9 +67,36 @@ impl History<'_> {
         Ok(dots)
     }
 
-    /// Whether [`Self::list_unrevealed_state`] returns a dot. It scans only after a change that can cause one.
+    /// Returns the current writes of the group `id` that a member cannot get, because its add lists them as overwritten.
+    pub(super) fn list_omitted_current_writes(&mut self, id: ConversationId) -> Result<Vec<Arc<Header>>, StoreError> {
+        let (membership, mut writes) = (self.load_membership(id)?, Vec::new());
+        for write in self.classify_state(id)?.contested_writes {
+            for add in membership.list_adds_that_omit(&write) {
+                // Without the writes that were current for the adder, this device may lack the one that replaced it.
+                if self.has_all_dots(id, &add.placement.current_state)? {
+                    writes.push(write.clone());
+                    break;
+                }
+            }
+        }
+        Ok(writes)
+    }
+
+    fn has_all_dots(&mut self, id: ConversationId, dots: &VersionVector) -> Result<bool, StoreError> {
+        for (stream, counters) in dots.iter() {
+            if !subtract(counters, &self.load_stream(id, stream)?.known).is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether a member may lack a current write without a gap. It scans only after a change that can cause that.
     pub(super) fn has_unrevealed_state(&mut self, id: ConversationId) -> Result<bool, StoreError> {
-        if self.load_conversation(id)?.state.may_have_unrevealed_state && self.list_unrevealed_state(id)?.is_empty() {
+        if self.load_conversation(id)?.state.may_have_unrevealed_state
+            && self.list_unrevealed_state(id)?.is_empty()
+            && self.list_omitted_current_writes(id)?.is_empty()
+        {
             self.edit_conversation(id)?.may_have_unrevealed_state = false;
             self.flush()?;
         }

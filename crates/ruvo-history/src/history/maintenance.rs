@@ -14,10 +14,12 @@ impl History<'_> {
     /// Returns the draft that this device must create in a conversation, after it has applied its mailbox. `has_gap`
     /// tells whether it may lack operations that its history does not show.
     ///
+    /// - An account gives up a promotion that raced with the end of its membership.
     /// - An admin confirms removals that their authors have not confirmed, and the leaving of other admins.
     /// - An admin names concurrent membership operations, one of which omits a member.
     /// - An admin names a member's leaving, which the relay withholds from the accounts that block that member.
     /// - An admin names a write of state that raced with an add, because its author may never connect again.
+    /// - An admin repeats a write that an add omits, and that a removal has made current.
     /// - A member, even a former one, follows its conversation state or its leaving with a no-op if that omits a member that was added concurrently.
     pub fn plan_maintenance(
         &mut self,
@@ -31,7 +33,10 @@ impl History<'_> {
         }
         // With either kind of gap the cutoff stays incomplete, and the same confirmation would be due again.
         let has_gap = has_gap || self.get_conversation(conversation_id)?.has_gap;
-        let mut removals = membership.list_confirmations(self.local_device.address, relay_time_ms, has_gap);
+        let mut removals = match membership.plan_resignation(account_id) {
+            Some(resignation) => vec![resignation],
+            None => membership.list_confirmations(self.local_device.address, relay_time_ms, has_gap),
+        };
         // A pending confirmation has no effect yet.
         if !removals.is_empty() && self.has_pending_confirmation(conversation_id)? {
             removals.clear();

@@ -52,7 +52,9 @@ impl History<'_> {
 
     /// Whether [`Self::update_pending_operations`] has work to do.
     pub fn must_update_pending_operations(&mut self, conversation_id: ConversationId) -> Result<bool, HistoryError> {
-        Ok(conversation_id.is_group() && self.load_conversation(conversation_id)?.state.must_update_pending)
+        Ok(conversation_id.is_group()
+            && (self.load_conversation(conversation_id)?.state.must_update_pending
+                || self.is_next_add_too_large(conversation_id)?))
     }
 
     /// Replaces the pending operation `handle` with a no-op, which must still be uploaded.
@@ -195,6 +197,7 @@ impl History<'_> {
         if header.payload.content_hash.is_some() {
             check_limit("recipient_count", self.compute_recipients(&header.payload)?.len(), MAX_MEMBER_COUNT)?;
         }
+        self.check_omitted_state(header)?;
         if header.encoded.len() <= PLACEMENT_BYTES || header.is_published() {
             return Ok(());
         }

@@ -1,6 +1,7 @@
 //! Computes the placement of an own operation: its dot and previous counters at creation, and the rest when it is sealed.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -10,10 +11,11 @@ use ruvo_protocol::AccountId;
 use super::History;
 use super::state::decode_state;
 use crate::codec::{decode_account_counters, decode_ids, encode_accounts};
+use crate::error::check_limit;
 use crate::membership::Authority;
 use crate::{
     Action, ConversationId, Dot, Header, HistoryError, Lane, MAX_OPERATION_BYTES, OperationHandle, Payload, Placement,
-    Position, Record, Removal, StoreError, VersionVector, compute_short_hash, wire,
+    Position, Record, Removal, StoreError, Stream, VersionVector, compute_short_hash, wire,
 };
 
 /// How far other timestamps can push a new one beyond the relay's time: 100 years. Without a limit, a forged timestamp
@@ -94,18 +96,22 @@ impl History<'_> {
                 placement.time_ms = relay_time_ms;
             }
         }
-        let max_dot_count =
-            (MAX_OPERATION_BYTES - FIXED_BYTES).saturating_sub(header.encoded_payload.len()) / MAX_DOT_BYTES;
+        let max_bytes = count_free_bytes(header);
+        let max_dot_count = max_bytes / MAX_DOT_BYTES;
         if *action == Action::NoOp && header.payload.is_membership_operation() {
-            placement.current_state = truncate_dots(&self.list_unrevealed_state(conversation_id)?, max_dot_count);
+            placement.current_state = truncate_dots(&self.list_unrevealed_state(conversation_id)?, max_bytes);
         }
         let Action::ChangeMembers { add_members, .. } = action else { return Ok(placement) };
         if !add_members.is_empty() {
             let state = self.classify_state(conversation_id)?;
-            placement.omitted = truncate_dots(&state.overwritten_dots, max_dot_count);
-            let current_writes =
-                state.current_writes.iter().take(max_dot_count - placement.omitted.list_ranges().count());
-            current_writes.for_each(|write| placement.current_state.insert_dot(write.dot()));
+            // Only a reissue can exceed the limit, and it keeps the list of its first copy.
+            if count_dot_bytes(&state.overwritten_dots) <= max_bytes {
+                placement.omitted = state.overwritten_dots;
+            }
+            let mut current_dots = VersionVector::default();
+            state.current_writes.iter().for_each(|write| current_dots.insert_dot(write.dot()));
+            placement.current_state =
+                truncate_dots(&current_dots, max_bytes.saturating_sub(count_dot_bytes(&placement.omitted)));
         } else if !header.is_published() {
             placement.cutoff.clear();
             let membership = self.load_membership(conversation_id)?;
@@ -120,6 +126,39 @@ impl History<'_> {
             placement.cutoff.truncate(max_dot_count);
         }
         Ok(placement)
+    }
+
+    /// Fails if `header` is an add that cannot list all overwritten state, which its accounts would then get.
+    pub(super) fn check_omitted_state(&mut self, header: &Header) -> Result<(), HistoryError> {
+        let is_add =
+            matches!(&header.payload.action, Action::ChangeMembers { add_members, .. } if !add_members.is_empty());
+        if !is_add || header.is_published() {
+            return Ok(());
+        }
+        let dots = self.classify_state(header.payload.conversation_id)?.overwritten_dots;
+        check_limit("overwritten_state_bytes", count_dot_bytes(&dots), count_free_bytes(header))
+    }
+
+    /// Whether the operation of the group `id` that is sealed next fails [`Self::check_omitted_state`].
+    pub(super) fn is_next_add_too_large(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
+        let Some(next) = self.find_first_pending(id, Lane::Control)? else { return Ok(false) };
+        if self.find_first_pending(id, Lane::Message)?.is_some_and(|message| message.handle < next.handle) {
+            return Ok(false);
+        }
+        match self.check_omitted_state(&next.header) {
+            Err(HistoryError::LimitExceeded { .. }) => Ok(true),
+            result => result.map(|()| false),
+        }
+    }
+
+    fn find_first_pending(&mut self, id: ConversationId, lane: Lane) -> Result<Option<Record>, StoreError> {
+        let stream = self.local_stream(lane);
+        let state = self.load_stream(id, stream)?;
+        let counter = state.last_known_counter() + 1;
+        if counter > state.last_issued_counter {
+            return Ok(None);
+        }
+        Ok(self.store.list_by_dot(id, stream, counter..=counter, OperationHandle::default(), 1)?.pop())
     }
 
     /// Like [`Self::compute_recipients`], but an operation has none if damage has removed a part of its view. It is then
@@ -224,9 +263,31 @@ impl History<'_> {
     }
 }
 
-/// Returns the first `max_range_count` ranges of `dots`.
-fn truncate_dots(dots: &VersionVector, max_range_count: usize) -> VersionVector {
+/// Returns the bytes that the operation `header` can spend on dots.
+fn count_free_bytes(header: &Header) -> usize {
+    (MAX_OPERATION_BYTES - FIXED_BYTES).saturating_sub(header.encoded_payload.len())
+}
+
+/// Returns the ranges of `dots`, each with the most that it and the preceding ones add to an operation.
+fn list_range_sizes(dots: &VersionVector) -> impl Iterator<Item = (Stream, RangeInclusive<u64>, usize)> {
+    dots.list_ranges().scan((None, 0), |(last_stream, total_bytes), (stream, range)| {
+        *total_bytes += match last_stream.replace(stream) == Some(stream) {
+            true => 2 * prost::encoding::encoded_len_varint(*range.end()),
+            false => MAX_DOT_BYTES,
+        };
+        Some((stream, range, *total_bytes))
+    })
+}
+
+fn count_dot_bytes(dots: &VersionVector) -> usize {
+    list_range_sizes(dots).last().map_or(0, |(.., total_bytes)| total_bytes)
+}
+
+/// Returns the first ranges of `dots` that fit in `max_bytes`.
+fn truncate_dots(dots: &VersionVector, max_bytes: usize) -> VersionVector {
     let mut truncated = VersionVector::default();
-    dots.list_ranges().take(max_range_count).for_each(|(stream, range)| truncated.insert(stream, [range].into()));
+    for (stream, range, _) in list_range_sizes(dots).take_while(|&(.., total_bytes)| total_bytes <= max_bytes) {
+        truncated.insert(stream, [range].into());
+    }
     truncated
 }

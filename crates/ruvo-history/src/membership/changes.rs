@@ -109,6 +109,9 @@ impl Author<'_> {
         new_ids.retain(|&account_id| !self.membership.has_role(account_id, role));
         check_limit("member_count", self.membership.members().len() + new_ids.len(), MAX_MEMBER_COUNT)?;
         // A promotion that was concurrent with the account's removal must not take effect now.
+        if let Some(&account_id) = new_ids.iter().find(|&&id| self.membership.would_become_admin(id, self.account_id)) {
+            return Err(HistoryError::SeniorAdmin { conversation_id: self.conversation_id, account_id });
+        }
         let removals = self.build_removals(&[Role::Admin], &new_ids);
         Ok(Some(Action::ChangeMembers {
             add_members: account_ids,

@@ -8,7 +8,7 @@ use ruvo_history::{Action, Conflict, Header, Lane, MembershipId, OperationError,
 use super::*;
 
 /// Returns `operation` with changes, signed by its author.
-fn alter(operation: &Operation, change: impl FnOnce(&mut Payload, &mut Placement)) -> Operation {
+pub fn alter(operation: &Operation, change: impl FnOnce(&mut Payload, &mut Placement)) -> Operation {
     let (mut payload, mut placement) = (operation.header.payload.clone(), operation.header.placement.clone());
     change(&mut payload, &mut placement);
     let content = operation.content.clone().filter(|_| payload.content_hash.is_some());

@@ -11,6 +11,7 @@ mod outbox;
 mod pruning;
 mod removals;
 mod repeated_grants;
+mod resignations;
 mod restores;
 mod scenarios;
 mod state;

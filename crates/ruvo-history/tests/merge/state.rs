@@ -1,7 +1,7 @@
 //! Conversation state for new members and after a restore, and the order of operations after a wrong clock.
 
 use bytes::Bytes;
-use ruvo_history::{Action, StateScope};
+use ruvo_history::{Action, HistoryError, StateScope};
 
 use super::*;
 
@@ -94,6 +94,72 @@ fn any_admin_reveals_state_that_raced_with_an_add_if_its_author_never_returns() 
         adder.receive(write.iter().chain(&no_ops));
         assert_eq!(run_maintenance(&mut adder, id, 30), []);
     }
+}
+
+#[test]
+fn add_omits_thousands_of_overwritten_values() {
+    let ([mut admin, mut added], id) = create_group(1);
+    // Each overwritten write is a range of its own.
+    for (index, value) in (0..2_500).flat_map(|index| [(index, "overwritten"), (index, "current")]) {
+        let change = Change::SetState { scope: StateScope::Conversation, key: index.to_string(), value: value.into() };
+        admin.publish(id, change, 10);
+    }
+    admin.publish(id, Change::AddMembers(derive_account_ids([1])), 20);
+    added.sync_from(&mut admin);
+    assert_eq!(list_stored_values(&mut added, id), ["current"; 2_500]);
+    assert!(!get_summary(&mut added, id).has_gap);
+}
+
+#[test]
+fn add_fails_if_it_cannot_list_the_overwritten_state() {
+    let ([mut admin], id) = create_group(1);
+    let mut writer = link_device(&admin, 0);
+    let write = writer.publish(id, build_title("overwritten"), 10).remove(0);
+    // The accounts take 90 kB of the add, and each stream up to 60 bytes.
+    let add = Change::AddMembers(derive_account_ids(1..5_000));
+    let add_handle = create_pending(&mut admin, id, add.clone());
+    let copy_write = |incarnation| forgery::alter(&write, |_, placement| placement.incarnation = incarnation);
+    let mut writes: Vec<_> = (1..1_000).map(copy_write).collect();
+    writes.extend(writer.publish(id, build_title("current"), 20));
+    admin.receive(&writes);
+
+    let is_too_large = |error| matches!(error, HistoryError::LimitExceeded { name: "overwritten_state_bytes", .. });
+    let (handle, error) = admin.open_history().update_pending_operations(id).unwrap().remove(0);
+    assert!(handle == add_handle && is_too_large(error));
+    assert_eq!(list_members(&mut admin, id), [0]);
+    assert!(is_too_large(admin.create(Draft::Change { conversation_id: id, change: add }, 20).unwrap_err()));
+}
+
+#[test]
+fn member_gets_the_omitted_value_that_a_removal_makes_current_again() {
+    for is_written_again in [false, true] {
+        let ([mut remover, mut writer, mut member, mut added], id) = create_group(3);
+        let mut adder = link_device(&remover, 0);
+        deliver(&remover.publish(id, build_title("original"), 10), [&mut adder, &mut writer, &mut member]);
+        let removal = remover.publish(id, Change::RemoveMembers(vec![writer.account_id()]), 20);
+        adder.receive(&writer.publish(id, build_title("voided"), 30));
+        member.receive(&adder.publish(id, Change::AddMembers(derive_account_ids([3])), 40));
+        added.sync_from(&mut adder);
+        assert_eq!(get_title(&mut added, id), "voided");
+
+        deliver(&removal, [&mut adder, &mut added]);
+        if is_written_again {
+            added.receive(&member.publish(id, build_title("later"), 50));
+        }
+        added.receive(&run_maintenance(&mut adder, id, 60));
+        assert_eq!(get_title(&mut added, id), if is_written_again { "later" } else { "original" });
+    }
+}
+
+#[test]
+fn admin_that_lacks_the_current_write_does_not_repeat_an_omitted_one() {
+    let ([mut adder, mut writer, mut member], id) = create_group(3);
+    let mut other_device = link_device(&adder, 0);
+    deliver(&writer.publish(id, build_title("overwritten"), 10), [&mut adder, &mut other_device]);
+    adder.receive(&member.publish(id, build_title("current"), 20));
+    other_device.receive(&adder.publish(id, Change::RemoveMembers(vec![writer.account_id()]), 30));
+    other_device.receive(&adder.publish(id, Change::AddMembers(derive_account_ids([3])), 40));
+    assert!(!run_maintenance(&mut other_device, id, 50).iter().any(|it| it.header.payload.writes_group_state()));
 }
 
 #[test]
