@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, mpsc};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
-use ruvo_controller::{ClusterMap, MapDelta, NodeInfo};
+use ruvo_controller::ClusterMap;
 use ruvo_node::{ShardStatus, TraceEntry};
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, Now, ShardId, TokenError};
@@ -24,9 +24,6 @@ use crate::status::query_nodes;
 /// The answer of each node that was asked, in order of node ID.
 pub type NodeResults<T> = Vec<(NodeId, std::result::Result<T, AdminError>)>;
 
-/// The nodes that are asked for the map, besides the controller's.
-const MAP_SOURCE_COUNT: usize = 5;
-const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 /// A deposed leader steps down within two checks of its quorum, a second each. The rest is for a slow machine.
 const LEADER_CONFLICT_TIMEOUT: Duration = Duration::from_secs(5);
 const LEADER_CONFLICT_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,8 +33,8 @@ pub struct Administrator {
     config: AdminConfig,
     pub(crate) client: AdminClient,
     pub(crate) cluster_map_path: PathBuf,
-    /// The newest map so far: at first the file's.
-    cluster_map: Mutex<ClusterMap>,
+    /// The newest map so far: at first the file's. It names the nodes to ask, and proves nothing about the cluster.
+    pub(crate) cluster_map: Mutex<ClusterMap>,
 }
 
 impl Administrator {
@@ -50,52 +47,24 @@ impl Administrator {
         Ok(Self { client, config, cluster_map_path, cluster_map: Mutex::new(cluster_map) })
     }
 
-    /// Returns the newest map that a few nodes have. If that changes whom to ask, it asks those too.
-    pub fn fetch_current_map(&self) -> Result<ClusterMap> {
-        let mut asked_nodes = Vec::new();
-        loop {
-            let mut cluster_map = self.get_known_map();
-            let is_source = |(index, node): &(usize, &NodeInfo)| {
-                (*index < MAP_SOURCE_COUNT || cluster_map.controller.has_node(node.node_id))
-                    && !asked_nodes.contains(&node.node_id)
-            };
-            let sources: Vec<AdminNode> =
-                cluster_map.list_members().enumerate().filter(is_source).map(|(_, node)| node.into()).collect();
-            let is_first_round = asked_nodes.is_empty();
-            asked_nodes.extend(sources.iter().map(|node| node.node_id));
-            let mut deltas = match self.fetch_deltas(sources, cluster_map.version, is_first_round) {
-                Err(error) if is_first_round => return Err(ClusterError::Unreachable(error)),
-                result => result.unwrap_or_default(),
-            };
-            // A map that can refute a recovery goes before the map from that recovery.
-            deltas.sort_by_key(|delta| delta.recoveries.len());
-            let apply_delta = |delta: &MapDelta| {
-                cluster_map.find_stale_recovery(&delta.recoveries).is_none() && cluster_map.apply_delta(delta.clone())
-            };
-            if deltas.into_iter().filter(apply_delta).count() == 0 {
-                return Ok(cluster_map);
-            }
-            *self.cluster_map.lock().expect("no holder of the lock panics") = cluster_map;
-        }
-    }
-
-    /// Like [`Self::fetch_current_map`], but returns the last known map if no node answers.
-    pub fn fetch_cluster_map(&self) -> ClusterMap {
-        self.fetch_current_map().unwrap_or_else(|_| self.get_known_map())
-    }
-
     /// Asks every node for its state.
     pub fn list_statuses(&self) -> NodeResults<RelayStatus> {
         self.poll_all_nodes(select_nodes(&self.fetch_cluster_map(), |_| true), AdminClient::get_status)
     }
 
-    /// Asks the nodes that share a shard with `node_ids` for their state, or all nodes if that is `None`.
+    /// Asks `node_ids`, the nodes that share a shard with them and the controller's for their state, or all nodes if that
+    /// is `None`.
     pub fn survey_cluster(&self, node_ids: Option<&BTreeSet<NodeId>>) -> Result<ClusterSurvey> {
-        let cluster_map = self.fetch_cluster_map();
+        let cluster_map =
+            self.fetch_map_from(node_ids.unwrap_or(&BTreeSet::new())).unwrap_or_else(|_| self.get_known_map());
         check_members(&cluster_map, node_ids.into_iter().flatten())?;
-        let neighbor_ids = node_ids.map(|node_ids| list_neighbors(&cluster_map, node_ids));
-        let nodes =
-            select_nodes(&cluster_map, |node_id| neighbor_ids.as_ref().is_none_or(|ids| ids.contains(&node_id)));
+        let neighbor_ids = node_ids.map(|node_ids| &list_neighbors(&cluster_map, node_ids) | node_ids);
+        let nodes = select_nodes(&cluster_map, |node_id| {
+            neighbor_ids.as_ref().is_none_or(|ids| ids.contains(&node_id)) || cluster_map.controller.has_node(node_id)
+        });
+        let known_map = self.get_known_map();
+        let known_ids = known_map.list_members().map(|node| node.node_id);
+        let unlisted_ids = known_ids.filter(|&node_id| cluster_map.find_node(node_id).is_none()).collect();
         // Without the node's address, equal causes can be grouped.
         let describe_cause = |error| match error {
             AdminError::Connection { source, .. } => source.to_string(),
@@ -115,7 +84,7 @@ impl Administrator {
             leader_conflicts = &leader_conflicts & &list_leader_conflicts(statuses.values().flatten());
         }
         let time_s = Now::read_system_clocks().wall_time_ms / 1_000;
-        Ok(ClusterSurvey { cluster_map, statuses, leader_conflicts, time_s })
+        Ok(ClusterSurvey { cluster_map, statuses, leader_conflicts, unlisted_ids, time_s })
     }
 
     /// Asks every node to read its certificate files again.
@@ -199,35 +168,6 @@ impl Administrator {
     pub(crate) fn read_authority(&self) -> Result<CertificateAuthority> {
         let key_path = require_path(&self.config.ca_private_key, "ca_private_key")?;
         Ok(CertificateAuthority::from_credential(Credential::read(&self.config.tls.ca_certificate, key_path)?)?)
-    }
-
-    /// Asks `nodes` concurrently. Once there is an answer, or unless `needs_answer`, a silent node costs little time.
-    fn fetch_deltas(
-        &self,
-        nodes: Vec<AdminNode>,
-        version: u64,
-        needs_answer: bool,
-    ) -> std::result::Result<Vec<MapDelta>, AdminError> {
-        let (sender, receiver) = mpsc::channel();
-        for node in nodes {
-            let (client, sender) = (self.client.clone(), sender.clone());
-            std::thread::spawn(move || _ = sender.send(client.get_map_delta(&node, version)));
-        }
-        drop(sender);
-        let (mut deltas, mut last_error) = (Vec::new(), None);
-        let get_timeout =
-            |deltas: &[_]| if needs_answer && deltas.is_empty() { Duration::MAX } else { LATE_ANSWER_TIMEOUT };
-        while let Ok(result) = receiver.recv_timeout(get_timeout(&deltas)) {
-            match result {
-                Ok(delta) => deltas.push(delta),
-                Err(error) => last_error = Some(error),
-            }
-        }
-        last_error.filter(|_| deltas.is_empty()).map_or(Ok(deltas), Err)
-    }
-
-    pub(crate) fn get_known_map(&self) -> ClusterMap {
-        self.cluster_map.lock().expect("no holder of the lock panics").clone()
     }
 
     fn select_members(&self, node_ids: &[NodeId]) -> Result<Vec<AdminNode>> {

@@ -48,6 +48,13 @@ pub enum ClusterError {
     UnfinalizedUpgrade { feature_version: u32 },
     #[error("none of the nodes that were asked for the cluster map answered")]
     Unreachable(#[source] AdminError),
+    #[error(
+        "the nodes that answered have version {version} of the cluster map, which does not continue version \
+         {known_version} of cluster.toml, and no leader of the controller confirms it; see `ruvo admin status`"
+    )]
+    UnconfirmedMap { version: u64, known_version: u64 },
+    #[error("the controller has no reachable leader; it needs a majority of nodes {voters:?}")]
+    NoController { voters: Vec<u32> },
     #[error("shard {shard_id} was split during or after the backup; {remedy}")]
     SplitBackup { shard_id: ShardId, remedy: &'static str },
     #[error("shard {shard_id} has no reachable leader")]

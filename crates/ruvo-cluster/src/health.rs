@@ -8,7 +8,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use ruvo_controller::{ClusterMap, NodeInfo, ShardInfo};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, ShardInfo};
 use ruvo_node::{NodeStatus, RecoveryAdvisor};
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::RelayStatus;
@@ -19,12 +19,15 @@ use self::leaders::describe_leader_conflict;
 pub(crate) use self::leaders::list_leader_conflicts;
 pub use self::leaders::{LeaderConflict, Leadership};
 use self::recovery::describe_conflict;
+use crate::polling::select_leader;
 
 /// A replica that is further behind its leader would delay commits if they needed it. The statuses are not
 /// simultaneous, so this exceeds what a busy shard commits in a few seconds.
 const MAX_LAG_ENTRY_COUNT: u64 = 5_000;
 /// A certificate that expires within this time is a problem.
 const CERTIFICATE_WARNING_S: u64 = 14 * 24 * 3_600;
+const UNLISTED_NODE_ADVICE: &str = "only in cluster.toml, which is from another history than the running nodes. Start \
+    them if they have data. Otherwise replace that file with the output of `ruvo admin get-map`";
 
 /// The map of a cluster, and what each node answered.
 pub struct ClusterSurvey {
@@ -34,6 +37,8 @@ pub struct ClusterSurvey {
     pub statuses: BTreeMap<NodeId, Result<RelayStatus, String>>,
     /// The pairs of leaders of one range that have outlasted any election or split.
     pub leader_conflicts: BTreeSet<LeaderConflict>,
+    /// The members in the operator's `cluster.toml` that `cluster_map` lacks although it does not continue that file.
+    pub unlisted_ids: Vec<NodeId>,
     /// When the nodes were asked, in Unix seconds.
     pub time_s: u64,
 }
@@ -100,9 +105,10 @@ impl ClusterSurvey {
                 None => {}
             }
         }
-        let node_problems = group_problems(
-            nodes.iter().filter_map(|node| Some((node.node_id, self.describe_node_problem(node, &advisor)?))),
-        );
+        let member_problems =
+            nodes.iter().filter_map(|node| Some((node.node_id, self.describe_node_problem(node, &advisor)?)));
+        let unlisted_problems = self.unlisted_ids.iter().map(|&node_id| (node_id, UNLISTED_NODE_ADVICE.to_owned()));
+        let node_problems = group_problems(member_problems.chain(unlisted_problems));
         let controller_problem = self.describe_outage(&self.cluster_map.controller, &advisor);
         let critical_problems = group_problems(self.describe_leader_conflicts());
         let state = if !critical_problems.is_empty() || statuses.iter().any(|status| status.has_history_conflict()) {
@@ -150,7 +156,25 @@ impl ClusterSurvey {
             Some((shard.shard_id, description))
         };
         let blockers = self.list_existing_shards().chain([&self.cluster_map.controller]).filter_map(describe_blocker);
-        group_problems(self.describe_leader_conflicts().chain(blockers))
+        let uncertainty = self.describe_unknown_replicas(stopped_ids).map(|text| (CONTROLLER_SHARD_ID, text));
+        group_problems(self.describe_leader_conflicts().chain(blockers).chain(uncertainty))
+    }
+
+    /// Describes why the map may lack replicas of `node_ids`, unless those nodes or the controller's leader confirm it.
+    fn describe_unknown_replicas(&self, node_ids: &BTreeSet<NodeId>) -> Option<String> {
+        let has_current_map =
+            |node_id| self.find_status(node_id).is_some_and(|it| it.node.map_version <= self.cluster_map.version);
+        let controller = &self.cluster_map.controller;
+        let statuses = controller.list_nodes().filter_map(|node_id| Some((node_id, self.find_status(node_id)?)));
+        if select_leader(CONTROLLER_SHARD_ID, statuses).is_some_and(|(leader_id, _)| has_current_map(leader_id)) {
+            return None;
+        }
+        let node_id = node_ids.iter().find(|&&node_id| !has_current_map(node_id))?;
+        let cause = match self.statuses.get(node_id) {
+            Some(Err(cause)) => cause,
+            _ => "its map has changed",
+        };
+        Some(format!("no leader confirms which replicas node {node_id} has, and neither does that node: {cause}"))
     }
 
     fn describe_leader_conflicts(&self) -> impl Iterator<Item = (ShardId, String)> {

@@ -21,6 +21,7 @@ mod files;
 mod health;
 mod local_cluster;
 mod local_node;
+mod maps;
 mod membership;
 mod other_version;
 mod partition;

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use ruvo_controller::{ClusterMap, Command, NodeInfo, NodeState, Policy};
 use ruvo_protocol::{FEATURE_VERSION, NodeId, ShardId};
 use ruvo_relay::admin::{AdminError, AdminNode};
+use ruvo_relay::format_error_chain;
 
 use crate::administrator::Administrator;
 use crate::error::{ClusterError, Result};
@@ -24,7 +25,7 @@ impl Administrator {
     /// Start each node without `--bootstrap`. The controller then moves replicas to it.
     pub fn add_nodes(&self, nodes: &[NodeSpec]) -> Result<Vec<NodeId>> {
         let authority = self.read_authority()?;
-        let mut cluster_map = self.fetch_cluster_map();
+        let mut cluster_map = self.wait_for_controller()?;
         let mut next_id = cluster_map.nodes.last().map_or(0, |node| node.node_id.0 + 1);
         let mut described_nodes: Vec<NodeInfo> = Vec::new();
         for node in nodes {
@@ -74,7 +75,7 @@ impl Administrator {
         timeout: Duration,
         report_progress: impl FnMut(usize),
     ) -> Result<()> {
-        let cluster_map = self.fetch_cluster_map();
+        let cluster_map = self.wait_for_controller()?;
         let is_removed =
             |node_id: &NodeId| cluster_map.find_node(*node_id).is_some() && !cluster_map.has_member(*node_id);
         let node_ids: Vec<NodeId> = node_ids.iter().copied().filter(|node_id| !is_removed(node_id)).collect();
@@ -86,7 +87,7 @@ impl Administrator {
 
     /// Halves the range of `shard_id`, waits for the split, and returns the ID of the shard with the upper half.
     pub fn split_shard(&self, shard_id: ShardId, timeout: Duration) -> Result<ShardId> {
-        let cluster_map = self.fetch_cluster_map();
+        let cluster_map = self.wait_for_controller()?;
         let shard = cluster_map.shards.iter().find(|shard| shard.shard_id == shard_id);
         let last_hash = cluster_map.find_range(shard.ok_or(ClusterError::UnknownShard { shard_id })?.first_hash).last;
         self.run_command(&Command::SplitShard { shard_id, last_hash })?;
@@ -120,6 +121,11 @@ impl Administrator {
         self.run_command(&Command::SetPolicy { policy }).map(drop)
     }
 
+    /// Returns the committed map, once the controller has a leader.
+    pub fn wait_for_controller(&self) -> Result<ClusterMap> {
+        self.wait_for_map("the controller did not confirm the cluster map", COMMAND_TIMEOUT, |_| Ok(None))
+    }
+
     /// Sends `command` to the controller's leader until a committed map shows its result, and returns that map.
     fn run_command(&self, command: &Command) -> Result<ClusterMap> {
         self.wait_for_map("the controller did not commit the change", COMMAND_TIMEOUT, |cluster_map| {
@@ -137,7 +143,7 @@ impl Administrator {
         })
     }
 
-    /// Calls `find_obstacle` with the current map until it returns `None`, and returns that map.
+    /// Calls `find_obstacle` with the committed map until it returns `None`, and returns that map.
     fn wait_for_map(
         &self,
         expectation: &'static str,
@@ -146,15 +152,18 @@ impl Administrator {
     ) -> Result<ClusterMap> {
         let started_at = Instant::now();
         loop {
-            let cluster_map = self.fetch_cluster_map();
-            match find_obstacle(&cluster_map)? {
-                None => return Ok(cluster_map),
-                Some(state) if started_at.elapsed() >= timeout => {
-                    return Err(ClusterError::Timeout { expectation, timeout, state });
-                }
-                // A long wait polls less often.
-                Some(_) => std::thread::sleep((started_at.elapsed() / 10).clamp(POLL_INTERVAL, 20 * POLL_INTERVAL)),
+            let state = match self.fetch_committed_map() {
+                Ok(cluster_map) => match find_obstacle(&cluster_map)? {
+                    None => return Ok(cluster_map),
+                    Some(state) => state,
+                },
+                Err(error) => format_error_chain(&error),
+            };
+            if started_at.elapsed() >= timeout {
+                return Err(ClusterError::Timeout { expectation, timeout, state });
             }
+            // A long wait polls less often.
+            std::thread::sleep((started_at.elapsed() / 10).clamp(POLL_INTERVAL, 20 * POLL_INTERVAL));
         }
     }
 }

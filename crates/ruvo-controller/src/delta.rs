@@ -35,6 +35,9 @@ pub struct MapDelta {
     pub nodes: Vec<NodeInfo>,
     /// The changed shards, and the controller if it changed.
     pub groups: Vec<ShardInfo>,
+    /// Whether it also has the rows that have not changed since bootstrap. Only an operator gets those.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_initial_rows: bool,
 }
 
 impl ClusterMap {
@@ -59,7 +62,18 @@ impl ClusterMap {
             policy: self.policy.clone(),
             nodes: self.nodes.iter().filter(is_included).cloned().collect(),
             groups,
+            has_initial_rows: false,
         }
+    }
+
+    /// Like [`Self::build_delta`], but with `base_version` 0 it has every row, since an operator may lack the first map.
+    pub fn build_operator_delta(&self, base_version: u64) -> MapDelta {
+        let delta = self.build_delta(base_version);
+        if base_version > 0 {
+            return delta;
+        }
+        let groups = self.list_groups().cloned().collect();
+        MapDelta { nodes: self.nodes.clone(), groups, has_initial_rows: true, ..delta }
     }
 
     /// Applies what is newer in `delta`, unless the map lacks its base or is from another bootstrap. Returns whether the

@@ -7,6 +7,7 @@
 //! 2. The leader's [`Controller`] turns reports and operators' commands into a [`MapDelta`], which its Raft group commits.
 //! 3. [`MapGossip`] carries committed deltas to every node.
 
+mod answers;
 mod cluster_map;
 mod command;
 mod controller;

@@ -6,7 +6,7 @@
 use ruvo_protocol::{NodeId, extract_generation};
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterMap;
+use crate::{ClusterMap, MapDelta};
 
 /// The start of an epoch of the controller, or one leader's confirmation of the epochs of shards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,11 @@ impl ClusterMap {
     pub fn find_recoveries_through(&self, recovery_id: u64) -> Option<&[ControllerRecovery]> {
         let index = self.recoveries.iter().rposition(|recovery| recovery.recovery_id == recovery_id)?;
         Some(&self.recoveries[..=index])
+    }
+
+    /// Whether `delta` is from another bootstrap than this map, or from a stale recovery of the controller.
+    pub fn is_other_history(&self, delta: &MapDelta) -> bool {
+        self.is_from_other_bootstrap(delta) || self.find_stale_recovery(&delta.recoveries).is_some()
     }
 
     /// Describes a recovery from this map, by a controller with `members`.

@@ -9,8 +9,7 @@ use ruvo_storage::{DamagedDisk, Storage};
 
 use crate::config::NodeConfig;
 use crate::control::{
-    MAP_KEY, build_configuration, decode_stored_delta, is_orphan, is_other_history, set_map_confirmed,
-    write_restored_map,
+    MAP_KEY, build_configuration, decode_stored_delta, is_orphan, set_map_confirmed, write_restored_map,
 };
 use crate::error::NodeError;
 
@@ -34,7 +33,7 @@ pub fn salvage_disk(
     let source_delta = source_delta.transpose()?;
     // A disk that `discard-history` has quarantined may have the only copy of a shard. Its map no longer applies, and
     // its controller or a shard that other nodes have would bring the conflict back.
-    let is_discarded = source_delta.as_ref().is_some_and(|delta| is_other_history(&cluster_map, delta));
+    let is_discarded = source_delta.as_ref().is_some_and(|delta| cluster_map.is_other_history(delta));
     if let Some(delta) = source_delta.filter(|_| !is_discarded) {
         cluster_map.apply_delta(delta);
     }

@@ -181,7 +181,7 @@ impl EventLoop {
             // The connection's thread has read the files.
             AdminRequest::ReloadCertificates => serde_json::to_value(&*self.certificate.load()),
             AdminRequest::GetMapDelta { base_version } => {
-                serde_json::to_value(self.node.cluster_map().build_delta(base_version))
+                serde_json::to_value(self.node.cluster_map().build_operator_delta(base_version))
             }
             AdminRequest::ChangeCluster { ref command } => {
                 Ok(self.node.change_cluster(command, now).map_err(|error| error.to_string())?.into())

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_node::{BootstrapConflict, NodeStatus, ShardStatus};
 use ruvo_protocol::ClusterId;
 use ruvo_relay::admin::{CertificateStatus, DiskStall};
@@ -31,6 +30,7 @@ fn build_survey(node_count: u32) -> ClusterSurvey {
         cluster_map,
         statuses: statuses.into_iter().map(|(id, status)| (id, Ok(status))).collect(),
         leader_conflicts: BTreeSet::new(),
+        unlisted_ids: Vec::new(),
         time_s: 0,
     }
 }

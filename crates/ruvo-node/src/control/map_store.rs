@@ -38,7 +38,7 @@ impl MapStore {
     pub fn open(store: Arc<dyn Store>, cluster_map: &mut ClusterMap, now: Instant) -> Result<Self, NodeError> {
         let delta = store.get(MAP_KEY)?.map(|value| decode_stored_delta(&value)).transpose()?;
         let stored_version = delta.as_ref().map_or(0, |delta| delta.version);
-        if delta.as_ref().is_some_and(|delta| is_other_history(cluster_map, delta)) {
+        if delta.as_ref().is_some_and(|delta| cluster_map.is_other_history(delta)) {
             return Err(NodeError::OtherBootstrap);
         }
         delta.map(|delta| cluster_map.apply_delta(delta));
@@ -107,11 +107,6 @@ impl ControlView<'_> {
             self.context.output.effects.push_back(Effect::RunJob(job.map(|()| JobResult(JobOutput::MapStored))));
         }
     }
-}
-
-/// Whether `delta` is from another bootstrap than `cluster_map`, or from a stale recovery of the controller.
-pub fn is_other_history(cluster_map: &ClusterMap, delta: &MapDelta) -> bool {
-    cluster_map.is_from_other_bootstrap(delta) || cluster_map.find_stale_recovery(&delta.recoveries).is_some()
 }
 
 /// Stores `delta`, which has all changes since bootstrap, as the map of a node whose `store` an operator has restored

@@ -157,7 +157,7 @@ fn set_policy(
     settings: Vec<(String, toml::Value)>,
     output: Output,
 ) -> Result<(), Failure> {
-    let mut table = toml::Table::try_from(administrator.fetch_current_map().map_err(convert_error)?.policy)?;
+    let mut table = toml::Table::try_from(administrator.wait_for_controller().map_err(convert_error)?.policy)?;
     table.extend(settings);
     let policy =
         table.clone().try_into().map_err(|error| Failure { code: "usage".to_owned(), error: anyhow!("{error}") })?;

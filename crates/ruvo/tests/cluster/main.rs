@@ -12,6 +12,7 @@ mod fixture;
 mod full_disk;
 mod membership;
 mod operations;
+mod operator_map;
 mod recovery;
 mod reinstallation;
 mod restarts;

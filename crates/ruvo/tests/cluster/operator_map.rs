@@ -1,0 +1,50 @@
+//! The operator's `cluster.toml` may be outdated or from an abandoned history, and never counts as the cluster's state.
+
+use std::time::Duration;
+
+use ruvo_cluster::Administrator;
+use ruvo_protocol::NodeId;
+
+use crate::fixture::{TIMEOUT, TestCluster, run_command, run_successfully, wait_until};
+
+#[test]
+fn commands_after_a_restore_describe_and_change_the_restored_cluster() {
+    let cluster = TestCluster::start();
+    let backup_path = cluster.directory().join("backup");
+    let backup_directory = backup_path.to_str().unwrap();
+    cluster.run_admin(&["backup", "--output", backup_directory]);
+    let backup_map = cluster.run_admin(&["get-map"]);
+    cluster.run_admin(&["split-shard", "1"]);
+    cluster.run_admin(&["set-retention", "14d"]);
+    cluster.nodes().iter().for_each(|node| node.wipe_disk().unwrap());
+    for node in cluster.nodes() {
+        let config_path = node.config_path();
+        let config_path = config_path.to_str().unwrap();
+        run_successfully(&["admin", "restore", "--backup", backup_directory, "--relay-config", config_path]);
+    }
+    cluster.start().unwrap();
+
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    let restored_map = cluster.run_admin(&["get-map"]);
+    assert_eq!(restored_map["shards"].as_array().unwrap().len(), backup_map["shards"].as_array().unwrap().len());
+    assert_eq!(restored_map["retention"], backup_map["retention"]);
+    cluster.run_admin(&["check-restart", "0", "--wait", "2m"]);
+    cluster.run_admin(&["set-retention", "14d"]);
+    let node_map_path = cluster.nodes()[0].config_path().with_file_name("cluster.toml");
+    std::fs::copy(node_map_path, cluster.directory().join("cluster.toml")).unwrap();
+    assert_eq!(cluster.run_admin(&["get-map"])["retention"], "14days");
+}
+
+#[test]
+fn commands_confirm_nothing_while_no_node_answers() {
+    let mut cluster = TestCluster::start();
+    cluster.add_nodes(1).unwrap();
+    let config_path = cluster.admin_config_path();
+    let check_restart = || run_command(&["admin", "--config", config_path.to_str().unwrap(), "check-restart", "3"]).0;
+    wait_until("check-restart to agree", || check_restart() == 0);
+    cluster.nodes().iter().for_each(|node| node.kill().unwrap());
+
+    assert_eq!(check_restart(), 1);
+    let administrator = Administrator::open(&config_path, TIMEOUT).unwrap();
+    assert!(administrator.wait_until_empty(&[NodeId(3)], Duration::ZERO, drop).is_err());
+}
