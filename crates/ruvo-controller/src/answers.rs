@@ -41,6 +41,10 @@ impl ClusterMap {
                 node.admin_address.clone_from(&listed.admin_address);
             }
         }
+        // A node may still be downgraded to version 0.1.0, which refuses a file with this key.
+        if !map.has_all_recoveries() {
+            map.recoveries.clear();
+        }
         Some(map)
     }
 

@@ -9,8 +9,8 @@ use crate::cluster_map::EPOCH_MASK;
 use crate::liveness::Liveness;
 use crate::report::{compute_report_period, is_overtaken};
 use crate::{
-    ClusterMap, Command, CommandError, ControllerMembers, MapDelta, Message, NodeInfo, NodeReport, Outbox, ShardReport,
-    planner, progress,
+    ClusterMap, Command, CommandError, ControllerMembers, ControllerRecovery, MapDelta, Message, NodeInfo, NodeReport,
+    Outbox, ShardReport, planner, progress,
 };
 
 /// The least time between two plans.
@@ -67,7 +67,8 @@ impl Controller {
                 .map
                 .list_groups()
                 .for_each(|group| delta.set_target(group, group.get_desired_replicas().clone()));
-            delta.recoveries.push(controller.map.describe_recovery(delta.controller_epoch, members));
+            let recovery = controller.map.describe_recovery(delta.controller_epoch, members);
+            delta.recoveries.push(ControllerRecovery { map_version: delta.version, ..recovery });
             controller.polled_version = 0;
         }
         (delta.controller_leader, delta.controller_term) = (Some(node_id), delta.version);
@@ -83,6 +84,10 @@ impl Controller {
             return;
         }
         self.report_sequences.insert(source, sequence);
+        if let Some(version) = report.overriding_map_version.filter(|&version| version >= self.map.version) {
+            tracing::warn!(%source, version, "raising the map's version above that of a shard with another retention");
+            self.apply_delta(MapDelta { version: version + 1, ..MapDelta::start(&self.map) });
+        }
         for mut shard in std::mem::take(&mut report.shards) {
             let known = self.shard_reports.get(&shard.shard_id);
             if known.is_none_or(|known| known.configuration.version <= shard.configuration.version) {

@@ -2,14 +2,17 @@
 //!
 //! A new epoch gives a map or a shard's configuration a version above all others, so versions cannot decide that. The
 //! controller records what it knew instead. A map refutes it by having a group that runs without the nodes of that recovery.
+//!
+//! Version 0.1.0 drops that record from the maps that it stores or passes on. So a map of feature version 1 may descend
+//! from a recovery that it lacks, unless its version is lower.
 
-use ruvo_protocol::{NodeId, extract_generation};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, extract_generation};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, MapDelta};
 
 /// The start of an epoch of the controller, or one leader's confirmation of the epochs of shards.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Eq, Serialize, Deserialize)]
 pub struct ControllerRecovery {
     /// The new [`ClusterMap::controller_epoch`], or a random number. It is not 0.
     pub recovery_id: u64,
@@ -19,6 +22,17 @@ pub struct ControllerRecovery {
     pub configuration_version: u64,
     /// The highest `node_id` in their map.
     pub last_node_id: NodeId,
+    /// The version of the first map with this recovery, or 0 if a node of an earlier release has dropped it.
+    #[serde(default)]
+    pub map_version: u64,
+}
+
+/// Copies of one record may differ in `map_version`.
+impl PartialEq for ControllerRecovery {
+    fn eq(&self, other: &Self) -> bool {
+        (self.recovery_id, &self.voters, self.configuration_version, self.last_node_id)
+            == (other.recovery_id, &other.voters, other.configuration_version, other.last_node_id)
+    }
 }
 
 /// From the committed configuration of the controller's Raft group.
@@ -61,15 +75,23 @@ impl ClusterMap {
         let configuration_version =
             move_version.max(row.configuration_version + u64::from(is_ahead_of_row || has_row_missed_move));
         let last_node_id = self.nodes.last().expect("a map has a node").node_id;
-        ControllerRecovery { recovery_id, voters, configuration_version, last_node_id }
+        ControllerRecovery { recovery_id, voters, configuration_version, last_node_id, map_version: self.version + 1 }
     }
 
-    /// Returns the first of another map's `recoveries` that this map lacks, if this map refutes it.
+    /// Whether the map lists every recovery from which it descends.
+    pub(crate) fn has_all_recoveries(&self) -> bool {
+        self.feature_version >= BRANCH_FEATURE_VERSION
+    }
+
+    /// Returns the first of another map's `recoveries` from which this map does not descend, if this map refutes it.
     pub fn find_stale_recovery<'a>(&self, recoveries: &'a [ControllerRecovery]) -> Option<&'a ControllerRecovery> {
         if self.recoveries.starts_with(recoveries) {
             return None;
         }
-        let recovery = recoveries.iter().find(|recovery| !self.recoveries.contains(recovery))?;
+        let is_no_ancestor = |recovery: &&ControllerRecovery| {
+            !self.recoveries.contains(recovery) && (self.has_all_recoveries() || self.version < recovery.map_version)
+        };
+        let recovery = recoveries.iter().find(is_no_ancestor)?;
         // If each map has a recovery that the other lacks, only the one from the later state is evidence.
         let rank_base = |it: &ControllerRecovery| (it.last_node_id, it.configuration_version);
         let own_recovery = self.recoveries.iter().find(|own_recovery| !recoveries.contains(own_recovery));

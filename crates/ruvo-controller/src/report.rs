@@ -27,6 +27,10 @@ pub struct NodeReport {
     /// The retention in its map. The longest one becomes the cluster's when the feature version rises from 1.
     #[serde(default, with = "humantime_serde")]
     pub retention: Duration,
+    /// The highest version of a map whose other retention a shard keeps, if the node's map does not outrank that. A shard
+    /// that was salvaged from a discarded history has a version of that history.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overriding_map_version: Option<u64>,
     /// The Raft groups that the node leads.
     pub shards: Vec<ShardReport>,
     /// The replication peers from which it has not heard for some seconds.
@@ -165,6 +169,7 @@ impl NodeReport {
     fn is_similar(&self, other: &Self) -> bool {
         (&self.silent_peers, self.is_disk_low) == (&other.silent_peers, other.is_disk_low)
             && self.withdrawal_reason == other.withdrawal_reason
+            && self.overriding_map_version == other.overriding_map_version
             && self.spare_disk_bytes.is_some() == other.spare_disk_bytes.is_some()
             && is_close(self.spare_disk_bytes.unwrap_or(0), other.spare_disk_bytes.unwrap_or(0), MIN_SPARE_BYTES)
             && self.shards.len() == other.shards.len()

@@ -81,7 +81,12 @@ impl<'a> RecoveryAdvisor<'a> {
         let statuses = BTreeMap::from_iter(statuses.into_iter().map(|status| (status.node_id, status)));
         let replicas = statuses.values().flat_map(|status| &status.shards);
         let leaders = replicas.filter(|it| it.replica.is_leader && it.replica.is_current && !it.is_unlisted);
-        let served_ranges = leaders.map(|leader| (leader.range.map(|range| range.first), leader.range)).collect();
+        // A node of version 0.1.0 reports no range, and without one a shard would pass for the controller.
+        let find_range = |leader: &ShardStatus| match leader.shard_id {
+            CONTROLLER_SHARD_ID => Some(None),
+            shard_id => leader.range.or_else(|| Some(map.find_group_range(map.find_group(shard_id)?))).map(Some),
+        };
+        let served_ranges = leaders.filter_map(find_range).map(|range| (range.map(|it| it.first), range)).collect();
         let mut conflicting_nodes = BTreeMap::<_, Vec<_>>::new();
         for status in statuses.values() {
             for shard in status.shards.iter().filter(|it| it.has_conflict()) {

@@ -163,7 +163,7 @@ impl Default for TransportOptions {
 impl RelayConfig {
     /// Opens the node's disk, unless it belongs to another node or to another cluster than `cluster_id`.
     pub fn open_storage(&self, cluster_id: ClusterId) -> Result<Storage, StorageError> {
-        let claim = ruvo_replication::build_disk_claim(cluster_id, self.node_id);
+        let claim = ruvo_node::build_disk_claim(cluster_id, self.node_id);
         Storage::open(&self.data_directory, &self.runtime_directory, &self.storage, claim)
     }
 

@@ -110,9 +110,16 @@ impl Configuration {
         self.target_version
     }
 
-    /// A lower bound of the version that made these nodes the voters. Unlike `version`, a recovery does not raise it.
+    /// The first known version with these voters, or 0 for those of the bootstrap. Unlike `version`, a recovery does not raise it.
     pub fn move_version(&self) -> u64 {
         self.move_version
+    }
+
+    /// Like [`Self::move_version`], but `version` if this is a configuration of the controller that version 0.1.0 has
+    /// written. That drops the field together with `entry_term`, so 0 does not prove that these are the first voters.
+    fn infer_move_version(&self) -> u64 {
+        let is_unknown = self.range.is_none() && !self.is_initial() && (self.move_version, self.entry_term) == (0, 0);
+        if is_unknown { self.version } else { self.move_version }
     }
 
     /// Whether former voters of the controller's group have started the epoch of `recovered`, without a majority of these
@@ -120,7 +127,7 @@ impl Configuration {
     pub fn refutes(&self, recovered: &Self) -> bool {
         self.range.is_none()
             && extract_generation(recovered.version) > extract_generation(self.version)
-            && recovered.move_version < self.move_version
+            && recovered.infer_move_version() < self.move_version
             && self.could_commit_alone(|node| !recovered.has_voter(node))
             && recovered.is_valid()
     }
@@ -238,14 +245,16 @@ impl Configuration {
 
     /// Returns the configuration after this one, to be modified.
     fn build_successor(&self) -> Self {
-        Self { version: self.version + 1, entry_index: 0, entry_term: 0, ..self.clone() }
+        let move_version = self.infer_move_version();
+        Self { version: self.version + 1, entry_index: 0, entry_term: 0, move_version, ..self.clone() }
     }
 
     /// Returns a successor with these members, and the range of the `logged` configuration, which describes the state.
     ///
     /// The `term` of a new generation puts the version above those of any lost history.
     pub(crate) fn build_recovered(&self, logged: &Self, term: u64) -> Self {
-        Self { version: term.max(self.version + 1), range: logged.range, splits: logged.splits.clone(), ..self.clone() }
+        let (version, move_version) = (term.max(self.version + 1), self.infer_move_version());
+        Self { version, move_version, range: logged.range, splits: logged.splits.clone(), ..self.clone() }
     }
 
     /// Like [`Self::build_recovered`], but its entry, at `position`, also repeats the splits that `logged` lacks.
@@ -327,7 +336,7 @@ impl Configuration {
     pub(crate) fn leave_joint(&self, is_completed: bool) -> Self {
         let voters = if is_completed { &self.next_voters } else { &self.voters }.clone();
         let successor = self.build_successor();
-        let move_version = if is_completed { successor.version } else { self.move_version };
+        let move_version = if is_completed { successor.version } else { successor.move_version };
         Self { voters, learners: Vec::new(), next_voters: Vec::new(), is_joint: false, move_version, ..successor }
     }
 
@@ -395,13 +404,31 @@ fn to_numbers(nodes: &[NodeId]) -> Vec<u32> {
 mod tests {
     use super::*;
 
+    fn move_to(next_voters: [u32; 3]) -> Configuration {
+        let first = Configuration::new(None, &[0, 1, 2].map(NodeId));
+        Configuration { next_voters: next_voters.into(), ..first }.leave_joint(true)
+    }
+
+    fn recover(configuration: &Configuration) -> Configuration {
+        let term = 1 << ruvo_protocol::GENERATION_SHIFT;
+        let mut recovered = configuration.build_recovered(configuration, term);
+        recovered.set_entry_position(LogPosition { term, index: 9 });
+        recovered
+    }
+
+    #[test]
+    fn earlier_voters_refute_no_recovery_whose_move_an_earlier_release_has_dropped() {
+        let drop_fields = |it: Configuration| Configuration { move_version: 0, entry_index: 0, entry_term: 0, ..it };
+        let earlier = move_to([3, 4, 2]);
+        let later = Configuration { next_voters: vec![5, 6, 2], ..earlier.clone() }.leave_joint(true);
+        assert!(!earlier.refutes(&recover(&drop_fields(later.clone()))));
+        assert!(!earlier.refutes(&drop_fields(recover(&later))));
+        assert!(later.refutes(&recover(&drop_fields(earlier))));
+    }
+
     #[test]
     fn moved_controller_refutes_only_a_recovery_without_its_majority() {
         let first = Configuration::new(None, &[0, 1, 2].map(NodeId));
-        let move_to = |next_voters: [u32; 3]| {
-            Configuration { next_voters: next_voters.into(), ..first.clone() }.leave_joint(true)
-        };
-        let recover = |it: &Configuration| it.build_recovered(it, 1 << ruvo_protocol::GENERATION_SHIFT);
         assert!(move_to([3, 4, 2]).refutes(&recover(&first)));
         assert!(!move_to([3, 1, 2]).refutes(&recover(&first)));
         assert!(!first.refutes(&recover(&move_to([3, 4, 5]))));

@@ -32,7 +32,7 @@ mod wal_writer;
 
 pub use backup::{BackupError, ShardBackup, restore_backup, restore_children, verify_backup, write_backup};
 pub use configuration::{Configuration, MAX_VOTER_COUNT};
-pub use disk_claim::build_disk_claim;
+pub use disk_claim::find_other_owner;
 pub use error::{ForceRecoveryError, OpenError, PeerMessageError, ProposeError, SplitError};
 pub use event::{Event, JobResult};
 pub use offline_split::StateSplit;

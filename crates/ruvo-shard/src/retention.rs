@@ -23,6 +23,13 @@ impl Shard {
         self.retention.has_clock().then_some(self.retention.clock_ms)
     }
 
+    /// Returns the version of the map whose retention the shard keeps, if it would ignore another `retention_ms` from `map_version`.
+    pub fn find_overriding_map_version(&self, retention_ms: u64, map_version: u64) -> Option<u64> {
+        let record = &self.retention;
+        (record.has_clock() && record.retention_ms != retention_ms && record.map_version >= map_version)
+            .then_some(record.map_version)
+    }
+
     /// Returns the first reading of the clock. It continues the Unix time of feature version 1, and is the least of the
     /// candidates, so that one of them being ahead expires nothing.
     pub fn compute_first_clock_ms(&self, wall_time_ms: u64) -> u64 {

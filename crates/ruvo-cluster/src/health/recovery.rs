@@ -42,11 +42,9 @@ impl ClusterSurvey {
                 format!("it split off from shard {parent_id}, whose recovery takes its range back")
             }
             RecoveryWait::NewerMap { awaited_id } => {
-                let is_upgraded = self.cluster_map.feature_version >= BRANCH_FEATURE_VERSION;
-                let upgrade_advice = if is_upgraded { "" } else { " upgrade it if it has version 0.1.0," };
                 format!(
                     "it is new or may have lost data, and waits for node {awaited_id}, which may have a newer map. Start \
-                     that node,{upgrade_advice} or run {command}"
+                     that node, or run {command}"
                 )
             }
             RecoveryWait::UnconfirmedMap if self.cluster_map.feature_version < BRANCH_FEATURE_VERSION => {

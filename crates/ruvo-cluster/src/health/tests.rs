@@ -398,3 +398,17 @@ fn no_recovery_is_advised_during_a_conflict_between_nodes() {
     assert_eq!(description, "waiting for an operator to resolve the conflict between the nodes");
     assert_eq!(health.controller_problem.as_ref(), Some(description));
 }
+
+#[test]
+fn shard_leader_without_a_range_is_not_taken_for_the_controllers() {
+    let mut survey = build_survey(3);
+    for node_id in 0..3 {
+        let node = &mut get_status(&mut survey, node_id).node;
+        node.shards.iter_mut().for_each(|shard| shard.range = None);
+        let controller = &mut node.shards.last_mut().unwrap().replica;
+        (controller.is_leader, controller.condition) = (false, ReplicaCondition::Lost);
+        controller.recovery_wait_reason = Some(ruvo_replication::RecoveryWaitReason::LostController);
+    }
+    let problem = survey.assess_health().controller_problem.unwrap();
+    assert!(problem.contains("recover-shard controller"), "{problem}");
+}

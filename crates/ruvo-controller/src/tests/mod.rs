@@ -4,6 +4,7 @@ mod eviction;
 mod gossip;
 mod planning;
 mod progress;
+mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};

@@ -238,7 +238,7 @@ impl Relay {
 }
 
 fn open_disk(disk: &SimulatedDisk, node_id: NodeId) -> Storage {
-    disk.open_as(ruvo_replication::build_disk_claim(CLUSTER_ID, node_id)).expect("an undamaged disk opens")
+    disk.open_as(ruvo_node::build_disk_claim(CLUSTER_ID, node_id)).expect("an undamaged disk opens")
 }
 
 /// The nodes' clocks are correct, whichever device is running.

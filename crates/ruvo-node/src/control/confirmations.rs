@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use rand::RngExt;
-use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, Message, Outbox, REPLICA_COUNT, ShardInfo};
-use ruvo_protocol::{NodeId, Now, ShardId, extract_generation};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, MapDelta, Message, Outbox, REPLICA_COUNT, ShardInfo};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, Now, ShardId, extract_generation};
 use ruvo_replication::{
     Confirmation, ConfirmationRequest, ForceRecoveryError, RecoveryPlan, RecoveryScope, RecoveryWaitReason,
     ReplicaCondition,
@@ -52,9 +52,25 @@ impl Confirmations {
     pub fn handle_answer(&mut self, source: NodeId, nonce: u64, version: u64) {
         let queries = [&mut self.read, &mut self.poll, &mut self.leader_poll];
         for query in queries.into_iter().flatten().filter(|query| query.nonce == nonce) {
-            query.answered_nodes.insert(source);
-            query.version = query.version.max(version);
+            query.record_answer(source, version);
         }
+    }
+
+    /// Counts the gossip of a node of version 0.1.0, which ignores `QueryVersion`, as its answer to the open polls.
+    /// Returns whether there is one.
+    pub fn handle_gossip(&mut self, source: NodeId, message: &Message, map: &ClusterMap) -> bool {
+        // Later releases omit these fields only with their present version, or with 0 to request the rows of a fork.
+        let (Message::Subscribe { version, checksum: None }
+        | Message::Version { version, checksum: None }
+        | Message::Delta(MapDelta { version, bootstrap_id: None, .. })) = *message
+        else {
+            return false;
+        };
+        if version == 0 || map.feature_version >= BRANCH_FEATURE_VERSION {
+            return false;
+        }
+        let polls = [&mut self.poll, &mut self.leader_poll].into_iter().flatten();
+        polls.map(|poll| poll.record_answer(source, version)).count() > 0
     }
 
     /// Returns a node without whose answer the controller's group does not start, or its leader confirms nothing.
@@ -68,6 +84,11 @@ impl MapQuery {
     fn new(requests: Vec<ConfirmationRequest>, nonce: u64, now: Instant) -> Self {
         let answered_nodes = BTreeSet::new();
         Self { nonce, requests, is_recovery: false, started_at: now, retry_at: now, answered_nodes, version: 0 }
+    }
+
+    fn record_answer(&mut self, source: NodeId, version: u64) {
+        self.answered_nodes.insert(source);
+        self.version = self.version.max(version);
     }
 
     fn list_silent_nodes(&self, map: &ClusterMap) -> impl Iterator<Item = NodeId> {
@@ -100,6 +121,11 @@ impl MapQuery {
         if self.start_attempt(map, now) {
             let message = Message::QueryVersion { nonce: self.nonce };
             outbox.extend(self.list_silent_nodes(map).map(|node_id| (node_id, message.clone())));
+            // A node that has ignored the first attempt may have version 0.1.0, which answers any subscription.
+            if map.feature_version < BRANCH_FEATURE_VERSION && now > self.started_at {
+                let message = Message::Subscribe { version: map.version, checksum: None };
+                outbox.extend(self.list_silent_nodes(map).map(|node_id| (node_id, message.clone())));
+            }
         }
     }
 }
@@ -242,6 +268,23 @@ mod tests {
 
     use super::*;
     use crate::routing::build_nodes;
+
+    #[test]
+    fn polls_complete_with_nodes_that_only_answer_subscriptions() {
+        let nodes = build_nodes(3, |index| index);
+        let map = ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(1), [0; 32], nodes, Policy::default());
+        for (feature_version, awaited_id) in [(1, None), (2, Some(NodeId(0)))] {
+            let (map, now) = (ClusterMap { feature_version, version: 5, ..map.clone() }, Instant::now());
+            let (mut poll, mut outbox) = (MapQuery::new(Vec::new(), 1, now), Outbox::new());
+            poll.query_silent_nodes(&map, now + compute_retry_interval(&map), &mut outbox);
+            let mut confirmations = Confirmations { poll: Some(poll), ..Confirmations::default() };
+            let old_answer = ruvo_controller::decode_json(br#"{"version":{"version":5}}"#).unwrap();
+            for (node_id, _) in outbox.iter().filter(|(_, message)| matches!(message, Message::Subscribe { .. })) {
+                confirmations.handle_gossip(*node_id, &old_answer, &map);
+            }
+            assert_eq!(confirmations.find_awaited_node(&map, now), awaited_id);
+        }
+    }
 
     #[test]
     fn next_shard_descends_from_no_split_that_the_parent_has_passed() {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ruvo_controller::{ClusterMap, MapDelta, decode_json, encode_json};
-use ruvo_storage::{Job, JobQueue, StorageError, Store, WriteBatch};
+use ruvo_protocol::{ClusterId, NodeId};
+use ruvo_storage::{DiskClaim, DiskOwner, Job, JobQueue, StorageError, Store, StoreView, WriteBatch};
 
 use super::{Control, ControlView};
 use crate::effect::{Effect, JobOutput, JobResult};
@@ -109,6 +110,20 @@ impl ControlView<'_> {
     }
 }
 
+/// Returns the claim with which the node `node_id` opens its disk.
+pub fn build_disk_claim(cluster_id: ClusterId, node_id: NodeId) -> DiskClaim {
+    let owner = DiskOwner { cluster_id: u128::from_be_bytes(cluster_id.0), node_id: node_id.0 };
+    DiskClaim { owner, find_other_owner }
+}
+
+fn find_other_owner(view: &dyn StoreView, owner: DiskOwner) -> Result<Option<String>, StorageError> {
+    let delta = view.get(MAP_KEY)?.map(|value| decode_stored_delta(&value)).transpose()?;
+    let groups = delta.map(|delta| delta.groups).unwrap_or_default();
+    ruvo_replication::find_other_owner(view, owner, |shard_id, node_id| {
+        groups.iter().any(|group| group.shard_id == shard_id && group.has_node(node_id))
+    })
+}
+
 /// Stores `delta`, which has all changes since bootstrap, as the map of a node whose `store` an operator has restored
 /// from a backup. That permits the node's replica of the controller to resume from the backup.
 pub fn write_restored_map(store: &dyn Store, delta: &MapDelta) -> Result<(), StorageError> {
@@ -143,7 +158,7 @@ pub fn decode_stored_delta(value: &[u8]) -> Result<MapDelta, StorageError> {
 #[cfg(test)]
 mod tests {
     use ruvo_controller::NodeInfo;
-    use ruvo_protocol::{ClusterId, NodeId, Now};
+    use ruvo_protocol::Now;
     use ruvo_storage::SimulatedDisk;
 
     use super::*;

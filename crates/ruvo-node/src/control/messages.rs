@@ -42,6 +42,8 @@ impl ControlView<'_> {
                 }
             }
             Ok(message) => {
+                control.needs_reconciliation |=
+                    control.confirmations.handle_gossip(source, &message, &self.context.cluster_map);
                 if control.gossip.handle_message(
                     source,
                     message,
@@ -81,7 +83,7 @@ impl ControlView<'_> {
     }
 
     /// Acts on changes that another node has sent.
-    fn handle_received_map(&mut self) {
+    pub(super) fn handle_received_map(&mut self) {
         self.handle_changed_map();
         if let Some(replica) = &mut self.state.replica {
             replica.restart_controller(&mut self.state.last_read_id, &mut self.context.replication);

@@ -24,7 +24,7 @@ pub use self::conflicts::{BootstrapConflict, DiscardedHistory};
 use self::controller_replica::ControllerReplica;
 use self::former_nodes::FormerNodes;
 use self::map_store::MapStore;
-pub use self::map_store::{MAP_KEY, decode_stored_delta, set_map_confirmed, write_restored_map};
+pub use self::map_store::{MAP_KEY, build_disk_claim, decode_stored_delta, set_map_confirmed, write_restored_map};
 pub use self::reconciliation::{build_configuration, is_orphan};
 use crate::context::Context;
 use crate::error::NodeError;

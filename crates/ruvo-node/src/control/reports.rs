@@ -7,6 +7,7 @@ use ruvo_replication::Configuration;
 
 use super::{Control, ControlView};
 use crate::peer_wire::DiskLevel;
+use crate::shards::convert_to_ms;
 use crate::timing::FOLLOWER_SILENCE_TIMEOUT;
 
 impl Control {
@@ -42,10 +43,15 @@ impl ControlView<'_> {
                 0,
             ));
         }
+        let (map, leaders) = (&self.context.cluster_map, self.shards.list_replicas().filter(|(_, it)| it.is_leader()));
+        let overriding_map_version = leaders
+            .filter_map(|(_, it)| it.shard().find_overriding_map_version(convert_to_ms(map.retention), map.version))
+            .max();
         let silences = self.context.replication.list_follower_silences();
         NodeReport {
             feature_version: FEATURE_VERSION,
             retention: self.context.cluster_map.retention,
+            overriding_map_version,
             shards,
             silent_peers: silences
                 .filter(|&(_, silence)| silence >= FOLLOWER_SILENCE_TIMEOUT)

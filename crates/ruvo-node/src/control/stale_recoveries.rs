@@ -77,7 +77,8 @@ impl ControlView<'_> {
             if recoveries.len() > map.recoveries.len() && recoveries.starts_with(&map.recoveries) {
                 self.context.cluster_map.recoveries = recoveries.to_vec();
                 self.context.output.recovery_header.update(&self.context.cluster_map.recoveries);
-                self.state.map_store.forget_stored_version();
+                // A controller on this node must not replace the list, or finalize the upgrade, without them.
+                self.handle_received_map();
             }
             return true;
         };

@@ -28,8 +28,8 @@ pub struct LogWriter {
     clock_origin: Option<(u64, Instant)>,
     /// The own branch whose readings all derive from `clock_origin`.
     clock_branch_id: Option<u64>,
-    /// The retention in this term's last reading.
-    logged_retention: Option<Duration>,
+    /// The retention in this term's last reading, and whether the shard had to ignore it.
+    logged_retention: Option<(Duration, bool)>,
     pub next_time_entry_at: Instant,
 }
 
@@ -113,22 +113,25 @@ impl ShardsView<'_> {
         let (writer, shard) = (&mut replica.log_writer, &replica.shard);
         // Once its branch is applied, the leader has observed the readings of all earlier terms.
         let branch_id = shard.history_position().map(|position| position.branch_id);
-        let is_due = now >= writer.next_time_entry_at || writer.logged_retention != Some(retention);
+        // The shard ignores the retention until the controller has raised the map's version above the shard's.
+        let (retention_ms, map_version) = (convert_to_ms(retention), self.context.cluster_map.version);
+        let is_ignored = shard.find_overriding_map_version(retention_ms, map_version).is_some();
+        let is_due = now >= writer.next_time_entry_at || writer.logged_retention != Some((retention, is_ignored));
         if !is_due || branch_id != writer.own_branch.map(|(_, branch_id)| branch_id) {
             return Ok(());
         }
         writer.clock_branch_id = branch_id;
         let reading = AdvanceClock {
             clock_ms: writer.read_clock(|| shard.compute_first_clock_ms(cluster_time_ms), now),
-            retention_ms: convert_to_ms(retention),
-            map_version: self.context.cluster_map.version,
+            retention_ms,
+            map_version,
         };
         // Never through the submission queue, which may pass it to a later leader. It would then date envelopes that are
         // younger than the reading, and they would expire early.
         let entry = encode_entry([command::Kind::AdvanceClock(reading)]);
         let branch_ids = shard.list_branch_ids().take(COMPARED_BRANCH_COUNT).collect();
         self.context.replication.propose(shard_id, append_branch_ids(entry, branch_ids))?;
-        writer.logged_retention = Some(retention);
+        writer.logged_retention = Some((retention, is_ignored));
         writer.next_time_entry_at =
             now + (retention / PERIODS_PER_RETENTION).clamp(MIN_TIME_ENTRY_INTERVAL, MAX_CLOCK_INTERVAL);
         Ok(())

@@ -35,6 +35,7 @@ use self::position_checks::PositionChecks;
 use self::queries::QueryUsage;
 pub use self::read_checks::ReadWaiter;
 use self::replica::Replica;
+pub use self::retention::convert_to_ms;
 pub use self::splits::CompletedSplit;
 use self::submissions::Submissions;
 use crate::context::Context;

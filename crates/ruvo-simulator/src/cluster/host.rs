@@ -153,7 +153,7 @@ impl Host {
 
     /// Opens the disk, unless it belongs to another node.
     pub fn open_disk(&self) -> Result<Storage, ruvo_storage::StorageError> {
-        self.disk.open_as(ruvo_replication::build_disk_claim(self.config.cluster_map.cluster_id, self.config.node_id))
+        self.disk.open_as(ruvo_node::build_disk_claim(self.config.cluster_map.cluster_id, self.config.node_id))
     }
 
     /// Bootstraps the empty disk if the node is in `first_map`, and returns whether it is.
