@@ -26,6 +26,9 @@ use crate::polling::select_leader;
 const MAX_LAG_ENTRY_COUNT: u64 = 5_000;
 /// A certificate that expires within this time is a problem.
 const CERTIFICATE_WARNING_S: u64 = 14 * 24 * 3_600;
+const STALLED_SHARDS_ADVICE: &str =
+    "sends are stuck, although the recipients' shards serve; check the network between the nodes' peer ports";
+const SILENT_LEADER_ADVICE: &str = "no answer from the controller; check the network between the nodes' peer ports";
 const UNLISTED_NODE_ADVICE: &str = "only in cluster.toml, which is from another history than the running nodes. Start \
     them if they have data. Otherwise replace that file with the output of `ruvo admin get-map`";
 
@@ -105,11 +108,18 @@ impl ClusterSurvey {
                 None => {}
             }
         }
+        let controller_problem = self.describe_outage(&self.cluster_map.controller, &advisor);
+        // An outage or a conflict explains why a node gets no answer.
+        let link_problems = statuses.iter().filter_map(|RelayStatus { node, .. }| {
+            let stall = (!node.stalled_shards.is_empty() && outages.is_empty()).then_some(STALLED_SHARDS_ADVICE);
+            let is_silent = node.is_controller_silent && node.bootstrap_conflict.is_none();
+            let silence = (is_silent && controller_problem.is_none()).then_some(SILENT_LEADER_ADVICE);
+            Some((node.node_id, stall.or(silence)?.to_owned()))
+        });
         let member_problems =
             nodes.iter().filter_map(|node| Some((node.node_id, self.describe_node_problem(node, &advisor)?)));
         let unlisted_problems = self.unlisted_ids.iter().map(|&node_id| (node_id, UNLISTED_NODE_ADVICE.to_owned()));
-        let node_problems = group_problems(member_problems.chain(unlisted_problems));
-        let controller_problem = self.describe_outage(&self.cluster_map.controller, &advisor);
+        let node_problems = group_problems(member_problems.chain(link_problems).chain(unlisted_problems));
         let critical_problems = group_problems(self.describe_leader_conflicts());
         let state = if !critical_problems.is_empty() || statuses.iter().any(|status| status.has_history_conflict()) {
             HealthState::Critical

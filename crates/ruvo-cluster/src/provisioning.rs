@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use itertools::Itertools;
 use rustls::pki_types::ServerName;
 use ruvo_controller::{ClusterMap, NodeInfo, Policy, REPLICA_COUNT};
 use ruvo_protocol::{ClientConfig, ClusterId, NodeId};
@@ -17,7 +18,7 @@ use ruvo_storage::StorageOptions;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ClusterError, IoContext, Result};
-use crate::files::{create_directory, create_toml_file, replace_toml_file};
+use crate::files::{create_directory, create_toml_file, remove_directory, replace_toml_file};
 use crate::status::query_nodes;
 use crate::tokens::TokenIssuer;
 
@@ -179,6 +180,10 @@ impl NodeSpec {
         if self.zone.is_empty() || self.zone.trim() != self.zone {
             return reject("zone", "a name without surrounding whitespace", &self.zone);
         }
+        let ports = Vec::from_iter(self.ports.into_iter().chain(self.find_monitoring_port()));
+        if ports.contains(&0) || !ports.iter().all_unique() {
+            return reject("the ports", "distinct numbers from 1 to 65535", &ports.iter().join(" "));
+        }
         Ok(())
     }
 
@@ -235,7 +240,9 @@ pub fn provision_cluster(directory: &Path, spec: &ClusterSpec) -> Result<Cluster
     cluster_map.token_public_key = token_issuer.public_key();
     create_toml_file(&directory.join(CLUSTER_MAP_NAME), &cluster_map)?;
     // Each file is synced, so thousands of nodes would take a minute in sequence.
-    let write_node = |&(node_id, node): &(_, _)| write_node_directory(directory, spec, &authority, node_id, node);
+    let write_node = |&(node_id, node): &(_, _)| {
+        write_node_directory(&directory.join(format_node_directory_name(node_id)), spec, &authority, node_id, node)
+    };
     query_nodes(&spec.enumerate_nodes().collect::<Vec<_>>(), write_node).into_iter().collect::<Result<()>>()?;
     create_toml_file(&directory.join(SETTINGS_NAME), &ClusterSpec { nodes: Vec::new(), ..spec.clone() })?;
 
@@ -277,7 +284,7 @@ pub(crate) fn update_operator_files(cluster_map_path: &Path, cluster_map: &Clust
     Ok(())
 }
 
-/// Writes the directory of each of `nodes` that has none beside `cluster_map_path`.
+/// Writes the directory of each of `nodes` that has none beside `cluster_map_path`. Each appears complete or not at all.
 pub(crate) fn provision_added_nodes<'a>(
     cluster_map_path: &Path,
     authority: &CertificateAuthority,
@@ -286,7 +293,13 @@ pub(crate) fn provision_added_nodes<'a>(
     let directory = cluster_map_path.with_file_name("");
     let spec: ClusterSpec = read_toml_file(&directory.join(SETTINGS_NAME))?;
     let mut new_nodes = nodes.filter(|&(node_id, _)| !directory.join(format_node_directory_name(node_id)).exists());
-    new_nodes.try_for_each(|(node_id, node)| write_node_directory(&directory, &spec, authority, node_id, node))
+    new_nodes.try_for_each(|(node_id, node)| {
+        let path = directory.join(format_node_directory_name(node_id));
+        let new_path = path.with_extension("new");
+        remove_directory(&new_path)?;
+        write_node_directory(&new_path, &spec, authority, node_id, node)?;
+        std::fs::rename(new_path, &path).context("create", &path)
+    })
 }
 
 fn list_client_addresses(cluster_map: &ClusterMap) -> Vec<String> {
@@ -297,21 +310,21 @@ pub(crate) fn format_node_directory_name(node_id: NodeId) -> String {
     format!("node-{node_id}")
 }
 
+/// Writes the files of a node to `directory`, whose parent has the cluster's.
 fn write_node_directory(
-    cluster_directory: &Path,
+    directory: &Path,
     spec: &ClusterSpec,
     authority: &CertificateAuthority,
     node_id: NodeId,
     node: &NodeSpec,
 ) -> Result<()> {
-    let directory = cluster_directory.join(format_node_directory_name(node_id));
-    create_directory(&directory)?;
+    create_directory(directory)?;
     // The cluster map grows with the node count, so copies would take quadratic space.
     for name in [CA_CERTIFICATE_NAME, CLUSTER_MAP_NAME] {
         let path = directory.join(name);
-        std::fs::hard_link(cluster_directory.join(name), &path).context("create", &path)?;
+        std::fs::hard_link(directory.with_file_name(name), &path).context("create", &path)?;
     }
-    write_credential(&directory, "node", &authority.issue_node_credential(node_id, &spec.server_name)?)?;
+    write_credential(directory, "node", &authority.issue_node_credential(node_id, &spec.server_name)?)?;
     let text = spec.build_relay_config(node_id, node).format_commented();
     Ok(ruvo_relay::write_private_file(&directory.join(RELAY_CONFIG_NAME), &text)?)
 }
@@ -334,6 +347,30 @@ fn build_tls_files(stem: &str) -> TlsFiles {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn validate_refuses_port_0_and_a_repeated_port() {
+        for (ports, monitoring_port) in [([0, 2, 3], None), ([1, 2, 3], Some(0)), ([1, 2, 3], Some(3))] {
+            let node = NodeSpec { ports, monitoring_port, ..NodeSpec::new("relay".to_owned(), "a".to_owned()) };
+            assert!(node.validate().unwrap_err().to_string().starts_with("the ports must be"), "{node:?}");
+        }
+    }
+
+    #[test]
+    fn added_node_gets_a_complete_directory_after_a_failed_attempt() {
+        let directory = tempfile::tempdir().unwrap();
+        let nodes = Vec::from_iter((0..4).map(|index| NodeSpec::new(format!("relay-{index}"), "a".to_owned())));
+        provision_cluster(directory.path(), &ClusterSpec { nodes: nodes[..3].into(), ..Default::default() }).unwrap();
+        let (authority, map_path) =
+            (CertificateAuthority::generate().unwrap(), directory.path().join(CLUSTER_MAP_NAME));
+        let provision_node = || provision_added_nodes(&map_path, &authority, [(NodeId(3), &nodes[3])].into_iter());
+        let moved_path = map_path.with_extension("moved");
+        std::fs::rename(&map_path, &moved_path).unwrap();
+        provision_node().unwrap_err();
+        std::fs::rename(&moved_path, &map_path).unwrap();
+        provision_node().unwrap();
+        assert!(directory.path().join("node-3").join(RELAY_CONFIG_NAME).exists());
+    }
 
     #[test]
     fn validate_names_a_mistyped_host_or_zone() {

@@ -141,6 +141,11 @@ impl Reporter {
         self.confirmed_version.is_some_and(|version| version <= map.version)
     }
 
+    /// Whether the controller's leader has answered none of the last four reports, which span 7 s.
+    pub fn is_leader_silent(&self) -> bool {
+        self.retry_delay == MAX_RETRY_DELAY
+    }
+
     /// Handles [`Message::Probe`].
     pub fn handle_probe(&mut self, now: Instant) {
         self.due_at = Some(now);

@@ -130,6 +130,18 @@ impl<'a> RecoveryAdvisor<'a> {
         }
     }
 
+    /// Lists the shards of the map that have entries on `node_ids`, and certainly none on another node.
+    pub fn list_only_copies(&self, node_ids: &[NodeId]) -> Vec<ShardId> {
+        let has_entries = |row: &ShardInfo, node_id| {
+            self.find_replica(row.shard_id, node_id).is_some_and(|shard| shard.replica.last_index > 1)
+        };
+        let has_no_other_copy = |row: &&ShardInfo| {
+            node_ids.iter().any(|&node_id| has_entries(row, node_id))
+                && row.list_nodes().all(|id| node_ids.contains(&id) || self.has_no_entry_after(0, row, id))
+        };
+        self.map.shards.iter().filter(has_no_other_copy).map(|row| row.shard_id).collect()
+    }
+
     /// Returns what the recovery of `group` waits for, if it does.
     pub fn find_recovery_wait(&self, group: &ShardInfo) -> Option<RecoveryWait> {
         let hash = (group.shard_id != CONTROLLER_SHARD_ID).then_some(group.first_hash);

@@ -66,7 +66,7 @@ pub struct NodeOptions {
     /// bottleneck and a link carries several messages in that time. See `journal/forwarding-at-scale.md`.
     #[serde(with = "humantime_serde")]
     pub peer_batch_delay: Duration,
-    /// The latest steps of traced sends that the node remembers. Each takes 56 bytes.
+    /// The latest steps of traced sends that the node remembers. Each takes 72 bytes.
     pub trace_capacity: usize,
     /// What one account may submit.
     #[serde(skip)]

@@ -26,6 +26,12 @@ pub struct NodeStatus {
     pub bootstrap_conflict: Option<BootstrapConflict>,
     /// A node without whose answer its replica of the controller does not start, or confirms no shard's epoch.
     pub awaited_node: Option<NodeId>,
+    /// Whether the controller's leader has not answered its reports for several seconds.
+    #[serde(default)]
+    pub is_controller_silent: bool,
+    /// The shards that it leads whose oldest forward has not changed for several seconds.
+    #[serde(default)]
+    pub stalled_shards: Vec<ShardId>,
     /// The shards that the node leads, without the controller.
     pub leader_count: usize,
     /// Device connections, logged in or not, without the standby connections.

@@ -23,6 +23,16 @@ impl Shard {
         self.retention.has_clock().then_some(self.retention.clock_ms)
     }
 
+    /// The period of an envelope that is appended now.
+    pub fn current_period(&self) -> u64 {
+        self.retention.period
+    }
+
+    /// Whether the envelopes of `period` have passed the retention.
+    pub fn has_period_expired(&self, period: u64) -> bool {
+        period <= self.retention.expired_period
+    }
+
     /// Returns the version of the map whose retention the shard keeps, if it would ignore another `retention_ms` from `map_version`.
     pub fn find_overriding_map_version(&self, retention_ms: u64, map_version: u64) -> Option<u64> {
         let record = &self.retention;

@@ -93,12 +93,19 @@ pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'
             format_conflict(),
             unreachable_ids.iter().join(" ")
         ),
-        HistoryConflict::Cluster { node_ids, .. } => format!(
-            "{}. Keep one side: `ruvo admin discard-history {}` moves the data of those nodes aside. First give them the other side's \
-             cluster.toml, and shut down those that it does not list",
-            format_conflict(),
-            node_ids.iter().join(" ")
-        ),
+        HistoryConflict::Cluster { node_ids, .. } => {
+            let only_copies = advisor.list_only_copies(&node_ids).into_iter().join(" ");
+            let salvage = (!only_copies.is_empty()).then(|| {
+                format!(". They have the only copies of shards {only_copies}: `ruvo admin salvage` those afterwards")
+            });
+            format!(
+                "{}. Keep one side: `ruvo admin discard-history {}` moves the data of those nodes aside. First give them the other side's \
+                 cluster.toml, and shut down those that it does not list{}",
+                format_conflict(),
+                node_ids.iter().join(" "),
+                salvage.unwrap_or_default()
+            )
+        }
         HistoryConflict::SilentNodes { silent_ids, stopped_ids } => {
             let restart =
                 (!stopped_ids.is_empty()).then(|| format!(" and restart nodes {}", stopped_ids.iter().join(" ")));

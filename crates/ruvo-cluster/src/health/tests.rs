@@ -50,6 +50,8 @@ fn build_status(node_id: NodeId) -> RelayStatus {
             history_id: None,
             bootstrap_conflict: None,
             awaited_node: None,
+            is_controller_silent: false,
+            stalled_shards: Vec::new(),
             node_id,
             ready: true,
             map_version: 0,
@@ -411,4 +413,22 @@ fn shard_leader_without_a_range_is_not_taken_for_the_controllers() {
     }
     let problem = survey.assess_health().controller_problem.unwrap();
     assert!(problem.contains("recover-shard controller"), "{problem}");
+}
+
+#[test]
+fn node_that_the_running_controller_does_not_answer_degrades_the_cluster() {
+    let mut survey = build_survey(6);
+    get_status(&mut survey, 5).node.is_controller_silent = true;
+    let health = survey.assess_health();
+    assert_eq!((health.state, &health.node_problems[0].ids[..]), (HealthState::Degraded, &[NodeId(5)][..]));
+}
+
+#[test]
+fn advice_to_discard_a_history_names_the_shards_without_another_copy() {
+    let description = describe_conflicts(&[3, 4, 5], |_| {});
+    let cluster_map = build_survey(6).cluster_map;
+    let shards = cluster_map.shards.iter().filter(|shard| shard.replicas.iter().all(|node_id| node_id.0 < 3));
+    let expected_text = format!("only copies of shards {}:", shards.map(|shard| shard.shard_id).join(" "));
+    assert!(description.contains("discard-history 0 1 2`") && description.contains(&expected_text), "{description}");
+    assert!(!describe_conflicts(&[5], |_| {}).contains("only copies"));
 }

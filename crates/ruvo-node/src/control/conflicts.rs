@@ -137,17 +137,23 @@ impl ControlView<'_> {
         if !shard_ids.is_empty() {
             return self.discard_replicas(shard_ids);
         }
-        if let Some(conflict) = self.state.conflicts.describe(&self.context.cluster_map) {
-            // A node that has stopped for this one may not know its address, and could then never ask again.
-            for node_id in self.context.cluster_map.list_members().map(|node| node.node_id).chain(conflict.nodes) {
-                let notice = peer_wire::BootstrapConflict { must_stop: false };
-                self.context.output.send_to_peer(node_id, Kind::BootstrapConflict(notice));
-                self.context.output.send_to_peer(node_id, Kind::StaleRecovery(0));
-            }
-            self.state.conflicts.discard_at.get_or_insert(self.context.now.instant + DISCARD_DELAY);
-            return DiscardedHistory::Disk;
+        if self.state.conflicts.describe(&self.context.cluster_map).is_none() {
+            return DiscardedHistory::Nothing;
         }
-        DiscardedHistory::Nothing
+        self.withdraw_stop_requests();
+        self.state.conflicts.discard_at.get_or_insert(self.context.now.instant + DISCARD_DELAY);
+        DiscardedHistory::Disk
+    }
+
+    /// A node that has stopped for this one may not know its address, and could then never ask again.
+    fn withdraw_stop_requests(&mut self) {
+        let conflicting_ids =
+            self.state.conflicts.describe(&self.context.cluster_map).into_iter().flat_map(|it| it.nodes);
+        for node_id in self.context.cluster_map.list_members().map(|node| node.node_id).chain(conflicting_ids) {
+            let notice = peer_wire::BootstrapConflict { must_stop: false };
+            self.context.output.send_to_peer(node_id, Kind::BootstrapConflict(notice));
+            self.context.output.send_to_peer(node_id, Kind::StaleRecovery(0));
+        }
     }
 
     fn discard_replicas(&mut self, shard_ids: &[ShardId]) -> DiscardedHistory {
@@ -206,6 +212,9 @@ impl ControlView<'_> {
 
     /// During a conflict, contacts every node: one that has only peers of its own side would continue to serve.
     pub(super) fn send_conflict_notices(&mut self) {
+        if self.state.conflicts.is_discarding() {
+            return self.withdraw_stop_requests();
+        }
         let conflicts = &mut self.state.conflicts;
         let is_removed = |node_id| self.context.cluster_map.has_removed(node_id);
         let is_stopped = conflicts.is_stopped();
@@ -215,7 +224,6 @@ impl ControlView<'_> {
         });
         conflicts.peers.retain(|&node_id| !is_removed(node_id));
         if conflicts.describe(&self.context.cluster_map).is_none()
-            || conflicts.is_discarding()
             || self.context.now.instant < conflicts.next_notice_at
         {
             return;
@@ -229,5 +237,43 @@ impl ControlView<'_> {
             self.context.output.send_to_peer(node_id, Kind::BootstrapConflict(notice));
         }
         self.announce_stale_recoveries();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use ruvo_controller::Policy;
+    use ruvo_protocol::{ClusterId, Now};
+    use ruvo_storage::SimulatedDisk;
+
+    use super::*;
+    use crate::routing::build_nodes;
+    use crate::timing::CONTROL_INTERVAL;
+    use crate::{Effect, Node, NodeConfig};
+
+    #[test]
+    fn discarding_node_repeats_the_withdrawal_of_its_request_to_stop() {
+        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(1));
+        let cluster_map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
+        let config = NodeConfig { node_id: NodeId(0), cluster_map, options: Default::default() };
+        let now = Now { instant: Instant::now(), wall_time_ms: 0 };
+        let mut node = Node::open(config, SimulatedDisk::new(0).open().unwrap(), now, [0; 32]).unwrap();
+        node.context().output.bootstrap_id = Some(1);
+        let frame = PeerFrame { bootstrap_id: Some(2), ..PeerFrame::default() };
+        node.handle_peer_frame(NodeId(9), frame.encode_to_vec().into(), now);
+        assert_eq!(node.discard_conflicting_history(&[]), DiscardedHistory::Disk);
+
+        let withdrawal = Some(Kind::BootstrapConflict(peer_wire::BootstrapConflict { must_stop: false }));
+        let is_withdrawal = |effect: &Effect| {
+            let Effect::SendToPeer { node_id: NodeId(9), frame } = effect else { return false };
+            PeerFrame::decode(frame.clone()).unwrap().messages.iter().any(|message| message.kind == withdrawal)
+        };
+        for delay in [Duration::ZERO, CONTROL_INTERVAL] {
+            let now = Now { instant: now.instant + delay, ..now };
+            node.handle_timeout(now);
+            node.flush(now).unwrap();
+            assert!(Vec::from_iter(std::iter::from_fn(|| node.poll_effect())).iter().any(is_withdrawal), "{delay:?}");
+        }
     }
 }

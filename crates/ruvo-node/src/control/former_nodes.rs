@@ -23,7 +23,7 @@ pub struct FormerNodes {
     round_index: usize,
     /// Until then, the node refuses logins.
     first_login_at: Instant,
-    /// When the first notice of this node's removal arrived.
+    /// When the first notice of this node's removal arrived, since the last change of its map.
     removal_noticed_at: Option<Instant>,
 }
 
@@ -31,6 +31,11 @@ impl FormerNodes {
     pub fn new(condition: DiskCondition, now: Instant) -> Self {
         let delay = if condition == DiskCondition::Rebooted { REBOOT_LOGIN_DELAY } else { Duration::ZERO };
         Self { round_index: 0, first_login_at: now + delay, removal_noticed_at: None }
+    }
+
+    /// Call it when the map changes. A merge may have undone the removal, and a peer that lacks it repeats the notice.
+    pub fn forget_removal_notice(&mut self) {
+        self.removal_noticed_at = None;
     }
 }
 
@@ -126,22 +131,38 @@ mod tests {
         }
     }
 
-    #[test]
-    fn removed_node_without_replicas_stops_if_no_map_arrives() {
+    /// Gives a node without replicas two notices of its removal, and returns whether it stops after each.
+    fn deliver_removal_notices(change_node: impl Fn(&mut Node, Now)) -> [bool; 2] {
         let mut config = NodeConfig { node_id: NodeId(3), cluster_map: build_map(3), options: Default::default() };
         config.cluster_map.nodes = build_nodes(4, |index| index);
         let now = Now { instant: Instant::now(), wall_time_ms: 0 };
         let mut node = Node::open(config, SimulatedDisk::new(0).open().unwrap(), now, [0; 32]).unwrap();
-        let messages = vec![PeerMessage { kind: Some(Kind::Removal(Removal { is_confirmed: true })) }];
-        let frame = PeerFrame { messages, ..PeerFrame::default() };
-        for (delay, is_removed) in [(Duration::ZERO, false), (MAP_READ_TIMEOUT, true)] {
-            node.handle_peer_frame(
-                NodeId(0),
-                frame.encode_to_vec().into(),
-                Now { instant: now.instant + delay, ..now },
-            );
-            assert_eq!(node.is_removed(), is_removed, "after {delay:?}");
-        }
+        [Duration::ZERO, MAP_READ_TIMEOUT].map(|delay| {
+            let now = Now { instant: now.instant + delay, ..now };
+            change_node(&mut node, now);
+            deliver_message(&mut node, Kind::Removal(Removal { is_confirmed: true }), now);
+            node.is_removed()
+        })
+    }
+
+    fn deliver_message(node: &mut Node, kind: Kind, now: Now) {
+        let frame = PeerFrame { messages: vec![PeerMessage { kind: Some(kind) }], ..PeerFrame::default() };
+        node.handle_peer_frame(NodeId(0), frame.encode_to_vec().into(), now);
+    }
+
+    #[test]
+    fn removed_node_without_replicas_stops_if_no_map_arrives() {
+        assert_eq!(deliver_removal_notices(|_, _| {}), [false, true]);
+    }
+
+    #[test]
+    fn notice_from_before_a_map_that_lists_the_node_does_not_count() {
+        let results = deliver_removal_notices(|node, now| {
+            let next_map = ClusterMap { version: node.cluster_map().version + 1, ..node.cluster_map().clone() };
+            let message = ruvo_controller::Message::Delta(next_map.build_delta(0));
+            deliver_message(node, Kind::Control(ruvo_controller::encode_json(&message).into()), now);
+        });
+        assert_eq!(results, [false, false]);
     }
 
     #[test]

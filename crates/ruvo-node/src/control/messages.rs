@@ -79,6 +79,7 @@ impl ControlView<'_> {
     /// If the changes are from a fork of the map, its version may be the same.
     pub(super) fn handle_changed_map(&mut self) {
         self.state.reconciled_version = None;
+        self.state.former_nodes.forget_removal_notice();
         self.state.map_store.forget_stored_version();
     }
 

@@ -7,6 +7,7 @@ mod controller_replica;
 mod former_nodes;
 mod map_store;
 mod messages;
+mod outbox_stalls;
 mod reconciliation;
 mod reports;
 mod stale_recoveries;
@@ -25,6 +26,7 @@ use self::controller_replica::ControllerReplica;
 use self::former_nodes::FormerNodes;
 use self::map_store::MapStore;
 pub use self::map_store::{MAP_KEY, build_disk_claim, decode_stored_delta, set_map_confirmed, write_restored_map};
+use self::outbox_stalls::OutboxStalls;
 pub use self::reconciliation::{build_configuration, is_orphan};
 use crate::context::Context;
 use crate::error::NodeError;
@@ -46,6 +48,7 @@ pub struct Control {
     confirmations: Confirmations,
     conflicts: Conflicts,
     former_nodes: FormerNodes,
+    outbox_stalls: OutboxStalls,
     /// The version of the map on which the node has acted.
     reconciled_version: Option<u64>,
     needs_reconciliation: bool,
@@ -77,6 +80,7 @@ impl Control {
             confirmations: Confirmations::default(),
             conflicts: Conflicts::new(storage, now),
             former_nodes: FormerNodes::new(condition, now),
+            outbox_stalls: OutboxStalls::default(),
             reconciled_version: None,
             needs_reconciliation: true,
         })
@@ -107,6 +111,9 @@ impl ControlView<'_> {
             controller.handle_timeout(now, outbox);
         }
         self.state.needs_reconciliation |= self.context.replication.list_confirmation_requests().next().is_some();
+        let leaders = self.shards.list_replicas().filter(|(_, replica)| replica.is_leader());
+        let positions = leaders.filter_map(|(id, replica)| Some((id, replica.shard().outbox().oldest_position()?)));
+        self.state.outbox_stalls.update(positions, now);
         self.send_conflict_notices();
         self.contact_former_nodes();
         self.shards().propose_splits();

@@ -1,5 +1,7 @@
 //! What the node reports to the controller's leader.
 
+use std::time::Instant;
+
 use prost::Message;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ConfigurationReport, NodeReport, ShardReport};
 use ruvo_protocol::{FEATURE_VERSION, HashRange, ShardId};
@@ -13,6 +15,14 @@ use crate::timing::FOLLOWER_SILENCE_TIMEOUT;
 impl Control {
     pub fn handle_store_size(&mut self, stored_bytes: u64) {
         self.stored_bytes = stored_bytes;
+    }
+
+    pub fn is_controller_silent(&self) -> bool {
+        self.reporter.is_leader_silent()
+    }
+
+    pub fn list_stalled_shards(&self, now: Instant) -> Vec<ShardId> {
+        self.outbox_stalls.list_stalled_shards(now)
     }
 }
 

@@ -18,6 +18,10 @@ pub struct TraceRecord {
     trace_id: u64,
     wall_time_ms: u64,
     step: TraceStep,
+    /// The shard's epoch at that step.
+    epoch: u64,
+    /// The shard's retention period at that step.
+    period: u64,
 }
 
 /// One step of a send.
@@ -69,8 +73,12 @@ pub enum EnvelopeState {
     Waiting,
     /// The device has not acknowledged it, although it is connected.
     Unacknowledged,
-    /// The device has stored it, or has confirmed that it expired.
+    /// The device has stored it.
     Acknowledged,
+    /// It passed the retention period, and the device has either stored it before or confirmed the gap.
+    AcknowledgedOrExpired,
+    /// The shard has started a new epoch, in which another envelope may have its sequence.
+    EarlierEpoch,
     /// It passed the retention period.
     Expired,
     /// The device was revoked, or its account was deleted.
@@ -81,7 +89,7 @@ impl DevicesView<'_> {
     pub fn trace_sends(&mut self, trace_id: u64) -> Result<Vec<TraceEntry>, NodeError> {
         let records: Vec<_> = self.state.traces.iter().filter(|record| record.trace_id == trace_id).copied().collect();
         let mut entries = Vec::new();
-        for TraceRecord { wall_time_ms, step, .. } in records {
+        for record @ TraceRecord { wall_time_ms, step, .. } in records {
             let event = match step {
                 TraceStep::Accepted { device, incarnation, send_sequence, is_refused } => {
                     let stage = if is_refused {
@@ -91,9 +99,11 @@ impl DevicesView<'_> {
                     };
                     TraceEvent::Accepted { device, send_sequence, stage }
                 }
-                TraceStep::Appended { device, sequence } => {
-                    TraceEvent::Appended { device, sequence, state: self.find_envelope_state(device, sequence)? }
-                }
+                TraceStep::Appended { device, sequence } => TraceEvent::Appended {
+                    device,
+                    sequence,
+                    state: self.find_envelope_state(device, sequence, record)?,
+                },
                 TraceStep::Blocked { account_id } => TraceEvent::Blocked { account_id },
                 TraceStep::Undeliverable { account_id } => TraceEvent::Undeliverable { account_id },
             };
@@ -108,14 +118,17 @@ impl DevicesView<'_> {
         Ok(entries)
     }
 
-    pub fn record_trace_step(&mut self, trace_id: u64, step: TraceStep) {
+    pub fn record_trace_step(&mut self, shard_id: ShardId, trace_id: u64, step: TraceStep) {
         if self.state.traces.len() >= self.context.options.trace_capacity && self.state.traces.pop_front().is_none() {
             return;
         }
+        let shard = self.shards.get_replica(shard_id).shard();
         self.state.traces.push_back(TraceRecord {
             trace_id,
             wall_time_ms: self.context.estimate_cluster_time_ms(),
             step,
+            epoch: shard.epoch(),
+            period: shard.current_period(),
         });
     }
 
@@ -143,14 +156,19 @@ impl DevicesView<'_> {
         &mut self,
         address: DeviceAddress,
         sequence: u64,
+        record: TraceRecord,
     ) -> Result<Option<EnvelopeState>, StorageError> {
         let Some(shard_id) = self.find_home_shard(address) else { return Ok(None) };
         let shard = self.shards.get_shard_mut(shard_id);
+        if shard.epoch() != record.epoch {
+            return Ok(Some(EnvelopeState::EarlierEpoch));
+        }
+        let has_expired = shard.has_period_expired(record.period);
         let Some(account) = shard.load_account(address.account_id)? else { return Ok(None) };
         let Some(device) = account.find_device(address.device_index) else { return Ok(Some(EnvelopeState::Revoked)) };
         let trimmed_sequence = device.mailbox.trimmed_sequence();
         Ok(Some(if sequence <= trimmed_sequence {
-            EnvelopeState::Acknowledged
+            if has_expired { EnvelopeState::AcknowledgedOrExpired } else { EnvelopeState::Acknowledged }
         } else if sequence <= trimmed_sequence + shard.count_expired_envelopes(address)? {
             EnvelopeState::Expired
         } else if self.state.registry.get(shard_id).find_connection(address).is_some() {

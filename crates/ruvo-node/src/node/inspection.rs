@@ -67,6 +67,8 @@ impl Node {
             history_id: self.context.cluster_map.find_history_id().or(self.context.output.bootstrap_id),
             bootstrap_conflict: self.control.describe_conflict(&self.context.cluster_map),
             awaited_node: self.control.find_awaited_node(&self.context),
+            is_controller_silent: self.control.is_controller_silent(),
+            stalled_shards: self.control.list_stalled_shards(self.context.now.instant),
             leader_count: self.shards.count_led_shards(),
             connection_count: self.devices.connection_count(),
             standby_connection_count: self.devices.standby_connection_count(),

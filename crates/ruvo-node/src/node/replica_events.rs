@@ -108,7 +108,9 @@ impl Node {
                     self.routing().send_to_node(node_id, peer_message::Kind::Response(response));
                 }
                 ShardEvent::WakeUpRequested(wake_up) if is_leader => self.devices().request_wake_up(shard_id, wake_up),
-                ShardEvent::Traced { trace_id, step } if is_leader => self.devices().record_trace_step(trace_id, step),
+                ShardEvent::Traced { trace_id, step } if is_leader => {
+                    self.devices().record_trace_step(shard_id, trace_id, step)
+                }
                 ShardEvent::ForwardApplied(_)
                 | ShardEvent::RequestCompleted { .. }
                 | ShardEvent::WakeUpRequested(_)

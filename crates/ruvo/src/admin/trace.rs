@@ -64,6 +64,8 @@ fn format_entry(entry: &TraceEntry) -> String {
                 EnvelopeState::Waiting => "waits for the device to connect",
                 EnvelopeState::Unacknowledged => "the device is connected, but has not acknowledged it",
                 EnvelopeState::Acknowledged => "acknowledged by the device",
+                EnvelopeState::AcknowledgedOrExpired => "acknowledged by the device, or expired before it connected",
+                EnvelopeState::EarlierEpoch => "unknown, since the shard may have lost data afterwards",
                 EnvelopeState::Expired => "expired",
                 EnvelopeState::Revoked => "the device was revoked or its account deleted",
             });

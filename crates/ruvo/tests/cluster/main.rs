@@ -20,5 +20,6 @@ mod retention;
 mod routing;
 mod scenarios;
 mod standbys;
+mod status;
 mod stored_formats;
 mod upgrade;

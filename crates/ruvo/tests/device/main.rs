@@ -40,6 +40,7 @@ mod restored_outbox;
 mod restores;
 mod sdk_device;
 mod sync;
+mod traces;
 #[allow(dead_code)]
 #[path = "../../../ruvo-client/examples/two_devices.rs"]
 mod two_devices;
