@@ -93,7 +93,7 @@ impl Device {
         let progress = Progress::load(&store)?;
         let local_device = LocalDevice { address: membership.address, incarnation: progress.incarnation.id };
         let mut device = Self {
-            has_erasures: !store.is_log_empty()?,
+            has_erasures: store.has_pending_erasures()?,
             context: Context {
                 identity: Identity::load(&store)?,
                 store,

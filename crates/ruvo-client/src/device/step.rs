@@ -60,6 +60,7 @@ impl Device {
         let now = clocks.instant;
         self.context.relay_time_ms = session.estimate_relay_time_ms(now).unwrap_or(self.context.relay_time_ms);
         self.context.has_more_work = false;
+        self.discard_aborted_transaction();
         if let Some(error) = self.failure.take() {
             return Err(error);
         }

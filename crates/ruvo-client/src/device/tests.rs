@@ -1,5 +1,6 @@
 //! Drives a device with scripted frames, for the answers that a real cluster does not give on demand.
 
+mod aborted_transactions;
 mod signed_operations;
 
 use std::time::{Duration, Instant};

@@ -74,6 +74,7 @@ impl Device {
 
     /// Runs `query`, which changes nothing. Outside a transaction, each of its statements would lock the database.
     pub fn run_query<T>(&mut self, query: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.discard_aborted_transaction();
         if self.transaction.is_some() {
             return query(self);
         }
@@ -118,7 +119,11 @@ impl Device {
                 (self.context.progress.clone(), self.context.counters, self.context.events.len());
             self.transaction = Some(OpenTransaction { progress, counters, event_count });
         }
-        let run_change = || change(self).and_then(|value| self.absorb_history_changes().map(|()| value));
+        let run_change = || {
+            let value = change(self)?;
+            self.absorb_history_changes()?;
+            self.context.store.require_transaction().map(|()| value)
+        };
         match catch_unwind(AssertUnwindSafe(run_change)) {
             Ok(result) => self.roll_back_on_error(result),
             // The app may survive the panic, and its next call would commit the incomplete change.
@@ -131,6 +136,7 @@ impl Device {
 
     /// Commits the open transaction, if there is one.
     pub(super) fn commit_transaction(&mut self) -> Result<()> {
+        self.discard_aborted_transaction();
         let Some(transaction) = &self.transaction else { return Ok(()) };
         let saved = if self.context.progress == transaction.progress {
             Ok(())
@@ -138,7 +144,7 @@ impl Device {
             if self.context.relay_time_ms > 0 {
                 self.context.progress.relay_time_ms = self.context.relay_time_ms;
             }
-            if self.inbox.has_caught_up() {
+            if self.inbox.has_caught_up() && self.failure.is_none() {
                 self.context.progress.caught_up_at_ms = self.context.relay_time_ms;
             }
             self.context.progress.save(&self.context.store)
@@ -147,6 +153,17 @@ impl Device {
         self.roll_back_on_error(result)?;
         self.transaction = None;
         Ok(())
+    }
+
+    /// Makes the memory match the store and fails the session, if SQLite has rolled back the open transaction. Any read
+    /// can cause that, because it may have to write changed pages to a full disk.
+    pub(super) fn discard_aborted_transaction(&mut self) {
+        if self.transaction.is_some() {
+            let result = self.context.store.require_transaction();
+            if let Err(error) = self.roll_back_on_error(result) {
+                self.failure = Some(error);
+            }
+        }
     }
 
     /// The operations that the open transaction has applied, or its envelopes if they are more.

@@ -1,10 +1,11 @@
-//! Creates, locks and opens a store's files.
+//! Creates, locks, opens and closes a store's files.
 
 use std::cell::RefCell;
 use std::fs::{DirBuilder, File};
 use std::path::Path;
 use std::time::Duration;
 
+use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use super::lock::DirectoryLock;
@@ -90,7 +91,10 @@ impl Store {
         store.migrate(version.unwrap_or(OLDEST_FORMAT_VERSION))?;
         // A process that was killed may have left erased text, and commits that have not reached the disk.
         store.log.borrow_mut().is_unsynced = !store.is_log_empty()?;
-        store.complete_erasures()?;
+        // The history must stay readable on a full or damaged disk.
+        if let Err(error) = store.complete_erasures() {
+            tracing::warn!(%error, "cannot overwrite erased text; the next transaction retries");
+        }
         if let Some(lock) = store.lock.as_mut().filter(|_| store.options.is_suspendable) {
             lock.allow_suspension()?;
         }
@@ -105,6 +109,18 @@ impl Store {
         };
         let (headers, contents) = (open_file(HEADER_FILE_NAME)?, open_file(CONTENT_FILE_NAME)?);
         Ok(Self { log: RefCell::default(), connection, options, headers, contents, lock })
+    }
+}
+
+/// Closing leaves an empty write-ahead log, which SQLite would delete. A backup then has one, and restoring it overwrites
+/// the log of a killed process. SQLite would replay that newer log onto the backup's database.
+impl Drop for Store {
+    fn drop(&mut self) {
+        if self.lock.is_some()
+            && let Err(error) = self.roll_back().and_then(|()| self.empty_log())
+        {
+            tracing::warn!(%error, "cannot empty the write-ahead log; the next process retries");
+        }
     }
 }
 
@@ -128,6 +144,7 @@ fn try_open_database(options: &StoreOptions, access: OpenFlags) -> Result<Option
     let connection = Connection::open_with_flags(path, access | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
     connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     connection.busy_timeout(BUSY_TIMEOUT)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     let salt = read_salt(&options.directory)?;
     if let Some(key) = &options.key {
         // SQLCipher would also report a wrong key on standard error.

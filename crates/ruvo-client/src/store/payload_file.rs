@@ -25,6 +25,10 @@ const MAX_BUFFER_BYTES: usize = 4 << 20;
 const BLOCK_BYTES: u64 = 4_096;
 /// The most that an erasure reads and writes at once.
 const MAX_ERASURE_SPAN_BYTES: u64 = 1 << 20;
+/// The reads of a range that must fail before it counts as damaged.
+const READ_ATTEMPT_COUNT: usize = 3;
+/// The blocks, spread over the file, whose reads tell an unreadable block from an unavailable disk.
+const PROBED_BLOCK_COUNT: u64 = 16;
 
 /// Where an item is: its offset in the upper bits, and its length in the lower [`LENGTH_BITS`].
 #[derive(Clone, Copy)]
@@ -116,10 +120,9 @@ impl PayloadFile {
             Some((offset, items)) => {
                 items.get((start - offset) as usize..(end - offset) as usize).ok_or_else(build_error)?.to_vec()
             }
-            None => self.read_range(start..end).map_err(|error| match error.kind() {
-                io::ErrorKind::UnexpectedEof => build_error(),
-                _ => Error::build_io(&self.path)(error),
-            })?,
+            None => {
+                self.read_undamaged_range(start..end).map_err(Error::build_io(&self.path))?.ok_or_else(build_error)?
+            }
         };
         let Some(key) = &self.key else { return Ok(item.into()) };
         let (nonce, text) = item.split_first_chunk_mut::<NONCE_LEN>().ok_or_else(build_error)?;
@@ -170,6 +173,9 @@ impl PayloadFile {
     }
 
     fn write_erasures(&self, locations: &[Location]) -> io::Result<()> {
+        // The next append changes a part of the last block, which fails if the block is unreadable.
+        let last_block = self.committed_length - self.committed_length % BLOCK_BYTES..self.committed_length;
+        self.replace_damaged_block(last_block)?;
         let has_uncommitted_items = self.file.metadata()?.len() > self.committed_length;
         if has_uncommitted_items {
             self.file.set_len(self.committed_length)?;
@@ -184,7 +190,12 @@ impl PayloadFile {
         };
         for locations in locations.chunk_by(is_same_span) {
             let span = find_blocks(&locations[0]).start..find_blocks(&locations[locations.len() - 1]).end;
-            let mut bytes = self.read_range(span.clone())?;
+            let mut bytes = self.read_range(span.clone()).or_else(|_| {
+                for offset in span.clone().step_by(BLOCK_BYTES as usize) {
+                    self.replace_damaged_block(offset..span.end.min(offset + BLOCK_BYTES))?;
+                }
+                self.read_range(span.clone())
+            })?;
             for Range { start, end } in locations.iter().map(|location| location.range()) {
                 let item = bytes.get_mut((start - span.start) as usize..(end - span.start) as usize);
                 item.ok_or(io::ErrorKind::UnexpectedEof)?.fill(0);
@@ -195,6 +206,16 @@ impl PayloadFile {
             self.free_empty_blocks(span.start, &bytes);
         }
         if has_uncommitted_items || !locations.is_empty() { self.file.sync_data() } else { Ok(()) }
+    }
+
+    /// If `block` is unreadable, overwrites it with zeros, so that its items stay damaged. The write covers a whole
+    /// block also at the end of the file, because the system would first have to read the rest.
+    fn replace_damaged_block(&self, block: Range<u64>) -> io::Result<()> {
+        if self.read_undamaged_range(block.clone())?.is_some() {
+            return Ok(());
+        }
+        tracing::warn!(path = %self.path.display(), offset = block.start, "replacing an unreadable block");
+        write_durably(&self.file, block.start, &[0; BLOCK_BYTES as usize])
     }
 
     /// Returns the disk space of the blocks of zeros among `bytes`, which are at `offset`, where the system can.
@@ -222,6 +243,31 @@ impl PayloadFile {
         self.background_write.take().map_or(Ok(()), |(_, task)| task.join().map_err(Error::build_io(&self.path)))
     }
 
+    /// Returns `None` if the file ends before `range` does, or if the disk has lost a block of it.
+    fn read_undamaged_range(&self, range: Range<u64>) -> io::Result<Option<Vec<u8>>> {
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            match self.read_range(range.clone()) {
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+                Err(error) if is_medium_error(&error) && attempt_count < READ_ATTEMPT_COUNT => {}
+                Err(error) if is_medium_error(&error) && self.is_disk_readable(&range) => return Ok(None),
+                result => return result.map(Some),
+            }
+        }
+    }
+
+    /// Whether a block outside `failed_range` is readable, or the file has none. Otherwise the whole disk may be
+    /// unavailable, and discarding the items would lose intact ones.
+    fn is_disk_readable(&self, failed_range: &Range<u64>) -> bool {
+        let block_count = self.committed_length.div_ceil(BLOCK_BYTES);
+        let offsets = (0..PROBED_BLOCK_COUNT).map(|index| index * block_count / PROBED_BLOCK_COUNT * BLOCK_BYTES);
+        let mut offsets = offsets
+            .filter(|&offset| offset + BLOCK_BYTES <= failed_range.start || failed_range.end <= offset)
+            .peekable();
+        offsets.peek().is_none() || offsets.any(|offset| self.read_range(offset..offset + 1).is_ok())
+    }
+
     fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; range.end.saturating_sub(range.start) as usize];
         cfg_select! {
@@ -239,4 +285,13 @@ fn write_durably(mut file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
     file.seek(SeekFrom::Start(offset))?;
     file.write_all(bytes)?;
     file.sync_data()
+}
+
+/// Whether `error` is how the system reports a bad sector or a wrong checksum.
+fn is_medium_error(error: &io::Error) -> bool {
+    cfg_select! {
+        unix => rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO),
+        // ERROR_CRC and ERROR_DATA_CHECKSUM_ERROR.
+        _ => matches!(error.raw_os_error(), Some(23 | 323)),
+    }
 }

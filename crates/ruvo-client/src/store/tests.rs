@@ -191,3 +191,19 @@ fn commits_and_checkpoints_flush_the_disk_cache() {
         assert_eq!(["synchronous", "fullfsync"].map(read_pragma), [2, 1]);
     }
 }
+
+#[test]
+fn backup_of_a_closed_store_overwrites_the_log_of_a_killed_process() {
+    let (store, directory) = create_store();
+    store.run_transaction(|| store.save_state("name", &"backup")).unwrap();
+    drop(store);
+    let [backup, killed] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    copy_files(directory.path(), backup.path());
+    let store = Store::open(directory.path(), Duration::ZERO).unwrap();
+    store.run_transaction(|| store.save_state("name", &"after the backup")).unwrap();
+    copy_files(directory.path(), killed.path());
+
+    copy_files(backup.path(), killed.path());
+    let restored = Store::open(killed.path(), Duration::ZERO).unwrap();
+    assert_eq!(restored.load_required_state::<String>("name").unwrap(), "backup");
+}

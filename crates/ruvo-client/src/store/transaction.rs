@@ -1,6 +1,6 @@
 //! Transactions across the database and the payload files, checkpoints, and erasure.
 
-use rusqlite::OpenFlags;
+use rusqlite::{OpenFlags, ffi};
 
 use super::background::BackgroundTask;
 use super::open::open_database;
@@ -54,6 +54,15 @@ impl Store {
     /// Starts a transaction that only reads, and ends with [`Self::roll_back`].
     pub fn begin_query(&self) -> Result<()> {
         self.execute("BEGIN", ()).map(drop)
+    }
+
+    /// Fails if SQLite has rolled back the transaction, after which each statement would commit by itself.
+    pub fn require_transaction(&self) -> Result<()> {
+        if !self.connection.is_autocommit() {
+            return Ok(());
+        }
+        let message = "a failed read has rolled back the open transaction; the disk or the memory may be full";
+        Err(rusqlite::Error::SqliteFailure(ffi::Error::new(ffi::SQLITE_ABORT_ROLLBACK), Some(message.into())).into())
     }
 
     /// Commits the transaction. After an error, call [`Self::roll_back`].
@@ -123,6 +132,17 @@ impl Store {
                 self.execute(&format!("DELETE FROM erased_{name} WHERE location <= ?"), [last.0])?;
             }
         }
+        self.empty_log()
+    }
+
+    /// Whether [`Self::complete_erasures`] may have something to remove.
+    pub(crate) fn has_pending_erasures(&self) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM erased_contents) OR EXISTS (SELECT 1 FROM erased_headers)";
+        Ok(!self.is_log_empty()? || self.query_value(sql, ())?)
+    }
+
+    /// Copies the write-ahead log to the database and truncates it. Returns false if another process still reads it.
+    pub(super) fn empty_log(&self) -> Result<bool> {
         self.wait_for_checkpoint();
         let is_busy: bool = self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", (), |row| row.get(0))?;
         Ok(!is_busy)
@@ -145,7 +165,7 @@ impl Store {
         Ok(self.connection.pragma_update(None, "synchronous", level)?)
     }
 
-    pub(crate) fn is_log_empty(&self) -> Result<bool> {
+    pub(super) fn is_log_empty(&self) -> Result<bool> {
         Ok(self.count_log_frames()?.0 == 0)
     }
 

@@ -44,5 +44,6 @@ mod traces;
 #[allow(dead_code)]
 #[path = "../../../ruvo-client/examples/two_devices.rs"]
 mod two_devices;
+mod unreadable_blocks;
 mod withheld_state;
 mod write_failures;

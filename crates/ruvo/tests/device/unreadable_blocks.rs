@@ -1,0 +1,61 @@
+//! A block that the disk cannot read is damage, which sync repairs. A disk that reads nothing has lost nothing.
+
+use std::fs;
+use std::process::Command;
+
+use ruvo_client::ConversationId;
+use serde_json::Value;
+
+use crate::fixture::{TestCluster, build_preload_library};
+use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+
+const UNREADABLE_TEXT: &str = "bad sector";
+
+/// Returns a phone, its friend, their conversation and its texts. The first block of `contents` has only the first text.
+fn create_history(cluster: &TestCluster) -> (SdkDevice, SdkDevice, ConversationId, [String; 2]) {
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(cluster));
+    let conversation_id = friend.open_conversation(&phone);
+    let texts = [format!("{UNREADABLE_TEXT}{}", "x".repeat(20_000)), "y".repeat(20_000)];
+    // The contents of one batch are stored in any order.
+    for text in &texts {
+        friend.send(conversation_id, text);
+        phone.sync_once();
+    }
+    (phone, friend, conversation_id, texts)
+}
+
+/// Returns the output of `ruvo device history` while the reads of `unreadable_text` fail.
+fn read_history(
+    cluster: &TestCluster,
+    phone: SdkDevice,
+    id: ConversationId,
+    unreadable_text: &str,
+) -> (SdkDevice, Value) {
+    let directory = phone.close();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_ruvo"));
+    command.args(["--json", "device", "--offline", "--dir"]).arg(&directory).args(["history", &id.to_string()]);
+    command.env("LD_PRELOAD", build_preload_library(cluster.directory(), "device/unreadable_blocks.c"));
+    let output = command.env("UNREADABLE_TEXT", unreadable_text).output().unwrap();
+    (SdkDevice::open(directory), serde_json::from_slice(&output.stdout).unwrap())
+}
+
+#[test]
+fn unreadable_content_is_a_gap_until_sync_supplies_it() {
+    let cluster = TestCluster::start();
+    let (phone, friend, conversation_id, texts) = create_history(&cluster);
+    let (phone, history) = read_history(&cluster, phone, conversation_id, UNREADABLE_TEXT);
+    assert_eq!(history["has_gap"], true);
+    assert!(history["messages"][0]["text"] == texts[1], "{:.300}", history.to_string());
+    assert!(fs::read(phone.directory.join("contents")).unwrap()[..20_000].iter().all(|&byte| byte == 0));
+    run_sync_rounds(&[&phone, &friend]);
+    assert_converged(&[&phone, &friend], conversation_id, &texts);
+}
+
+#[test]
+fn disk_that_reads_nothing_fails_the_call_and_discards_no_content() {
+    let cluster = TestCluster::start();
+    let (phone, _friend, conversation_id, texts) = create_history(&cluster);
+    let (phone, history) = read_history(&cluster, phone, conversation_id, "");
+    assert_eq!(history["error"]["code"], "io_failure");
+    assert_converged(&[&phone], conversation_id, &texts);
+}

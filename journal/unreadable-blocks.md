@@ -1,0 +1,17 @@
+# A block that the disk cannot read
+
+**Found by** an independent model tester, who flipped one bit of `contents` on btrfs.
+
+**Symptom.** Once another device asked for the history, every step failed and no new message was stored. After the damaged message was
+deleted, the store no longer opened.
+
+**Cause.** Only a short file or a wrong checksum counted as damage, and `EIO` was a failure of the store. An erasure reads a block
+before it overwrites a part of it, and the open failed with a pending erasure.
+
+**Fix.** A range that fails three times with `EIO` is damaged, provided that another block of the file is readable. Without that
+condition, a disk that is away for a moment would make the device discard intact messages, of which it may have the only copy. An
+erasure replaces an unreadable block whole, and also the file's last block, which every append changes. A failed erasure stays pending.
+
+**Test.** `unreadable_blocks` in the device tests, with a preloaded library that fails reads.
+
+**Cost.** One more read of each file's last block per erasure.
