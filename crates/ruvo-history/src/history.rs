@@ -85,6 +85,8 @@ pub struct Changes {
     pub reinstated: Vec<(ConversationId, OperationId)>,
     /// Whether content was erased, so that the store's log must be truncated after the commit.
     pub has_erased_content: bool,
+    /// This device's sealed operations whose content a delete or a pruning has erased. No key of their ciphertext may stay.
+    pub erased_own_handles: Vec<OperationHandle>,
     /// The operations that were returned without their content, because it is damaged. Such a message looks deleted:
     /// call [`History::discard_damaged_contents`], and repeat the query.
     pub damaged_handles: Vec<OperationHandle>,
@@ -131,6 +133,15 @@ impl<'a> History<'a> {
 
     fn load_record(&self, handle: OperationHandle) -> Result<Record, HistoryError> {
         self.store.get_record(handle)?.ok_or(HistoryError::UnknownHandle { handle })
+    }
+
+    /// Erases the content of `record` for a delete or a pruning.
+    fn erase_message_content(&mut self, record: &Record) -> Result<(), StoreError> {
+        self.changes.has_erased_content = true;
+        if record.header.device() == self.local_device.address && !record.header.is_pending() {
+            self.changes.erased_own_handles.push(record.handle);
+        }
+        self.store.erase_content(record.handle)
     }
 
     fn load_subject(&self, subject: &Subject) -> Result<Vec<Record>, StoreError> {

@@ -106,6 +106,10 @@ pub fn delete_sessions_shared_with(store: &Store, device: DeviceAddress) -> Resu
     store.execute(sql, bind_address(device)).map(drop)
 }
 
+pub fn delete_session(store: &Store, session_id: i64) -> Result<()> {
+    store.execute("DELETE FROM outbound_megolm_sessions WHERE id = ?", [session_id]).map(drop)
+}
+
 pub fn delete_all_sessions(store: &Store) -> Result<()> {
     store.execute("DELETE FROM outbound_megolm_sessions", ()).map(drop)
 }

@@ -33,6 +33,7 @@ pub struct HistoryChanges {
     /// Handle them before `voided`.
     pub reinstated: BTreeSet<(ConversationId, OperationId)>,
     pub has_erased_content: bool,
+    pub erased_own_handles: Vec<OperationHandle>,
     /// Whether the account may have a new correspondent.
     pub has_control_operation: bool,
 }
@@ -68,6 +69,7 @@ impl HistoryAccess {
         }
         self.changes.voided.extend(changes.voided);
         self.changes.has_erased_content |= changes.has_erased_content;
+        self.changes.erased_own_handles.extend(changes.erased_own_handles);
         self.changes.has_control_operation |= !changes.memberships.is_empty();
         self.damaged_handles.extend(changes.damaged_handles);
         Ok(value)

@@ -202,10 +202,8 @@ impl Device {
         self.context.history.discard_damaged_contents(&self.context.store)?;
         let changes = self.context.history.take_changes();
         self.context.counters.applied_count += changes.applied_count;
-        if changes.has_erased_content {
-            self.has_erasures = true;
-            outbox::discard_backfill_keys(&mut self.context)?;
-        }
+        self.has_erasures |= changes.has_erased_content;
+        outbox::discard_keys_of_erased_operations(&mut self.context, &changes.erased_own_handles)?;
         if changes.has_control_operation {
             self.context.invalidate_recovery_record();
         }

@@ -306,9 +306,10 @@ fn unavailable_device_list_delays_the_mailbox_only_until_its_timeout() {
     assert_eq!(device.device.context.progress.stored_sequence(), 3);
 }
 
-#[test]
-fn catch_up_acknowledges_only_commits_and_survives_a_failed_submit() {
-    const ENVELOPE_COUNT: u64 = 60_000;
+const ENVELOPE_COUNT: u64 = 60_000;
+
+/// Returns a device that has received `ENVELOPE_COUNT` envelopes, and has only begun to store them.
+fn start_catch_up() -> ScriptedDevice {
     let mut device = ScriptedDevice::new();
     device.log_in();
     device.answer_requests();
@@ -317,7 +318,12 @@ fn catch_up_acknowledges_only_commits_and_survives_a_failed_submit() {
     let envelope = Envelope { sender_account_id, sender_device_index: 1, body, ..Envelope::default() };
     let envelopes = vec![envelope; ENVELOPE_COUNT as usize];
     device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes, position: None }));
+    device
+}
 
+#[test]
+fn catch_up_acknowledges_only_commits_and_survives_a_failed_submit() {
+    let mut device = start_catch_up();
     let mut uncommitted_step_count = 0;
     while device.device.context.progress.stored_sequence() < ENVELOPE_COUNT {
         let (stored_sequence, committed_sequence) =

@@ -6,7 +6,7 @@ use std::ops::Range;
 use prost::Message;
 use ruvo_protocol::limits::SEND_WINDOW;
 use ruvo_protocol::wire::{ClaimPrekeys, ClaimedPrekey, DeviceHeader, ErrorCode, Recipient, Send, request};
-use ruvo_protocol::{DeviceAddress, DeviceIndex, DeviceList};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList};
 use ruvo_session::Session;
 
 use super::context::Context;
@@ -91,6 +91,11 @@ impl<'a> Uplink<'a> {
         self.durability
     }
 
+    /// Makes the step durable although it sends nothing, because a caller may be told of its result.
+    pub fn require_durability(&mut self) {
+        self.durability = Durability::Immediate;
+    }
+
     pub fn has_operation_capacity(&self) -> bool {
         self.state.has_operation_capacity(self.session)
     }
@@ -99,14 +104,28 @@ impl<'a> Uplink<'a> {
         self.state.has_sync_capacity(self.session)
     }
 
-    /// Every send through this sequence is complete.
-    pub fn completed_sequence(&self) -> u64 {
-        self.session.completed_sequence()
+    /// Whether the completion of the queued send `send_sequence` was handled.
+    pub fn is_send_complete(&self, send_sequence: u64) -> bool {
+        !self.state.byte_ranges.contains_key(&send_sequence)
+    }
+
+    /// The sequence of the last queued send.
+    pub fn last_sequence(&self) -> u64 {
+        self.session.last_sequence()
     }
 
     /// The relay has accepted every send through this sequence.
     pub fn accepted_sequence(&self) -> u64 {
         self.session.accepted_sequence()
+    }
+
+    /// Returns the accounts with an unanswered request for their device list or prekeys, possibly with repetitions.
+    pub fn list_requested_accounts(&self) -> impl Iterator<Item = AccountId> {
+        self.state.purposes.values().filter_map(|purpose| match purpose {
+            Purpose::DeviceList(request) => Some(request.account_id),
+            Purpose::Claim(peers) => peers.first().map(|peer| peer.account_id),
+            _ => None,
+        })
     }
 
     pub fn are_requests_rate_limited(&self) -> bool {
@@ -162,8 +181,7 @@ impl<'a> Uplink<'a> {
     pub fn complete_send(&mut self, send_sequence: u64) -> bool {
         let byte_range = self.state.byte_ranges.remove(&send_sequence).unwrap_or_default();
         self.state.total_bytes -= (byte_range.end - byte_range.start) as usize;
-        // A caller may be told of the completion.
-        self.durability = Durability::Immediate;
+        self.require_durability();
         send_sequence > self.session.completed_sequence()
     }
 
@@ -267,7 +285,7 @@ impl<'a> Uplink<'a> {
     }
 
     /// Lets the device claim prekeys of the account again, after its list has changed.
-    pub fn forget_unreachable_devices(&mut self, account_id: ruvo_protocol::AccountId) {
+    pub fn forget_unreachable_devices(&mut self, account_id: AccountId) {
         self.state.unreachable_devices.retain(|device| device.account_id != account_id);
     }
 

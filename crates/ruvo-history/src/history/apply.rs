@@ -209,8 +209,7 @@ impl History<'_> {
     /// Stores the new resolution of a record, and returns whether that changes what its subject shows.
     fn save_changed_record(&mut self, old: &Record, new: &Record, is_deleted: bool) -> Result<bool, StoreError> {
         if is_deleted && old.has_content {
-            self.store.erase_content(old.handle)?;
-            self.changes.has_erased_content = true;
+            self.erase_message_content(old)?;
         }
         if new.resolution == old.resolution {
             return Ok(false);

@@ -46,6 +46,15 @@ impl History<'_> {
         Ok(self.address_operation(&self.load_record(handle)?.header)?.0)
     }
 
+    /// Returns the [`Recipients::readers`] of the sealed own operation `handle`, or `None` if damage has removed a part of
+    /// its view.
+    pub fn find_readers(&mut self, handle: OperationHandle) -> Result<Option<Arc<[AccountId]>>, HistoryError> {
+        match self.list_recipients(handle) {
+            Err(HistoryError::MissingMembership { .. }) => Ok(None),
+            result => result.map(|recipients| Some(recipients.readers)),
+        }
+    }
+
     /// Gives the pending operation `handle` its timestamp and its signature. A sealed operation is returned unchanged.
     ///
     /// Seal operations in the order of their creation, and after [`Self::update_pending_operations`].

@@ -84,8 +84,7 @@ impl History<'_> {
     fn prune_record(&mut self, record: &Record) -> Result<(), StoreError> {
         self.edit_conversation(record.header.payload.conversation_id)?.has_pruned = true;
         if record.has_content {
-            self.store.erase_content(record.handle)?;
-            self.changes.has_erased_content = true;
+            self.erase_message_content(record)?;
         }
         self.store.put_resolution(record.handle, Resolution { is_pruned: true, ..record.resolution })
     }

@@ -6,6 +6,7 @@ mod account_states;
 mod accounts;
 mod app_api;
 mod app_suspension;
+mod backfills;
 mod commands;
 mod damage;
 mod deleted_admins;

@@ -3,8 +3,8 @@
 use ruvo_history::Draft;
 use ruvo_protocol::wire::{self, SendResult};
 
+use super::backfills::plan_backfills;
 use super::failures::{FailureReason, record_deleted_recipient, record_entry_failure};
-use super::key_distribution;
 use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::device::sync::HistorySync;
@@ -22,7 +22,7 @@ pub fn handle_send_completion(
     let is_out_of_order = uplink.complete_send(send_sequence);
     if is_out_of_order || result != SendResult::default() {
         let send = context.store.sends().load(send_sequence)?;
-        key_distribution::plan_backfills(context, &send, &result)?;
+        plan_backfills(context, &send, &result)?;
         // Until the earlier sends complete, a new session needs this one's sequence and IDs.
         context.store.sends().discard_payload(send)?;
     }
@@ -36,15 +36,9 @@ pub fn handle_send_completion(
     }
     match result.refusal {
         Some(error) if !entry.is_no_op => handle_refusal(context, &entry, error),
-        _ if entry.has_deferred_keys => context.store.outbox().mark_awaiting_keys(entry.position),
+        _ if !context.store.backfills().is_empty()? => context.store.outbox().mark_awaiting_keys(entry.position),
         _ => remove_entry(context, &entry),
     }
-}
-
-/// Acknowledges the operations whose deferred keys have reached their recipients' mailboxes too.
-pub(super) fn complete_deferred_keys(context: &mut Context, completed_sequence: u64) -> Result<()> {
-    let entries = context.store.outbox().list_entries_with_sent_keys(completed_sequence)?;
-    entries.iter().try_for_each(|entry| remove_entry(context, entry))
 }
 
 /// A refused operation becomes a no-op, so that its dot leaves no hole, unless it cannot be undone. A no-op then
@@ -63,7 +57,8 @@ fn handle_refusal(context: &mut Context, entry: &OutboxEntry, error: wire::Error
     }
 }
 
-fn remove_entry(context: &mut Context, entry: &OutboxEntry) -> Result<()> {
+/// Acknowledges the operation of `entry`.
+pub(super) fn remove_entry(context: &mut Context, entry: &OutboxEntry) -> Result<()> {
     context.history.run(&context.store, |history| history.mark_changed(entry.handle))?;
     context.store.outbox().delete_entry(entry.position)
 }

@@ -1,10 +1,10 @@
-//! Megolm encryption for an audience, and the delivery of its key to each device, including omitted ones.
+//! Megolm encryption for an audience, and the delivery of its key to each known device.
 
 use std::sync::Arc;
 
 use prost::Message;
 use ruvo_history::{Action, Lane, Operation};
-use ruvo_protocol::wire::{DeviceHeader, PushPriority, Recipient, Send, SendResult};
+use ruvo_protocol::wire::{DeviceHeader, PushPriority, Recipient};
 use ruvo_protocol::{AccountId, DeviceAddress, derive_trace_id};
 
 use super::key_waits::{AwaitedAccounts, KeyWaits};
@@ -14,7 +14,6 @@ use crate::device::context::Context;
 use crate::device::uplink::{Uplink, build_recipient};
 use crate::directory::list_active_addresses;
 use crate::store::Store;
-use crate::store::tables::backfills::Backfill;
 use crate::wire::{MegolmKey, OperationBatch, body, device_message};
 
 /// The key headers of one send. With a full body and 5,000 recipients, it stays far below `MAX_SEND_BYTES`.
@@ -41,7 +40,7 @@ impl PreparedAudience {
     pub fn new(
         context: &mut Context,
         uplink: &mut Uplink<'_>,
-        key_waits: &mut KeyWaits,
+        key_waits: &KeyWaits,
         account_ids: Arc<[AccountId]>,
     ) -> Result<Self> {
         let (mut lists, mut awaited_accounts) = (Vec::with_capacity(account_ids.len()), AwaitedAccounts::new());
@@ -67,7 +66,6 @@ impl PreparedAudience {
             let mut peers = context.list_peers(list);
             peers.retain(|peer| !megolm.has_key(*peer));
             if uplink.prepare_channels(context, &peers)? {
-                key_waits.mark_ready(list.account_id());
                 keyless_devices.extend((!peers.is_empty()).then_some((index, peers)));
             } else {
                 awaited_accounts.insert(list.account_id(), 1);
@@ -84,11 +82,6 @@ impl PreparedAudience {
 
     pub fn awaited_accounts(&self) -> &AwaitedAccounts {
         &self.awaited_accounts
-    }
-
-    /// Returns the session's ID if some accounts get its key later.
-    pub fn find_deferred_session_id(&self) -> Option<i64> {
-        (!self.awaited_accounts.is_empty()).then(|| self.megolm.id())
     }
 
     /// Call it in the transaction that stores the sends.
@@ -159,7 +152,7 @@ impl PreparedAudience {
 }
 
 /// Returns a header for each of `peers` that is reachable, and records that it has the key.
-fn encrypt_key(context: &Context, key: &MegolmKey, peers: &[DeviceAddress]) -> Result<Vec<DeviceHeader>> {
+pub fn encrypt_key(context: &Context, key: &MegolmKey, peers: &[DeviceAddress]) -> Result<Vec<DeviceHeader>> {
     let mut headers = Vec::new();
     for &peer in peers {
         if let Some(ciphertext) = context.open_channel(peer).encrypt(device_message::Kind::MegolmKey(key.clone()))? {
@@ -168,50 +161,4 @@ fn encrypt_key(context: &Context, key: &MegolmKey, peers: &[DeviceAddress]) -> R
         }
     }
     Ok(headers)
-}
-
-/// Records which devices did not get the key of a completed send: those that the sender did not know, or all that
-/// had a header if the relay refused it.
-pub fn plan_backfills(context: &mut Context, send: &Send, result: &SendResult) -> Result<()> {
-    for recipient in &send.recipients {
-        let Ok(account_id) = AccountId::try_from(&recipient.account_id[..]) else { continue };
-        let outdated = result.recipients.iter().find(|outdated| outdated.account_id == recipient.account_id);
-        let (known_version, current_version) = match outdated {
-            // The account does not exist.
-            Some(outdated) if outdated.device_list_version == 0 || outdated.is_deleted => continue,
-            Some(outdated) => (recipient.device_list_version, outdated.device_list_version),
-            None if result.refusal.is_some() && !recipient.headers.is_empty() => (0, recipient.device_list_version),
-            None => continue,
-        };
-        context.directory.refresh_list(&context.store, account_id, current_version)?;
-        context.store.backfills().insert(send.send_sequence, account_id, known_version, current_version)?;
-    }
-    Ok(())
-}
-
-/// Sends omitted devices the keys of the bodies that they already have.
-pub fn upload_backfills(context: &mut Context, uplink: &mut Uplink<'_>) -> Result<()> {
-    for Backfill { account_id, known_version, current_version, key } in context.store.backfills().load_all()? {
-        let Some(list) = context.directory.resolve_list(&context.store, account_id, current_version)? else { continue };
-        let mut peers = context.list_peers(&list);
-        peers.retain(|peer| peer.device_index.0 > known_version);
-        if !uplink.has_operation_capacity() || !uplink.prepare_channels(context, &peers)? {
-            continue;
-        }
-        let headers = encrypt_key(context, &key, &peers)?;
-        if !headers.is_empty() {
-            let send_sequence =
-                uplink.queue_send(context, vec![build_recipient(&list, headers, true)], None, None, 0)?;
-            context.store.outbox().record_key_send(key.session_id, send_sequence)?;
-        }
-        context.store.backfills().delete(account_id, key.session_id)?;
-    }
-    Ok(())
-}
-
-/// Makes the stored sends undecryptable, because one may contain erased text and a retry needs the same bytes. A
-/// device that they omitted recovers through sync instead.
-pub fn discard_backfill_keys(context: &mut Context) -> Result<()> {
-    context.store.backfills().delete_keys_of_sends()?;
-    context.store.sends().discard_keys()
 }

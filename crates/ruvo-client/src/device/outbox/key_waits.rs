@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use ruvo_history::ConversationId;
 use ruvo_protocol::AccountId;
 
+use crate::device::uplink::Uplink;
+
 /// How long an operation waits without any progress, before the recipients that it waits for are overdue.
 const KEY_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -27,19 +29,19 @@ struct KeyWait {
 }
 
 impl KeyWaits {
-    pub fn start_step(&mut self, now: Instant) {
+    pub fn start_step(&mut self, uplink: &Uplink<'_>, now: Instant) {
         self.previous_waits = std::mem::take(&mut self.waits);
         for (_, wait) in self.previous_waits.extract_if(.., |_, wait| wait.deadline <= now) {
             self.overdue_accounts.extend(wait.accounts.into_keys());
+        }
+        // Only an answer shows that an account's shard is available. Its devices may have one audience's key without that.
+        if !self.overdue_accounts.is_empty() {
+            self.overdue_accounts = uplink.list_requested_accounts().filter(|&id| self.is_overdue(id)).collect();
         }
     }
 
     pub fn is_overdue(&self, account_id: AccountId) -> bool {
         self.overdue_accounts.contains(&account_id)
-    }
-
-    pub fn mark_ready(&mut self, account_id: AccountId) {
-        self.overdue_accounts.remove(&account_id);
     }
 
     /// Records that the conversation waits for `accounts`, and returns false if all of them are overdue.

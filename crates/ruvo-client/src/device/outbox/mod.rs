@@ -1,9 +1,10 @@
 //! The durable outbox: own operations, from their creation to their acknowledgement.
 //!
 //! - `upload` decides which operations are sealed now, with `mailbox_checks`, `holds` and `key_waits`.
-//! - `sealing` and `key_distribution` encrypt them.
+//! - `sealing` and `key_distribution` encrypt them, and `backfills` supplies the devices that got no key with them.
 //! - `completion`, `failures` and `receipt` record and report their outcome.
 
+mod backfills;
 mod completion;
 mod failures;
 mod holds;
@@ -18,13 +19,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
+use backfills::Backfills;
+pub use backfills::discard_keys_of_erased_operations;
 pub use completion::handle_send_completion;
 pub use failures::{
     FailedOperation, FailureReason, list_failed_operations, record_shared_failure, record_voided_operations,
     withdraw_failures,
 };
 pub use holds::{HeldOperation, HoldReason, cancel_held_operations, find_hold_reason, list_held_operations};
-pub use key_distribution::discard_backfill_keys;
 use key_waits::KeyWaits;
 use mailbox_checks::MailboxChecks;
 pub use receipt::Receipt;
@@ -44,6 +46,7 @@ use crate::{Error, Result};
 pub struct Outbox {
     mailbox_checks: MailboxChecks,
     key_waits: KeyWaits,
+    backfills: Backfills,
     /// Whether the last step left an operation that waits for a check of the mailbox.
     is_waiting_for_mailbox: bool,
     /// Whether the last step left the confirmation of a removal that the relay has not accepted.
@@ -82,10 +85,12 @@ impl Outbox {
         passed_check_id: Option<u64>,
         now: Instant,
     ) -> Result<()> {
-        key_distribution::upload_backfills(context, uplink)?;
-        completion::complete_deferred_keys(context, uplink.completed_sequence())?;
+        self.backfills.upload(context, uplink)?;
+        for entry in self.backfills.list_entries_with_delivered_keys(context)? {
+            completion::remove_entry(context, &entry)?;
+        }
         self.mailbox_checks.update(passed_check_id);
-        self.key_waits.start_step(now);
+        self.key_waits.start_step(uplink, now);
         (self.is_waiting_for_mailbox, self.is_waiting_for_acceptance) = (false, false);
         UploadPass::new(self, context, uplink, sync, now).run()
     }

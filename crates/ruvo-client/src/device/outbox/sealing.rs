@@ -27,7 +27,7 @@ impl Sealer {
         &mut self,
         context: &mut Context,
         uplink: &mut Uplink<'_>,
-        key_waits: &mut KeyWaits,
+        key_waits: &KeyWaits,
         recipients: &Recipients,
     ) -> Result<AwaitedAccounts> {
         let mut awaited_accounts = AwaitedAccounts::new();
@@ -47,7 +47,7 @@ impl Sealer {
         &mut self,
         context: &mut Context,
         uplink: &mut Uplink<'_>,
-        key_waits: &mut KeyWaits,
+        key_waits: &KeyWaits,
         entry: &OutboxEntry,
         Recipients { readers, withheld_accounts, added_accounts, .. }: Recipients,
     ) -> Result<()> {
@@ -71,7 +71,7 @@ impl Sealer {
         let change_count = &mut context.progress.incarnation.member_change_count;
         *change_count = change_count.wrapping_add(operation.header.payload.changes_roles().into());
         let send_sequence = audience.send_operations(context, uplink, &[operation])?;
-        context.store.outbox().mark_sent(entry.position, send_sequence, audience.find_deferred_session_id())
+        context.store.outbox().mark_sent(entry.position, send_sequence)
     }
 
     pub fn finish(&mut self, context: &Context) -> Result<()> {
@@ -82,7 +82,7 @@ impl Sealer {
         &mut self,
         context: &mut Context,
         uplink: &mut Uplink<'_>,
-        key_waits: &mut KeyWaits,
+        key_waits: &KeyWaits,
         account_ids: &Arc<[AccountId]>,
     ) -> Result<&mut PreparedAudience> {
         let audience = match self.audience.take_if(|audience| audience.can_encrypt_for(account_ids)) {

@@ -116,7 +116,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         }
         let context = &mut *self.context;
         // The requests of all conversations run at the same time, whatever else they wait for.
-        let awaited_accounts = self.sealer.prepare(context, self.uplink, &mut self.outbox.key_waits, &recipients)?;
+        let awaited_accounts = self.sealer.prepare(context, self.uplink, &self.outbox.key_waits, &recipients)?;
         let is_waiting_for_keys =
             self.outbox.key_waits.continue_wait(entry.conversation_id, &awaited_accounts, self.now);
         let is_ready = membership == Membership::Current
@@ -132,7 +132,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         if recipients.is_confirmation {
             self.complete_cutoff(entry)?;
         }
-        self.sealer.send(self.context, self.uplink, &mut self.outbox.key_waits, entry, recipients).map(|()| true)
+        self.sealer.send(self.context, self.uplink, &self.outbox.key_waits, entry, recipients).map(|()| true)
     }
 
     /// Makes the operations after the waiting `entry` wait too, until the mailbox has shown who its recipients are.

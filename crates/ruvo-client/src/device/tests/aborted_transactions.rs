@@ -2,18 +2,9 @@
 
 use super::*;
 
-const ENVELOPE_COUNT: u64 = 60_000;
-
 /// Returns a device that has stored a part of its mailbox in an open transaction, after a read has rolled that back.
 fn abort_catch_up() -> ScriptedDevice {
-    let mut device = ScriptedDevice::new();
-    device.log_in();
-    device.answer_requests();
-    let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: None }.encode_to_vec().into();
-    let sender_account_id = device.device.context.account_id().to_bytes();
-    let envelope = Envelope { sender_account_id, sender_device_index: 1, body, ..Envelope::default() };
-    let envelopes = vec![envelope; ENVELOPE_COUNT as usize];
-    device.receive(server_message::Kind::Deliver(Deliver { first_sequence: 1, envelopes, position: None }));
+    let mut device = start_catch_up();
     while device.device.context.progress.stored_sequence() == device.read_committed_sequence() {
         device.run_step();
     }

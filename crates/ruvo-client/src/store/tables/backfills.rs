@@ -1,4 +1,6 @@
-//! `backfills`: Megolm keys to send to the devices that a send omitted.
+//! `backfills`: Megolm keys to send to the devices that a send omitted. A row stays until its own send is complete.
+
+use std::collections::BTreeSet;
 
 use ruvo_protocol::AccountId;
 
@@ -9,11 +11,14 @@ use crate::wire::MegolmKey;
 pub struct BackfillTable<'a>(&'a Store);
 
 /// A key for the devices that an account added after `known_version`.
+#[derive(Clone, Copy, PartialEq)]
 pub struct Backfill {
     pub account_id: AccountId,
+    pub session_id: i64,
     pub known_version: u32,
     pub current_version: u32,
-    pub key: MegolmKey,
+    /// The first send that needs the key.
+    send_sequence: u64,
 }
 
 impl Store {
@@ -23,7 +28,8 @@ impl Store {
 }
 
 impl BackfillTable<'_> {
-    /// Adds the key of the stored send `send_sequence`, if it has one. Of one session, the earliest key is kept.
+    /// Adds the key of the stored send `send_sequence`, which is empty if it was discarded. Of one session, the earliest
+    /// key is kept.
     pub fn insert(
         &self,
         send_sequence: u64,
@@ -33,8 +39,8 @@ impl BackfillTable<'_> {
     ) -> Result<()> {
         let sql =
             "INSERT INTO backfills (account_id, known_version, current_version, session_id, send_sequence, megolm_key)
-            SELECT ?, ?, ?, session_id, send_sequence, megolm_key FROM sends
-            WHERE send_sequence = ? AND megolm_key NOT NULL
+            SELECT ?, ?, ?, session_id, send_sequence, coalesce(megolm_key, x'') FROM sends
+            WHERE send_sequence = ? AND session_id NOT NULL
             ON CONFLICT DO UPDATE SET
                 known_version = min(known_version, excluded.known_version),
                 current_version = max(current_version, excluded.current_version),
@@ -43,13 +49,24 @@ impl BackfillTable<'_> {
         self.0.execute(sql, (account_id.0, known_version, current_version, send_sequence)).map(drop)
     }
 
-    pub fn load_all(&self) -> Result<Vec<Backfill>> {
-        let sql = "SELECT account_id, known_version, current_version, session_id, megolm_key FROM backfills
-            ORDER BY send_sequence";
+    pub fn is_empty(&self) -> Result<bool> {
+        self.0.query_value("SELECT NOT EXISTS (SELECT 1 FROM backfills)", ())
+    }
+
+    pub fn list_accounts(&self) -> Result<BTreeSet<AccountId>> {
+        self.0.query_all("SELECT DISTINCT account_id FROM backfills", (), read_account_id)
+    }
+
+    /// Returns each backfill with its key, unless that was discarded.
+    pub fn load_all(&self) -> Result<Vec<(Backfill, Option<MegolmKey>)>> {
+        let sql = "SELECT account_id, session_id, known_version, current_version, send_sequence, megolm_key
+            FROM backfills ORDER BY send_sequence";
         self.0.query_all(sql, (), |row| {
-            let key = MegolmKey { session_id: row.get(3)?, key: row.get::<_, Vec<u8>>(4)?.into() };
-            let (known_version, current_version) = (row.get(1)?, row.get(2)?);
-            Ok(Backfill { account_id: read_account_id(row)?, known_version, current_version, key })
+            let (account_id, session_id, known_version, current_version, send_sequence, key): (_, _, _, _, _, Vec<u8>) =
+                row.try_into()?;
+            let account_id = AccountId(account_id);
+            let key = (!key.is_empty()).then(|| MegolmKey { session_id, key: key.into() });
+            Ok((Backfill { account_id, session_id, known_version, current_version, send_sequence }, key))
         })
     }
 
@@ -58,8 +75,7 @@ impl BackfillTable<'_> {
         self.0.execute(sql, (account_id.0, session_id)).map(drop)
     }
 
-    /// Deletes the keys that decrypt a stored send.
-    pub fn delete_keys_of_sends(&self) -> Result<()> {
-        self.0.execute("DELETE FROM backfills WHERE session_id IN (SELECT session_id FROM sends)", ()).map(drop)
+    pub fn discard_keys(&self, session_id: i64) -> Result<()> {
+        self.0.execute("UPDATE backfills SET megolm_key = x'' WHERE session_id = ?", [session_id]).map(drop)
     }
 }

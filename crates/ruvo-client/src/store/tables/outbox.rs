@@ -13,8 +13,7 @@ use crate::store::{Store, decode_message};
 macro_rules! select_entries {
     ($condition:literal) => {
         concat!(
-            "SELECT position, handle, conversation_id, is_no_op, prerequisite, is_automatic, key_session_id NOT NULL ",
-            "FROM outbox WHERE ",
+            "SELECT position, handle, conversation_id, is_no_op, prerequisite, is_automatic FROM outbox WHERE ",
             $condition
         )
     };
@@ -31,8 +30,6 @@ pub struct OutboxEntry {
     pub prerequisite: Prerequisite,
     /// Whether the device created it by itself.
     pub is_automatic: bool,
-    /// Whether it was sent before some of its recipients could get its key.
-    pub has_deferred_keys: bool,
 }
 
 /// What an operation in a group waits for before it is sealed. Each value includes the earlier ones.
@@ -123,30 +120,29 @@ impl OutboxTable<'_> {
         self.0.query_optional(select_entries!("send_sequence = ?"), [send_sequence], read_entry)
     }
 
-    /// Returns the entries that waited only for their deferred keys, and whose keys are in sends through
-    /// `completed_sequence`.
-    pub fn list_entries_with_sent_keys(&self, completed_sequence: u64) -> Result<Vec<OutboxEntry>> {
-        let sql = select_entries!(
-            "send_sequence = 0 AND key_sequence <= ? AND key_session_id NOT IN (SELECT session_id FROM backfills)"
-        );
-        self.0.query_all(sql, [completed_sequence], read_entry)
+    /// Returns the entries that wait only for backfills.
+    pub fn list_entries_awaiting_keys(&self) -> Result<Vec<OutboxEntry>> {
+        self.0.query_all(select_entries!("send_sequence = 0 ORDER BY position"), (), read_entry)
     }
 
-    /// `key_session_id` is the operation's Megolm session, if some recipients get its key later.
-    pub fn mark_sent(&self, position: i64, send_sequence: u64, key_session_id: Option<i64>) -> Result<()> {
-        let sql = "UPDATE outbox SET send_sequence = ?, key_session_id = ?, key_sequence = 0 WHERE position = ?";
-        self.0.execute(sql, (send_sequence, key_session_id, position)).map(drop)
+    /// Returns the Megolm session and the operation of each entry that is sent, in creation order.
+    pub fn list_sent_operations(&self) -> Result<Vec<(i64, OperationHandle)>> {
+        let sql = "SELECT coalesce(session_id, key_session_id) AS id, handle
+            FROM outbox LEFT JOIN sends USING (send_sequence)
+            WHERE outbox.send_sequence NOT NULL AND id NOT NULL ORDER BY position";
+        self.0.query_all(sql, (), |row| Ok((row.get(0)?, OperationHandle(row.get(1)?))))
     }
 
-    /// Records that the entry's own send is complete, and that it waits for its deferred keys.
+    pub fn mark_sent(&self, position: i64, send_sequence: u64) -> Result<()> {
+        self.0.execute("UPDATE outbox SET send_sequence = ? WHERE position = ?", (send_sequence, position)).map(drop)
+    }
+
+    /// Records that the entry's own send, which must still be stored, is complete, and that it may wait for backfills.
     pub fn mark_awaiting_keys(&self, position: i64) -> Result<()> {
-        self.0.execute("UPDATE outbox SET send_sequence = 0 WHERE position = ?", [position]).map(drop)
-    }
-
-    /// Records that the send `send_sequence` has a deferred key of the Megolm session `session_id`.
-    pub fn record_key_send(&self, session_id: i64, send_sequence: u64) -> Result<()> {
-        let sql = "UPDATE outbox SET key_sequence = ? WHERE key_session_id = ?";
-        self.0.execute(sql, (send_sequence, session_id)).map(drop)
+        let sql = "UPDATE outbox SET send_sequence = 0,
+                key_session_id = (SELECT session_id FROM sends WHERE sends.send_sequence = outbox.send_sequence)
+            WHERE position = ?";
+        self.0.execute(sql, [position]).map(drop)
     }
 
     pub fn mark_all_unsent(&self) -> Result<()> {
@@ -177,8 +173,7 @@ impl OutboxTable<'_> {
 }
 
 fn read_entry(row: &rusqlite::Row<'_>) -> rusqlite::Result<OutboxEntry> {
-    let (position, handle, conversation_id, is_no_op, prerequisite, is_automatic, has_deferred_keys) =
-        row.try_into()?;
+    let (position, handle, conversation_id, is_no_op, prerequisite, is_automatic) = row.try_into()?;
     let prerequisite = match prerequisite {
         0 => Prerequisite::None,
         1 => Prerequisite::EarlierOperations,
@@ -186,5 +181,5 @@ fn read_entry(row: &rusqlite::Row<'_>) -> rusqlite::Result<OutboxEntry> {
         _ => Prerequisite::Membership,
     };
     let (handle, conversation_id) = (OperationHandle(handle), ConversationId(conversation_id));
-    Ok(OutboxEntry { position, handle, conversation_id, is_no_op, prerequisite, is_automatic, has_deferred_keys })
+    Ok(OutboxEntry { position, handle, conversation_id, is_no_op, prerequisite, is_automatic })
 }

@@ -2,10 +2,10 @@
 ALTER TABLE outbox ADD COLUMN prerequisite INTEGER NOT NULL DEFAULT 3;
 -- The device created the operation by itself, so the app is not told that it is held or has failed.
 ALTER TABLE outbox ADD COLUMN is_automatic INTEGER NOT NULL DEFAULT 0;
--- The Megolm session of an operation that was sent before some recipients could get its key. Once its own send is
--- complete, its send_sequence is 0 until the keys are.
+-- The Megolm session of an operation whose own send is complete. Its send_sequence is then 0 until the backfills of its
+-- recipients are complete too.
 ALTER TABLE outbox ADD COLUMN key_session_id INTEGER;
--- The last send with a key of that session.
+-- Unused.
 ALTER TABLE outbox ADD COLUMN key_sequence INTEGER NOT NULL DEFAULT 0;
 CREATE INDEX outbox_by_key_session ON outbox (key_session_id) WHERE key_session_id NOT NULL;
 

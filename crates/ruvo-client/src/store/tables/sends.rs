@@ -59,8 +59,8 @@ impl SendTable<'_> {
         self.0.execute(sql, (identifiers.encode_to_vec(), identifiers.send_sequence)).map(drop)
     }
 
-    pub fn discard_keys(&self) -> Result<()> {
-        self.0.execute("UPDATE sends SET megolm_key = NULL WHERE megolm_key NOT NULL", ()).map(drop)
+    pub fn discard_keys(&self, session_id: i64) -> Result<()> {
+        self.0.execute("UPDATE sends SET megolm_key = NULL WHERE session_id = ?", [session_id]).map(drop)
     }
 
     pub fn delete_through(&self, send_sequence: u64) -> Result<()> {

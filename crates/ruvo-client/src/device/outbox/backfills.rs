@@ -1,0 +1,185 @@
+//! Supplies the devices that got an operation without its key, because the sender did not know them or got no prekey in time.
+//!
+//! An operation is acknowledged only when none of its recipients has a backfill. That includes those of other sessions,
+//! because a recipient needs the group's control operations and the sender's earlier ones to display it.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+
+use ruvo_history::{MAX_OPERATION_BYTES, Operation, OperationHandle};
+use ruvo_protocol::wire::{Send, SendResult};
+use ruvo_protocol::{AccountId, DeviceAddress};
+
+use super::key_distribution::encrypt_key;
+use super::load_header;
+use crate::Result;
+use crate::crypto::outbound_megolm::delete_session;
+use crate::device::context::Context;
+use crate::device::uplink::{Uplink, build_recipient};
+use crate::store::tables::backfills::Backfill;
+use crate::store::tables::outbox::OutboxEntry;
+
+/// The progress of the stored backfills during one session. The next one sends the incomplete ones again.
+#[derive(Default)]
+pub struct Backfills {
+    /// By account and Megolm session, each backfill as it was sent, and the sequence of its last send.
+    sent_backfills: BTreeMap<(AccountId, i64), (Backfill, u64)>,
+    /// By outbox position, one account for whose backfill the entry waits.
+    awaited_accounts: BTreeMap<i64, AccountId>,
+}
+
+impl Backfills {
+    /// Sends the backfills whose devices are known, and deletes those that are in their mailboxes.
+    pub fn upload(&mut self, context: &mut Context, uplink: &mut Uplink<'_>) -> Result<()> {
+        for (backfill, key) in context.store.backfills().load_all()? {
+            let Backfill { account_id, session_id, known_version, current_version, .. } = backfill;
+            let send_sequence = match self.sent_backfills.get(&(account_id, session_id)) {
+                Some(&(sent_backfill, send_sequence)) if sent_backfill == backfill => Some(send_sequence),
+                _ => {
+                    let Some(list) = context.directory.resolve_list(&context.store, account_id, current_version)?
+                    else {
+                        continue;
+                    };
+                    let mut peers = context.list_peers(&list);
+                    peers.retain(|peer| peer.device_index.0 > known_version);
+                    if !uplink.has_operation_capacity() || !uplink.prepare_channels(context, &peers)? {
+                        continue;
+                    }
+                    let previous_sequence = uplink.last_sequence();
+                    match key.map(|key| encrypt_key(context, &key, &peers)).transpose()? {
+                        Some(headers) if headers.is_empty() => {}
+                        Some(headers) => {
+                            uplink.queue_send(context, vec![build_recipient(&list, headers, true)], None, None, 0)?;
+                        }
+                        None => supply_operations(context, uplink, session_id, &peers)?,
+                    }
+                    Some(uplink.last_sequence()).filter(|&sequence| sequence > previous_sequence)
+                }
+            };
+            match send_sequence.filter(|&sequence| !uplink.is_send_complete(sequence)) {
+                Some(sequence) => drop(self.sent_backfills.insert((account_id, session_id), (backfill, sequence))),
+                None => {
+                    self.sent_backfills.remove(&(account_id, session_id));
+                    context.store.backfills().delete(account_id, session_id)?;
+                    uplink.require_durability();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the entries whose own send is complete, and none of whose recipients has a backfill.
+    pub fn list_entries_with_delivered_keys(&mut self, context: &mut Context) -> Result<Vec<OutboxEntry>> {
+        let (account_ids, mut entries) = (context.store.backfills().list_accounts()?, Vec::new());
+        self.awaited_accounts.retain(|_, account_id| account_ids.contains(account_id));
+        for entry in context.store.outbox().list_entries_awaiting_keys()? {
+            if let Entry::Vacant(slot) = self.awaited_accounts.entry(entry.position) {
+                match find_awaited_account(context, entry.handle, &account_ids)? {
+                    Some(account_id) => _ = slot.insert(account_id),
+                    None => entries.push(entry),
+                }
+            }
+        }
+        Ok(entries)
+    }
+}
+
+/// Returns one of `account_ids` that may be a reader of the operation `handle`.
+fn find_awaited_account(
+    context: &mut Context,
+    handle: OperationHandle,
+    account_ids: &BTreeSet<AccountId>,
+) -> Result<Option<AccountId>> {
+    if account_ids.is_empty() {
+        return Ok(None);
+    }
+    let readers = context.history.run(&context.store, |history| history.find_readers(handle))?;
+    Ok(account_ids.iter().copied().find(|id| readers.as_ref().is_none_or(|readers| readers.binary_search(id).is_ok())))
+}
+
+/// Sends `peers` the unacknowledged operations of a Megolm session whose keys were discarded, over Olm. An erased one
+/// has no content.
+fn supply_operations(
+    context: &mut Context,
+    uplink: &mut Uplink<'_>,
+    session_id: i64,
+    peers: &[DeviceAddress],
+) -> Result<()> {
+    let (mut pages, mut page_bytes) = (Vec::<Vec<Operation>>::new(), 0);
+    for (_, handle) in context.store.outbox().list_sent_operations()?.into_iter().filter(|it| it.0 == session_id) {
+        let operation = context.history.run(&context.store, |history| history.get_operation(handle))?;
+        let operation_bytes = 1 + prost::length_delimiter_len(operation.encoded_size()) + operation.encoded_size();
+        page_bytes += operation_bytes;
+        match pages.last_mut().filter(|_| page_bytes <= MAX_OPERATION_BYTES) {
+            Some(page) => page.push(operation),
+            None => {
+                pages.push(vec![operation]);
+                page_bytes = operation_bytes;
+            }
+        }
+    }
+    peers.iter().try_for_each(|&peer| pages.iter().try_for_each(|page| uplink.supply_operations(context, peer, page)))
+}
+
+/// Records which devices did not get the key of a completed send: those that the sender did not know, or all that
+/// had a header if the relay refused it.
+pub fn plan_backfills(context: &mut Context, send: &Send, result: &SendResult) -> Result<()> {
+    for recipient in &send.recipients {
+        let Ok(account_id) = AccountId::try_from(&recipient.account_id[..]) else { continue };
+        let outdated = result.recipients.iter().find(|outdated| outdated.account_id == recipient.account_id);
+        let (known_version, current_version) = match outdated {
+            // The account does not exist.
+            Some(outdated) if outdated.device_list_version == 0 || outdated.is_deleted => continue,
+            Some(outdated) => (recipient.device_list_version, outdated.device_list_version),
+            None if result.refusal.is_some() && !recipient.headers.is_empty() => (0, recipient.device_list_version),
+            None => continue,
+        };
+        context.directory.refresh_list(&context.store, account_id, current_version)?;
+        context.store.backfills().insert(send.send_sequence, account_id, known_version, current_version)?;
+    }
+    Ok(())
+}
+
+/// Discards the keys that decrypt the ciphertext of one of the own operations `erased_handles`, and ends their sessions. A
+/// retry needs the same bytes, so the ciphertext stays. The backfills of those sessions then supply operations instead.
+pub fn discard_keys_of_erased_operations(context: &mut Context, erased_handles: &[OperationHandle]) -> Result<()> {
+    if erased_handles.is_empty() {
+        return Ok(());
+    }
+    let mut sessions = BTreeMap::<i64, Vec<OperationHandle>>::new();
+    for (session_id, handle) in context.store.outbox().list_sent_operations()? {
+        sessions.entry(session_id).or_default().push(handle);
+    }
+    let erased_handles: BTreeSet<_> = erased_handles.iter().copied().collect();
+    for (session_id, handles) in sessions {
+        if handles.iter().any(|handle| erased_handles.contains(handle))
+            || may_share_key(context, handles[0], &erased_handles)?
+        {
+            context.store.sends().discard_keys(session_id)?;
+            context.store.backfills().discard_keys(session_id)?;
+            delete_session(&context.store, session_id)?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether the stored key of the operation `handle` may decrypt one of `other_handles`. The sends of one step have one
+/// time and share a key, which decrypts all later sends to the same accounts too.
+fn may_share_key(
+    context: &mut Context,
+    handle: OperationHandle,
+    other_handles: &BTreeSet<OperationHandle>,
+) -> Result<bool> {
+    let time_ms = load_header(context, handle)?.time_ms();
+    context.history.run(&context.store, |history| {
+        let readers = history.find_readers(handle)?;
+        for &other_handle in other_handles {
+            if history.get_operation(other_handle)?.header.time_ms() >= time_ms
+                && history.find_readers(other_handle)?.zip(readers.as_ref()).is_none_or(|(other, own)| other == *own)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    })
+}

@@ -1,0 +1,23 @@
+# A delete discarded the keys of other messages
+
+**Found by** two independent model testers, on real processes with one unavailable shard.
+
+**Symptom.** A message was sent with a deferred key. The sender then applied a delete in another conversation, its own or another
+account's. The message was acknowledged, and its recipient never got the key.
+
+**Cause.** Every erasure discarded the keys of all stored sends, and a missing key counted as a sent one.
+
+**Fix.** The history reports which of the device's own sealed operations it has erased. Only the sessions whose stored keys decrypt one
+of them lose those keys, and they end. Their backfills stay, and supply the session's unacknowledged operations over Olm, which leaves no key on the sender.
+
+| Option | Assessment |
+|---|---|
+| Keep the key | It decrypts the stored ciphertext of the deleted text |
+| Advance the key past the deleted message | The earlier messages are lost |
+| Send the operations again in a new Megolm session | Every recipient gets them twice, with a second notification, and the relay's send counts no longer match the operations |
+| **Supply them over Olm, to the devices without the key** | Chosen. Released devices accept such pages |
+
+**Test.** `deletes_in_other_conversations_leave_a_deferred_key` and `delete_discards_the_keys_of_its_text_and_the_other_messages_stay_readable`.
+
+**Cost.** A delete before its message's acknowledgement starts a new Megolm session. A device that is supplied over Olm keeps bodies that it
+cannot decrypt, so it shows a gap beside the messages until it has synced with the sender.
