@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{self, BufReader};
+use std::io::{self, BufReader, Seek};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -12,7 +12,7 @@ use ruvo_node::NodeConfig;
 use ruvo_protocol::{ClusterId, NodeId, ShardId};
 use ruvo_relay::admin::{AdminNode, RelayStatus};
 use ruvo_relay::{RelayConfig, read_toml_file};
-use ruvo_replication::{SalvagedReplica, ShardBackup, restore_backup, restore_children};
+use ruvo_replication::{ReplicaStatus, SalvagedReplica, ShardBackup, restore_backup, restore_children};
 use ruvo_storage::DamagedDisk;
 use serde::{Deserialize, Serialize};
 
@@ -85,7 +85,18 @@ impl Administrator {
 
         create_directory(directory)?;
         let nodes = select_nodes(&cluster_map, |node_id| commit_indexes.contains_key(&node_id));
-        let results = query_nodes(&nodes, |node| self.copy_shards(node, &commit_indexes[&node.node_id], directory));
+        let list_substitutes = |node_id, shard_id| {
+            let replicas = || list_replica_statuses(shard_id, statuses.iter().map(|(&id, &status)| (id, status)));
+            let term = replicas().find(|&(id, _)| id == node_id).map(|(_, shard)| shard.replica.term);
+            let is_substitute = |replica: &ReplicaStatus| replica.is_current && Some(replica.term) == term;
+            select_nodes(&cluster_map, |other_id| {
+                other_id != node_id && replicas().any(|(id, shard)| id == other_id && is_substitute(&shard.replica))
+            })
+        };
+        let results = query_nodes(&nodes, |node| {
+            let list_substitutes = |shard_id| list_substitutes(node.node_id, shard_id);
+            self.copy_shards(node, &commit_indexes[&node.node_id], directory, list_substitutes)
+        });
         let mut shards = results.into_iter().collect::<Result<Vec<_>>>()?.concat();
         shards.sort_by_key(|shard| shard.shard);
         let final_map = self.fetch_current_map()?;
@@ -104,24 +115,44 @@ impl Administrator {
         sync_directory().map(|()| manifest)
     }
 
+    /// A shard that `node` fails to supply, as for a damaged value, comes from one of `list_substitutes` at the same index.
     fn copy_shards(
         &self,
         node: &AdminNode,
         commit_indexes: &CommitIndexes,
         directory: &Path,
+        list_substitutes: impl Fn(ShardId) -> Vec<AdminNode>,
     ) -> Result<Vec<ShardBackup>> {
         self.wait_for_checkpoints(node, commit_indexes)?;
         let mut summaries = Vec::new();
-        for &shard_id in commit_indexes.keys() {
+        for (&shard_id, &index) in commit_indexes {
             let path = build_shard_path(directory, shard_id);
             let mut file =
                 File::options().write(true).create_new(true).mode(0o600).open(&path).context("create", &path)?;
-            let mut input = self.client.open_backup(node, shard_id)?;
-            io::copy(&mut input, &mut file).and_then(|_| file.sync_all()).context("download", &path)?;
-            let result = ruvo_replication::verify_backup(&mut open_file(&path)?);
-            summaries.extend(result.map_err(|source| ClusterError::Backup { path, source })?);
+            let mut download = |node: &AdminNode| self.download_shard(node, shard_id, &mut file, &path);
+            summaries.extend(download(node).or_else(|error| {
+                let download_substitute = |node: &AdminNode| {
+                    self.wait_for_checkpoints(node, &[(shard_id, index)].into()).and_then(|()| download(node)).ok()
+                };
+                list_substitutes(shard_id).iter().find_map(download_substitute).ok_or(error)
+            })?);
         }
         Ok(summaries)
+    }
+
+    /// Replaces the contents of `file`, which is at `path`, and verifies them.
+    fn download_shard(
+        &self,
+        node: &AdminNode,
+        shard_id: ShardId,
+        file: &mut File,
+        path: &Path,
+    ) -> Result<Vec<ShardBackup>> {
+        file.set_len(0).and_then(|()| file.rewind()).context("truncate", path)?;
+        let mut input = self.client.open_backup(node, shard_id)?;
+        io::copy(&mut input, file).and_then(|_| file.sync_all()).context("download", path)?;
+        let result = ruvo_replication::verify_backup(&mut open_file(path)?);
+        result.map_err(|source| ClusterError::Backup { path: path.to_owned(), source })
     }
 
     /// A backup has only what is in the store, so this waits until the store of `node` includes `commit_indexes`.

@@ -29,6 +29,8 @@ const CERTIFICATE_WARNING_S: u64 = 14 * 24 * 3_600;
 const STALLED_SHARDS_ADVICE: &str =
     "sends are stuck, although the recipients' shards serve; check the network between the nodes' peer ports";
 const SILENT_LEADER_ADVICE: &str = "no answer from the controller; check the network between the nodes' peer ports";
+const DAMAGED_REPLICA_ADVICE: &str = "a backup found a damaged replica; once `ruvo admin check-restart` approves this node, \
+    stop it, move the files in its data directory aside, and start it";
 const UNLISTED_NODE_ADVICE: &str = "only in cluster.toml, which is from another history than the running nodes. Start \
     them if they have data. Otherwise replace that file with the output of `ruvo admin get-map`";
 
@@ -217,6 +219,7 @@ impl ClusterSurvey {
             self.find_status(node_id).is_some_and(|status| {
                 !status.is_shutting_down
                     && status.describe_disk_fault().is_none()
+                    && !status.damaged_shards.contains(&shard.shard_id)
                     && status.node.withdrawal_reason.is_none()
             }) && self.find_replica(shard, node_id).is_some_and(|replica| {
                 replica.is_current
@@ -269,6 +272,7 @@ impl ClusterSurvey {
             (Some(status), _) if status.is_shutting_down => "is shutting down",
             (Some(status), _) if status.node.is_disk_low => "has a full disk",
             (Some(status), _) if status.disk_stall.is_some() => "has a stalled disk",
+            (Some(status), _) if status.damaged_shards.contains(&shard.shard_id) => "has a damaged replica",
             (Some(status), _) if status.node.withdrawal_reason.is_some() => "is withdrawn",
             (_, Some(replica)) if replica.leader.is_none() => "has no leader",
             _ => "is catching up",
@@ -283,6 +287,7 @@ impl ClusterSurvey {
         };
         let expires_soon = status.certificate.expires_at_s < self.time_s + CERTIFICATE_WARNING_S;
         let problems = [
+            (!status.damaged_shards.is_empty(), DAMAGED_REPLICA_ADVICE),
             (status.node.connection_count >= status.max_connection_count, "at its limit of device connections"),
             (expires_soon, "the certificate expires within 14 days"),
         ];

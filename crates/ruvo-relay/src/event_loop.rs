@@ -1,12 +1,12 @@
 //! The node's thread: it feeds each round of input to the [`Node`] and executes the effects.
 
-use std::collections::BTreeMap;
-use std::sync::mpsc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::Histogram;
 use rustix::time::{ClockId, clock_gettime};
-use ruvo_node::{Effect, JobResult, Node, ShardStatus};
+use ruvo_node::{Effect, JobResult, Node, NodeError, ShardStatus};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
 use ruvo_push::Dispatcher;
 use ruvo_storage::{DiskSpace, StorageError};
@@ -51,6 +51,7 @@ pub(crate) struct EventLoop {
     pub certificate: Reloadable<CertificateStatus>,
     pub disk_space: Option<DiskSpace>,
     pub disk_watchdog: DiskWatchdog,
+    pub damaged_shards: Arc<Mutex<BTreeSet<ShardId>>>,
     pub round_durations: Histogram,
 }
 
@@ -187,13 +188,13 @@ impl EventLoop {
                 Ok(self.node.change_cluster(command, now).map_err(|error| error.to_string())?.into())
             }
             AdminRequest::InspectShard { shard_id } => serde_json::to_value(self.find_shard_status(shard_id)?),
-            AdminRequest::InspectAccount { account_id } => {
-                serde_json::to_value(self.node.inspect_account(account_id).map_err(|error| error.to_string())?)
-            }
+            AdminRequest::InspectAccount { account_id } => serde_json::to_value(
+                self.node.inspect_account(account_id).map_err(|error| self.handle_read_error(error, now))?,
+            ),
             AdminRequest::SetAccountState { change } => Ok(self.node.submit_account_state(change, now).into()),
-            AdminRequest::TraceSends { trace_id } => {
-                serde_json::to_value(self.node.trace_sends(trace_id).map_err(|error| error.to_string())?)
-            }
+            AdminRequest::TraceSends { trace_id } => serde_json::to_value(
+                self.node.trace_sends(trace_id).map_err(|error| self.handle_read_error(error, now))?,
+            ),
             AdminRequest::RecoverShard { shard_id, scope, dry_run } => serde_json::to_value(
                 self.node
                     .force_recovery(shard_id, scope.unwrap_or_default(), dry_run, now)
@@ -213,7 +214,19 @@ impl EventLoop {
         result.map_err(|error| error.to_string())
     }
 
+    /// Returns the message of `error`. Corruption ends the node as at any other read, since the store has marked the disk.
+    fn handle_read_error(&mut self, error: NodeError, now: Now) -> String {
+        let message = error.to_string();
+        if let NodeError::Storage(error @ StorageError::Corrupt { .. }) = error {
+            self.node.handle_job_result(Err(error), now);
+        }
+        message
+    }
+
     fn build_status(&self) -> RelayStatus {
+        let node = self.node.status();
+        let mut damaged_shards = self.damaged_shards.lock().expect("no holder of the lock panics");
+        damaged_shards.retain(|&shard_id| node.shards.iter().any(|shard| shard.shard_id == shard_id));
         RelayStatus {
             node_id: self.node_id,
             pid: std::process::id(),
@@ -224,7 +237,8 @@ impl EventLoop {
             disk_space: self.disk_space,
             disk_stall: self.disk_watchdog.find_stall(Instant::now()),
             certificate: CertificateStatus::clone(&self.certificate.load()),
-            node: self.node.status(),
+            damaged_shards: damaged_shards.iter().copied().collect(),
+            node,
             transport: self.transport.load_counters(),
             push: self.push.as_ref().map(Dispatcher::get_statistics),
         }

@@ -141,6 +141,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
     };
     let admin_server =
         AdminServer::new(tls.mutual_server_config, &config.server_name, storage.store.clone(), handle_admin_request);
+    let damaged_shards = Arc::clone(&admin_server.damaged_shards);
     let durations = Durations::default();
     let spawn_monitoring =
         |listener| spawn_monitoring_server(listener, control_sender.clone(), durations.clone(), disk_watchdog.clone());
@@ -167,6 +168,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         certificate: tls.certificate,
         disk_space: None,
         disk_watchdog,
+        damaged_shards,
         round_durations: durations.round,
     };
     let result = event_loop.run();

@@ -77,7 +77,8 @@ pub struct JobResult(pub(crate) Completion);
 #[derive(Debug)]
 pub(crate) enum Completion {
     WalAppended(WalPosition),
-    WalReleased,
+    /// The first retained segment, unless a full disk prevented the release.
+    WalReleased(Option<u64>),
     /// `next_key` is `None` when the region has no more keys.
     GarbageDeleted {
         next_key: Option<Bytes>,

@@ -115,14 +115,43 @@ impl WalWriter {
         if self.is_releasing || position.segment <= self.released_segment {
             return None;
         }
-        (self.is_releasing, self.released_segment) = (true, position.segment);
+        self.is_releasing = true;
         let wal = Arc::clone(&self.wal);
         Some(Job::new(JobQueue::StoreWrite, move || {
-            wal.release_before(position).map(|()| JobResult(Completion::WalReleased))
+            let released_segment = wal.release_before(position)?.then_some(position.segment);
+            Ok(JobResult(Completion::WalReleased(released_segment)))
         }))
     }
 
-    pub fn finish_release(&mut self) {
+    /// Without a `released_segment`, the next [`Self::start_release`] repeats the attempt.
+    pub fn finish_release(&mut self, released_segment: Option<u64>) {
         self.is_releasing = false;
+        self.released_segment = released_segment.unwrap_or(self.released_segment);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruvo_storage::SimulatedDisk;
+
+    use super::*;
+
+    #[test]
+    fn release_that_a_full_disk_prevents_is_repeated() {
+        let disk = SimulatedDisk::new(1);
+        let wal = disk.open().unwrap().wal;
+        let first_record = wal.append(&["first"]).unwrap();
+        while wal.end_position().segment == first_record.segment {
+            wal.append(&[[0; 1_000]]).unwrap();
+        }
+        let mut writer = WalWriter::new(Arc::clone(&wal));
+        for available_bytes in [Some(0), None] {
+            disk.set_available_bytes(available_bytes);
+            let job = writer.start_release(wal.end_position()).expect("the segment is not released yet");
+            let JobResult(Completion::WalReleased(segment)) = job.run().unwrap() else { panic!("another completion") };
+            writer.finish_release(segment);
+            assert_eq!(wal.read(first_record, 0, 1).unwrap().is_none(), available_bytes.is_none());
+        }
+        assert!(writer.start_release(wal.end_position()).is_none());
     }
 }

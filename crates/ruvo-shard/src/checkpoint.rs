@@ -15,7 +15,7 @@ use crate::account::AccountCapture;
 use crate::backlog::split_backlogs;
 use crate::chunk::{ChunkChanges, delete_chunks, write_chunk_changes};
 use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
-use crate::envelope_log::EnvelopeLog;
+use crate::envelope_log::{EnvelopeLog, UnstoredBytes};
 use crate::format::{AccountRecord, ShardRecord};
 use crate::keys::Table;
 use crate::record_expiry::reclaim_records;
@@ -70,6 +70,11 @@ impl Shard {
         self.checkpoint.bytes
     }
 
+    /// An upper bound of the disk space for the envelopes that the store lacks. It can be thousands of times their memory.
+    pub fn get_unstored_bytes(&self) -> UnstoredBytes {
+        self.envelope_log.unstored_bytes
+    }
+
     /// Whether another checkpoint would free more of the store.
     pub fn has_reclamation_backlog(&self) -> bool {
         self.checkpoint.has_reclamation_backlog.load(Ordering::Relaxed)
@@ -81,6 +86,7 @@ impl Shard {
         self.is_modified = false;
         let envelope_log;
         (envelope_log, self.checkpoint.block_count) = self.envelope_log.seal();
+        self.envelope_log.unstored_bytes = UnstoredBytes { captured: self.get_unstored_bytes().recent, recent: 0 };
         self.checkpoint.account_ids = self.accounts.begin_checkpoint();
         let (progress, shard_keys) = self.outbox.begin_checkpoint(self.range);
         let history = self.history_position().map(|_| self.history.clone());
@@ -146,7 +152,7 @@ impl Shard {
     /// Frees what the store now holds. Call it once the write is durable.
     pub fn complete_checkpoint(&mut self) {
         self.envelope_log.release_blocks(std::mem::take(&mut self.checkpoint.block_count));
-        self.checkpoint.bytes = 0;
+        (self.checkpoint.bytes, self.envelope_log.unstored_bytes.captured) = (0, 0);
         self.accounts.complete_checkpoint();
         self.records.complete_checkpoint();
     }

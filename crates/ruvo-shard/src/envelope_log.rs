@@ -25,6 +25,16 @@ pub struct EnvelopeLog {
     first_block_number: u32,
     sealed_blocks: VecDeque<Arc<Vec<u8>>>,
     open_block: Vec<u8>,
+    pub unstored_bytes: UnstoredBytes,
+}
+
+/// The disk space that checkpoints need for a shard's untrimmed envelopes, each with a copy of its body.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct UnstoredBytes {
+    /// For the checkpoint in progress.
+    pub captured: u64,
+    /// For the next one.
+    pub recent: u64,
 }
 
 /// A record's block number in the high half, and its offset in the low half.
@@ -119,7 +129,7 @@ impl EnvelopeLog {
         self.seal_open_block();
         let sealed_blocks = self.sealed_blocks.clone();
         (
-            Self { first_block_number: self.first_block_number, sealed_blocks, open_block: Vec::new() },
+            Self { first_block_number: self.first_block_number, sealed_blocks, ..Self::default() },
             self.sealed_blocks.len(),
         )
     }

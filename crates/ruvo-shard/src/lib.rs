@@ -47,7 +47,7 @@ pub use authorization::{
 };
 pub use backlog::{Backlog, BacklogPages, BacklogRead, Backlogs};
 pub use checkpoint::CheckpointWrite;
-pub use envelope_log::EnvelopeView;
+pub use envelope_log::{EnvelopeView, UnstoredBytes};
 pub use history::PositionStatus;
 pub use identity::LoginKeys;
 pub use login_prefetch::LoginPrefetch;

@@ -1,7 +1,7 @@
 //! One device's queue of envelopes.
 
 use crate::chunk::{CHUNK_BYTES, ChunkChanges};
-use crate::envelope_log::{EnvelopeLog, LogAddress};
+use crate::envelope_log::{EnvelopeLog, LogAddress, UnstoredBytes};
 use crate::format::MailboxRecord;
 
 /// The envelopes above `trimmed_sequence` through `last_sequence`. The latest are in the shard's envelope log, and the
@@ -14,6 +14,10 @@ pub struct Mailbox {
     stored_address: LogAddress,
     /// The last sequence of the checkpoint before `stored`.
     previous_stored_sequence: u64,
+    /// The sequence and the address of the last envelope that a checkpoint has captured.
+    captured_end: (u64, LogAddress),
+    /// This mailbox's part of the log's count. It may include trimmed envelopes, as long as others remain.
+    unstored_bytes: UnstoredBytes,
 }
 
 /// The part of a mailbox that log entries change.
@@ -38,7 +42,14 @@ impl Mailbox {
     pub(crate) fn new(stored: MailboxRecord) -> Self {
         let applied_trim_sequence = stored.trimmed_sequence - stored.early_trim_count;
         let tail = Tail { sequence: stored.last_sequence, applied_trim_sequence, ..Tail::default() };
-        Self { tail, stored, stored_address: tail.address, previous_stored_sequence: stored.last_sequence }
+        Self {
+            tail,
+            stored,
+            stored_address: tail.address,
+            previous_stored_sequence: stored.last_sequence,
+            captured_end: (tail.sequence, tail.address),
+            unstored_bytes: UnstoredBytes::default(),
+        }
     }
 
     /// The highest sequence that this replica knows to be acknowledged. It has no envelopes through it.
@@ -67,21 +78,47 @@ impl Mailbox {
     }
 
     pub(crate) fn append(&mut self, log: &mut EnvelopeLog, operation: LoggedOperation, header: &[u8]) {
+        let credit_bytes = operation.credit_bytes + header.len() as u64;
+        self.unstored_bytes.recent += credit_bytes;
+        log.unstored_bytes.recent += credit_bytes;
         self.tail = Tail {
             sequence: self.tail.sequence + 1,
             address: log.append_envelope(self.tail.address, operation.address, header),
-            recent_bytes: self.tail.recent_bytes + operation.credit_bytes + header.len() as u64,
+            recent_bytes: self.tail.recent_bytes + credit_bytes,
             ..self.tail
         };
     }
 
-    pub(crate) fn trim(&mut self, sequence: u64) {
+    pub(crate) fn trim(&mut self, log: &mut EnvelopeLog, sequence: u64) {
         assert!(
             sequence <= self.tail.sequence,
             "trim sequence {sequence} exceeds last_sequence {}",
             self.tail.sequence
         );
+        let trimmed_count = sequence.saturating_sub(self.trimmed_sequence());
         self.tail.applied_trim_sequence = self.tail.applied_trim_sequence.max(sequence);
+
+        // The remaining envelopes are measured only if that reads no more than were trimmed, so trims take linear time.
+        let count_trimmed_bytes = |start_sequence: u64, (end_sequence, end_address): (u64, LogAddress), bytes: u64| {
+            let remaining_count = end_sequence.saturating_sub(sequence);
+            if bytes == 0 || sequence <= start_sequence || trimmed_count == 0 || remaining_count > trimmed_count {
+                return 0;
+            }
+            let addresses = log.walk_back(end_address, remaining_count);
+            bytes - addresses.map(|address| log.read_envelope(address).0.credit_bytes()).sum::<u64>()
+        };
+        let UnstoredBytes { captured, recent } = self.unstored_bytes;
+        let captured = count_trimmed_bytes(self.stored.last_sequence, self.captured_end, captured);
+        let recent = count_trimmed_bytes(self.captured_end.0, (self.tail.sequence, self.tail.address), recent);
+        for unstored_bytes in [&mut self.unstored_bytes, &mut log.unstored_bytes] {
+            unstored_bytes.captured -= captured;
+            unstored_bytes.recent -= recent;
+        }
+    }
+
+    /// Stops counting the envelopes that no checkpoint has captured, since none will. Call it when the device is revoked.
+    pub(crate) fn discard_recent_envelopes(&mut self, log: &mut EnvelopeLog) {
+        log.unstored_bytes.recent -= std::mem::take(&mut self.unstored_bytes.recent);
     }
 
     /// Returns the addresses of the envelopes after `sequence`, newest first. They must all be in `log`.
@@ -93,12 +130,16 @@ impl Mailbox {
     pub(crate) fn capture_tail(&mut self) -> Tail {
         let tail = self.tail;
         self.tail.recent_bytes = 0;
+        self.captured_end = (tail.sequence, tail.address);
+        self.unstored_bytes = UnstoredBytes { captured: self.unstored_bytes.recent, recent: 0 };
         tail
     }
 
     /// Plans a checkpoint of the mailbox as it was at `tail`, but with all trims up to now, and returns its record.
     /// The record counts the trims after `tail` separately, because a recovery may lose their entries.
     pub(crate) fn plan_checkpoint(&mut self, tail: Tail) -> (MailboxRecord, ChunkChanges) {
+        // Later trims no longer shrink the write.
+        self.unstored_bytes.captured = 0;
         let previous = self.stored;
         let trimmed_sequence = self.trimmed_sequence().min(tail.sequence);
         let had_chunks = previous.trimmed_sequence < previous.last_sequence;

@@ -226,7 +226,7 @@ impl Shard {
             && device.sends.incarnation == origin.incarnation
             && trim.sequence <= device.mailbox.last_sequence()
         {
-            device.mailbox.trim(trim.sequence);
+            device.mailbox.trim(&mut self.envelope_log, trim.sequence);
         }
         Ok(())
     }

@@ -15,6 +15,8 @@ use crate::error::{Result, StorageError};
 const MIN_AVAILABLE_PERCENT: u64 = 25;
 /// Files below this share of a disk are not what fills it.
 const MIN_USED_PERCENT: u64 = 1;
+/// fjall's minimum.
+const MIN_CACHED_FILE_COUNT: usize = 10;
 pub(crate) const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The capacity of a file system.
@@ -41,6 +43,13 @@ pub fn read_disk_space(path: &Path) -> Result<DiskSpace> {
         available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
         total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
     })
+}
+
+/// Returns how many files a cache of up to `max_count` may keep open. Under a small limit, sockets get half of the process's
+/// descriptors, and each of the store's two caches an eighth.
+pub(crate) fn limit_open_file_count(max_count: usize) -> usize {
+    let file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    file_limit.map_or(max_count, |limit| (limit as usize / 8).clamp(MIN_CACHED_FILE_COUNT, max_count))
 }
 
 /// One flat directory. A creation, rename or removal is durable only after [`Directory::sync`].

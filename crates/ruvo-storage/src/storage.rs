@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use crate::aligned_buffer::DIRECT_ALIGNMENT_BYTES;
 use crate::disk_state::{CORRUPTION_MARKER_NAME, DiskState};
 use crate::error::{Result, StorageError};
 use crate::file_system::Directory;
@@ -83,7 +84,7 @@ impl Storage {
         if self.state.has_sync_counter() { DiskCondition::Current } else { self.initial_condition }
     }
 
-    /// Renews the disk ID and creates the sync counter, unless the disk is already current.
+    /// Renews the disk ID and creates the sync counter, unless the disk is already current. It waits on a full disk.
     ///
     /// Call it once the consequences of [`Storage::condition`] are durable (the bootstrap, or the marks of
     /// recovering replicas), and before any reply that depends on the disk. If the process ends before this call, the
@@ -92,7 +93,12 @@ impl Storage {
         if self.state.has_sync_counter() {
             return Ok(());
         }
-        self.state.update_manifest(|manifest| manifest.disk_id = self.next_disk_id)?;
+        while let Err(error) = self.state.update_manifest(|manifest| manifest.disk_id = self.next_disk_id) {
+            if !error.is_disk_full() {
+                return Err(error);
+            }
+            self.state.data_directory.wait_for_space(DIRECT_ALIGNMENT_BYTES as u64, &|| false)?;
+        }
         self.state.create_sync_counter()
     }
 

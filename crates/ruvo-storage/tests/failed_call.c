@@ -1,10 +1,12 @@
 // Fails the call of the C library that has the index FAILED_CALL_INDEX with EIO, and prints "injected" and its name.
+// With FAILS_FIRST_RENAME, the first rename of a manifest fails with ENOSPC instead.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/types.h>
 #include <unistd.h>
 
@@ -35,7 +37,17 @@ INTERCEPT(ssize_t, pwrite64, -1, (int file, void *bytes, size_t length, off64_t 
 INTERCEPT(int, ftruncate64, -1, (int file, off64_t length), (file, length))
 INTERCEPT(int, fsync, -1, (int file), (file))
 INTERCEPT(int, fdatasync, -1, (int file), (file))
-INTERCEPT(int, rename, -1, (const char *path, const char *new_path), (path, new_path))
 INTERCEPT(int, unlink, -1, (const char *path), (path))
 INTERCEPT(int, mkdir, -1, (const char *path, mode_t mode), (path, mode))
 INTERCEPT(int, flock, -1, (int file, int operation), (file, operation))
+
+int rename(const char *path, const char *new_path) {
+    static int has_failed;
+    if (getenv("FAILS_FIRST_RENAME") && strstr(path, "manifest") && !has_failed++) {
+        dprintf(STDOUT_FILENO, "injected ENOSPC\n");
+        errno = ENOSPC;
+        return -1;
+    }
+    if (inject_failure("rename")) return -1;
+    return ((int (*)(const char *, const char *))dlsym(RTLD_NEXT, "rename"))(path, new_path);
+}

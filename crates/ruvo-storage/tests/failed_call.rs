@@ -42,18 +42,30 @@ fn open_disk() {
     let result = open_storage(Path::new(&root), 0);
     if std::env::var("FAILED_CALL_INDEX").is_err() {
         let storage = result.unwrap();
+        if std::env::var("FAILS_FIRST_RENAME").is_ok() {
+            storage.activate().unwrap();
+        }
         assert_eq!((storage.condition(), verify_records(&storage).unwrap()), (DiskCondition::Current, RECORD_COUNT));
     }
 }
 
+fn create_child_command(root: &Path, library_path: &Path) -> Command {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args(["--ignored", "--nocapture"]).env("ROOT_PATH", root).env("LD_PRELOAD", library_path);
+    command
+}
+
+fn copy_directory(source: &Path) -> tempfile::TempDir {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    assert!(Command::new("cp").arg("-aT").args([source, directory.path()]).status().unwrap().success());
+    directory
+}
+
 /// Returns whether a call failed.
 fn fail_call(template_root: &Path, library_path: &Path, call_index: usize) -> bool {
-    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
-    assert!(Command::new("cp").arg("-aT").args([template_root, directory.path()]).status().unwrap().success());
-    let mut command = Command::new(std::env::current_exe().unwrap());
-    command.args(["--ignored", "--nocapture"]).env("ROOT_PATH", directory.path());
-    let failed_output =
-        command.env("LD_PRELOAD", library_path).env("FAILED_CALL_INDEX", call_index.to_string()).output();
+    let directory = copy_directory(template_root);
+    let mut command = create_child_command(directory.path(), library_path);
+    let failed_output = command.env("FAILED_CALL_INDEX", call_index.to_string()).output();
     let text = String::from_utf8(failed_output.unwrap().stdout).unwrap();
     let output = command.env_remove("FAILED_CALL_INDEX").output().unwrap();
     assert!(output.status.success(), "call {call_index}: {text}{}", String::from_utf8_lossy(&output.stderr));
@@ -101,4 +113,22 @@ fn failed_read_within_a_journal_item_truncates_nothing() {
         assert!(fs::read(journal_path).unwrap()[JOURNAL_READ_BYTES - 2..].starts_with(&DELETION_PREFIX));
         write_records(&storage);
     });
+}
+
+#[test]
+fn activation_after_a_reboot_waits_for_space() {
+    let (template, library_directory) = (tempfile::tempdir_in("/dev/shm").unwrap(), tempfile::tempdir().unwrap());
+    let library_path = preload::compile_library("failed_call", library_directory.path());
+    let storage = open_storage(template.path(), 8 << 20).unwrap();
+    storage.activate().unwrap();
+    write_records(&storage);
+    drop(storage);
+    fs::remove_dir_all(template.path().join("run")).unwrap();
+    // Another test's fork may briefly hold the lock of the original.
+    let directory = copy_directory(template.path());
+    let output = create_child_command(directory.path(), &library_path).env("FAILS_FIRST_RENAME", "1").output().unwrap();
+    assert!(
+        output.status.success() && String::from_utf8_lossy(&output.stdout).contains("injected ENOSPC"),
+        "{output:?}"
+    );
 }

@@ -45,6 +45,7 @@ fn build_status(node_id: NodeId) -> RelayStatus {
         proxied_connection_count: 0,
         disk_space: None,
         disk_stall: None,
+        damaged_shards: Vec::new(),
         certificate: CertificateStatus { expires_at_s: u64::MAX, ..CertificateStatus::default() },
         node: NodeStatus {
             history_id: None,

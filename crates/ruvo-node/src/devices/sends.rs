@@ -139,17 +139,19 @@ impl DevicesView<'_> {
             Recipients::new(&command.recipients),
             self.context.options.max_backlog_bytes,
         )?;
-        let (replica, load) = (self.shards.get_replica(shard_id), &mut self.state.registry.get_mut(shard_id).send_load);
+        let load = &mut self.state.registry.get_mut(shard_id).send_load;
         let admission = if let Some(refusal) = budget_refusal {
             Err(refusal)
         } else if self.shards.get_shard_disk_level(shard_id, self.context) == DiskLevel::Normal {
             let recipients = Recipients::new(&command.recipients);
-            admit_send(load, replica.shard().outbox(), recipients, unaccepted_count, self.context.now.instant).and_then(
-                |()| {
-                    let usage = Usage::build_send(recipient_count, size, command.body.len());
+            let (outbox, body_bytes) = (self.shards.get_replica(shard_id).shard().outbox(), command.body.len());
+            admit_send(load, outbox, recipients, unaccepted_count, self.context.now.instant)
+                .and_then(|()| self.shards.check_fan_out(body_bytes, recipient_count, self.context))
+                .and_then(|()| {
+                    let usage = Usage::build_send(recipient_count, size, body_bytes);
                     self.state.rate_limiter.charge_account(device.account_id, usage, self.context)
-                },
-            )
+                })
+                .map(|()| self.shards.count_fan_out(body_bytes, recipient_count, self.context))
         } else {
             Err(build_disk_error(shard_id))
         };
@@ -167,7 +169,7 @@ impl DevicesView<'_> {
             self.state.sending_connections.push(connection_id);
         }
         self.shards.submit_command(
-            replica.get_route_key(),
+            self.shards.get_replica(shard_id).get_route_key(),
             command::Kind::AcceptSend(command),
             self.context.now.instant,
         );

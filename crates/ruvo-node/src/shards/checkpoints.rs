@@ -1,4 +1,4 @@
-//! Decides when each shard writes a checkpoint, so that the node's memory stays bounded.
+//! Decides when each shard writes a checkpoint, so that the node's memory stays bounded and each write fits on its disk.
 
 use std::time::Instant;
 
@@ -39,6 +39,7 @@ impl ShardsView<'_> {
         let step_count = if self.state.is_apply_paused { 1 } else { CHECKPOINT_STEP_COUNT };
         let step_account_count = self.context.options.account_cache_capacity / step_count + 1;
 
+        let mut lacks_disk_space = false;
         for (&shard_id, replica) in &mut self.state.replicas {
             let (shard, is_splitting) = (&mut replica.shard, replica.split.is_applying_paused());
             shard.evict_accounts(EVICTION_STEP_COUNT);
@@ -58,6 +59,14 @@ impl ShardsView<'_> {
                 }
                 replica.checkpoint = CheckpointState::Delayed { began_at: now, position };
             }
+            // A write that does not fit would block every later one. Until it starts, trims shrink it.
+            let envelope_bytes = shard.get_unstored_bytes().captured;
+            if matches!(replica.checkpoint, CheckpointState::Delayed { .. })
+                && self.state.disk_budget.as_ref().is_some_and(|budget| !budget.can_write(envelope_bytes))
+            {
+                lacks_disk_space = true;
+                continue;
+            }
             if let CheckpointState::Delayed { began_at, .. } = replica.checkpoint
                 && (is_short_of_memory || is_splitting || now >= began_at + self.context.options.checkpoint_delay)
                 && let Some(write) =
@@ -65,6 +74,7 @@ impl ShardsView<'_> {
                 && let CheckpointState::Delayed { position, .. } =
                     std::mem::replace(&mut replica.checkpoint, CheckpointState::Writing { began_at })
             {
+                self.state.disk_budget.iter_mut().for_each(|budget| budget.start_write(envelope_bytes));
                 self.context.replication.write_checkpoint(
                     shard_id,
                     position,
@@ -73,7 +83,10 @@ impl ShardsView<'_> {
             }
         }
 
-        let is_apply_paused = total_bytes >= limit * 3;
+        self.update_disk_level();
+
+        // A checkpoint that lacks space needs the trims. Its disk is full, so the node's shards get no further envelopes.
+        let is_apply_paused = total_bytes >= limit * 3 && !lacks_disk_space;
         if is_apply_paused != std::mem::replace(&mut self.state.is_apply_paused, is_apply_paused) {
             self.context.counters.apply_pause_count += u64::from(is_apply_paused);
             for &shard_id in self.state.replicas.keys() {

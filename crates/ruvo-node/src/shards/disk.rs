@@ -8,6 +8,8 @@ use ruvo_protocol::wire::{Error, ErrorCode, Response, response};
 use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
 use ruvo_shard::format::{Command, LogEntry, ShardRequest, command, shard_request};
 
+use super::checkpoints::CheckpointState;
+use super::disk_budget::DiskBudget;
 use super::{Shards, ShardsView};
 use crate::context::Context;
 use crate::peer_wire::{DiskLevel, peer_message};
@@ -42,27 +44,77 @@ impl Shards {
 
     /// The free bytes that new replicas may use, once the disk has been measured.
     pub fn spare_disk_bytes(&self) -> Option<u64> {
-        self.spare_disk_bytes
+        let budget = self.disk_budget.as_ref()?;
+        Some(budget.get_remaining_bytes().saturating_sub(budget.min_free_bytes + budget.min_free_bytes / 4))
+    }
+
+    /// Refuses a send for now if its copies, with those of other recent sends, could fill this disk before its level changes.
+    pub fn check_fan_out(&self, body_bytes: usize, recipient_count: usize, context: &Context) -> Result<(), Error> {
+        // A shard that accepts sends beside a low disk commits without it.
+        let is_normal = self.get_node_disk_level(context.node_id) == DiskLevel::Normal;
+        let Some(budget) = self.disk_budget.as_ref().filter(|_| is_normal) else { return Ok(()) };
+        budget.check_fan_out(body_bytes, recipient_count, context.now.instant).map_err(|delay| {
+            let message = "too many copies of group messages wait for disk space";
+            Error::new(ErrorCode::Overloaded, message).with_retry_delay(delay)
+        })
+    }
+
+    /// Counts a send that has passed every check.
+    pub fn count_fan_out(&mut self, body_bytes: usize, recipient_count: usize, context: &Context) {
+        self.disk_budget
+            .iter_mut()
+            .for_each(|budget| budget.count_fan_out(body_bytes, recipient_count, context.now.instant));
+    }
+
+    /// Returns the size of the envelopes that checkpoints are writing, and of those that they have yet to write.
+    fn count_unstored_bytes(&self) -> (u64, u64) {
+        let (mut writing_bytes, mut pending_bytes) = (0, 0);
+        for replica in self.replicas.values() {
+            let bytes = replica.shard.get_unstored_bytes();
+            let is_writing = matches!(replica.checkpoint, CheckpointState::Writing { .. });
+            writing_bytes += if is_writing { bytes.captured } else { 0 };
+            pending_bytes += bytes.recent + if is_writing { 0 } else { bytes.captured };
+        }
+        (writing_bytes, pending_bytes)
     }
 }
 
 impl ShardsView<'_> {
     pub fn handle_disk_space(&mut self, available_bytes: u64, total_bytes: u64) {
-        let min_free_bytes = self.context.options.min_free_disk_bytes.min(total_bytes / 5);
-        self.state.usable_disk_bytes = available_bytes.saturating_sub(min_free_bytes);
-        self.state.spare_disk_bytes = Some(available_bytes.saturating_sub(min_free_bytes + min_free_bytes / 4));
-        self.context.replication.set_disk_headroom(available_bytes.saturating_sub(min_free_bytes / 2));
+        let (writing_bytes, _) = self.state.count_unstored_bytes();
+        let budget = self.state.disk_budget.get_or_insert_with(|| DiskBudget::new(self.context.now.instant));
+        budget.min_free_bytes = self.context.options.min_free_disk_bytes.min(total_bytes / 5);
+        budget.record_available_bytes(available_bytes, writing_bytes);
+        // Every level is repeated: a peer that missed the return to normal would refuse sends forever.
+        if !self.update_disk_level() {
+            self.send_disk_level();
+        }
+    }
+
+    /// Counts the applied envelopes against the free space. Returns whether the level changed, which it tells the peers.
+    pub(super) fn update_disk_level(&mut self) -> bool {
+        let (_, pending_bytes) = self.state.count_unstored_bytes();
+        let Some(budget) = &mut self.state.disk_budget else { return false };
+        budget.pending_bytes = pending_bytes;
+        let (remaining_bytes, min_free_bytes) = (budget.get_remaining_bytes(), budget.min_free_bytes);
+        self.context.replication.set_disk_headroom(budget.get_headroom_bytes());
+        self.state.usable_disk_bytes = remaining_bytes.saturating_sub(min_free_bytes);
         let previous_level = self.state.get_node_disk_level(self.context.node_id);
-        let level = compute_disk_level(available_bytes, min_free_bytes, previous_level);
+        let level = compute_disk_level(remaining_bytes, min_free_bytes, previous_level);
         if level != previous_level {
-            tracing::warn!(available_bytes, ?level, "the disk level changed");
+            tracing::warn!(remaining_bytes, pending_bytes, ?level, "the disk level changed");
             self.state.set_disk_level(self.context.node_id, level);
             let replication = &mut self.context.replication;
             replication
                 .set_external_withdrawal_reason((level != DiskLevel::Normal).then_some(WithdrawalReason::FullDisk));
             replication.set_disk_full(level == DiskLevel::Full);
+            self.send_disk_level();
         }
-        // Every level is repeated: a peer that missed the return to normal would refuse sends forever.
+        level != previous_level
+    }
+
+    fn send_disk_level(&mut self) {
+        let level = self.state.get_node_disk_level(self.context.node_id);
         for node_id in self.context.replication.list_peers() {
             self.context.output.send_to_peer(node_id, peer_message::Kind::DiskLevel(level.into()));
         }

@@ -7,6 +7,7 @@ mod backlog_budget;
 mod backlogs;
 mod checkpoints;
 mod disk;
+mod disk_budget;
 mod forwarding;
 mod leaders;
 mod log_writer;
@@ -31,6 +32,7 @@ use ruvo_shard::Shard;
 pub use self::account_state::AccountStateChange;
 use self::backlogs::BacklogTraffic;
 pub use self::disk::build_disk_error;
+use self::disk_budget::DiskBudget;
 use self::position_checks::PositionChecks;
 use self::queries::QueryUsage;
 pub use self::read_checks::ReadWaiter;
@@ -47,7 +49,8 @@ pub struct Shards {
     is_apply_paused: bool,
     /// The nodes whose disks are not at the normal level: this one and its replication peers.
     disk_levels: BTreeMap<NodeId, DiskLevel>,
-    spare_disk_bytes: Option<u64>,
+    /// `None` until the disk has been measured.
+    disk_budget: Option<DiskBudget>,
     /// The retention that each replication peer last reported, with feature version 1.
     peer_retentions: BTreeMap<NodeId, Duration>,
     /// The first hash of each row of the map, shared by the replicas' outboxes.
@@ -76,7 +79,7 @@ impl Shards {
             replicas: BTreeMap::new(),
             is_apply_paused: false,
             disk_levels: BTreeMap::new(),
-            spare_disk_bytes: None,
+            disk_budget: None,
             peer_retentions: BTreeMap::new(),
             first_hashes: Arc::new([0]),
             forward_answer_time: Duration::ZERO,

@@ -1,12 +1,15 @@
 //! The admin listener: blocking sockets on threads of their own, so that they never delay the event loop.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufReader, BufWriter, Write};
 use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
-use ruvo_storage::Store;
+use ruvo_protocol::ShardId;
+use ruvo_replication::{BackupError, write_backup};
+use ruvo_storage::{StorageError, Store};
 
 use super::{AdminRequest, read_line, write_line};
 use crate::certificates::build_admin_name;
@@ -30,6 +33,8 @@ pub(crate) struct AdminServer<F> {
     admin_name: String,
     /// The source of backups.
     store: Arc<dyn Store>,
+    /// The shards whose last backup from this node found corruption.
+    pub damaged_shards: Arc<Mutex<BTreeSet<ShardId>>>,
     handle_request: F,
 }
 
@@ -40,7 +45,13 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
         store: Arc<dyn Store>,
         handle_request: F,
     ) -> Self {
-        Self { tls_config, admin_name: build_admin_name(server_name), store, handle_request }
+        Self {
+            tls_config,
+            admin_name: build_admin_name(server_name),
+            store,
+            damaged_shards: Arc::default(),
+            handle_request,
+        }
     }
 
     /// Serves `listener` until the process ends.
@@ -83,13 +94,24 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
         };
         write_line(&mut stream, &response)?;
         if let (Ok(AdminRequest::Backup { shard_id }), Ok(_)) = (request, response) {
-            let result =
-                ruvo_replication::write_backup(&*self.store.snapshot(), [shard_id], &mut BufWriter::new(&mut stream));
-            result.map_err(io::Error::other)?;
+            self.stream_backup(shard_id, &mut BufWriter::new(&mut stream)).map_err(io::Error::other)?;
             stream.conn.send_close_notify();
             stream.flush()?;
         }
         Ok(())
+    }
+
+    /// A backup reads all data of the cluster. If its findings discarded disks, it could discard every one at once.
+    fn stream_backup(&self, shard_id: ShardId, output: &mut dyn Write) -> Result<(), BackupError> {
+        let result = write_backup(&*self.store.create_unrecorded_snapshot(), [shard_id], output);
+        let mut damaged_shards = self.damaged_shards.lock().expect("no holder of the lock panics");
+        if let Err(BackupError::Storage(error @ StorageError::Corrupt { .. })) = &result {
+            tracing::error!(%shard_id, %error, "a backup found a damaged replica");
+            damaged_shards.insert(shard_id);
+        } else if result.is_ok() {
+            damaged_shards.remove(&shard_id);
+        }
+        result.map(drop)
     }
 }
 

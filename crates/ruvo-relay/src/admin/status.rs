@@ -1,7 +1,7 @@
 //! What a relay process reports about itself.
 
 use ruvo_node::{NodeStatus, ShardStatus};
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::ReplicaCondition;
 use ruvo_storage::DiskSpace;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,9 @@ pub struct RelayStatus {
     /// The write that its disk does not complete.
     #[serde(default)]
     pub disk_stall: Option<DiskStall>,
+    /// The replicas in which a backup has found corruption since the process started. They still serve.
+    #[serde(default)]
+    pub damaged_shards: Vec<ShardId>,
     /// The certificate that it presents on new connections.
     pub certificate: CertificateStatus,
     /// The state of its replicas and devices.

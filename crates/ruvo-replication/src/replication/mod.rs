@@ -180,7 +180,7 @@ impl Replication {
                     });
                 }
             }
-            Completion::WalReleased => self.context.wal_writer.finish_release(),
+            Completion::WalReleased(segment) => self.context.wal_writer.finish_release(segment),
             Completion::GarbageDeleted { next_key } => self.context.garbage.finish_batch(next_key),
             Completion::RecordsWritten(children) => self.context.new_replicas.extend(children),
             Completion::Replica { shard, replica_id, completion } => {

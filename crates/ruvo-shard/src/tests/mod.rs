@@ -12,6 +12,7 @@ mod requests;
 mod rollbacks;
 mod splits;
 mod stored_values;
+mod unstored_bytes;
 
 use std::sync::Arc;
 

@@ -8,10 +8,12 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fjall::compaction::Leveled;
 use fjall::{AbstractTree, Database, Keyspace, PersistMode};
+use lsm_tree::compaction::{CompactionStrategy, PullDown};
+use parking_lot::Mutex;
 
 use super::fjall::convert_error;
 use super::fjall_files::CurrentVersion;
@@ -27,8 +29,12 @@ const MAX_LEVEL_0_RUN_COUNT: usize = 24;
 const MAX_STORABLE_RUN_COUNT: usize = 200;
 /// An estimate of the most that one compaction reads beyond level 0.
 const MAX_STEP_BYTES: u64 = 1 << 30;
-/// A reclamation reads the whole store, so it waits until this share of the entries was deleted since the last one.
+/// From this number of level 0 runs, a store whose compactions lack space merges only its newest tables.
+const MIN_PARTIAL_RUN_COUNT: usize = MAX_LEVEL_0_RUN_COUNT / 2;
+/// A reclamation reads the whole store, so it runs at once only if this share of the entries was deleted since the last one.
 const MIN_DELETED_PERCENT: usize = 10;
+/// Fewer entries may have nearly all bytes. For those it pauses for this multiple of its last duration.
+const RECLAMATION_PAUSE_FACTOR: u32 = 50;
 /// Not a key of [`super::CountedStore`]. Deleting it gives the memtable an entry, without which it does not rotate.
 const UNUSED_KEY: [u8; 1] = [super::RESERVED_KEY_PREFIX];
 
@@ -45,6 +51,7 @@ struct Compactor {
     path: Arc<Path>,
     /// The deletions since the last reclamation.
     deleted_count: AtomicUsize,
+    reclamation_due_at: Mutex<Instant>,
     lacks_space: AtomicBool,
     has_replaced_files: AtomicBool,
 }
@@ -99,6 +106,7 @@ impl Compactor {
             keyspace,
             database,
             path,
+            reclamation_due_at: Mutex::new(Instant::now()),
             lacks_space: AtomicBool::new(false),
             has_replaced_files: AtomicBool::new(false),
         }
@@ -129,15 +137,29 @@ impl Compactor {
                 return Ok(true);
             }
         }
-        if lacks_space {
-            return Ok(false);
-        }
+        let strategy: Arc<dyn CompactionStrategy> =
+            match lacks_space.then(|| self.select_partial_merge(max_output_bytes)) {
+                None => Arc::new(Leveled::default()),
+                Some(Some(strategy)) => Arc::new(strategy),
+                Some(None) => return Ok(false),
+            };
         self.publisher.refresh_snapshot();
         let watermark = self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
         let (old_version_id, old_table_ids) = (self.keyspace.tree.current_version().id(), self.list_table_ids());
-        self.run_compaction(|| Ok(self.keyspace.tree.compact(Arc::new(Leveled::default()), watermark)?))?;
+        self.run_compaction(|| Ok(self.keyspace.tree.compact(strategy, watermark)?))?;
         self.has_replaced_files.fetch_or(!old_table_ids.is_subset(&self.list_table_ids()), Ordering::Relaxed);
         Ok(self.keyspace.tree.current_version().id() != old_version_id)
+    }
+
+    /// Merges level 0 into the next level with tables or, if that exceeds `max_output_bytes`, into the empty level before it.
+    /// So commits continue until the disk is low, although no ordinary compaction fits.
+    fn select_partial_merge(&self, max_output_bytes: u64) -> Option<PullDown> {
+        let version = self.keyspace.tree.current_version();
+        let level_bytes = Vec::from_iter(version.iter_levels().map(|level| level.size()));
+        let next_index = (1..level_bytes.len()).find(|&index| level_bytes[index] > 0).unwrap_or(level_bytes.len() - 1);
+        let does_fit = |&index: &usize| index > 0 && level_bytes[0] + level_bytes[index] <= max_output_bytes;
+        let index = [next_index, next_index - 1].into_iter().find(does_fit)?;
+        (version.l0().run_count() >= MIN_PARTIAL_RUN_COUNT).then_some(PullDown(0, index as u8))
     }
 
     /// Calls `compact`, and removes its output if it fails.
@@ -159,10 +181,11 @@ impl Compactor {
 
     /// Rewrites the whole store if enough was deleted, and at most `max_live_bytes` remain. Returns whether it did.
     fn reclaim_space(&self, max_live_bytes: u64) -> Result<bool> {
-        if self.deleted_count.load(Ordering::Relaxed) * 100 <= self.keyspace.approximate_len() * MIN_DELETED_PERCENT {
+        let (deleted_count, started_at) = (self.deleted_count.load(Ordering::Relaxed), Instant::now());
+        let is_due = deleted_count > 0 && started_at >= *self.reclamation_due_at.lock();
+        if !is_due && deleted_count * 100 <= self.keyspace.approximate_len() * MIN_DELETED_PERCENT {
             return Ok(false);
         }
-        let deleted_count = self.deleted_count.load(Ordering::Relaxed);
         let mut live_bytes = 0;
         for entry in self.keyspace.iter() {
             let (key, value) = entry.into_inner().map_err(|error| self.convert_error(error))?;
@@ -179,7 +202,9 @@ impl Compactor {
             self.has_replaced_files.store(true, Ordering::Relaxed);
             self.remove_replaced_files()?;
         }
-        self.deleted_count.fetch_sub(deleted_count, Ordering::Relaxed);
+        // One deletion remains after a failed attempt, which more free space may let succeed.
+        self.deleted_count.fetch_sub(deleted_count - usize::from(!does_fit), Ordering::Relaxed);
+        *self.reclamation_due_at.lock() = Instant::now() + started_at.elapsed() * RECLAMATION_PAUSE_FACTOR;
         Ok(does_fit)
     }
 
@@ -283,6 +308,39 @@ mod tests {
             assert!(expected_bytes.contains(&sum_table_bytes(&compactor)), "available_bytes {available_bytes}");
         }
         assert_eq!(compactor.keyspace.len().unwrap(), 20);
+    }
+
+    #[test]
+    fn few_deletions_of_large_values_leave_a_nearly_full_disk_once_the_rest_fits() {
+        let directory = tempfile::tempdir().unwrap();
+        let compactor = create_compactor(directory.path());
+        (0..5_000_u32).for_each(|number| compactor.keyspace.insert(number.to_be_bytes(), "small").unwrap());
+        (20..200_u8).for_each(|key| compactor.keyspace.remove([key]).unwrap());
+        compactor.deleted_count.store(180, Ordering::Relaxed);
+        for (available_bytes, expected_bytes) in [(2_000_000, 10_000_000..11_000_000), (5_000_000, 0..2_000_000)] {
+            *compactor.reclamation_due_at.lock() = Instant::now();
+            run_steps(&compactor, available_bytes).unwrap();
+            assert!(expected_bytes.contains(&sum_table_bytes(&compactor)), "available_bytes {available_bytes}");
+        }
+    }
+
+    #[test]
+    fn flushes_are_merged_although_the_whole_store_does_not_fit() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let compactor = create_compactor(directory.path());
+        run_steps(&compactor, TOTAL_BYTES).unwrap();
+        for round in 0..60_u8 {
+            [0, 199].into_iter().for_each(|key| compactor.keyspace.insert([key], [round]).unwrap());
+            compactor.keyspace.remove([round + 1]).unwrap();
+            compactor.flush_memtable().unwrap();
+            run_steps(&compactor, 8_000_000).unwrap();
+            assert!(compactor.keyspace.tree.l0_run_count() < MAX_LEVEL_0_RUN_COUNT, "round {round}");
+        }
+        for available_bytes in [8_000_000, TOTAL_BYTES] {
+            run_steps(&compactor, available_bytes).unwrap();
+            assert_eq!(compactor.keyspace.get([199]).unwrap().unwrap(), [59]);
+            assert_eq!(compactor.keyspace.len().unwrap(), 140);
+        }
     }
 
     #[test]

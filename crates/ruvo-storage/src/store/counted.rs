@@ -71,6 +71,10 @@ impl Store for CountedStore {
         Arc::new(CountedStore::new(self.engine.snapshot(), Arc::clone(&self.state)))
     }
 
+    fn create_unrecorded_snapshot(&self) -> Arc<dyn StoreView> {
+        self.engine.snapshot()
+    }
+
     fn commit(&self, mut batch: WriteBatch) -> Result<()> {
         let mut is_poisoned = self.is_poisoned.lock();
         if std::mem::replace(&mut *is_poisoned, true) {

@@ -15,7 +15,7 @@ use super::fjall_journal::Journals;
 use super::fjall_snapshot::SnapshotPublisher;
 use super::{ScanVisitor, Store, StoreView, WriteBatch};
 use crate::error::{Result, StorageError};
-use crate::file_system::{DISK_SPACE_POLL_INTERVAL, read_disk_space};
+use crate::file_system::{DISK_SPACE_POLL_INTERVAL, limit_open_file_count, read_disk_space};
 use crate::options::{StorageOptions, ValuePlacement};
 
 pub(super) const KEYSPACE_NAME: &str = "data";
@@ -172,7 +172,7 @@ pub(super) fn open_database(
             .disable_write_stalls(true)
             .cache_size(options.block_cache_bytes)
             .max_journaling_size(MAX_JOURNAL_BYTES)
-            .max_cached_files(Some(MAX_OPEN_TABLE_COUNT))
+            .max_cached_files(Some(limit_open_file_count(MAX_OPEN_TABLE_COUNT)))
             .open()
     };
     let result = match open() {

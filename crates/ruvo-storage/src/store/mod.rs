@@ -58,6 +58,12 @@ pub trait Store: StoreView {
     /// Returns a view that later commits do not change. It retains replaced files, so keep it short-lived.
     fn snapshot(&self) -> Arc<dyn StoreView>;
 
+    /// Like [`Store::snapshot`], but corruption that its reads find does not make the next start discard the disk. The
+    /// caller must report it, and must not read reserved keys.
+    fn create_unrecorded_snapshot(&self) -> Arc<dyn StoreView> {
+        self.snapshot()
+    }
+
     /// Applies `batch` atomically, and returns when it is durable. A failed commit may still have been applied.
     ///
     /// Waits while background work lags or the disk is full.

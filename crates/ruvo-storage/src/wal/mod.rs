@@ -12,10 +12,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use self::record::Header;
-use self::recovery::UsedSegment;
 pub(crate) use self::recovery::{RecoveredLog, visit_valid_records};
-use self::segments::SegmentPool;
+use self::recovery::{SegmentUsage, UsedSegment};
 pub(crate) use self::segments::parse_segment_name;
+use self::segments::{SegmentPool, format_segment_name};
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
 use crate::background::BackgroundThread;
 use crate::disk_state::DiskState;
@@ -60,8 +60,10 @@ pub struct Wal {
     state: Arc<DiskState>,
     salt: u64,
     pool: Arc<SegmentPool>,
-    /// The retained segments by sequence number; the last one receives appends. Never held during a file operation.
-    segments: Mutex<BTreeMap<u64, UsedSegment>>,
+    /// The retained segments by sequence number. Never held during a file operation.
+    segments: Mutex<BTreeMap<u64, SegmentUsage>>,
+    /// The last of them, which receives appends. A read of any other opens its file.
+    tail: Mutex<UsedSegment>,
     /// The incomplete last block of the log, which the next append writes again. A failed append leaves `None`.
     append_buffer: Mutex<Option<AlignedBuffer>>,
     release_lock: Mutex<()>,
@@ -81,7 +83,8 @@ impl Wal {
         let record_length = record::compute_record_length(payload_length);
         let mut tail = self.clone_last_segment();
         if tail.end_offset > 0 && tail.end_offset + record_length > tail.segment.length {
-            tail = self.start_segment()?;
+            tail = start_segment(&self.pool, &self.state)?;
+            self.preparation_thread.iter().for_each(BackgroundThread::wake);
             buffer.resize(0);
         }
         let position = WalPosition { segment: tail.segment.sequence, offset: tail.end_offset };
@@ -103,7 +106,8 @@ impl Wal {
 
         // A new segment becomes visible only now, so that a crash cannot move `end_position` backwards.
         tail.end_offset += record_length;
-        self.segments.lock().insert(position.segment, tail);
+        self.segments.lock().insert(position.segment, SegmentUsage::from(&tail));
+        *self.tail.lock() = tail;
         buffer.resize(length);
         buffer.remove_prefix(length - length % DIRECT_ALIGNMENT_BYTES);
         buffer.limit_capacity(MAX_RETAINED_BUFFER_BYTES);
@@ -130,15 +134,19 @@ impl Wal {
     ///
     /// Returns `None` if the record was released. Panics if the range exceeds the payload.
     pub fn read(&self, position: WalPosition, offset: usize, length: usize) -> Result<Option<Bytes>> {
-        let find_file = || self.segments.lock().get(&position.segment).map(|used| Arc::clone(&used.segment.file));
-        let Some(file) = find_file() else { return Ok(None) };
-        let result = self.read_record(&*file, position, |payload_length| {
+        let is_released = || !self.segments.lock().contains_key(&position.segment);
+        if is_released() {
+            return Ok(None);
+        }
+        let select_range = |payload_length| {
             let end = offset + length;
             assert!(end <= payload_length, "range end {end} exceeds payload_length {payload_length} at {position:?}");
             offset..end
-        });
+        };
+        let result =
+            self.open_segment(position.segment).and_then(|file| self.read_record(&*file, position, select_range));
         // A concurrent release may have recycled the file.
-        if find_file().is_none() {
+        if is_released() {
             return Ok(None);
         }
         result.map(|(_, payload)| Some(payload)).inspect_err(|error| self.state.record_failure(error))
@@ -153,12 +161,14 @@ impl Wal {
         mut visit: impl FnMut(WalPosition, Bytes) -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
         let _release_guard = self.release_lock.lock();
-        let segments: Vec<_> = self.segments.lock().range(start.segment..).map(|(_, used)| used.clone()).collect();
-        for UsedSegment { segment, end_offset, .. } in segments {
-            let mut position = WalPosition { segment: segment.sequence, offset: 0 };
+        let segments: Vec<_> =
+            self.segments.lock().range(start.segment..).map(|(&sequence, &usage)| (sequence, usage)).collect();
+        for (segment, SegmentUsage { end_offset, .. }) in segments {
+            let file = self.open_segment(segment).inspect_err(|error| self.state.record_failure(error))?;
+            let mut position = WalPosition { segment, offset: 0 };
             while position.offset < end_offset {
                 let (header, payload) = self
-                    .read_record(&*segment.file, position, |payload_length| 0..payload_length)
+                    .read_record(&*file, position, |payload_length| 0..payload_length)
                     .inspect_err(|error| self.state.record_failure(error))?;
                 if position >= start {
                     visit(position, payload)?;
@@ -173,7 +183,9 @@ impl Wal {
     ///
     /// Call it after the store commit that replaces those records: from then on, a store without that commit is
     /// corrupt. It syncs files if it discards a segment, so run it on [`crate::JobQueue::StoreWrite`].
-    pub fn release_before(&self, position: WalPosition) -> Result<()> {
+    ///
+    /// Returns false if a full disk prevented the release, which the caller must then repeat.
+    pub fn release_before(&self, position: WalPosition) -> Result<bool> {
         let _release_guard = self.release_lock.lock();
         let (first_segment, wal_record_count) = {
             let segments = self.segments.lock();
@@ -181,7 +193,7 @@ impl Wal {
                 Some((&sequence, used)) if segments.range(..sequence).next().is_some() => {
                     (sequence, used.preceding_record_count)
                 }
-                _ => return Ok(()),
+                _ => return Ok(true),
             }
         };
         let released_counts = WriteCounts { wal_record_count, ..self.state.counts() };
@@ -190,12 +202,14 @@ impl Wal {
             manifest.released_counts = released_counts;
         });
         match result {
-            // The segments stay retained, and the next call tries again.
-            Err(error) if error.is_disk_full() => return Ok(()),
+            Err(error) if error.is_disk_full() => return Ok(false),
             result => result?,
         }
         let released_segments: Vec<_> = self.segments.lock().extract_if(..first_segment, |_, _| true).collect();
-        released_segments.into_iter().try_for_each(|(_, used)| self.pool.recycle_segment(used.segment))
+        released_segments
+            .into_iter()
+            .try_for_each(|(sequence, usage)| self.pool.recycle_segment(sequence, usage.length))?;
+        Ok(true)
     }
 
     /// A position after every existing record, and not after any future one.
@@ -222,22 +236,22 @@ impl Wal {
         log.persist_tail()?;
         let append_buffer = log.read_last_block()?;
         let manifest = state.manifest();
-        let last_segment = log.used_segments.last().map(|used| used.segment.clone());
+        let last_segment = log.tail.as_ref().map(|used| used.segment.clone());
         let directory = Arc::clone(&state.data_directory);
         let pool = SegmentPool::open(directory, options, manifest.first_segment, last_segment, log.spare_segments)?;
+        let tail = log.tail.map_or_else(|| start_segment(&pool, &state), Ok)?;
+        let mut segments = log.used_segments;
+        segments.insert(tail.segment.sequence, SegmentUsage::from(&tail));
         let mut wal = Self {
             state,
             salt: manifest.wal_salt,
             pool: Arc::new(pool),
-            segments: Mutex::new(log.used_segments.into_iter().map(|used| (used.segment.sequence, used)).collect()),
+            segments: Mutex::new(segments),
+            tail: Mutex::new(tail),
             append_buffer: Mutex::new(Some(append_buffer)),
             release_lock: Mutex::new(()),
             preparation_thread: None,
         };
-        if wal.segments.lock().is_empty() {
-            let used = wal.start_segment()?;
-            wal.segments.lock().insert(used.segment.sequence, used);
-        }
         wal.pool.prepare_reserve()?;
         let pool = Arc::clone(&wal.pool);
         let prepare = move || {
@@ -252,14 +266,16 @@ impl Wal {
     }
 
     fn clone_last_segment(&self) -> UsedSegment {
-        self.segments.lock().last_key_value().expect("the last segment is never released").1.clone()
+        self.tail.lock().clone()
     }
 
-    fn start_segment(&self) -> Result<UsedSegment> {
-        let segment = self.pool.take_segment()?;
-        let used = UsedSegment { segment, end_offset: 0, preceding_record_count: self.state.counts().wal_record_count };
-        self.preparation_thread.iter().for_each(BackgroundThread::wake);
-        Ok(used)
+    fn open_segment(&self, sequence: u64) -> Result<Arc<dyn File>> {
+        let tail = self.clone_last_segment().segment;
+        if tail.sequence == sequence {
+            return Ok(tail.file);
+        }
+        let file = self.state.data_directory.open_file_for_reading(&format_segment_name(sequence))?;
+        file.ok_or_else(|| StorageError::corrupt(format!("WAL segment {sequence} is missing")))
     }
 
     fn read_record(
@@ -273,4 +289,9 @@ impl Wal {
         let payload = header.read_payload(file, position.offset, select_range(header.payload_length))?;
         Ok((header, payload.ok_or_else(create_error)?))
     }
+}
+
+fn start_segment(pool: &SegmentPool, state: &DiskState) -> Result<UsedSegment> {
+    let segment = pool.take_segment()?;
+    Ok(UsedSegment { segment, end_offset: 0, preceding_record_count: state.counts().wal_record_count })
 }

@@ -3,6 +3,7 @@
 //! Only one record is ever written but not synced. So an invalid record is a torn write only if no later record
 //! exists. A damaged last record looks the same here; the sync counter and the store's commit marker detect that.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,14 +21,16 @@ use crate::metadata::{Manifest, WriteCounts};
 pub(crate) struct RecoveredLog {
     /// The number of records ever appended, and of store commits before the last record or release.
     pub counts: WriteCounts,
-    /// The segments up to the one with the last record.
-    pub(super) used_segments: Vec<UsedSegment>,
+    /// The segments up to the one with the last record, by sequence number.
+    pub(super) used_segments: BTreeMap<u64, SegmentUsage>,
+    /// The last of those.
+    pub(super) tail: Option<UsedSegment>,
     /// The later segments, which have no records.
     pub(super) spare_segments: Vec<Segment>,
     last_record_offset: u64,
 }
 
-/// A segment and the extent of its records.
+/// An open segment and the extent of its records.
 #[derive(Clone)]
 pub(super) struct UsedSegment {
     pub segment: Segment,
@@ -36,12 +39,27 @@ pub(super) struct UsedSegment {
     pub preceding_record_count: u64,
 }
 
+/// A [`UsedSegment`] without its file descriptors, of which a long WAL would need thousands.
+#[derive(Clone, Copy)]
+pub(super) struct SegmentUsage {
+    pub length: u64,
+    pub end_offset: u64,
+    pub preceding_record_count: u64,
+}
+
+impl From<&UsedSegment> for SegmentUsage {
+    fn from(&UsedSegment { ref segment, end_offset, preceding_record_count }: &UsedSegment) -> Self {
+        Self { length: segment.length, end_offset, preceding_record_count }
+    }
+}
+
 impl RecoveredLog {
     /// Verifies every record from `manifest.first_segment` on, without changing any file.
     pub fn scan(directory: &dyn Directory, manifest: &Manifest) -> Result<Self> {
         let mut log = Self {
             counts: manifest.released_counts,
-            used_segments: Vec::new(),
+            used_segments: BTreeMap::new(),
+            tail: None,
             spare_segments: Vec::new(),
             last_record_offset: 0,
         };
@@ -61,7 +79,7 @@ impl RecoveredLog {
     /// Makes the end of the log durable as it was found.
     pub(super) fn persist_tail(&self) -> Result<()> {
         // The last record may be only in the page cache, even marked clean if its sync failed, so write it again.
-        if let Some(UsedSegment { segment, end_offset, .. }) = self.used_segments.last()
+        if let Some(UsedSegment { segment, end_offset, .. }) = &self.tail
             && let length = (end_offset - self.last_record_offset) as usize
             && let Some(record) = segment.file.read_at(self.last_record_offset, length)?
         {
@@ -85,7 +103,7 @@ impl RecoveredLog {
     /// Returns the bytes between the last block boundary and the end of the log.
     pub(super) fn read_last_block(&self) -> Result<AlignedBuffer> {
         let mut buffer = AlignedBuffer::default();
-        if let Some(UsedSegment { segment, end_offset, .. }) = self.used_segments.last() {
+        if let Some(UsedSegment { segment, end_offset, .. }) = &self.tail {
             let length = *end_offset as usize % DIRECT_ALIGNMENT_BYTES;
             let block_offset = end_offset - length as u64;
             // A truncation may have removed the last record's padding.
@@ -115,14 +133,15 @@ impl RecoveredLog {
             self.spare_segments.push(segment);
         } else {
             self.spare_segments.clear();
-            self.used_segments.push(UsedSegment { segment, end_offset: position.offset, preceding_record_count });
+            let tail = self.tail.insert(UsedSegment { segment, end_offset: position.offset, preceding_record_count });
+            self.used_segments.insert(position.segment, SegmentUsage::from(&*tail));
         }
         Ok(())
     }
 
     /// Returns each segment that has space after the last record, and the offset of that space.
     fn list_unused_ranges(&self) -> impl Iterator<Item = (&Segment, u64)> {
-        let tail = self.used_segments.last().map(|used| (&used.segment, used.end_offset));
+        let tail = self.tail.as_ref().map(|used| (&used.segment, used.end_offset));
         tail.into_iter().chain(self.spare_segments.iter().map(|segment| (segment, 0)))
     }
 

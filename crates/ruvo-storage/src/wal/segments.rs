@@ -49,7 +49,7 @@ pub(crate) fn parse_segment_name(name: &str) -> Option<u64> {
     (format_segment_name(sequence) == name).then_some(sequence)
 }
 
-fn format_segment_name(sequence: u64) -> String {
+pub(super) fn format_segment_name(sequence: u64) -> String {
     format!("{SEGMENT_PREFIX}{sequence:016x}")
 }
 
@@ -130,13 +130,14 @@ impl SegmentPool {
     }
 
     /// Reuses a released segment, or deletes it if it has an outdated size or the pool is full.
-    pub fn recycle_segment(&self, segment: Segment) -> Result<()> {
+    pub fn recycle_segment(&self, sequence: u64, length: u64) -> Result<()> {
         let mut allocator = self.allocator.lock();
-        let name = format_segment_name(segment.sequence);
-        if segment.length < allocator.next_length || self.spare_segments.lock().len() >= MAX_SPARE_SEGMENT_COUNT {
+        let name = format_segment_name(sequence);
+        if length < allocator.next_length || self.spare_segments.lock().len() >= MAX_SPARE_SEGMENT_COUNT {
             return self.directory.remove_file(&name);
         }
-        self.add_spare_segment(&mut allocator, &name, segment.file, segment.length)
+        let Some(file) = self.directory.open_file(&name)? else { return Ok(()) };
+        self.add_spare_segment(&mut allocator, &name, file, length)
     }
 
     /// Renames the reserve to a segment, so that no other writer can take its space. Returns false if there is none.

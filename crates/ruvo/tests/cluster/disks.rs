@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
@@ -145,9 +146,8 @@ fn salvage_directory(node: &LocalNode, source_path: &Path, arguments: &[&str]) -
 }
 
 fn flip_bit(path: &Path, offset: usize) {
-    let mut contents = fs::read(path).unwrap();
-    contents[offset] ^= 1;
-    fs::write(path, contents).unwrap();
+    let byte = fs::read(path).unwrap()[offset];
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&[byte ^ 1], offset as u64).unwrap();
 }
 
 #[tokio::test]
@@ -367,4 +367,35 @@ async fn salvage_replaces_an_earlier_copy_from_a_restore() {
     recipient.allows_epoch_change = true;
     recipient.catch_up().await;
     assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..10));
+}
+
+#[tokio::test]
+async fn backup_reports_a_damaged_leader_and_copies_another_replica() {
+    let (cluster, sender, mut recipient) = create_backlog().await;
+    cluster.start_stopped_nodes();
+    let node_ids = cluster.administrator().fetch_cluster_map().shards[0].replicas.clone();
+    // It is the preferred leader.
+    let damaged_node = &cluster.nodes()[node_ids[0].0 as usize];
+    flip_bit(&damaged_node.data_directory().join("values-0000000000000000"), 100_000);
+
+    let backup_path = cluster.directory().join("backup");
+    wait_until("a backup from the damaged node", || {
+        drop(fs::remove_dir_all(&backup_path));
+        cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+        cluster.run_admin(&["status"]).to_string().contains("a backup found a damaged replica")
+    });
+    let (config_path, other_id) = (cluster.admin_config_path(), node_ids[1].to_string());
+    let (exit_code, result) =
+        run_command(&["admin", "--config", config_path.to_str().unwrap(), "check-restart", &other_id]);
+    assert!(exit_code != 0 && result.to_string().contains("has a damaged replica"), "{result}");
+    assert!(!damaged_node.data_directory().join("corrupt").exists());
+
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    restore_backup(&cluster, cluster.nodes(), backup_path.to_str().unwrap());
+    cluster.start_stopped_nodes();
+    recipient.catch_up().await;
+    assert_eq!(
+        recipient.received[&sender.account_id()],
+        Vec::from_iter(0..STORED_MESSAGE_COUNT + LOGGED_MESSAGE_COUNT)
+    );
 }

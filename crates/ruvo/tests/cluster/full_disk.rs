@@ -62,12 +62,16 @@ fn is_refused_for_disk_space(device: &Device) -> bool {
 /// Restarts node 0 with its data on a tmpfs of its own.
 fn separate_first_disk(cluster: &TestCluster) -> &LocalNode {
     let node = &cluster.nodes()[0];
+    separate_disk(cluster, node);
+    node
+}
+
+fn separate_disk(cluster: &TestCluster, node: &LocalNode) {
     node.kill().unwrap();
     let script = r#"mv "$1" "$1.old" && mkdir "$1" && mount -t tmpfs -o size=256m tmpfs "$1" &&
         cp -a --sparse=never "$1.old/." "$1""#;
     assert!(Command::new("sh").args(["-c", script, "sh"]).arg(node.data_directory()).status().unwrap().success());
     cluster.start_stopped_nodes();
-    node
 }
 
 /// Returns the suspended replicas of node 0, if it answers.
@@ -239,6 +243,37 @@ async fn disk_that_a_backlog_fills_recovers_when_the_backlog_is_trimmed() {
     sender.send_messages(&[recipient.account_id()], message_count..message_count + 10).await;
     recipient.assert_received(sender.account_id(), 0..message_count + 10).await;
     // On a disk without any space, the checkpoint that frees the trimmed envelopes could not be written.
+    for node in cluster.nodes() {
+        assert!(!std::fs::read_to_string(node.log_path()).unwrap().contains("a write waits for space"));
+    }
+    check_and_remove_nodes(&cluster);
+}
+
+#[tokio::test]
+async fn group_messages_whose_copies_exceed_the_disks_are_refused_until_the_trims() {
+    let Some(cluster) = start_cluster_on_tmpfs("500m", 3) else { return };
+    cluster.nodes().iter().for_each(|node| separate_disk(&cluster, node));
+    let mut sender = cluster.create_device(cluster.list_shard_ids()[0]).await;
+    let mut recipients = Vec::new();
+    for shard_id in cluster.list_shard_ids().into_iter().cycle().take(120) {
+        let mut recipient = cluster.create_device(shard_id).await;
+        recipient.disconnect().await;
+        recipients.push(recipient);
+    }
+    // The copies have 360 MB, and each disk has 256 MiB.
+    let (account_ids, message_count) = (Vec::from_iter(recipients.iter().map(Device::account_id)), 25);
+    sender.body_bytes = 120_000;
+    sender.queue_messages(&account_ids, 0..message_count);
+    sender.run_until(is_refused_for_disk_space).await;
+
+    while sender.session.completed_sequence() < message_count {
+        for recipient in &mut recipients {
+            recipient.catch_up().await;
+            recipient.disconnect().await;
+        }
+        sender.run_for(Duration::from_secs(5), |device| device.session.completed_sequence() == message_count).await;
+    }
+    recipients[0].assert_received(sender.account_id(), 0..message_count).await;
     for node in cluster.nodes() {
         assert!(!std::fs::read_to_string(node.log_path()).unwrap().contains("a write waits for space"));
     }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use super::readahead::Readahead;
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
 use crate::error::{Result, StorageError};
-use crate::file_system::{Directory, File};
+use crate::file_system::{Directory, File, limit_open_file_count};
 use crate::store::split_value_header;
 
 const FILE_PREFIX: &str = "values-";
@@ -220,7 +220,7 @@ impl ValueReader {
         Ok(file.inspect(|file| {
             file.disable_readahead();
             let mut open_files = self.open_files.lock();
-            open_files.truncate(MAX_OPEN_FILE_COUNT - 1);
+            open_files.truncate(limit_open_file_count(MAX_OPEN_FILE_COUNT) - 1);
             open_files.push_front((file_id, Arc::clone(file)));
         }))
     }

@@ -28,6 +28,13 @@ use crate::options::{StorageOptions, ValuePlacement};
 
 /// A commit keeps its large values inline unless they total this many times the minimum, which saves a sync.
 const MIN_LARGE_VALUES_FACTOR: usize = 16;
+/// The engine needs about three times a batch's size in memory, and twice its size on the disk. With a group's messages, a
+/// checkpoint can be thousands of times larger than the memory that it frees.
+const MAX_INLINE_BATCH_BYTES: u64 = 64 << 20;
+/// A smaller batch is committed without a check of the free space.
+const MIN_CHECKED_BATCH_BYTES: u64 = 1 << 20;
+/// Whatever the settings, an oversized batch puts its values of at least this length into a file.
+const OVERSIZED_MIN_VALUE_BYTES: usize = 512;
 /// Without a thread, a collection follows each commit whose number is a multiple of this.
 const INLINE_COLLECTION_INTERVAL: u64 = 4;
 
@@ -126,12 +133,15 @@ impl Store for ValueLogStore {
         Arc::new(self.log.create_view())
     }
 
+    fn create_unrecorded_snapshot(&self) -> Arc<dyn StoreView> {
+        let view = self.log.create_view();
+        Arc::new(ValueLogView { engine: self.log.engine.create_unrecorded_snapshot(), state: None, ..view })
+    }
+
     fn commit(&self, mut batch: WriteBatch) -> Result<()> {
         // In key order, the values that one scan reads are adjacent in the file.
         batch.sort();
-        let large_bytes: usize = batch.list_value_lengths().filter(|&length| length >= self.log.min_value_bytes).sum();
-        let is_worth_a_sync = large_bytes / MIN_LARGE_VALUES_FACTOR >= self.log.min_value_bytes;
-        let min_value_bytes = if is_worth_a_sync { self.log.min_value_bytes } else { usize::MAX };
+        let min_value_bytes = self.log.select_min_value_bytes(&batch)?;
         self.log.use_writer(|writer| self.log.write_batch(writer, batch, min_value_bytes))?;
 
         let commit_count = self.log.commit_count.fetch_add(1, Ordering::Relaxed) + 1;
@@ -151,6 +161,17 @@ impl ValueLog {
         let token = Arc::clone(&self.view_token.lock());
         let (state, reader) = (Some(Arc::clone(&self.state)), Arc::clone(&self.reader));
         ValueLogView { engine: self.engine.snapshot(), state, reader, _token: token }
+    }
+
+    /// Returns the length from which the values of `batch` go to a file.
+    fn select_min_value_bytes(&self, batch: &WriteBatch) -> Result<usize> {
+        let large_bytes: usize = batch.list_value_lengths().filter(|&length| length >= self.min_value_bytes).sum();
+        let is_worth_a_sync = large_bytes / MIN_LARGE_VALUES_FACTOR >= self.min_value_bytes;
+        let min_value_bytes = if is_worth_a_sync { self.min_value_bytes } else { usize::MAX };
+        let inline_bytes = (batch.size_bytes() - if is_worth_a_sync { large_bytes } else { 0 }) as u64;
+        let is_oversized = inline_bytes >= MIN_CHECKED_BATCH_BYTES
+            && inline_bytes > MAX_INLINE_BATCH_BYTES.min(self.state.data_directory.read_space()?.available_bytes / 4);
+        Ok(if is_oversized { min_value_bytes.min(OVERSIZED_MIN_VALUE_BYTES) } else { min_value_bytes })
     }
 
     /// Calls `write` while no other commit runs. After an error, every later call fails.

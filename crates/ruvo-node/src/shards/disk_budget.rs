@@ -1,0 +1,102 @@
+//! The free space of a node's disk, less what its accepted envelopes will take.
+//!
+//! A body is in the WAL and in memory once, but a checkpoint writes it once for each device.
+
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::limits::MAX_DEVICE_COUNT;
+
+/// A send normally reaches its recipients' mailboxes, where it is counted exactly, well within this time.
+const FAN_OUT_WINDOW: Duration = Duration::from_millis(500);
+
+pub struct DiskBudget {
+    /// The free space below which the disk is low.
+    pub min_free_bytes: u64,
+    /// The free space once the checkpoints that are being written are complete.
+    projected_bytes: u64,
+    /// The envelopes of the checkpoints that are not being written yet.
+    pub pending_bytes: u64,
+    /// The most that the group sends since `window_start` can add.
+    admitted_bytes: u64,
+    window_start: Instant,
+}
+
+impl DiskBudget {
+    pub fn new(now: Instant) -> Self {
+        Self { min_free_bytes: 0, projected_bytes: u64::MAX, pending_bytes: 0, admitted_bytes: 0, window_start: now }
+    }
+
+    /// The free space once every applied envelope is stored.
+    pub fn get_remaining_bytes(&self) -> u64 {
+        self.projected_bytes.saturating_sub(self.pending_bytes)
+    }
+
+    /// The part of [`Self::get_remaining_bytes`] that can be used before the disk is full.
+    pub fn get_headroom_bytes(&self) -> u64 {
+        self.get_remaining_bytes().saturating_sub(self.min_free_bytes / 2)
+    }
+
+    /// Records a reading of the free space, which an unknown part of `writing_bytes` has already reduced.
+    pub fn record_available_bytes(&mut self, available_bytes: u64, writing_bytes: u64) {
+        self.projected_bytes =
+            self.projected_bytes.clamp(available_bytes.saturating_sub(writing_bytes), available_bytes);
+    }
+
+    /// Whether a checkpoint with `envelope_bytes` leaves the space for the WAL and for the checkpoints that delete them.
+    pub fn can_write(&self, envelope_bytes: u64) -> bool {
+        envelope_bytes <= self.projected_bytes - (self.min_free_bytes / 4).min(self.projected_bytes / 2)
+    }
+
+    pub fn start_write(&mut self, envelope_bytes: u64) {
+        self.projected_bytes = self.projected_bytes.saturating_sub(envelope_bytes);
+    }
+
+    /// Returns the delay until the next attempt if the copies of a send may not fit beside those of other recent sends.
+    /// The first send of a window always passes.
+    pub fn check_fan_out(&self, body_bytes: usize, recipient_count: usize, now: Instant) -> Result<(), Duration> {
+        let copied_bytes = compute_copied_bytes(body_bytes, recipient_count);
+        let delay = (self.window_start + FAN_OUT_WINDOW).saturating_duration_since(now);
+        let does_fit = copied_bytes == 0 || self.admitted_bytes + copied_bytes <= self.get_headroom_bytes();
+        if does_fit || self.admitted_bytes == 0 || delay.is_zero() { Ok(()) } else { Err(delay) }
+    }
+
+    pub fn count_fan_out(&mut self, body_bytes: usize, recipient_count: usize, now: Instant) {
+        if self.admitted_bytes == 0 || now >= self.window_start + FAN_OUT_WINDOW {
+            (self.window_start, self.admitted_bytes) = (now, 0);
+        }
+        self.admitted_bytes += compute_copied_bytes(body_bytes, recipient_count);
+    }
+}
+
+/// Returns the most that a send stores beyond the mailboxes of its first recipient, which the free space's margin covers.
+fn compute_copied_bytes(body_bytes: usize, recipient_count: usize) -> u64 {
+    (body_bytes * recipient_count.saturating_sub(1) * MAX_DEVICE_COUNT) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn running_write_counts_once_and_other_writers_count_too() {
+        let mut budget = DiskBudget::new(Instant::now());
+        budget.record_available_bytes(1_000, 0);
+        budget.start_write(600);
+        for (available_bytes, writing_bytes, expected_bytes) in [(700, 600, 400), (300, 600, 300), (900, 0, 900)] {
+            budget.record_available_bytes(available_bytes, writing_bytes);
+            assert_eq!(budget.get_remaining_bytes(), expected_bytes);
+        }
+    }
+
+    #[test]
+    fn group_sends_of_one_window_fit_into_the_headroom() {
+        let now = Instant::now();
+        let mut budget = DiskBudget::new(now);
+        budget.record_available_bytes(40_000, 0);
+        let results = [11, 11, 11, 1].map(|recipient_count| {
+            budget.check_fan_out(100, recipient_count, now).map(|()| budget.count_fan_out(100, recipient_count, now))
+        });
+        assert_eq!(results, [Ok(()), Ok(()), Err(FAN_OUT_WINDOW), Ok(())]);
+        assert_eq!(budget.check_fan_out(100, 5_000, now + FAN_OUT_WINDOW), Ok(()));
+    }
+}
