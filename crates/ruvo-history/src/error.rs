@@ -36,6 +36,14 @@ pub enum OperationError {
         /// The receiving account.
         local_account_id: AccountId,
     },
+    /// The supplier is not in the operation's conversation, or the operation is private to its author.
+    #[error("account {supplier} cannot have received this operation of account {author}")]
+    UnrelatedSupplier {
+        /// The operation's author.
+        author: AccountId,
+        /// The account that sent it.
+        supplier: AccountId,
+    },
     /// A third account supplied the operation, and its author's key is unknown.
     #[error("the signing key of device {device} is unknown")]
     UnknownSigningKey {

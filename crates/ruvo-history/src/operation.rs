@@ -222,28 +222,38 @@ impl Operation {
     /// Accepts an operation that a device of account `supplier` sent over an authenticated channel.
     ///
     /// The local account's devices are trusted with any operation, and other accounts with their own. Any other
-    /// operation needs the signature of its author device, whose public key `find_signing_key` returns.
+    /// operation must be of a group or of the local account's direct conversation with `supplier`, and needs the
+    /// signature of its author device, whose public key `find_signing_key` returns.
     pub fn authenticate(
         self,
         local_account_id: AccountId,
         supplier: AccountId,
         find_signing_key: impl FnOnce(DeviceAddress) -> Option<[u8; 32]>,
     ) -> Result<AuthenticOperation, OperationError> {
-        let payload = &self.header.payload;
-        let author = payload.identity.author;
-        let is_shared =
-            payload.lane != Lane::Private && payload.direct_peer.is_none_or(|peer| peer == local_account_id);
-        if author != local_account_id && !is_shared {
-            return Err(OperationError::NotAddressed { author, local_account_id });
-        }
+        self.check_route(local_account_id, supplier)?;
         if self.requires_signature(local_account_id, supplier) {
             let device = self.header.device();
-            let signing_key = find_signing_key(device).ok_or(OperationError::UnknownSigningKey { device })?;
-            if !verify_signature(&signing_key, &self.header.build_signed_text(), &self.header.signature) {
-                return Err(OperationError::InvalidSignature { device });
-            }
+            self.header
+                .verify_signature(&find_signing_key(device).ok_or(OperationError::UnknownSigningKey { device })?)?;
         }
         Ok(AuthenticOperation(self))
+    }
+
+    /// Checks that both accounts can have received the operation, as far as its header shows.
+    pub fn check_route(&self, local_account_id: AccountId, supplier: AccountId) -> Result<(), OperationError> {
+        let payload = &self.header.payload;
+        let author = payload.identity.author;
+        let is_addressed_to = |account_id| {
+            account_id == author
+                || (payload.lane != Lane::Private && payload.direct_peer.is_none_or(|peer| peer == account_id))
+        };
+        if !is_addressed_to(local_account_id) {
+            return Err(OperationError::NotAddressed { author, local_account_id });
+        }
+        if !is_addressed_to(supplier) {
+            return Err(OperationError::UnrelatedSupplier { author, supplier });
+        }
+        Ok(())
     }
 
     fn to_message(&self) -> wire::Operation {
@@ -268,6 +278,12 @@ impl Header {
     #[must_use]
     pub fn sign(self, sign_text: impl FnOnce(&[u8]) -> [u8; 64]) -> Self {
         Self { signature: sign_text(&self.build_signed_text()).to_vec().into(), ..self }
+    }
+
+    /// Checks that `signing_key` has made the signature.
+    pub fn verify_signature(&self, signing_key: &[u8; 32]) -> Result<(), OperationError> {
+        let is_valid = verify_signature(signing_key, &self.build_signed_text(), &self.signature);
+        if is_valid { Ok(()) } else { Err(OperationError::InvalidSignature { device: self.device() }) }
     }
 
     /// Parses the fields `encoded` and `signature` of a stored header.

@@ -1,31 +1,44 @@
 //! Decides which received operations are authentic, and applies them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use rayon::prelude::*;
-use ruvo_history::{AuthenticOperation, Lane, Operation, OperationError};
-use ruvo_protocol::DeviceAddress;
+use ruvo_history::{AuthenticOperation, Header, Lane, Operation, OperationError};
+use ruvo_protocol::{DeviceAddress, DeviceList};
 
 use super::context::Context;
 use super::get_thread_pool;
 use super::outbox::record_shared_failure;
-use crate::Result;
 use crate::directory::forks::list_abandoned_keys;
+use crate::directory::lookups::{Lookup, MAX_UNRESOLVED_ACCOUNT_COUNT};
 use crate::store::tables::unverified::SuppliedOperation;
+use crate::{Event, Result};
 
 /// The applied operations from which another thread frees them. It takes 0.7 µs each, mostly in cache misses.
 const MIN_BACKGROUND_DROP_COUNT: usize = 128;
 
+/// A public key that an author device has or had.
+#[derive(Clone, Copy)]
+struct AuthorKey {
+    signing_key: [u8; 32],
+    /// False if the device is revoked, or is only in an abandoned list, which any former key of the account can sign.
+    is_active: bool,
+}
+
 /// Fetches the device lists that lack an author of newly received operations. The supplier may know a later version.
 pub fn refresh_author_lists(context: &mut Context, supplied_operations: &[SuppliedOperation]) -> Result<()> {
-    for (supplier, operation) in supplied_operations {
+    for &(supplier, ref operation) in supplied_operations {
         let Ok(operation) = operation else { continue };
-        if let Some(account_id) = operation.header.payload.find_deleted_account() {
-            context.directory.refresh_deletion(&context.store, account_id)?;
+        if operation.check_route(context.account_id(), supplier.account_id).is_err() {
+            continue;
         }
-        if operation.requires_signature(context.account_id(), supplier.account_id) {
-            let author = operation.header.device();
-            context.directory.refresh_list(&context.store, author.account_id, author.device_index.0)?;
+        let author = must_verify(context, supplier, operation).then(|| operation.header.device());
+        for device in find_deletion_target(context, operation)?.into_iter().chain(author) {
+            let Context { directory, store, .. } = context;
+            if directory.admit_lookup(store, supplier.account_id, device.account_id)? == Lookup::Allowed {
+                directory.refresh_list(store, device.account_id, device.device_index.0)?;
+            }
         }
     }
     Ok(())
@@ -40,18 +53,12 @@ pub fn authenticate_operations(
     let account_id = context.account_id();
     let (mut results, mut signed_operations) = (Vec::with_capacity(supplied_operations.len()), Vec::new());
     for (supplier, operation) in supplied_operations {
-        match operation {
+        match operation.and_then(|it| it.check_route(account_id, supplier.account_id).map(|()| it)) {
             Ok(operation) if !check_deletion_notice(context, supplier, &operation)? => {}
-            Ok(operation) if operation.requires_signature(account_id, supplier.account_id) => {
+            Ok(operation) if must_verify(context, supplier, &operation) => {
                 let author = operation.header.device();
-                match context.directory.resolve_device(&context.store, author)? {
-                    Some(list) => {
-                        let mut keys = list_abandoned_keys(&context.store, author)?;
-                        let current_key = list.find_device(author.device_index).map(|device| device.signing_key);
-                        let signing_key = current_key.or_else(|| keys.pop());
-                        signed_operations.push((supplier, operation, signing_key, keys));
-                    }
-                    None => context.store.unverified().insert(author, supplier, &operation)?,
+                if let Some(list) = resolve_or_store(context, supplier, author, &operation)? {
+                    signed_operations.push((supplier, operation, list_author_keys(context, &list, author)?));
                 }
             }
             operation => results.push((
@@ -61,13 +68,14 @@ pub fn authenticate_operations(
         }
     }
     if !signed_operations.is_empty() {
-        let verifications = signed_operations.into_par_iter().map(|(supplier, operation, signing_key, other_keys)| {
-            let authenticate =
-                |operation: Operation, key| operation.authenticate(account_id, supplier.account_id, |_| key);
-            let authentic = other_keys.into_iter().find_map(|key| authenticate(operation.clone(), Some(key)).ok());
-            (supplier, authentic.map_or_else(|| authenticate(operation, signing_key), Ok))
-        });
-        get_thread_pool().install(|| results.par_extend(verifications));
+        let signers = signed_operations.par_iter().map(|(_, operation, keys)| find_signer(&operation.header, keys));
+        let signers: Vec<_> = get_thread_pool().install(|| signers.collect());
+        for ((supplier, operation, _), signer) in signed_operations.into_iter().zip(signers) {
+            let verdict = judge_signer(context, supplier, &operation.header, signer)?;
+            // An admitted operation is as authentic as one from its author.
+            let author = operation.header.payload.identity.author;
+            results.push((supplier, verdict.and_then(|()| operation.authenticate(account_id, author, |_| None))));
+        }
     }
     let report_failure = |(supplier, result): (_, Result<_, OperationError>)| {
         result.map_err(|error| context.report_invalid_envelope(supplier, error)).ok()
@@ -75,22 +83,142 @@ pub fn authenticate_operations(
     Ok(results.into_iter().filter_map(report_failure).collect())
 }
 
+/// Returns whether the list for which stored operations of `supplier` wait has arrived. Otherwise requests it, or
+/// refuses them.
+pub fn resolve_awaited_device(context: &mut Context, supplier: DeviceAddress, device: DeviceAddress) -> Result<bool> {
+    match context.directory.admit_lookup(&context.store, supplier.account_id, device.account_id)? {
+        Lookup::Allowed | Lookup::Repeated => Ok(context.directory.resolve_device(&context.store, device)?.is_some()),
+        Lookup::Postponed => Ok(false),
+        Lookup::Refused => {
+            context.store.unverified().delete_supplied(device, supplier)?;
+            let reason = format!("its operations name {MAX_UNRESOLVED_ACCOUNT_COUNT} accounts that do not exist");
+            let is_reported = matches!(context.events.last(),
+                Some(Event::InvalidEnvelope { sender, reason: last }) if *sender == supplier && *last == reason);
+            if !is_reported {
+                context.report_invalid_envelope(supplier, reason);
+            }
+            context.store.sync_peers().void_answers(supplier).map(|_| false)
+        }
+    }
+}
+
+/// Returns the list that decides about `device`. Without it, `operation` waits in the store or is refused.
+fn resolve_or_store(
+    context: &mut Context,
+    supplier: DeviceAddress,
+    device: DeviceAddress,
+    operation: &Operation,
+) -> Result<Option<Arc<DeviceList>>> {
+    if resolve_awaited_device(context, supplier, device)? {
+        return context.directory.load_list(&context.store, device.account_id).map(Some);
+    }
+    if context.directory.admit_lookup(&context.store, supplier.account_id, device.account_id)? != Lookup::Refused {
+        context.store.unverified().insert(device, supplier, operation)?;
+    }
+    Ok(None)
+}
+
+/// Whether `operation` needs its author's signature. In a group's control lane, it does so from its author too, because
+/// later members get it from others, and cannot apply what builds on it unless it verifies.
+fn must_verify(context: &Context, supplier: DeviceAddress, operation: &Operation) -> bool {
+    let payload = &operation.header.payload;
+    operation.requires_signature(context.account_id(), supplier.account_id)
+        || (payload.lane == Lane::Control
+            && payload.conversation_id.is_group()
+            && supplier.account_id != context.account_id())
+}
+
+/// Returns the key of `author` in its account's `list`, followed by those in abandoned lists.
+fn list_author_keys(context: &Context, list: &DeviceList, author: DeviceAddress) -> Result<Vec<AuthorKey>> {
+    let device = list.find_device(author.device_index);
+    let listed_key = device.map(|device| AuthorKey { signing_key: device.signing_key, is_active: !device.revoked });
+    let abandoned_keys = list_abandoned_keys(&context.store, author)?.into_iter();
+    Ok(listed_key
+        .into_iter()
+        .chain(abandoned_keys.map(|signing_key| AuthorKey { signing_key, is_active: false }))
+        .collect())
+}
+
+fn find_signer(header: &Header, keys: &[AuthorKey]) -> Result<AuthorKey, OperationError> {
+    let mut result = Err(OperationError::UnknownSigningKey { device: header.device() });
+    for &key in keys {
+        result = result.or_else(|_| header.verify_signature(&key.signing_key).map(|()| key));
+    }
+    result
+}
+
+/// Returns why the operation with `header` is refused, if it is. A refusal that later knowledge may reverse voids the
+/// answer of `supplier`.
+fn judge_signer(
+    context: &mut Context,
+    supplier: DeviceAddress,
+    header: &Header,
+    signer: Result<AuthorKey, OperationError>,
+) -> Result<Result<(), OperationError>> {
+    let author = header.payload.identity.author;
+    let error = match signer {
+        Ok(key) if key.is_active || supplier.account_id == author || may_have_received(context, supplier, header)? => {
+            return Ok(Ok(()));
+        }
+        Ok(_) => OperationError::UnrelatedSupplier { author, supplier: supplier.account_id },
+        Err(error) if supplier.account_id != author => return Ok(Err(error)),
+        Err(_) if is_named_by_other_member(context, header)? => return Ok(Ok(())),
+        Err(error) if supplier == header.device() => return Ok(Err(error)),
+        Err(error) => {
+            // The stored list may have forked.
+            context.directory.compare_list(author, context.relay_time_ms);
+            error
+        }
+    };
+    context.store.sync_peers().void_answers(supplier).map(|_| Err(error))
+}
+
+/// Whether `supplier` is or was in the conversation of `header`, or this device may lack the change that added it.
+fn may_have_received(context: &mut Context, supplier: DeviceAddress, header: &Header) -> Result<bool> {
+    let (id, author, own_account_id) =
+        (header.payload.conversation_id, header.payload.identity.author, context.account_id());
+    let is_possible_member = context.history.run(&context.store, |history| {
+        Ok(history.is_shared(id, supplier.account_id)?
+            || history.list_known_members(id)?.iter().all(|member| member.account_id != own_account_id))
+    })?;
+    Ok(is_possible_member
+        || context.store.gaps().load_all()?.iter().any(|it| it.is_unbounded || it.account_id == author))
+}
+
+/// Whether a member other than its author has built on the membership operation with `header`. Versions before 0.2.0
+/// accept one from its author without verifying it.
+fn is_named_by_other_member(context: &mut Context, header: &Header) -> Result<bool> {
+    let (id, author) = (header.payload.conversation_id, header.payload.identity.author);
+    let missing_memberships = context.history.run(&context.store, |history| {
+        if history.list_known_members(id)?.is_empty() {
+            Ok(BTreeSet::new())
+        } else {
+            history.list_missing_memberships(id)
+        }
+    })?;
+    let membership_id = header.compute_membership_id();
+    Ok(missing_memberships.iter().any(|&(member, missing_id)| member != author && missing_id == membership_id))
+}
+
+/// If `operation` is a deletion notice, returns an address whose lookup makes the relay report its account's state.
+fn find_deletion_target(context: &mut Context, operation: &Operation) -> Result<Option<DeviceAddress>> {
+    let account_id = operation.header.payload.find_deleted_account();
+    account_id.map(|account_id| context.directory.compute_next_device(&context.store, account_id)).transpose()
+}
+
 /// Returns false if `operation` is a deletion notice that the relay has not confirmed. It then waits in the store, or is
 /// reported as invalid.
 fn check_deletion_notice(context: &mut Context, supplier: DeviceAddress, operation: &Operation) -> Result<bool> {
-    let Some(account_id) = operation.header.payload.find_deleted_account() else { return Ok(true) };
-    match context.directory.resolve_deletion(&context.store, account_id)? {
-        Some(true) => return Ok(true),
-        Some(false) => context.report_invalid_envelope(
-            supplier,
-            format!("a deletion notice names account {account_id}, which is not deleted"),
-        ),
-        None => {
-            let awaited_device = context.directory.compute_next_device(&context.store, account_id)?;
-            context.store.unverified().insert(awaited_device, supplier, operation)?;
-        }
+    let Some(target) = find_deletion_target(context, operation)? else { return Ok(true) };
+    if resolve_or_store(context, supplier, target, operation)?.is_none() {
+        return Ok(false);
     }
-    Ok(false)
+    let (account_id, is_deleted) = (target.account_id, context.store.sync_peers().is_deleted(target.account_id)?);
+    if !is_deleted {
+        let reason = format!("a deletion notice names account {account_id}, which is not deleted");
+        context.report_invalid_envelope(supplier, reason);
+    }
+    Ok(is_deleted)
 }
 
 /// Whether one of `operations` is in the control lane, or starts a direct conversation, which needs no creation.

@@ -1,6 +1,7 @@
 //! The verified device lists of all known accounts, cached from the relay.
 
 pub mod forks;
+pub mod lookups;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,6 +41,8 @@ pub struct Directory {
     comparison_times_ms: BTreeMap<AccountId, u64>,
     /// For each cached list that has any.
     lost_revocations: BTreeMap<AccountId, LostRevocations>,
+    /// For each supplier, the accounts without a list that [`Self::admit_lookup`] has counted.
+    unresolved_accounts: BTreeMap<AccountId, BTreeSet<AccountId>>,
 }
 
 /// A request in flight.
@@ -211,6 +214,7 @@ impl Directory {
         }
         store.device_lists().save_entries(account_id, &entries, common_count)?;
         let list = self.cache_list(store, list, &entries)?;
+        self.release_lookups(account_id);
         self.changed_accounts.extend((old_list.version() > 0).then_some(account_id));
         end_lost_sessions(store, &old_list, &list)
     }

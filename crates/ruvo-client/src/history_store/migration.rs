@@ -73,7 +73,8 @@ mod tests {
 
         store.run_transaction(|| move_notices_to_unverified(&store, open_device().local_device)).unwrap();
         assert_eq!(count_members(), 3);
-        let (_, unverified) = store.unverified().take_page(author.local_device.address).unwrap().remove(0);
+        let address = author.local_device.address;
+        let (_, unverified) = store.unverified().take_page(address, address).unwrap().remove(0);
         assert_eq!(unverified.unwrap().encode(), notice[0].encode());
     }
 }

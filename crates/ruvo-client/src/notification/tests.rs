@@ -63,7 +63,8 @@ fn notification_shows_only_what_the_history_would() {
 
     let removal = Change::RemoveMembers(vec![sender.history.account_id()]);
     let mut earlier_self = TestDevice::new(1, 2);
-    earlier_self.local_device.address.account_id = sender.history.account_id();
+    (earlier_self.local_device.address, earlier_self.local_device.incarnation) =
+        (sender.history.local_device.address, 2);
     earlier_self.receive(&creation);
     let departure: Vec<_> = earlier_self.publish(id, removal, 5).iter().map(|step| sender.encrypt(step)).collect();
     deliver(&mut recipient, 2, &departure);

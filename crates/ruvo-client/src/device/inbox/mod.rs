@@ -27,6 +27,7 @@ use ruvo_protocol::wire::{Cursor, Envelope, ResyncRequired};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList};
 use ruvo_session::Session;
 
+use super::accept;
 use super::context::Context;
 use super::decryption::{DecryptedBatch, DecryptedMessage, DecryptionJob, DecryptionTask};
 use super::delivery_receipts::handle_delivery_receipt;
@@ -473,10 +474,10 @@ fn accept_receipt(context: &mut Context, envelope: &QueuedEnvelope, body_kind: O
 
 /// Verifies the waiting operations whose device list has arrived, and requests the other lists.
 fn retry_verification(context: &mut Context, sync: &mut HistorySync) -> Result<()> {
-    let devices = context.store.unverified().list_awaited_devices()?;
-    for &device in &devices {
-        while context.directory.resolve_device(&context.store, device)?.is_some()
-            && let operations = context.store.unverified().take_page(device)?
+    let devices = context.store.unverified().list_awaited_devices_with_suppliers()?;
+    for &(device, supplier) in &devices {
+        while accept::resolve_awaited_device(context, supplier, device)?
+            && let operations = context.store.unverified().take_page(device, supplier)?
             && !operations.is_empty()
         {
             sync.apply_supplied_operations(context, operations)?;

@@ -59,7 +59,7 @@ impl Fixture {
     }
 
     fn supply_operations(&mut self, operations: Vec<Operation>) {
-        let batch = device_message::Kind::Operations(OperationBatch::from_operations(&operations));
+        let batch = device_message::Kind::Operations(self.sender.build_batch(&operations));
         self.scripted.handle_device_message(self.sender.history.local_device.address, 1, Some(batch));
         self.operations.extend(operations);
         self.run_relay(Vec::new());

@@ -1,8 +1,8 @@
-//! `unverified_operations`: operations that a third account supplied, until their author's device list arrives, and
+//! `unverified_operations`: operations that need their author's signature, until its device list arrives, and
 //! deletion notices, until that of their deleted account does.
 
 use ruvo_history::{Operation, OperationError};
-use ruvo_protocol::DeviceAddress;
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 
 use crate::Result;
 use crate::store::{Store, bind_address, read_address};
@@ -45,13 +45,36 @@ impl UnverifiedTable<'_> {
         self.0.query_all("SELECT DISTINCT account_id, device_index FROM unverified_operations", (), read_address)
     }
 
-    /// Deletes and returns up to [`PAGE_LENGTH`] operations that wait for `device`.
-    pub fn take_page(&self, device: DeviceAddress) -> Result<Vec<SuppliedOperation>> {
+    /// Returns each awaited device with each supplier of an operation that waits for it.
+    pub fn list_awaited_devices_with_suppliers(&self) -> Result<Vec<(DeviceAddress, DeviceAddress)>> {
+        self.0.query_all(
+            "SELECT DISTINCT account_id, device_index, supplier_account_id, supplier_device_index
+             FROM unverified_operations",
+            (),
+            |row| {
+                let (account_id, device_index) = (AccountId(row.get(2)?), DeviceIndex(row.get(3)?));
+                Ok((read_address(row)?, DeviceAddress { account_id, device_index }))
+            },
+        )
+    }
+
+    /// Deletes the operations of `supplier` that wait for `device`.
+    pub fn delete_supplied(&self, device: DeviceAddress, supplier: DeviceAddress) -> Result<()> {
+        let (device, supplier) = (bind_address(device), bind_address(supplier));
+        let sql = "DELETE FROM unverified_operations
+            WHERE account_id = ? AND device_index = ? AND supplier_account_id = ? AND supplier_device_index = ?";
+        self.0.execute(sql, (device.0, device.1, supplier.0, supplier.1)).map(drop)
+    }
+
+    /// Deletes and returns up to [`PAGE_LENGTH`] operations of `supplier` that wait for `device`.
+    pub fn take_page(&self, device: DeviceAddress, supplier: DeviceAddress) -> Result<Vec<SuppliedOperation>> {
+        let (device, supplier) = (bind_address(device), bind_address(supplier));
         self.0.query_all(
             "DELETE FROM unverified_operations
-             WHERE id IN (SELECT id FROM unverified_operations WHERE account_id = ? AND device_index = ? LIMIT ?)
+             WHERE id IN (SELECT id FROM unverified_operations WHERE account_id = ? AND device_index = ?
+                 AND supplier_account_id = ? AND supplier_device_index = ? LIMIT ?)
              RETURNING supplier_account_id, supplier_device_index, operation",
-            (device.account_id.0, device.device_index.0, PAGE_LENGTH),
+            (device.0, device.1, supplier.0, supplier.1, PAGE_LENGTH),
             |row| Ok((read_address(row)?, Operation::decode(row.get::<_, Vec<u8>>(2)?.into()))),
         )
     }

@@ -1,0 +1,16 @@
+# One bad signature broke a group for everybody who was added later
+
+**Found by** an independent model tester. A member sent a no-op with an invalid signature, and was removed. The next new member could never
+send, and listed the wrong members.
+
+**Cause.** Members took the no-op from its author unverified, and built on it. The new member got it from the admin, verified it and refused it.
+
+**Fix.** A group's control operations are verified from their author too. Earlier versions still accept such an operation and build on it, so it
+is accepted from its author once another member names it. A named hash does not authenticate a third account's copy, since any member
+could then forge an admin's change.
+
+**Tests.** `device::tests::admission::control_operation_of_a_group_needs_a_valid_signature_from_its_author_too` and
+`unsigned_change_is_accepted_from_its_author_once_another_member_builds_on_it`. Two other tests had supplied control operations without a listed
+key's signature; they now sign them, and assert the same.
+
+**Cost.** One Ed25519 verification per control operation of a group. A group that already builds on a bad signature stays broken for new members.
