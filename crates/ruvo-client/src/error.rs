@@ -127,6 +127,9 @@ pub enum TimeoutCause {
     /// The operation is held. The app may release or cancel it.
     #[error("the operation is held: {0}")]
     Held(HoldReason),
+    /// The deletion of the account waits for answers, because a gap may hide a group that the account must leave.
+    #[error("a gap may hide a group that the account must leave; other devices have up to an hour to answer")]
+    HiddenGroups,
 }
 
 impl Error {

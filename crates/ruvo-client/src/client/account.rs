@@ -1,6 +1,7 @@
 //! What the relay does for the account: push wake-ups, blocking, and deletion.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use ruvo_history::Change;
 use ruvo_protocol::AccountId;
@@ -8,7 +9,11 @@ use ruvo_protocol::wire::{DeleteAccount, ListBlockedAccounts, SetBlocked, SetPus
 
 use super::connection::Call;
 use super::{Client, Deadline};
-use crate::{Error, Result};
+use crate::device::Device;
+use crate::{Error, Result, TimeoutCause};
+
+/// How often a deletion checks whether the wait for answers has timed out, which causes no event.
+const GROUP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Client {
     /// Replaces or removes the token by which the operator's push gateway wakes this device: up to 2 KiB. Call it
@@ -43,7 +48,8 @@ impl Client {
     /// [`Error::AccountDeleted`], and keep their directories until the app removes them. The call may be repeated.
     ///
     /// It first empties the outbox, so release or cancel held operations before. It then leaves all groups, so that each
-    /// keeps an admin. After an error, the account may have left them.
+    /// keeps an admin. While a gap may hide a group, as on a new device, it waits for the devices that it has asked, for up
+    /// to an hour across calls. After an error, the account may have left its groups.
     pub fn delete_account(&self, timeout: impl Into<Deadline>) -> Result<()> {
         let (request, deadline) = (request::Kind::DeleteAccount(DeleteAccount {}), &timeout.into());
         match self.leave_all_groups(deadline).and_then(|()| self.send_request(request, deadline)) {
@@ -52,8 +58,23 @@ impl Client {
         }
     }
 
-    fn leave_all_groups(&self, deadline: &Deadline) -> Result<()> {
+    /// Syncs until no answer is awaited that may reveal a group of the account.
+    fn wait_for_groups(&self, deadline: &Deadline) -> Result<()> {
+        let events = self.subscribe();
         self.sync(deadline)?;
+        while self.change_device(Device::search_hidden_groups)? {
+            events.wait_for_event(deadline.compute_sleep_time().min(GROUP_POLL_INTERVAL));
+            while events.wait_for_event(Duration::ZERO).is_some() {}
+            if deadline.has_passed() {
+                return Err(deadline.build_error(Some(TimeoutCause::HiddenGroups)));
+            }
+            self.sync(deadline)?;
+        }
+        Ok(())
+    }
+
+    fn leave_all_groups(&self, deadline: &Deadline) -> Result<()> {
+        self.wait_for_groups(deadline)?;
         self.wait_for_operations(Call::EmptyOutbox, None, deadline)?;
         let account_id = self.account_id();
         for id in self.list_conversations()?.into_iter().map(|conversation| conversation.id) {

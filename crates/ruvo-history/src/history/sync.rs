@@ -9,8 +9,8 @@ use super::{History, Member};
 use crate::membership::{Membership, list_new_roles};
 use crate::merge::Subject;
 use crate::{
-    ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationError, OperationHandle, Position, Record,
-    Role, Status, StoreError, Stream, VersionVector,
+    Action, ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationError, OperationHandle, Position,
+    Record, Role, Status, StoreError, Stream, VersionVector,
 };
 
 /// The records that one page examines, which bounds its duration when most are not for the requester.
@@ -267,6 +267,23 @@ impl History<'_> {
             Ok(())
         })?;
         Ok(vector)
+    }
+
+    /// Whether this device has left the group `id` without knowing an earlier add, through which the account is still a
+    /// member. It is false once the account has sent a message since.
+    pub fn must_repeat_leaving(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
+        let leaving = self.load_membership(id)?.find_ineffective_leaving(self.local_device.address);
+        let Some(timestamp) = leaving else { return Ok(false) };
+        let streams = self.list_streams(id, Some(self.local_account_id()))?;
+        for (stream, state) in streams.into_iter().filter(|entry| entry.0.lane == Lane::Message) {
+            let counter = state.last_known_counter();
+            let records = self.store.list_by_dot(id, stream, counter..=counter, OperationHandle::default(), 1)?;
+            let is_message = |header: &Header| matches!(header.payload.action, Action::Message);
+            if records.iter().any(|it| is_message(&it.header) && it.header.placement.timestamp > timestamp) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Returns the operations with which the local account left a group, if `account_id` may read them.

@@ -26,6 +26,22 @@ pub(super) struct UnconfirmedGrant {
 }
 
 impl Membership {
+    /// Returns the timestamp of the last leaving by `device`, if its account is still a member, and only through earlier
+    /// adds that the leaving did not know.
+    pub fn find_ineffective_leaving(&self, device: DeviceAddress) -> Option<u64> {
+        let find_timestamp =
+            |index: usize| self.nodes[index].list_published_copies().map(|copy| copy.placement.timestamp).min();
+        let removal_indexes = self.list_grants(device.account_id, Role::Member).flat_map(|it| &it.removal_indexes);
+        let is_leaving = |&&index: &&usize| self.nodes[index].list_published_copies().any(|it| it.device() == device);
+        let leavings = removal_indexes.filter(is_leaving).filter_map(|&index| Some((find_timestamp(index)?, index)));
+        let (timestamp, index) = leavings.max()?;
+        let mut adds = self.list_live_grants(device.account_id, Role::Member, &self.current).peekable();
+        let is_earlier = |add: &Grant| {
+            find_timestamp(add.node_index).is_some_and(|it| it < timestamp) && !self.is_ancestor(index, add.node_index)
+        };
+        (adds.peek().is_some() && adds.all(is_earlier)).then_some(timestamp)
+    }
+
     /// Returns the removals with which an admin's `device` confirms that grants have ended. With `has_gap`, its cutoffs
     /// would be incomplete.
     pub fn list_confirmations(&self, device: DeviceAddress, relay_time_ms: u64, has_gap: bool) -> Vec<Removal> {

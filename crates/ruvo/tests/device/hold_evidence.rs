@@ -1,10 +1,13 @@
 //! A hold or a gap ends only on an answer that covers it, and it ends once the devices that can know have answered.
 
-use ruvo_client::{AccountId, ConversationId};
+use ruvo_client::{AccountId, Change, ConversationId, GapCause};
 
-use crate::fixture::TestCluster;
+use crate::fixture::{TIMEOUT, TestCluster};
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, run_sync_rounds};
+use crate::sdk_device::{
+    SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry,
+};
+use crate::withheld_state::{assert_add_waits_for_new_title, build_write};
 
 fn create_group(admin: &SdkDevice, members: &[&SdkDevice], unregistered_count: u8) -> ConversationId {
     let account_ids = members.iter().map(|member| member.account_id());
@@ -17,6 +20,22 @@ fn create_group(admin: &SdkDevice, members: &[&SdkDevice], unregistered_count: u
 /// Returns IDs of accounts that do not exist, and only make a group large.
 fn build_unregistered_ids(count: u8) -> Vec<AccountId> {
     (1..=count).map(|seed| AccountId([seed; 16])).collect()
+}
+
+fn is_member(device: &SdkDevice, group_id: ConversationId, member: &SdkDevice) -> bool {
+    device.list_members(group_id).unwrap().iter().any(|it| it.account_id == member.account_id())
+}
+
+fn set_blocked(device: &SdkDevice, blocked: &SdkDevice, is_blocked: bool) {
+    device.set_blocked(blocked.account_id(), is_blocked, TIMEOUT).unwrap();
+    device.disconnect();
+}
+
+/// Lets the envelopes in all mailboxes expire, and no later ones.
+fn expire_envelopes(cluster: &TestCluster) {
+    cluster.run_admin(&["set-retention", "6s"]);
+    wait_for_expiry();
+    cluster.run_admin(&["set-retention", "30d"]);
 }
 
 #[test]
@@ -40,4 +59,140 @@ fn member_repeats_its_answer_once_it_can_confirm_the_members() {
     assert_eq!(tablet.sync_once().held_count, 0);
     member.sync_once();
     assert_eq!(member.read_texts(group_id), ["before the backup", "held"]);
+}
+
+#[test]
+fn restored_admin_recovers_a_group_that_has_become_large() {
+    for is_first_member_removed in [false, true] {
+        let cluster = TestCluster::start();
+        let [admin, first, second, added] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
+        let group_id = create_group(&admin, &[&first, &second], 0);
+        let restored = admin.copy(&cluster);
+        admin.publish(group_id, Change::AddMembers([build_unregistered_ids(40), vec![added.account_id()]].concat()));
+        admin.send(group_id, "before the restore");
+        if is_first_member_removed {
+            admin.publish(group_id, Change::RemoveMembers(vec![first.account_id()]));
+        }
+
+        restored.send_text(group_id, "after the restore").unwrap();
+        for device in [&restored, &first, &second, &restored] {
+            device.sync_once();
+        }
+        assert!(restored.has_gap(group_id) && restored.sync_once().held_count == 1);
+        (0..2).for_each(|_| run_sync_rounds(&[&first, &second, &added, &restored]));
+        assert_converged(&[&restored, &added], group_id, &["before the restore", "after the restore"]);
+    }
+}
+
+#[test]
+fn large_group_without_another_admin_is_held_until_members_answer() {
+    let cluster = TestCluster::start();
+    let [phone, first, second, removed] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
+    let tablet = phone.link_device(&cluster);
+    let group_id = create_group(&phone, &[&first, &second, &removed], 40);
+    run_sync_rounds(&[&tablet, &phone]);
+    phone.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
+    run_sync_rounds(&[&phone, &first, &second, &removed]);
+    expire_envelopes(&cluster);
+
+    tablet.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    tablet.send_text(group_id, "secret").unwrap();
+    assert_eq!(tablet.sync_once().held_count, 1);
+    (0..2).for_each(|_| run_sync_rounds(&[&first, &second, &removed, &tablet]));
+    assert_converged(&[&tablet, &first], group_id, &["secret"]);
+    assert!(removed.read_texts(group_id).is_empty());
+}
+
+#[test]
+fn new_block_does_not_inherit_the_count_of_an_earlier_one() {
+    let cluster = TestCluster::start();
+    let [admin, laptop, witness, other_witness, first, second] = [(); 6].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let group_id = create_group(&admin, &[&laptop, &witness, &other_witness, &first, &second], 0);
+    run_sync_rounds(&[&phone, &laptop]);
+    for removed in [&first, &second] {
+        set_blocked(&phone, &admin, true);
+        run_sync_rounds(&[&laptop, &witness, &other_witness]);
+        admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
+        laptop.send_text(group_id, "secret").unwrap();
+        assert_eq!(laptop.sync_once().held_count, 1);
+        run_sync_rounds(&[&laptop, &witness, &other_witness, removed]);
+        assert!(!is_member(&laptop, group_id, removed));
+        set_blocked(&phone, &admin, false);
+    }
+    assert_eq!([&first, &second, &witness].map(|device| device.read_texts(group_id).len()), [0, 1, 2]);
+}
+
+#[test]
+fn expired_conversation_of_a_lost_device_with_its_own_account_stays_a_gap() {
+    let cluster = start_cluster_with_short_retention();
+    let phone = SdkDevice::create_account(&cluster);
+    let tablet = phone.link_device(&cluster);
+    run_sync_rounds(&[&tablet, &phone]);
+    let notes_id = phone.open_conversation(&phone);
+    phone.send(notes_id, "only copy");
+    wait_for_expiry();
+
+    tablet.sync_once();
+    tablet.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&tablet]);
+    assert_eq!(Vec::from_iter(tablet.list_gaps().unwrap().iter().map(|gap| gap.cause)), [GapCause::LostStore]);
+    assert!(tablet.has_gap(tablet.open_conversation(&tablet)));
+}
+
+#[test]
+fn gap_of_a_removed_admin_holds_the_removal_of_an_account_that_it_may_have_added() {
+    let cluster = TestCluster::start();
+    let [creator, admin, removed, first, second] = [(); 5].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = create_group(&creator, &[&admin, &removed, &first, &second], 0);
+    creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
+    set_blocked(&creator, &admin, true);
+    admin.sync_once();
+    admin.publish(group_id, Change::AddMembers(vec![removed.account_id()]));
+
+    creator.submit(group_id, Change::RemoveMembers(vec![removed.account_id(), admin.account_id()])).unwrap();
+    (0..2).for_each(|_| run_sync_rounds(&[&creator, &first, &second]));
+    assert_eq!(first.list_members(group_id).unwrap().len(), 3);
+}
+
+#[test]
+fn member_that_lacks_the_same_write_does_not_end_the_hold_of_an_add() {
+    let cluster = TestCluster::start();
+    let [admin, writer, blocker, witness] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = create_group(&admin, &[&writer, &blocker, &witness], 0);
+    admin.publish(group_id, build_write("old title"));
+    [&admin, &blocker].into_iter().for_each(|device| set_blocked(device, &writer, true));
+    writer.publish(group_id, build_write("new title"));
+    admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
+    assert_add_waits_for_new_title(&cluster, &admin, &[&blocker], &witness, group_id);
+}
+
+#[test]
+fn leaving_ends_an_earlier_add_that_a_block_withheld() {
+    let cluster = TestCluster::start();
+    let [admin, leaver, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = create_group(&admin, &[&leaver, &member], 0);
+    set_blocked(&leaver, &admin, true);
+    admin.publish(group_id, Change::AddMembers(vec![leaver.account_id()]));
+    leaver.publish(group_id, Change::RemoveMembers(vec![leaver.account_id()]));
+    set_blocked(&leaver, &admin, false);
+    run_sync_rounds(&[&leaver, &admin, &member]);
+    assert!([&leaver, &admin, &member].iter().all(|device| !is_member(device, group_id, &leaver)));
+
+    admin.publish(group_id, Change::AddMembers(vec![leaver.account_id()]));
+    run_sync_rounds(&[&leaver, &admin, &member]);
+    assert!(is_member(&member, group_id, &leaver));
+}
+
+#[test]
+fn linked_device_deletes_its_account_only_once_it_knows_the_groups() {
+    let cluster = TestCluster::start();
+    let [phone, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = create_group(&phone, &[&member], 0);
+    let tablet = phone.link_device(&cluster);
+    assert_eq!(tablet.delete_account(crate::outbox::SHORT_TIMEOUT).unwrap_err().code(), "timeout");
+    [&phone, &member].into_iter().for_each(|device| device.connect().unwrap());
+    tablet.delete_account(TIMEOUT).unwrap();
+    member.sync_once();
+    assert!(!is_member(&member, group_id, &phone));
 }

@@ -8,21 +8,23 @@ use crate::sdk_device::{
     SdkDevice, run_sync_rounds, start_cluster_with_short_retention, start_unfinalized_cluster, wait_for_expiry,
 };
 
-fn build_write(value: &'static str) -> Change {
+pub fn build_write(value: &'static str) -> Change {
     Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: value.into() }
 }
 
-/// Asserts that an add by `admin` is held until `witness` has answered, and that its account never gets "old title".
+/// Asserts that an add by `admin` is held until `witness` has answered, whatever `other_members` answer, and that its
+/// account never gets "old title".
 #[track_caller]
-fn assert_add_waits_for_new_title(
+pub fn assert_add_waits_for_new_title(
     cluster: &TestCluster,
     admin: &SdkDevice,
+    other_members: &[&SdkDevice],
     witness: &SdkDevice,
     group_id: ConversationId,
 ) {
     let new_member = SdkDevice::create_account(cluster);
     admin.submit(group_id, Change::AddMembers(vec![new_member.account_id()])).unwrap();
-    run_sync_rounds(&[admin, &new_member]);
+    run_sync_rounds(&[&[admin, &new_member], other_members].concat());
     assert_eq!(admin.get_conversation(group_id).unwrap().hold_reason, Some(HoldReason::MembershipGap));
     run_sync_rounds(&[admin, witness, &new_member]);
     assert_eq!(new_member.get_state(group_id, StateScope::Conversation, "title").unwrap(), Some("new title".into()));
@@ -46,7 +48,7 @@ fn withheld_write_holds_an_add_but_no_message_until_a_member_supplies_it() {
         if removes_writer {
             admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
         }
-        assert_add_waits_for_new_title(&cluster, &admin, &witness, group_id);
+        assert_add_waits_for_new_title(&cluster, &admin, &[], &witness, group_id);
     }
 }
 
@@ -59,7 +61,7 @@ fn block_of_a_removed_member_holds_an_add_without_the_relays_counts() {
     admin.disconnect();
     writer.publish(group_id, build_write("new title"));
     admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
-    assert_add_waits_for_new_title(&cluster, &admin, &witness, group_id);
+    assert_add_waits_for_new_title(&cluster, &admin, &[], &witness, group_id);
 }
 
 #[test]
@@ -72,5 +74,5 @@ fn expired_write_of_a_removed_member_holds_an_add() {
     wait_for_expiry();
     cluster.run_admin(&["set-retention", "30d"]);
     admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
-    assert_add_waits_for_new_title(&cluster, &admin, &witness, group_id);
+    assert_add_waits_for_new_title(&cluster, &admin, &[], &witness, group_id);
 }

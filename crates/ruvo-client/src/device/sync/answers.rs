@@ -1,6 +1,6 @@
 //! The rules by which answers close a gap. Only answers to requests that were made after it opened count.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
@@ -10,6 +10,7 @@ use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::directory::list_revoked_after;
 use crate::store::tables::gaps::GapRow;
+use crate::store::tables::group_answers::Coverage;
 use crate::store::tables::sync_peers::{Peer, Peers};
 use crate::wire::ReportedGaps;
 
@@ -20,6 +21,28 @@ impl ReportedGaps {
         self.is_unbounded
             || contains_account(&self.account_ids)
             || (self.has_unknown_senders && !contains_account(&self.supplied_account_ids))
+    }
+
+    /// Returns the groups of which the answer has only its own account's operations. The responder's view of a group
+    /// decides that, and the requester's may be outdated.
+    fn list_omitted_groups(&self) -> impl Iterator<Item = ConversationId> {
+        parse_ids(self.offered_complete_group_ids.iter().chain(&self.offered_group_ids).chain(&self.former_group_ids))
+    }
+
+    /// Whether `id` is in [`Self::list_omitted_groups`].
+    pub(super) fn omits_group(&self, id: ConversationId) -> bool {
+        self.list_omitted_groups().any(|omitted_id| omitted_id == id)
+    }
+
+    /// Returns what the answer confirms about the group `id`.
+    pub(super) fn get_coverage(&self, id: ConversationId) -> Coverage {
+        let find_index = |ids: &[bytes::Bytes]| ids.iter().position(|reported_id| *reported_id == id.0[..]);
+        match find_index(&self.current_group_ids) {
+            Some(index) if index < self.current_state_count as usize => Coverage::State,
+            Some(_) => Coverage::Members,
+            None if find_index(&self.complete_group_ids).is_some() => Coverage::MAX,
+            None => Coverage::Unconfirmed,
+        }
     }
 }
 
@@ -35,10 +58,15 @@ impl GapRow {
         self.list_complete_answers(peers, correspondent).next().is_some()
     }
 
-    /// Returns the other accounts for which [`Self::is_supplied_by`] holds.
-    pub(super) fn list_supplying_accounts(self, peers: &Peers) -> BTreeSet<AccountId> {
-        let account_ids = peers.keys().map(|address| address.account_id);
-        account_ids.filter(|&id| id != self.account_id && self.is_supplied_by(peers, id)).collect()
+    /// Returns the other accounts for which [`Self::is_supplied_by`] holds, each with the groups that its answers omit.
+    pub(super) fn list_supplying_accounts(self, peers: &Peers) -> BTreeMap<AccountId, BTreeSet<ConversationId>> {
+        let account_ids = peers.keys().map(|address| address.account_id).filter(|&id| id != self.account_id);
+        let find_entry = |account_id| {
+            let answers = self.list_complete_answers(peers, account_id);
+            let omitted_ids = answers.map(|peer| peer.reported_gaps.list_omitted_groups().collect());
+            Some((account_id, omitted_ids.reduce(|first: BTreeSet<_>, second| &first & &second)?))
+        };
+        account_ids.filter_map(find_entry).collect()
     }
 
     /// Returns the conversations that a device of the gap's account has reported as unrecoverable.

@@ -1,4 +1,4 @@
-//! The operations that the mailbox delivered after a sync request. The requester's own mailbox has them too, so the
+//! The operations that were sealed and delivered after a sync request. The requester's own mailbox has them too, so the
 //! answer leaves them out. Without that, a request at the head of a backlog would make the device upload the backlog.
 
 use std::collections::BTreeMap;
@@ -13,10 +13,13 @@ pub struct DeliveredDots {
     request_sequences: BTreeMap<DeviceAddress, u64>,
     /// For each of those sequences, the dots that were delivered between it and the next.
     segments: BTreeMap<u64, BTreeMap<ConversationId, VersionVector>>,
+    /// The relay's time of the latest of those requests. An earlier operation may precede its sender's mailbox.
+    requested_at_ms: u64,
 }
 
 impl DeliveredDots {
-    pub fn add_request(&mut self, peer: DeviceAddress, sequence: u64) {
+    pub fn add_request(&mut self, peer: DeviceAddress, sequence: u64, requested_at_ms: u64) {
+        self.requested_at_ms = self.requested_at_ms.max(requested_at_ms);
         self.request_sequences.insert(peer, sequence);
         self.segments.entry(sequence).or_default();
     }
@@ -24,7 +27,7 @@ impl DeliveredDots {
     pub fn remove_request(&mut self, peer: DeviceAddress) {
         self.request_sequences.remove(&peer);
         if self.request_sequences.is_empty() {
-            self.segments.clear();
+            *self = Self::default();
         }
     }
 
@@ -32,7 +35,8 @@ impl DeliveredDots {
     /// left out, because an account may read more of them than were addressed to it.
     pub fn add_operations<'a>(&mut self, first_sequence: u64, headers: impl Iterator<Item = &'a Header>) {
         let Some((_, vectors)) = self.segments.range_mut(..first_sequence).next_back() else { return };
-        for header in headers.filter(|header| header.payload.lane != Lane::Control) {
+        let later_headers = headers.filter(|header| header.time_ms() > Some(self.requested_at_ms));
+        for header in later_headers.filter(|header| header.payload.lane != Lane::Control) {
             vectors.entry(header.payload.conversation_id).or_default().insert_dot(header.dot());
         }
     }

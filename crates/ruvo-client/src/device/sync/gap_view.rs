@@ -17,8 +17,9 @@ pub(in crate::device) struct GapView {
     own_account_id: AccountId,
     /// Without the gap in the operations of all of the own account's devices.
     gaps: Vec<GapRow>,
-    /// That gap, unless it concerns only the private lane, with the correspondents that have supplied their part.
-    own_gap: Option<(GapRow, BTreeSet<AccountId>)>,
+    /// That gap, unless it concerns only the private lane, with the correspondents that have supplied their part, each
+    /// with the groups that it has omitted.
+    own_gap: Option<(GapRow, BTreeMap<AccountId, BTreeSet<ConversationId>>)>,
     /// Whether the device lacks conversations whose members it does not know.
     has_unknown_authors: bool,
     /// Whether an account is blocked, or has not answered since its gap opened.
@@ -188,16 +189,39 @@ impl GapView {
         history: &mut History<'_>,
         id: ConversationId,
     ) -> Result<bool, HistoryError> {
-        let Some((gap, account_ids)) = &self.own_gap else { return Ok(false) };
+        let Some((gap, omitted_ids)) = &self.own_gap else { return Ok(false) };
         if gap.opened_at < self.find_completion_time(history, id)? {
             return Ok(false);
         }
-        for supplier in list_suppliers(&history.list_known_members(id)?).filter(|id| account_ids.contains(id)) {
+        let has_supplied = |account_id: &AccountId| omitted_ids.get(account_id).is_some_and(|ids| !ids.contains(&id));
+        for supplier in list_suppliers(&history.list_known_members(id)?).filter(has_supplied) {
             if !id.is_group() || history.receives_all_messages_of(id, supplier, self.own_account_id)? {
                 return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Whether this device may lack operations that its account has sent to the correspondent `account_id`.
+    pub(super) fn may_lack_operations_for(
+        &self,
+        history: &mut History<'_>,
+        account_id: AccountId,
+    ) -> Result<bool, HistoryError> {
+        let Some((_, omitted_ids)) = &self.own_gap else { return Ok(false) };
+        let Some(group_ids) = omitted_ids.get(&account_id) else { return Ok(true) };
+        for &id in group_ids {
+            if self.may_lack_own_operations(history, id)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns the accounts with a gap that answers can close, and that is not limited to unreadable envelopes.
+    pub(super) fn list_gap_accounts(&self) -> BTreeSet<AccountId> {
+        let gaps = self.gaps.iter().filter(|gap| gap.cause != GapCause::Block && gap.device_index.is_none());
+        gaps.chain(self.own_gap.iter().map(|entry| &entry.0)).map(|gap| gap.account_id).collect()
     }
 
     /// Returns the latest gap that `is_selected` and that affects the conversation `id`.

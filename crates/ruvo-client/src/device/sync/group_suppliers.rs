@@ -3,7 +3,7 @@
 //! In a small group every member does. In a large one a requester would get the same operations thousands of times, so
 //! only admins do, and members that the requester names. The others offer it in their answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_history::{ConversationId, History, HistoryError, Member, SyncFilter};
 use ruvo_protocol::{AccountId, DeviceAddress};
@@ -13,6 +13,7 @@ use super::{ANSWER_TIMEOUT_MS, HistorySync, RETRY_INTERVAL_MS, compute_past_time
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::parse_ids;
+use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::Peers;
 
 const MAX_SMALL_GROUP_MEMBER_COUNT: usize = 32;
@@ -46,17 +47,47 @@ impl HistorySync {
             let (members, gap_time) = context.history.run(&context.store, |history| {
                 Ok((history.list_known_members(id)?, view.find_repair_time(history, id)?))
             })?;
-            for account_id in list_suppliers(&members).filter(|_| gap_time.is_some()) {
-                let devices = resolve_peers(context, account_id)?.unwrap_or_default();
-                self.start_outdated_exchanges(context, peers, &devices, gap_time.unwrap_or(0))?;
+            if let Some(opened_at) = gap_time {
+                self.ask_suppliers(context, peers, id, &members, opened_at)?;
+                // The admins may be offline or have the same gap, and no other member may have been asked.
+                if opened_at < compute_past_time(context, ANSWER_TIMEOUT_MS) {
+                    self.name_daily_suppliers(context, peers, id, &members, opened_at)?;
+                }
             }
             let hole_time = context.store.holes().load(id)?.iter().map(|row| row.opened_at).max();
             // Without its members, nothing tells which gaps concern a group.
             let unknown_time = offers.iter().map(|_| 0).next().filter(|_| members.is_empty());
             match gap_time.max(hole_time).max(unknown_time) {
                 Some(opened_at) => self.accept_offer(context, peers, id, offers, opened_at)?,
-                None if self.is_awaiting_supplier(context, peers, id, 0)? => {}
+                // A hold may still need them, and would name them again at once.
+                None if has_recent_supplier(context, id)? => {}
                 None => context.store.group_suppliers().delete_group(id)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks the suppliers among the `members` of the group `id` for what is missing since `opened_at`. It names those
+    /// that have omitted the group, because they know of more members or of other roles.
+    pub(super) fn ask_suppliers(
+        &mut self,
+        context: &mut Context,
+        peers: &mut Peers,
+        id: ConversationId,
+        members: &[Member],
+        opened_at: u64,
+    ) -> Result<()> {
+        let named_devices = context.store.group_suppliers().load(id)?;
+        for account_id in list_suppliers(members) {
+            let devices = resolve_peers(context, account_id)?.unwrap_or_default();
+            self.start_outdated_exchanges(context, peers, &devices, opened_at)?;
+            for device in devices {
+                if peers[&device].answered_at > opened_at
+                    && peers[&device].reported_gaps.omits_group(id)
+                    && named_devices.get(&device).is_none_or(|&requested_at| requested_at <= opened_at)
+                {
+                    self.name_supplier(context, peers, id, device)?;
+                }
             }
         }
         Ok(())
@@ -166,6 +197,58 @@ impl HistorySync {
     }
 }
 
+/// Returns the other accounts that have supplied the group `id` since `gap` opened, or `None` until all have that may
+/// have its operations. In a large group, the other admins or the gap's account stand for all `members`. Without
+/// either, it takes as many members as the largest small group has.
+pub(super) fn find_answered_suppliers(
+    context: &Context,
+    peers: &Peers,
+    id: ConversationId,
+    members: &[Member],
+    gap: GapRow,
+) -> Result<Option<BTreeSet<AccountId>>> {
+    let suppliers = list_answering_accounts(context, list_suppliers(members))?;
+    let has_author_answered =
+        gap.account_id != context.account_id() && gap.list_answers(peers, gap.account_id).next().is_some();
+    if is_small_group(members) || !suppliers.is_empty() || has_author_answered {
+        let has_supplied =
+            |&account_id: &AccountId| gap.list_answers(peers, account_id).any(|it| !it.reported_gaps.omits_group(id));
+        return Ok(suppliers.iter().all(has_supplied).then_some(suppliers));
+    }
+    let member_ids = list_answering_accounts(context, members.iter().map(|member| member.account_id))?;
+    let suppliers = &list_named_answers(context, peers, id, gap.opened_at)? & &member_ids;
+    Ok((suppliers.len() >= member_ids.len().min(MAX_SMALL_GROUP_MEMBER_COUNT - 1)).then_some(suppliers))
+}
+
+/// Returns the other accounts among `account_ids` that are not deleted.
+pub(super) fn list_answering_accounts(
+    context: &Context,
+    account_ids: impl IntoIterator<Item = AccountId>,
+) -> Result<BTreeSet<AccountId>> {
+    let mut answering_ids = BTreeSet::new();
+    for account_id in account_ids.into_iter().filter(|&id| id != context.account_id()) {
+        answering_ids.extend((!context.store.sync_peers().is_deleted(account_id)?).then_some(account_id));
+    }
+    Ok(answering_ids)
+}
+
+/// Whether a group may lack operations of the own account's `gap`, and an answer has offered more of it than any
+/// has supplied.
+pub(super) fn has_pending_offer(context: &mut Context, peers: &Peers, gap: GapRow) -> Result<bool> {
+    let view = GapView::load(context)?;
+    for (id, mut offers) in collect_offers(peers) {
+        offers.retain(|offer| offer.answered_at > gap.opened_at);
+        if !offers.is_empty()
+            && (offers.iter().any(|offer| offer.is_complete)
+                || !has_supplier_answered(context, peers, id, gap.opened_at)?)
+            && context.history.run(&context.store, |history| view.may_lack_own_operations(history, id))?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Whether a device that was named for the group `id` after `opened_at` has answered.
 pub(super) fn has_supplier_answered(
     context: &Context,
@@ -173,12 +256,25 @@ pub(super) fn has_supplier_answered(
     id: ConversationId,
     opened_at: u64,
 ) -> Result<bool> {
-    Ok(context
-        .store
-        .group_suppliers()
-        .load(id)?
-        .iter()
-        .any(|(device, &requested_at)| requested_at > opened_at && has_answered(peers, device, requested_at)))
+    Ok(!list_named_answers(context, peers, id, opened_at)?.is_empty())
+}
+
+/// Returns the accounts with a device that was named for the group `id` after `opened_at`, and has answered.
+fn list_named_answers(
+    context: &Context,
+    peers: &Peers,
+    id: ConversationId,
+    opened_at: u64,
+) -> Result<BTreeSet<AccountId>> {
+    let mut suppliers = context.store.group_suppliers().load(id)?;
+    suppliers.retain(|device, &mut requested_at| requested_at > opened_at && has_answered(peers, device, requested_at));
+    Ok(suppliers.into_keys().map(|device| device.account_id).collect())
+}
+
+/// Whether a device was named for the group `id` within the last day.
+fn has_recent_supplier(context: &Context, id: ConversationId) -> Result<bool> {
+    let outdated_at = compute_past_time(context, RETRY_INTERVAL_MS);
+    Ok(context.store.group_suppliers().load(id)?.values().any(|&requested_at| requested_at > outdated_at))
 }
 
 fn has_answered(peers: &Peers, device: &DeviceAddress, requested_at: u64) -> bool {
@@ -200,7 +296,7 @@ pub(super) fn select_filter(
     let is_named = asks_all_authors && members.iter().any(|member| member.account_id == responder);
     Ok(if is_named || list_suppliers(&members).any(|account_id| account_id == responder) {
         SyncFilter::All
-    } else if is_small_group(&members) {
+    } else if asks_all_authors || is_small_group(&members) {
         // A former member may have the only copy of what the requester's account wrote on a lost or restored device,
         // or of a change of members by an account that has left too.
         SyncFilter::FormerMember(responder)

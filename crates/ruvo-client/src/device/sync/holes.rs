@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use ruvo_history::ConversationId;
+use ruvo_protocol::AccountId;
 
 use super::group_suppliers::{has_supplier_answered, list_suppliers};
 use super::review::is_waiting_for_own_devices;
@@ -69,20 +70,37 @@ impl HistorySync {
     }
 }
 
-/// Stores and returns the current holes of a conversation. Earlier answers do not count for one that has grown.
+/// Whether `account_id` is another account whose changes of the members of the group `id` would have no effect.
+pub(super) fn is_outsider(context: &mut Context, id: ConversationId, account_id: AccountId) -> Result<bool> {
+    if !id.is_group() || account_id == context.account_id() {
+        return Ok(false);
+    }
+    context.history.run(&context.store, |history| {
+        let members = history.list_published_members(id)?;
+        Ok(!members.is_empty()
+            && members.binary_search_by_key(&account_id, |member| member.account_id).is_err()
+            && !history.list_unconfirmed_admins(id)?.contains(&account_id))
+    })
+}
+
+/// Stores and returns the current holes of a conversation. Earlier answers do not count for one that has grown, except
+/// for an outsider's in the control lane, whose growth could otherwise hold the group forever.
 pub(super) fn update_holes(context: &mut Context, id: ConversationId) -> Result<Vec<HoleRow>> {
     let holes = context.history.run(&context.store, |history| history.list_holes(id))?;
     let old_rows = context.store.holes().load(id)?;
     if holes.iter().eq(old_rows.iter().map(|row| &row.hole)) {
         return Ok(old_rows);
     }
-    let now = advance_sync_clock(context);
-    let build_row = |hole: ruvo_history::Hole| {
-        let old_row = old_rows.iter().find(|row| row.hole.account_id == hole.account_id);
-        let old_row = old_row
-            .filter(|row| row.hole.missing_count >= hole.missing_count && row.hole.is_control >= hole.is_control);
-        HoleRow { hole, opened_at: old_row.map_or(now, |row| row.opened_at) }
-    };
-    let rows: Vec<_> = holes.into_iter().map(build_row).collect();
+    let (now, mut rows) = (advance_sync_clock(context), Vec::new());
+    for hole in holes {
+        let opened_at = match old_rows.iter().find(|row| row.hole.account_id == hole.account_id) {
+            Some(old) if old.hole.missing_count >= hole.missing_count && old.hole.is_control >= hole.is_control => {
+                old.opened_at
+            }
+            Some(old) if old.hole.is_control && is_outsider(context, id, hole.account_id)? => old.opened_at,
+            _ => now,
+        };
+        rows.push(HoleRow { hole, opened_at });
+    }
     context.store.holes().replace(id, &rows).map(|()| rows)
 }

@@ -43,6 +43,7 @@ impl HistorySync {
                 }
             }
         }
+        self.forward_late_operations(context, &operations, source)?;
         accept::apply_operations(context, operations)?;
         self.extend_gap_to_members(context, relay_loss_ids)
     }

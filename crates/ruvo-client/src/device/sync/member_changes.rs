@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use ruvo_history::{Action, ConversationId, Member, MembershipId, OperationHandle};
 use ruvo_protocol::AccountId;
 
-use super::group_suppliers::list_suppliers;
-use super::holes::update_holes;
+use super::group_suppliers::{find_answered_suppliers, list_answering_accounts};
+use super::holes::{is_outsider, update_holes};
 use super::{HistorySync, advance_sync_clock, resolve_peers};
 use crate::device::context::Context;
 use crate::device::outbox::load_header;
@@ -24,9 +24,36 @@ struct Suspect {
     may_concern_others: bool,
     /// Its account's admin role has ended provisionally. The answer that allows the confirmation resolves it.
     is_unconfirmed_admin: bool,
+    /// It is a hole of an account that can have changed nothing unless its add is missing. Any member that lacks no
+    /// change resolves it, and the account need not answer.
+    is_outsider: bool,
+    /// What a member's answer must confirm to resolve it.
+    coverage: Coverage,
 }
 
 impl Suspect {
+    fn new(gap: GapRow, may_concern_others: bool) -> Self {
+        Self { gap, may_concern_others, is_unconfirmed_admin: false, is_outsider: false, coverage: Coverage::Members }
+    }
+
+    fn from_state_gap(gap: GapRow) -> Self {
+        Self { coverage: Coverage::State, ..Self::new(gap, false) }
+    }
+
+    /// Whether a device of `account_id` has answered, since the gap opened, that it lacks nothing of this kind in the group `id`.
+    fn has_witness(self, peers: &Peers, id: ConversationId, account_id: AccountId) -> bool {
+        self.gap.list_answers(peers, account_id).any(|peer| peer.reported_gaps.get_coverage(id) >= self.coverage)
+    }
+
+    /// Whether an ordinary member that is not known to have sent anything has answered from any device. One unused device
+    /// would otherwise hold the group for everybody after a loss on the relay.
+    fn is_denied_by_author(self, peers: &Peers, own_account_id: AccountId) -> bool {
+        let author = self.gap.account_id;
+        !self.may_concern_others
+            && !self.has_sent()
+            && (author == own_account_id || self.gap.list_answers(peers, author).next().is_some())
+    }
+
     /// Whether the gap's cause shows that its account has sent something.
     fn has_sent(self) -> bool {
         !matches!(self.gap.cause, GapCause::RelayLoss | GapCause::Restore | GapCause::NewDevice)
@@ -35,8 +62,8 @@ impl Suspect {
 
 impl HistorySync {
     /// Whether the own operation `handle` must wait for an answer about the members of the group `id`. It then asks the
-    /// devices that can know. A block does not hold leaving, and no gap of an account holds its removal by another.
-    /// Without a `handle`, neither exception applies.
+    /// devices that can know. A block does not hold leaving, and no gap of an account holds its removal by another,
+    /// unless it may hide a grant to a further account that the operation names. Without a `handle`, neither exception applies.
     pub(in crate::device) fn may_hide_member_change(
         &mut self,
         context: &mut Context,
@@ -53,11 +80,15 @@ impl HistorySync {
         let header = handle.map(|handle| load_header(context, handle)).transpose()?;
         let action = header.as_ref().map(|header| &header.payload.action);
         if let Some(Action::ChangeMembers { removals, is_provisional: true, .. }) = action {
-            let own_account_id = context.account_id();
-            let removed_ids: BTreeSet<_> =
-                removals.iter().map(|it| it.account_id).filter(|&it| it != own_account_id).collect();
-            gaps.retain(|gap| gap.cause != GapCause::Block || !removed_ids.is_empty());
-            members.retain(|member| !removed_ids.contains(&member.account_id));
+            let removed_ids: BTreeSet<_> = removals.iter().map(|removal| removal.account_id).collect();
+            if removed_ids == [context.account_id()].into() {
+                gaps.retain(|gap| gap.cause != GapCause::Block);
+            }
+            members.retain(|&Member { account_id, is_admin }| {
+                account_id == context.account_id()
+                    || !removed_ids.contains(&account_id)
+                    || (is_admin && removed_ids.len() > 1)
+            });
         }
         let check = context.store.group_checks().load(id)?;
         let mut suspects = list_suspects(context, id, &members, &gaps, check)?;
@@ -134,11 +165,9 @@ impl HistorySync {
         members: &[Member],
         opened_at: u64,
     ) -> Result<()> {
-        let own_account_id = context.account_id();
-        for account_id in list_suppliers(members).chain([own_account_id]) {
-            let devices = resolve_peers(context, account_id)?.unwrap_or_default();
-            self.start_outdated_exchanges(context, peers, &devices, opened_at)?;
-        }
+        let own_devices = resolve_peers(context, context.account_id())?.unwrap_or_default();
+        self.start_outdated_exchanges(context, peers, &own_devices, opened_at)?;
+        self.ask_suppliers(context, peers, id, members, opened_at)?;
         self.name_daily_suppliers(context, peers, id, members, opened_at)
     }
 }
@@ -150,7 +179,31 @@ pub(super) fn compute_coverage(
     gaps: &[GapRow],
     peers: &Peers,
 ) -> Result<Coverage> {
-    Ok(if has_current_members(context, id, gaps, peers)? { Coverage::Members } else { Coverage::Unconfirmed })
+    Ok(if !has_current_members(context, id, gaps, peers)? {
+        Coverage::Unconfirmed
+    } else if has_current_state(context, id, gaps, peers)? {
+        Coverage::State
+    } else {
+        Coverage::Members
+    })
+}
+
+/// Whether this device has every write of the state of the group `id` that any device can still supply.
+fn has_current_state(context: &mut Context, id: ConversationId, gaps: &[GapRow], peers: &Peers) -> Result<bool> {
+    let members = context.history.run(&context.store, |history| history.list_published_members(id))?;
+    let complete_at = context.store.group_checks().load(id)?.complete_at;
+    for &gap in gaps.iter().filter(|gap| gap.cause == GapCause::Block || gap.opened_at > complete_at) {
+        let suspect = Suspect::from_state_gap(gap);
+        if context.history.run(&context.store, |history| history.is_shared(id, gap.account_id))?
+            && (gap.cause == GapCause::Block
+                || !(is_private(context, gap)
+                    || suspect.is_denied_by_author(peers, context.account_id())
+                    || is_resolved(context, id, &members, peers, suspect)?))
+        {
+            return Ok(false);
+        }
+    }
+    Ok(context.store.holes().load(id)?.iter().all(|row| !row.hole.is_control))
 }
 
 /// Whether this device has every change of the members of the group `id` that any device can still supply.
@@ -165,13 +218,11 @@ fn has_current_members(context: &mut Context, id: ConversationId, gaps: &[GapRow
     if lacks_named_change(context, id, &members, peers, &suspects)? {
         return Ok(false);
     }
-    for suspect in suspects {
-        // One unused device of any member would otherwise hold the group for everybody after a loss on the relay.
-        let has_not_left = !suspect.may_concern_others
-            && !suspect.has_sent()
-            && (suspect.gap.account_id == context.account_id()
-                || suspect.gap.list_answers(peers, suspect.gap.account_id).next().is_some());
-        if !has_not_left && !is_resolved(context, id, &members, peers, suspect)? {
+    // The members would otherwise wait for each other, since an outsider can give all of them the same hole.
+    for suspect in suspects.into_iter().filter(|suspect| !suspect.is_outsider) {
+        if !suspect.is_denied_by_author(peers, context.account_id())
+            && !is_resolved(context, id, &members, peers, suspect)?
+        {
             return Ok(false);
         }
     }
@@ -191,30 +242,30 @@ fn list_suspects(
         let member =
             members.binary_search_by_key(&gap.account_id, |member| member.account_id).ok().map(|index| members[index]);
         let is_unconfirmed_admin = unconfirmed_admins.binary_search(&gap.account_id).is_ok();
-        let is_private = gap.account_id == context.account_id()
-            && gap.device_index.is_none()
-            && context.progress.own_gap.has_shared_operations;
         let opened_at = match gap.cause {
             _ if member.is_none() && !is_unconfirmed_admin => None,
             GapCause::Block => context.store.gaps().find_withheld_change(gap.account_id)?,
-            _ => Some(gap.opened_at).filter(|&opened_at| opened_at > check.complete_at && !is_private),
+            _ => Some(gap.opened_at).filter(|&opened_at| opened_at > check.complete_at && !is_private(context, gap)),
         };
         let Some(gap) = opened_at.map(|opened_at| GapRow { opened_at, ..gap }) else { continue };
         // A deleted account gets no message, whether or not it has left.
         let is_deleted = context.store.sync_peers().is_deleted(gap.account_id)?;
         let member = member.filter(|member| member.is_admin || !is_deleted);
-        suspects.extend(member.map(|it| Suspect { gap, may_concern_others: it.is_admin, is_unconfirmed_admin: false }));
-        suspects.extend(is_unconfirmed_admin.then_some(Suspect {
-            gap,
-            may_concern_others: true,
-            is_unconfirmed_admin,
-        }));
+        suspects.extend(member.map(|member| Suspect::new(gap, member.is_admin)));
+        suspects.extend(is_unconfirmed_admin.then_some(Suspect { is_unconfirmed_admin, ..Suspect::new(gap, true) }));
     }
     for row in update_holes(context, id)?.into_iter().filter(|row| row.hole.is_control) {
         let gap = GapRow::new(row.hole.account_id, GapCause::Expiry, row.opened_at);
-        suspects.push(Suspect { gap, may_concern_others: true, is_unconfirmed_admin: false });
+        suspects.push(Suspect { is_outsider: is_outsider(context, id, gap.account_id)?, ..Suspect::new(gap, true) });
     }
     Ok(suspects)
+}
+
+/// Whether `gap` concerns only the own account's private lane.
+fn is_private(context: &Context, gap: GapRow) -> bool {
+    gap.account_id == context.account_id()
+        && gap.device_index.is_none()
+        && context.progress.own_gap.has_shared_operations
 }
 
 /// Returns the gaps that may hide a write of the state of the group `id`, also by a former member. An add would give the
@@ -241,8 +292,7 @@ fn list_state_suspects(
         if let Some(opened_at) = opened_at
             && context.history.run(&context.store, |history| history.is_shared(id, gap.account_id))?
         {
-            let gap = GapRow { opened_at, ..gap };
-            suspects.push(Suspect { gap, may_concern_others: false, is_unconfirmed_admin: false });
+            suspects.push(Suspect::from_state_gap(GapRow { opened_at, ..gap }));
         }
     }
     Ok(suspects)
@@ -305,14 +355,15 @@ fn are_answered(
     peers: &Peers,
     suspects: &[Suspect],
 ) -> Result<bool> {
-    let own_account_id = context.account_id();
-    let suppliers = list_answering_accounts(context, list_suppliers(members))?;
-    for &Suspect { gap, is_unconfirmed_admin, .. } in suspects {
-        let has_answered = |&account_id: &AccountId| gap.list_answers(peers, account_id).next().is_some();
-        let awaited_author = (suppliers.is_empty() && is_unconfirmed_admin).then_some(gap.account_id);
-        let is_answered = members.iter().any(|member| is_witness(id, peers, gap, member.account_id))
-            || suppliers.iter().chain(&list_answering_accounts(context, awaited_author)?).all(has_answered)
-                && !(gap.account_id == own_account_id && awaits_correspondents(context, peers)?);
+    for &suspect in
+        suspects.iter().filter(|it| !members.iter().any(|member| it.has_witness(peers, id, member.account_id)))
+    {
+        let gap = suspect.gap;
+        let Some(suppliers) = find_answered_suppliers(context, peers, id, members, gap)? else { return Ok(false) };
+        let awaited_author = (suppliers.is_empty() && suspect.is_unconfirmed_admin).then_some(gap.account_id);
+        let is_answered = (list_answering_accounts(context, awaited_author)?.is_empty()
+            || gap.list_answers(peers, gap.account_id).next().is_some())
+            && !(gap.account_id == context.account_id() && awaits_correspondents(context, peers)?);
         if !is_answered {
             return Ok(false);
         }
@@ -329,15 +380,13 @@ fn is_witnessed(
     suspect: Suspect,
 ) -> Result<bool> {
     // Another device of the account needs no second witness, but a block withholds the same changes from it.
-    let is_confirmed_by_own_device = suspect.gap.cause != GapCause::Block
-        && suspect
-            .gap
-            .list_answers(peers, context.account_id())
-            .any(|peer| peer.reported_gaps.complete_group_ids.iter().any(|reported_id| *reported_id == id.0[..]));
+    let is_confirmed_by_own_device =
+        suspect.gap.cause != GapCause::Block && suspect.has_witness(peers, id, context.account_id());
     let mut witnesses = BTreeSet::new();
-    for &Member { account_id, .. } in members.iter().filter(|it| is_witness(id, peers, suspect.gap, it.account_id)) {
+    for &Member { account_id, .. } in members.iter().filter(|it| suspect.has_witness(peers, id, it.account_id)) {
         // A change omits a member that its author does not know, and leaves no gap there.
         let is_addressed = !suspect.has_sent()
+            || suspect.is_outsider
             || context
                 .history
                 .run(&context.store, |history| history.knows_member(id, suspect.gap.account_id, account_id))?;
@@ -345,14 +394,6 @@ fn is_witnessed(
     }
     Ok(context.store.unverified().is_empty()?
         && (is_confirmed_by_own_device || confirms_members(context, id, &witnesses, suspect)?))
-}
-
-/// Whether a device of `account_id` has answered, since `gap` opened, that it lacks no change of the group `id`.
-fn is_witness(id: ConversationId, peers: &Peers, gap: GapRow, account_id: AccountId) -> bool {
-    gap.list_answers(peers, account_id).any(|peer| {
-        let mut group_ids = peer.reported_gaps.complete_group_ids.iter().chain(&peer.reported_gaps.current_group_ids);
-        group_ids.any(|reported_id| *reported_id == id.0[..])
-    })
 }
 
 /// Whether everybody has answered who could supply the change, and nothing shows that a change is lost.
@@ -364,28 +405,21 @@ fn is_exhausted(
     suspect: Suspect,
 ) -> Result<bool> {
     let (gap, own_account_id) = (suspect.gap, context.account_id());
-    let witnesses = list_answering_accounts(context, list_suppliers(members).chain([gap.account_id]))?;
-    Ok(witnesses.iter().all(|&account_id| gap.list_answers(peers, account_id).next().is_some())
-        && (context.store.sync_peers().is_deleted(gap.account_id)?
+    let Some(mut witnesses) = find_answered_suppliers(context, peers, id, members, gap)? else { return Ok(false) };
+    let author_ids = list_answering_accounts(context, (!suspect.is_outsider).then_some(gap.account_id))?;
+    witnesses.extend(&author_ids);
+    Ok(author_ids.iter().all(|&account_id| gap.list_answers(peers, account_id).next().is_some())
+        && (suspect.is_outsider
+            || context.store.sync_peers().is_deleted(gap.account_id)?
             || resolve_peers(context, gap.account_id)?.is_some_and(|devices| gap.is_answered_by_all(peers, &devices)))
         && context.store.unverified().is_empty()?
         && !(gap.account_id == own_account_id && awaits_correspondents(context, peers)?)
         && (members.len() == 1
             || witnesses.is_empty()
-            || !(suspect.may_concern_others && lacks_counted_changes(context, id, peers, gap)?)
+            || !(suspect.may_concern_others
+                && !suspect.is_outsider
+                && lacks_counted_changes(context, id, peers, gap)?)
                 && confirms_members(context, id, &witnesses, suspect)?))
-}
-
-/// Returns the other accounts among `account_ids` that are not deleted.
-fn list_answering_accounts(
-    context: &Context,
-    account_ids: impl IntoIterator<Item = AccountId>,
-) -> Result<BTreeSet<AccountId>> {
-    let mut answering_ids = BTreeSet::new();
-    for account_id in account_ids.into_iter().filter(|&id| id != context.account_id()) {
-        answering_ids.extend((!context.store.sync_peers().is_deleted(account_id)?).then_some(account_id));
-    }
-    Ok(answering_ids)
 }
 
 /// Whether an account has yet to answer that a lost or restored device of the own account may have added to a group.
@@ -409,7 +443,8 @@ fn confirms_members(
     let author = suspect.gap.account_id;
     Ok(match witnesses.first() {
         None => false,
-        Some(&witness) if witnesses.len() > 1 || witness == author || !suspect.may_concern_others => true,
+        Some(_) if !suspect.may_concern_others || suspect.is_outsider => true,
+        Some(&witness) if witnesses.len() > 1 || witness == author => true,
         Some(&witness) => {
             !context.history.run(&context.store, |history| history.may_remove_member(id, author, witness))?
         }

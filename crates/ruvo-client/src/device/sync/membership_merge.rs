@@ -1,7 +1,7 @@
 //! Reveals concurrent membership operations to the members that they omitted. Those would otherwise keep sending to the
 //! wrong accounts, without a gap on either side.
 
-use ruvo_history::{ConversationId, Draft};
+use ruvo_history::{Change, ConversationId, Draft};
 
 use super::{HistorySync, resolve_peers};
 use crate::Result;
@@ -28,6 +28,10 @@ impl HistorySync {
                 && self.must_postpone_confirmation(context, conversation_id)?)
         {
             outbox::add_automatic_draft(context, draft)?;
+        }
+        if context.history.run(&context.store, |history| history.must_repeat_leaving(conversation_id))? {
+            let change = Change::RemoveMembers(vec![context.account_id()]);
+            outbox::add_automatic_draft(context, Draft::Change { conversation_id, change })?;
         }
         self.supply_concurrent_removals(context, conversation_id)
     }

@@ -140,7 +140,9 @@ impl HistorySync {
     /// Prepares a new session to continue the stored transfers.
     pub(super) fn resume_transfers(&mut self, context: &Context) -> Result<()> {
         for peer in context.store.sync_transfers().list_peers()? {
-            self.delivered_dots.add_request(peer, context.progress.olm_sequence);
+            if let Some(request_id) = context.store.sync_transfers().find_request_id(peer)? {
+                self.delivered_dots.add_request(peer, context.progress.olm_sequence, request_id);
+            }
         }
         Ok(())
     }

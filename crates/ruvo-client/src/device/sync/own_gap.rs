@@ -7,14 +7,43 @@ use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::gap_view::GapView;
+use super::group_suppliers::has_pending_offer;
+use super::review::is_waiting_for_own_devices;
 use super::send_counts::has_unmatched_send_id;
-use super::{ANSWER_TIMEOUT_MS, HistorySync, compute_past_time, resolve_peers};
+use super::{ANSWER_TIMEOUT_MS, HistorySync, advance_sync_clock, compute_past_time, resolve_peers};
 use crate::Result;
 use crate::device::context::Context;
-use crate::device::parse_ids;
 use crate::device::uplink::Uplink;
+use crate::device::{Device, parse_ids};
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::Peers;
+
+impl Device {
+    /// Whether a gap may hide one of the account's groups, and a device that was asked about it within
+    /// `ANSWER_TIMEOUT_MS` has yet to answer. A newly linked device then also asks the correspondents.
+    pub fn search_hidden_groups(&mut self) -> Result<bool> {
+        self.run_transaction(|Device { context, sync, .. }| {
+            let account_ids = GapView::load(context)?.list_gap_accounts();
+            let has_own_gap = account_ids.contains(&context.account_id());
+            if has_own_gap && is_waiting_for_own_devices(context) {
+                (context.progress.own_gap.asks_correspondents, sync.must_review) = (true, true);
+                return Ok(true);
+            }
+            let (mut peers, timeout_at) =
+                (context.store.sync_peers().load_all()?, compute_past_time(context, ANSWER_TIMEOUT_MS));
+            peers.retain(|_, peer| peer.is_awaited() && peer.requested_at > timeout_at);
+            for device in peers.into_keys().filter(|it| has_own_gap || account_ids.contains(&it.account_id)) {
+                if !sync.blocked_accounts.contains(device.account_id)
+                    && !context.store.sync_peers().is_deleted(device.account_id)?
+                    && resolve_peers(context, device.account_id)?.is_none_or(|devices| devices.contains(&device))
+                {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+    }
+}
 
 impl HistorySync {
     /// Returns the `opened_at` of the own gap if it waits for the correspondents that the relay knows.
@@ -152,7 +181,7 @@ impl HistorySync {
                 self.start_outdated_exchanges(context, peers, &devices.unwrap_or_default(), gap.opened_at)?;
             }
         }
-        Ok(is_supplied)
+        Ok(is_supplied && !has_pending_offer(context, peers, gap)?)
     }
 }
 
@@ -172,7 +201,8 @@ fn record_losses(context: &mut Context, gap: GapRow, peers: &Peers) -> Result<()
     for peer in gap.list_answers(peers, gap.account_id) {
         context.progress.has_lost_private_operations |= peer.reported_gaps.has_lost_private_operations;
     }
-    if context.progress.own_gap.is_unbounded && !context.progress.own_gap.has_shared_operations {
+    if !context.progress.own_gap.has_shared_operations {
+        context.progress.recovered_at = advance_sync_clock(context);
         // The conversation with the own account also stands for the unknown groups that have no other member.
         lost_ids.insert(ConversationId::derive_direct(gap.account_id, gap.account_id));
     }

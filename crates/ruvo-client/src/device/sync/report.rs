@@ -156,11 +156,14 @@ fn report_to_correspondent(
 ) -> Result<ReportedGaps> {
     let (own_account_id, requester, own_gap) = (context.account_id(), peer.account_id, context.progress.own_gap);
     let (gaps, peers) = (context.store.gaps().load_all()?, context.store.sync_peers().load_all()?);
-    let mut report = ReportedGaps::default();
+    let (view, is_verified) = (GapView::load(context)?, context.store.unverified().is_empty()?);
+    let (mut report, mut current_state_ids) = (ReportedGaps::default(), Vec::new());
+    // The own gap no longer concerns a correspondent that has supplied its part, however long others take.
+    let concerns_requester = !own_gap.has_shared_operations
+        && context.history.run(&context.store, |history| view.may_lack_operations_for(history, requester))?;
     for gap in gaps.iter().filter(|gap| [own_account_id, requester].contains(&gap.account_id)) {
-        // The own gap no longer concerns a correspondent that has supplied its part, however long others take.
         let is_own = gap.account_id == own_account_id && gap.device_index.is_none();
-        if !is_own || !(own_gap.has_shared_operations || gap.is_supplied_by(&peers, requester)) {
+        if !is_own || concerns_requester {
             report.account_ids.push(gap.account_id.to_bytes());
             report.is_restored |= is_own && own_gap.is_restored;
         }
@@ -175,16 +178,14 @@ fn report_to_correspondent(
     report.account_ids.sort();
     report.account_ids.dedup();
 
-    let (view, is_verified) = (GapView::load(context)?, context.store.unverified().is_empty()?);
     let shared_ids = context.history.run(&context.store, |history| history.list_shared_conversations(requester))?;
     for id in shared_ids.into_iter().filter(|id| id.is_group()).take(MAX_REPORTED_ID_COUNT) {
-        let (is_member, is_supplied, is_complete) = context.history.run(&context.store, |history| {
-            let mut is_supplier = |is_named| {
-                select_filter(history, id, requester, own_account_id, is_named).map(|filter| filter == SyncFilter::All)
-            };
-            let (is_member, is_supplied) = (is_supplier(true)?, is_supplier(named_group_ids.contains(&id))?);
-            Ok((is_member, is_supplied, is_verified && view.is_complete_for(history, id, requester)?))
+        let (is_member, filter, is_complete) = context.history.run(&context.store, |history| {
+            let mut select = |is_named| select_filter(history, id, requester, own_account_id, is_named);
+            let (is_member, filter) = (select(true)? == SyncFilter::All, select(named_group_ids.contains(&id))?);
+            Ok((is_member, filter, is_verified && view.is_complete_for(history, id, requester)?))
         })?;
+        let is_supplied = filter == SyncFilter::All;
         let coverage = match is_supplied && is_verified {
             true if is_complete => Coverage::MAX,
             true => compute_coverage(context, id, &gaps, &peers)?,
@@ -194,15 +195,19 @@ fn report_to_correspondent(
             record_group_answer(context, id, peer, request, coverage)?;
         }
         let group_ids = match (is_supplied, is_complete) {
+            _ if !is_member && filter == SyncFilter::Author(own_account_id) => &mut report.former_group_ids,
             _ if !is_member => continue,
             (false, true) => &mut report.offered_complete_group_ids,
             (false, false) => &mut report.offered_group_ids,
             (true, true) => &mut report.complete_group_ids,
-            (true, false) if coverage >= Coverage::Members => &mut report.current_group_ids,
+            (true, false) if coverage == Coverage::State => &mut current_state_ids,
+            (true, false) if coverage == Coverage::Members => &mut report.current_group_ids,
             (true, false) => continue,
         };
         group_ids.push(id.to_bytes());
     }
+    report.current_state_count = current_state_ids.len() as u32;
+    report.current_group_ids.splice(..0, current_state_ids);
     Ok(report)
 }
 

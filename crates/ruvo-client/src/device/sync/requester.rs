@@ -103,14 +103,10 @@ impl HistorySync {
         dots: &[Dot],
     ) -> Result<()> {
         let own_list = context.directory.load_list(&context.store, context.account_id())?;
-        let (known, awaited_contents) = context.history.run(&context.store, |history| {
-            let known = history.get_version_vector(conversation_id, own_list.account_id())?;
-            Ok((known, history.list_awaited_contents(conversation_id)?))
-        })?;
-        if dots.iter().all(|&dot| known.contains(dot)) {
+        let transfer = build_forward(context, conversation_id)?;
+        if dots.iter().all(|&dot| transfer.known.contains(dot)) {
             return Ok(());
         }
-        let transfer = ConversationTransfer { conversation_id, known, awaited_contents, asks_all_authors: false };
         self.has_transfers = true;
         let devices = context.list_peers(&own_list);
         devices.into_iter().try_for_each(|device| context.store.sync_transfers().insert_conversation(device, &transfer))
@@ -164,6 +160,16 @@ impl HistorySync {
         }
         Ok(())
     }
+}
+
+/// Returns a transfer of the operations of a conversation that this device gets from now on.
+pub(super) fn build_forward(context: &mut Context, conversation_id: ConversationId) -> Result<ConversationTransfer> {
+    let own_account_id = context.account_id();
+    context.history.run(&context.store, |history| {
+        let known = history.get_version_vector(conversation_id, own_account_id)?;
+        let awaited_contents = history.list_awaited_contents(conversation_id)?;
+        Ok(ConversationTransfer { conversation_id, known, awaited_contents, asks_all_authors: true })
+    })
 }
 
 /// Sends the account's leavings to a `peer` that has not answered since the relay lost data. The peer's own request may

@@ -8,6 +8,7 @@ use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, SyncCursor, VersionVecto
 use ruvo_protocol::{DeviceAddress, Schema};
 
 use super::damage::report_damage;
+use super::group_answers::estimate_request_time_ms;
 use super::group_suppliers::select_filter;
 use super::report::report_gaps;
 use super::{HistorySync, Reachability, check_reachability};
@@ -51,7 +52,8 @@ impl HistorySync {
     fn handle_request(&mut self, context: &mut Context, peer: DeviceAddress, request: &SyncRequest) -> Result<()> {
         context.store.sync_transfers().delete_peer(peer)?;
         context.store.sync_transfers().insert_request(peer, request)?;
-        self.delivered_dots.add_request(peer, self.last_request_sequence);
+        let requested_at_ms = estimate_request_time_ms(context, request.request_id);
+        self.delivered_dots.add_request(peer, self.last_request_sequence, requested_at_ms);
         self.has_transfers = true;
         // The answer must not claim to have everything from a correspondent that this device had not known.
         self.extend_unbounded_gap(context, [peer.account_id])?;

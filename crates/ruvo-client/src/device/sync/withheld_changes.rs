@@ -56,6 +56,10 @@ impl HistorySync {
         list: &BlockedAccounts,
     ) -> Result<()> {
         self.block_checks.checked_position = self.block_checks.running_position.take().unwrap_or(0);
+        if list.unblock_count != context.progress.unblock_count {
+            // The counts may be those of a later block. The next list opens the gap of the one that has ended.
+            self.invalidate_blocked_accounts();
+        }
         record_withheld_changes(context, list)
     }
 
@@ -73,13 +77,10 @@ impl HistorySync {
 /// A relay without feature version 2 has no counts, so any of its blocks may have withheld a change by now.
 pub(super) fn record_withheld_changes(context: &mut Context, list: &BlockedAccounts) -> Result<()> {
     for (index, account_id) in parse_ids::<AccountId>(&list.account_ids).enumerate() {
-        let send_count = list.withheld_counts.get(index).copied();
-        if send_count != Some(0) {
-            let seen_at = advance_sync_clock(context);
-            context.store.gaps().record_withheld_changes(account_id, send_count, seen_at)?;
-        }
-        if let Some(write_count @ 1..) = list.withheld_write_counts.get(index).copied() {
-            let seen_at = advance_sync_clock(context);
+        let (send_count, write_count) = (list.withheld_counts.get(index), list.withheld_write_counts.get(index));
+        let seen_at = advance_sync_clock(context);
+        context.store.gaps().record_withheld_changes(account_id, send_count.copied(), seen_at)?;
+        if let Some(&write_count) = write_count {
             context.store.gaps().record_withheld_writes(account_id, write_count, seen_at)?;
         }
     }

@@ -118,6 +118,11 @@ impl GapTable<'_> {
     /// Records the relay's `send_count` for the block of `account_id`. Without a count, it stores the negated last position
     /// of the outbox, so that each new entry counts as a change, but a new session does not.
     pub fn record_withheld_changes(&self, account_id: AccountId, send_count: Option<u64>, seen_at: u64) -> Result<()> {
+        if send_count == Some(0) {
+            // Each block counts from 0, and could otherwise reach the count of an earlier one unnoticed.
+            let sql = "UPDATE withheld_changes SET send_count = 0 WHERE account_id = ? AND send_count > 0";
+            return self.0.execute(sql, [account_id.0]).map(drop);
+        }
         let sql = "INSERT INTO withheld_changes (account_id, send_count, seen_at) VALUES (?1, ?2, ?3)
                    ON CONFLICT DO UPDATE SET send_count = ?2, seen_at = ?3
                    WHERE ?2 < send_count OR (?2 > send_count AND ?2 > 0)";

@@ -1,5 +1,7 @@
 //! `group_answers`: what this device has told each requester with a gap about a group.
 
+use std::ops::RangeInclusive;
+
 use ruvo_history::ConversationId;
 use ruvo_protocol::DeviceAddress;
 
@@ -14,11 +16,13 @@ pub enum Coverage {
     Unconfirmed = 0,
     /// It has every change of members.
     Members = 1,
+    /// It has every write of conversation state.
+    State = 2,
 }
 
 impl Coverage {
     /// No later answer can confirm more to a hold.
-    pub const MAX: Self = Self::Members;
+    pub const MAX: Self = Self::State;
 }
 
 pub struct GroupAnswerTable<'a>(&'a Store);
@@ -49,6 +53,13 @@ impl GroupAnswerTable<'_> {
         let sql = "UPDATE group_answers SET coverage = ?4 WHERE account_id = ?1 AND device_index = ?2 AND conversation_id = ?3";
         let (account_id, device_index) = bind_address(peer);
         self.0.execute(sql, (account_id, device_index, id.0, coverage as u8)).map(drop)
+    }
+
+    /// Returns the devices that were answered about the group `id`, for a request within `times_ms`.
+    pub fn list_requesters(&self, id: ConversationId, times_ms: RangeInclusive<u64>) -> Result<Vec<DeviceAddress>> {
+        let sql = "SELECT account_id, device_index FROM group_answers
+                   WHERE conversation_id = ? AND requested_at_ms BETWEEN ? AND ?";
+        self.0.query_all(sql, (id.0, times_ms.start(), times_ms.end()), read_address)
     }
 
     /// Returns the groups with an answer below [`Coverage::MAX`].

@@ -91,6 +91,17 @@ impl TransferTable<'_> {
         self.0.query_all("SELECT DISTINCT account_id, device_index FROM sync_transfers", (), read_address)
     }
 
+    /// Returns the ID of the request of `peer` whose answer is unfinished.
+    pub fn find_request_id(&self, peer: DeviceAddress) -> Result<Option<u64>> {
+        let sql = "SELECT request, completion FROM sync_transfers
+                   WHERE account_id = ? AND device_index = ? AND conversation_id IS NULL";
+        Ok(match self.0.query_optional(sql, bind_address(peer), |row| row.try_into())? {
+            Some((Some(request), _)) => Some(decode_message::<SyncRequest>("sync request", request)?.request_id),
+            Some((_, Some(complete))) => Some(decode_message::<SyncComplete>("sync completion", complete)?.request_id),
+            _ => None,
+        })
+    }
+
     /// Returns the oldest transfer to `peer`, with its ID.
     pub fn find_first(&self, peer: DeviceAddress) -> Result<Option<(i64, Transfer)>> {
         type Blob = Option<Vec<u8>>;
