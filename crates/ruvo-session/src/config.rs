@@ -29,6 +29,9 @@ impl SessionConfig {
 pub struct SessionOptions {
     /// How many bytes the relay may deliver beyond those that the caller has stored.
     pub credit_bytes: u64,
+    /// If present, a subscription starts with this credit, which grows to `credit_bytes` while the link delivers it
+    /// quickly. On a slow link, frames then stay small, and responses do not wait behind minutes of envelopes.
+    pub initial_credit_bytes: Option<u64>,
     /// How long an acknowledgement waits for other envelopes, or for a frame that it can share.
     pub ack_delay: Duration,
     /// The silence after which a session that waits for an answer sends a ping.
@@ -69,6 +72,7 @@ impl Default for SessionOptions {
     fn default() -> Self {
         Self {
             credit_bytes: 1 << 20,
+            initial_credit_bytes: None,
             ack_delay: Duration::from_secs(1),
             ping_delay: Duration::from_millis(300),
             keepalive_interval: Duration::from_secs(55),

@@ -1,7 +1,7 @@
 //! The receiving side: subscription, cursor checks, credit and acknowledgements.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ruvo_protocol::ClusterId;
 use ruvo_protocol::wire::client_message::Kind;
@@ -10,6 +10,10 @@ use ruvo_protocol::wire::{Ack, CaughtUp, CheckMailbox, Cursor, Deliver, Envelope
 use crate::SessionOptions;
 use crate::event::{Event, ProtocolViolation};
 use crate::frame::FrameBuilder;
+
+/// The credit of a subscription grows by `CREDIT_GROWTH_FACTOR` if all of it was used within this time.
+const MAX_FAST_WINDOW_TIME: Duration = Duration::from_secs(2);
+const CREDIT_GROWTH_FACTOR: u64 = 4;
 
 pub(crate) struct Inbox {
     pub is_enabled: bool,
@@ -39,6 +43,31 @@ struct Subscription {
     /// The credit of released envelopes that the next `Ack` returns.
     freed_credit_bytes: u64,
     ack_at: Option<Instant>,
+    /// Present if the subscription has started with less than `credit_bytes`.
+    window: Option<Box<CreditWindow>>,
+}
+
+/// The credit that the relay has while no envelope is unreleased.
+struct CreditWindow {
+    size_bytes: u64,
+    /// The credit that was released since `started_at`.
+    released_bytes: u64,
+    started_at: Instant,
+}
+
+impl CreditWindow {
+    /// Returns the credit by which the window grows, if it has limited the delivery.
+    fn record_release(&mut self, credit_bytes: u64, max_size_bytes: u64, now: Instant) -> u64 {
+        let old_size_bytes = self.size_bytes;
+        self.released_bytes += credit_bytes;
+        if self.released_bytes >= self.size_bytes {
+            if now <= self.started_at + MAX_FAST_WINDOW_TIME {
+                self.size_bytes = self.size_bytes.saturating_mul(CREDIT_GROWTH_FACTOR).min(max_size_bytes);
+            }
+            (self.released_bytes, self.started_at) = (0, now);
+        }
+        self.size_bytes - old_size_bytes
+    }
 }
 
 impl Inbox {
@@ -80,19 +109,22 @@ impl Inbox {
 
     /// Returns a `Subscribe` if one is due. It acknowledges its cursor, so it waits until the caller has stored
     /// everything from the previous subscription; no envelope is thus reported twice.
-    pub fn start_subscription(&mut self, options: &SessionOptions) -> Option<Subscribe> {
+    pub fn start_subscription(&mut self, options: &SessionOptions, now: Instant) -> Option<Subscribe> {
         let is_stored = self.stored_sequence == self.received_sequence() && self.resume_cursor.is_none();
         if !self.is_enabled || self.subscription.is_some() || !is_stored {
             return None;
         }
+        let credit_bytes = options.initial_credit_bytes.unwrap_or(u64::MAX).min(options.credit_bytes);
         self.subscription = Some(Subscription {
             implied_check_id: self.last_check_id,
             transmitted_check_id: self.last_check_id,
             is_caught_up: false,
             freed_credit_bytes: 0,
             ack_at: None,
+            window: (credit_bytes < options.credit_bytes)
+                .then(|| Box::new(CreditWindow { size_bytes: credit_bytes, released_bytes: 0, started_at: now })),
         });
-        Some(Subscribe { cursor: self.received_cursor.clone(), credit_bytes: options.credit_bytes })
+        Some(Subscribe { cursor: self.received_cursor.clone(), credit_bytes })
     }
 
     pub fn handle_deliver(
@@ -171,9 +203,14 @@ impl Inbox {
             credit_bytes += batch.credit_bytes;
         }
         if let Some(subscription) = &mut self.subscription {
+            let mut window_bytes = options.credit_bytes;
+            if let Some(window) = &mut subscription.window {
+                credit_bytes += window.record_release(credit_bytes, options.credit_bytes, now);
+                window_bytes = window.size_bytes;
+            }
             subscription.freed_credit_bytes += credit_bytes;
             subscription.ack_at.get_or_insert(now + options.ack_delay);
-            if subscription.freed_credit_bytes >= options.credit_bytes / 4 {
+            if subscription.freed_credit_bytes >= window_bytes / 4 {
                 subscription.ack_at = Some(now);
             }
         }
@@ -187,7 +224,7 @@ impl Inbox {
 
     /// Call this last, so that an acknowledgement can share a frame with other messages.
     pub fn write_messages(&mut self, frame: &mut FrameBuilder, options: &SessionOptions, now: Instant) {
-        if let Some(subscribe) = self.start_subscription(options) {
+        if let Some(subscribe) = self.start_subscription(options, now) {
             frame.push(Kind::Subscribe(subscribe));
         }
         let Some(subscription) = &mut self.subscription else { return };

@@ -179,13 +179,22 @@ impl Session {
     }
 
     /// Pings on both connections at once, and replaces them if the primary one does not answer within `pong_timeout`.
-    /// While the session reconnects, this ends the longer backoff of an idle device. It does nothing while it is offline.
+    /// While the session reconnects, this ends the longer backoff of an idle device, and replaces an attempt that has been
+    /// silent for that long. It does nothing while the session is offline.
     pub fn probe_connection(&mut self, now: Instant) {
         match self.state {
             State::Offline => {}
             State::Established { .. } => {
                 self.detector.request_probe();
                 self.standby.request_probe(now);
+            }
+            State::AwaitingChallenge(timer) | State::AwaitingWelcome { timer, .. }
+                if now >= timer.start + self.config.options.pong_timeout =>
+            {
+                // The timeouts have grown during the outage, and the kernel's own retries are as far apart.
+                self.leave_connection(State::Offline);
+                (self.detector, self.failure_count) = (FailureDetector::new(now), 0);
+                self.connect(now);
             }
             _ => self.connect(now),
         }
@@ -349,6 +358,11 @@ impl Session {
     /// The number of requests that have no final answer and are not cancelled.
     pub fn request_count(&self) -> usize {
         self.requests.count()
+    }
+
+    /// Whether a request is unanswered on the current connection, even a cancelled one.
+    pub(crate) fn has_transmitted_request(&self) -> bool {
+        self.requests.is_owed_answer()
     }
 
     /// The time in the last `Challenge`, or 0. A refused login gets no other, but it may be that of a single node's clock.

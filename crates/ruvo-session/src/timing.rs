@@ -60,7 +60,7 @@ impl Backoff {
 pub(crate) struct FailureDetector {
     latency_estimate: Duration,
     estimated_at: Instant,
-    /// The last frame from the relay, or the start of the wait for one.
+    /// The last input from the relay, or the start of the wait for one.
     silent_since: Instant,
     /// The start of the wait for something other than a pong, if the relay owes the device an answer.
     stalled_since: Option<Instant>,
@@ -71,6 +71,8 @@ pub(crate) struct FailureDetector {
     is_probe_due: bool,
     ping_sent_at: Option<Instant>,
     fruitless_pong_count: u32,
+    /// The times of the first and the last input that belong to the transfer of an incomplete frame.
+    transfer_times: Option<Box<(Instant, Instant)>>,
 }
 
 impl FailureDetector {
@@ -85,6 +87,7 @@ impl FailureDetector {
             is_probe_due: false,
             ping_sent_at: None,
             fruitless_pong_count: 0,
+            transfer_times: None,
         }
     }
 
@@ -135,9 +138,22 @@ impl FailureDetector {
         if let Some(sent_at) = self.ping_sent_at.take() {
             self.record_latency(now.saturating_duration_since(sent_at), now);
         }
-        self.silent_since = now;
+        (self.silent_since, self.transfer_times) = (now, None);
         self.fruitless_pong_count =
             (self.fruitless_pong_count + u32::from(self.is_waiting)).min(MAX_PING_DOUBLING_COUNT);
+    }
+
+    /// Restarts the failure timers, and takes the duration of the transfer so far as a latency. A slow link queues its
+    /// packets for seconds, and is silent for as long after it loses one.
+    pub fn record_partial_input(&mut self, options: &SessionOptions, now: Instant) {
+        let max_pause = self.scale_timeout(options.pong_timeout) + options.ping_delay;
+        let transfer = self.transfer_times.as_deref().filter(|&&(_, last_input_at)| now <= last_input_at + max_pause);
+        let started_at = transfer.map_or(now, |&(started_at, _)| started_at);
+        if now.saturating_duration_since(started_at) > self.latency_estimate {
+            self.record_latency(now - started_at, now);
+        }
+        (self.silent_since, self.transfer_times) = (now, Some(Box::new((started_at, now))));
+        self.stalled_since = self.stalled_since.map(|_| now);
     }
 
     /// `is_owed_answer` implies `is_waiting`, which also covers accepted sends that wait for another shard.
@@ -178,7 +194,9 @@ impl FailureDetector {
 
     /// Returns the timer that ends the connection first.
     pub fn find_failure_timer(&self, options: &SessionOptions) -> Option<Timer> {
-        let pong = self.ping_sent_at.map(|start| Timer { start, timeout: self.scale_timeout(options.pong_timeout) });
+        let last_input_at = self.transfer_times.as_deref().map(|&(_, last_input_at)| last_input_at);
+        let pong_start = self.ping_sent_at.map(|sent_at| last_input_at.map_or(sent_at, |it| it.max(sent_at)));
+        let pong = pong_start.map(|start| Timer { start, timeout: self.scale_timeout(options.pong_timeout) });
         let stall = self.stalled_since.map(|start| Timer { start, timeout: self.scale_timeout(options.stall_timeout) });
         pong.into_iter().chain(stall).min_by_key(Timer::deadline)
     }

@@ -19,12 +19,16 @@ use crate::{Error, Event, Result};
 
 /// Bounds the memory of a catch-up, and keeps several batches in its pipeline.
 const CREDIT_BYTES: u64 = 10 << 20;
+/// It takes 8 s at 64 kbit/s. Nothing is stored before the list of blocked accounts, which arrives behind it.
+const INITIAL_CREDIT_BYTES: u64 = 64 << 10;
 /// One visit to another history of the shard starts up to 3 incarnations.
 const MAX_FORMER_INCARNATION_COUNT: usize = 16;
 
 /// Returns the settings of the SDK's sessions.
 pub fn build_session_config(config: &ClientConfig) -> Arc<SessionConfig> {
-    Arc::new(SessionConfig::new(config, SessionOptions { credit_bytes: CREDIT_BYTES, ..SessionOptions::default() }))
+    let (credit_bytes, initial_credit_bytes) = (CREDIT_BYTES, Some(INITIAL_CREDIT_BYTES));
+    let options = SessionOptions { credit_bytes, initial_credit_bytes, ..SessionOptions::default() };
+    Arc::new(SessionConfig::new(config, options))
 }
 
 impl Device {

@@ -37,6 +37,19 @@ impl Session {
         }
     }
 
+    /// Handles input of the current connection that completes no binary message. It shows that a frame is moving in
+    /// either direction, behind which every answer waits.
+    pub fn handle_partial_input(&mut self, now: Instant) {
+        match &mut self.state {
+            State::AwaitingWelcome { timer, leader_wait, .. } => {
+                // The relay no longer holds the login.
+                *timer = Timer { start: now, timeout: timer.timeout - std::mem::take(leader_wait) };
+            }
+            State::Established { .. } => self.detector.record_partial_input(&self.config.options, now),
+            _ => {}
+        }
+    }
+
     /// Handles the end of the current connection, or the failure to open it.
     pub fn handle_connection_lost(&mut self, cause: String, now: Instant) {
         if self.has_connection() {
@@ -421,7 +434,7 @@ impl Session {
             accepts_partial_acks: true,
             leader_wait_ms: leader_wait.as_millis().try_into().unwrap_or(u32::MAX),
             sign_up: login.sign_up.as_deref().cloned(),
-            subscribe: self.inbox.start_subscription(&self.config.options),
+            subscribe: self.inbox.start_subscription(&self.config.options, now),
             opens_standby: self.needs_standby(),
             ..login.build_identification(self.config.cluster_id, challenge)
         }));

@@ -1,25 +1,26 @@
 //! Opens connections to relay nodes.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use ruvo_protocol::limits::MAX_FRAME_BYTES;
 use ruvo_protocol::{ClientConfig, WEBSOCKET_PATH, build_node_name, parse_device_address};
-use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{WebSocketStream, tungstenite};
+
+use super::Socket;
 
 /// tungstenite zeroes its whole read buffer before each read, and its default of 128 KiB would dominate the memory of a
 /// load generator.
 const READ_BUFFER_BYTES: usize = 2 << 10;
 
 /// A connection after the WebSocket upgrade.
-pub type Connection = WebSocketStream<TlsStream<TcpStream>>;
+pub type Connection = WebSocketStream<TlsStream<Socket>>;
 
 /// Why a connector or a connection cannot be created.
 #[derive(Debug, thiserror::Error)]
@@ -94,16 +95,9 @@ impl Connector {
             .map_err(|cause| TransportError::Upgrade { address: address.to_owned(), cause: Box::new(cause) })
     }
 
-    async fn connect_tls(&self, address: &str, name: ServerName<'static>) -> io::Result<TlsStream<TcpStream>> {
-        let stream = match self.local_address {
-            Some(local_address) => connect_from(local_address, address).await?,
-            None => TcpStream::connect(address).await?,
-        };
-        stream.set_nodelay(true)?;
-        // Each segment of the handshakes has an answer, which can carry its acknowledgement.
-        #[cfg(any(target_os = "linux", target_os = "android"))]
-        stream.set_quickack(false)?;
-        self.tls.connect(name, stream).await
+    async fn connect_tls(&self, address: &str, name: ServerName<'static>) -> io::Result<TlsStream<Socket>> {
+        let socket = Socket::connect(tokio::net::lookup_host(address).await?, self.local_address).await?;
+        self.tls.connect(name, socket).await
     }
 }
 
@@ -131,14 +125,4 @@ fn parse_roots(pem: &str) -> Result<rustls::RootCertStore, Box<dyn std::error::E
         roots.add(certificate?)?;
     }
     if roots.is_empty() { Err("it has no CERTIFICATE section".into()) } else { Ok(roots) }
-}
-
-async fn connect_from(local_address: IpAddr, address: &str) -> io::Result<TcpStream> {
-    let remote_address = tokio::net::lookup_host(address)
-        .await?
-        .find(|remote_address| remote_address.is_ipv4() == local_address.is_ipv4())
-        .ok_or_else(|| io::Error::other(format!("it has no address in the family of {local_address}")))?;
-    let socket = if local_address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.bind(SocketAddr::new(local_address, 0))?;
-    socket.connect(remote_address).await
 }

@@ -12,7 +12,7 @@ use tokio::time::Sleep;
 use tokio_tungstenite::tungstenite::Message;
 
 use super::connector::describe_websocket_error;
-use super::{Connection, Connector, TransportError};
+use super::{Connection, Connector, Socket, TransportError};
 use crate::{Action, Event, Session};
 
 /// How long [`Driver::close`] waits for the relay.
@@ -32,6 +32,13 @@ enum Link {
     Closed,
     Connecting(BoxFuture<'static, Result<Connection, TransportError>>),
     Open { connection: Box<Connection>, must_flush: bool },
+}
+
+/// What a link has received.
+enum Input {
+    Frame(Bytes),
+    /// Bytes that complete no binary message.
+    Bytes,
 }
 
 impl Driver {
@@ -57,11 +64,13 @@ impl Driver {
                 return Poll::Ready(event);
             }
             // Frames come before timeouts, so that a caller that was busy does not blame the relay.
-            match self.link.poll_frame(context) {
-                Poll::Ready(Ok(frame)) => session.handle_frame(frame, Instant::now()),
+            match self.link.poll_input(context) {
+                Poll::Ready(Ok(Input::Frame(frame))) => session.handle_frame(frame, Instant::now()),
+                Poll::Ready(Ok(Input::Bytes)) => session.handle_partial_input(Instant::now()),
                 Poll::Ready(Err(cause)) => self.handle_link_failure(session, cause),
-                Poll::Pending => match self.standby_link.poll_frame(context) {
-                    Poll::Ready(Ok(frame)) => session.handle_standby_frame(frame, Instant::now()),
+                Poll::Pending => match self.standby_link.poll_input(context) {
+                    Poll::Ready(Ok(Input::Frame(frame))) => session.handle_standby_frame(frame, Instant::now()),
+                    Poll::Ready(Ok(Input::Bytes)) => {}
                     Poll::Ready(Err(_)) => self.handle_standby_failure(session),
                     Poll::Pending => {
                         ready!(self.poll_timer(session, context));
@@ -80,6 +89,9 @@ impl Driver {
             self.execute_actions(session);
         }
         let was_established = session.is_established();
+        if session.has_transmitted_request() {
+            self.link.discard_output_on_drop();
+        }
         session.disconnect();
         self.standby_link = Link::Closed;
         let link = std::mem::replace(&mut self.link, Link::Closed);
@@ -106,7 +118,7 @@ impl Driver {
                         self.handle_link_failure(session, cause);
                     }
                 }
-                Action::Close => self.link = Link::Closed,
+                Action::Close => std::mem::replace(&mut self.link, Link::Closed).discard_output_on_drop(),
                 Action::ConnectStandby(address) => self.standby_link = Link::open(self.connector.clone(), address),
                 Action::TransmitStandby(frame) => {
                     if self.standby_link.queue_frame(frame).is_err() {
@@ -155,8 +167,15 @@ impl Link {
         connection.start_send_unpin(Message::Binary(frame)).map_err(|error| error.to_string())
     }
 
-    /// Connects, writes and reads until a frame arrives or the connection fails.
-    fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes, String>> {
+    /// Keeps a request that the session has abandoned from reaching the relay once the network returns.
+    fn discard_output_on_drop(&self) {
+        if let Self::Open { connection, .. } = self {
+            get_socket(connection).discard_output_on_drop();
+        }
+    }
+
+    /// Connects, writes and reads until there is input or the connection fails.
+    fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<Input, String>> {
         loop {
             match self {
                 Self::Closed => return Poll::Pending,
@@ -168,8 +187,15 @@ impl Link {
                     // A failed write is not reported, because the relay's last frame may name the cause. The read that
                     // follows that frame fails too.
                     *must_flush = *must_flush && connection.poll_flush_unpin(context).is_pending();
-                    match ready!(connection.poll_next_unpin(context)) {
-                        Some(Ok(Message::Binary(frame))) => return Poll::Ready(Ok(frame)),
+                    let old_bytes = get_socket(connection).received_bytes();
+                    let Poll::Ready(message) = connection.poll_next_unpin(context) else {
+                        let has_input = get_socket(connection).received_bytes() > old_bytes;
+                        return if has_input { Poll::Ready(Ok(Input::Bytes)) } else { Poll::Pending };
+                    };
+                    match message {
+                        Some(Ok(Message::Binary(frame))) => return Poll::Ready(Ok(Input::Frame(frame))),
+                        // The relay is receiving a frame.
+                        Some(Ok(Message::Pong(_))) => return Poll::Ready(Ok(Input::Bytes)),
                         None | Some(Ok(Message::Close(_))) => {
                             return Poll::Ready(Err("the relay closed the connection".to_owned()));
                         }
@@ -180,4 +206,8 @@ impl Link {
             }
         }
     }
+}
+
+fn get_socket(connection: &Connection) -> &Socket {
+    connection.get_ref().get_ref().0
 }

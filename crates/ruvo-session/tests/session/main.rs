@@ -8,4 +8,5 @@ mod probes;
 mod requests;
 mod rollbacks;
 mod sends;
+mod slow_links;
 mod standby;

@@ -59,6 +59,18 @@ fn probe_ends_the_idle_backoff_but_not_retry_after_or_a_disconnect() {
 }
 
 #[test]
+fn probe_replaces_an_attempt_that_an_outage_has_left_silent() {
+    let mut fixture = Fixture::start_logged_in(false);
+    fixture.send_operation();
+    (0..10).for_each(|_| drop(fixture.wait_for_connect()));
+    fixture.session.probe_connection(fixture.now);
+    assert_eq!(fixture.session.poll_action(fixture.now), None, "a new attempt continues");
+    fixture.now += Duration::from_secs(5);
+    fixture.session.probe_connection(fixture.now);
+    assert_eq!(fixture.wait_for_connect().1, Duration::ZERO);
+}
+
+#[test]
 fn adaptive_keepalive_doubles_and_restarts_after_a_message() {
     let (mut config, now) = (build_config(), Instant::now());
     Arc::make_mut(&mut config).options.min_keepalive_interval = Some(Duration::from_secs(4));

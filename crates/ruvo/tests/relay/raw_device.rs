@@ -138,7 +138,11 @@ impl RawDevice {
     /// Returns the next message, or `None` once the relay has closed the WebSocket.
     pub fn receive(&mut self) -> Option<ServerKind> {
         while self.messages.is_empty() {
-            let Message::Binary(frame) = self.socket.read().unwrap() else { return None };
+            let frame = match self.socket.read().unwrap() {
+                Message::Binary(frame) => frame,
+                Message::Pong(_) => continue,
+                _ => return None,
+            };
             self.messages.extend(
                 wire::ServerFrame::decode(frame).unwrap().messages.into_iter().filter_map(|message| message.kind),
             );

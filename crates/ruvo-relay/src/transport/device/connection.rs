@@ -1,5 +1,7 @@
 //! One device's connection, from its TLS handshake to its close.
 
+use std::time::{Duration, Instant};
+
 use prost::Message as _;
 use ruvo_node::ConnectionId;
 use ruvo_protocol::limits::{MAX_FRAME_BYTES, MAX_LOGIN_FRAME_BYTES};
@@ -20,6 +22,8 @@ const MAX_LOGIN_INPUT_BYTES: usize = 128 << 10;
 /// The unwritten output of one connection. The node stops delivering to a blocked device, so only a device that asks
 /// for responses without reading them reaches this.
 const MAX_OUTPUT_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// The least time between two heartbeats. It is a third of the SDK's `pong_timeout`.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The protocol state of one socket. Its server decides when it reads and flushes.
 pub struct Connection {
@@ -31,6 +35,8 @@ pub struct Connection {
     is_blocked: bool,
     /// The input so far, or `None` once the device is logged in.
     login_input_bytes: Option<u32>,
+    /// While a message is incomplete, its first input or its last heartbeat.
+    heartbeat_at: Option<Instant>,
     /// Why the transport refused the connection, for the log.
     pub rejection: Option<String>,
     pub permit: SocketPermit,
@@ -73,6 +79,7 @@ impl Connection {
             plaintext_output: Vec::new(),
             is_blocked: false,
             login_input_bytes: Some(0),
+            heartbeat_at: None,
             rejection: None,
             permit,
         }
@@ -141,6 +148,9 @@ impl Connection {
         match result {
             Ok(read_bytes) => {
                 self.count_login_input(read_bytes, events);
+                if read_bytes > 0 {
+                    self.queue_heartbeat_if_due();
+                }
                 return read_bytes;
             }
             Err(StreamError::Closed | StreamError::Socket(_)) => self.abort(events),
@@ -152,6 +162,17 @@ impl Connection {
             }
         }
         0
+    }
+
+    /// Shows the device that its upload progresses, with an unsolicited WebSocket pong. Its `Ping` waits behind that
+    /// upload, and its own socket proves nothing about a proxy's far side.
+    fn queue_heartbeat_if_due(&mut self) {
+        if !self.is_logged_in() || self.stream.output_bytes() > 0 || self.buffered_bytes() == 0 {
+            self.heartbeat_at = None;
+        } else if self.heartbeat_at.get_or_insert_with(Instant::now).elapsed() >= HEARTBEAT_INTERVAL {
+            self.heartbeat_at = Some(Instant::now());
+            append_frame(&mut self.plaintext_output, OpCode::Control(Control::Pong), &[]);
+        }
     }
 
     fn count_login_input(&mut self, read_bytes: usize, events: &mut DeviceEvents) {

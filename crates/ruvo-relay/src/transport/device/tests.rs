@@ -116,11 +116,31 @@ fn run_test(test: impl Fn(&EchoServer)) {
 
 fn assert_echo(client: &mut WebSocket<ClientStream>, payload: Bytes) {
     client.send(Message::Binary(payload.clone())).unwrap();
-    assert!(client.read().unwrap() == Message::Binary(payload));
+    assert!(read_message(client) == Message::Binary(payload));
+}
+
+/// Skips heartbeats, which a large upload causes on a busy machine.
+fn read_message(client: &mut WebSocket<ClientStream>) -> Message {
+    std::iter::repeat_with(|| client.read().unwrap()).find(|it| *it != Message::Pong(Bytes::new())).unwrap()
+}
+
+#[test]
+fn slow_upload_gets_heartbeats() {
+    run_test(|server| {
+        let (mut client, payload) = (server.log_in(), generate_payload(1_000));
+        let frame = encode_client_frame(0x82, &payload);
+        for part in frame.chunks(100) {
+            client.get_mut().write_all(part).unwrap();
+            client.get_mut().flush().unwrap();
+            std::thread::sleep(Duration::from_millis(150));
+        }
+        assert_eq!(client.read().unwrap(), Message::Pong(Bytes::new()));
+        assert_eq!(read_message(&mut client), Message::Binary(payload));
+    });
 }
 
 fn assert_rejection(client: &mut WebSocket<ClientStream>, expected_code: ErrorCode, expected_close_code: CloseCode) {
-    let frame = wire::ServerFrame::decode(client.read().unwrap().into_data()).unwrap();
+    let frame = wire::ServerFrame::decode(read_message(client).into_data()).unwrap();
     let Some(wire::server_message::Kind::Error(error)) = &frame.messages[0].kind else { panic!("{frame:?}") };
     assert_eq!(error.code(), expected_code);
     let Message::Close(Some(close_frame)) = client.read().unwrap() else { panic!("expected a close frame") };
@@ -470,7 +490,7 @@ fn slow_reader_is_blocked_and_then_drained() {
         let payload = generate_payload(MAX_FRAME_BYTES);
         client.send(Message::Binary(payload.clone())).unwrap();
         assert_eq!(server.receive_event(), DeviceEvent::Blocked);
-        assert!(client.read().unwrap().into_data() == payload);
+        assert!(read_message(&mut client).into_data() == payload);
         assert_eq!(server.receive_event(), DeviceEvent::Drained);
     });
 }
