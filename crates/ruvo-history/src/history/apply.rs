@@ -180,6 +180,9 @@ impl History<'_> {
 
         if records.len() > 1 {
             self.merge_read_copies(conversation_id, &records)?;
+            if !is_deleted {
+                self.prune_replaced_revisions(&records)?;
+            }
         }
         if let (Subject::Message(.., identity), true) = (subject, is_display_changed) {
             self.changes.messages.push((conversation_id, *identity));

@@ -10,8 +10,8 @@ use super::History;
 use crate::membership::list_new_roles;
 use crate::merge::Subject;
 use crate::{
-    Action, AuthenticOperation, Header, HistoryError, Lane, Operation, OperationHandle, Payload, Placement, Position,
-    Record, Role, Status, StoreError,
+    Action, AuthenticOperation, Header, HistoryError, Lane, MAX_MEMBER_COUNT, Operation, OperationHandle, Payload,
+    Placement, Position, Record, Role, Status, StoreError,
 };
 
 /// An operation that is ready for encryption.
@@ -31,6 +31,7 @@ pub struct Recipients {
     /// They get the whole operation. The local account is one of them.
     pub readers: Arc<[AccountId]>,
     /// They get [`Operation::strip_content`], because they were removed before this operation or its target was sealed.
+    /// In the control lane, they are the readers that do not fit one send.
     pub withheld_accounts: Vec<AccountId>,
     /// The readers that this operation adds to an existing group. They need its earlier control operations.
     pub added_accounts: Vec<AccountId>,
@@ -233,6 +234,12 @@ impl History<'_> {
             let removed_ids = payload.action.list_member_removals().map(|removal| removal.account_id);
             let removed_ids = removed_ids.filter(|&account_id| membership.may_read_control(header, account_id));
             readers = BTreeSet::from_iter(readers.iter().copied().chain(removed_ids)).into_iter().collect();
+        }
+        if payload.lane == Lane::Control && readers.len() > MAX_MEMBER_COUNT {
+            // The relay limits a send to that many accounts, and this lane has no content to strip.
+            let other_ids = readers.iter().copied().filter(|&account_id| account_id != payload.identity.author);
+            withheld_accounts = other_ids.take(readers.len() - MAX_MEMBER_COUNT).collect();
+            readers = readers.iter().copied().filter(|id| withheld_accounts.binary_search(id).is_err()).collect();
         }
         Ok((Recipients { readers, withheld_accounts, added_accounts, is_confirmation }, bitmap))
     }

@@ -6,7 +6,7 @@
 use super::History;
 use crate::merge::Subject;
 use crate::{
-    ConversationId, Direction, HistoryError, OperationHandle, Position, Record, Resolution, Status, StoreError,
+    ConversationId, Direction, HistoryError, Lane, OperationHandle, Position, Record, Resolution, Status, StoreError,
 };
 
 /// The messages that one call examines.
@@ -33,9 +33,6 @@ impl History<'_> {
         is_in_outbox: impl Fn(OperationHandle) -> Result<bool, StoreError>,
     ) -> Result<PrunedPage, HistoryError> {
         self.require_conversation(conversation_id)?;
-        if after.is_none() {
-            self.prune_awaited_contents(conversation_id, before_ms)?;
-        }
         let mut messages = self.store.list_displayed(conversation_id, Direction::Forward, after, PAGE_LENGTH)?;
         let is_old = |record: &Record| record.header.time_ms().is_some_and(|time_ms| time_ms < before_ms);
         // A restored copy can precede older messages.
@@ -46,11 +43,7 @@ impl History<'_> {
         for message in &messages {
             let subject = Subject::from_payload(&message.header.payload);
             let records = self.load_subject(&subject)?;
-            let mut is_spared = false;
-            for record in records.iter().filter(|record| record.header.device() == self.local_device.address) {
-                is_spared |= record.header.is_pending() || is_in_outbox(record.handle)?;
-            }
-            if is_spared {
+            if self.has_unacknowledged_record(&records, &is_in_outbox)? {
                 continue;
             }
             // A deleted message has no content, but is displayed.
@@ -60,24 +53,72 @@ impl History<'_> {
             self.resolve_subject(&subject)?;
             message_count += 1;
         }
+        if next_position.is_none() {
+            self.prune_hidden_contents(conversation_id, before_ms, &is_in_outbox)?;
+        }
         self.flush()?;
         Ok(PrunedPage { message_count, next_position })
     }
 
-    /// Stops waiting for the old contents that other devices have pruned, which ends their gap.
-    fn prune_awaited_contents(&mut self, conversation_id: ConversationId, before_ms: u64) -> Result<(), StoreError> {
-        self.scan_waiting(conversation_id, |history, record| {
-            // Resolving an earlier record's subject may have changed this one.
-            let record = history.store.get_record(record.handle)?;
-            let is_old = |record: &Record| record.header.time_ms().is_some_and(|time_ms| time_ms < before_ms);
-            match record.filter(|record| record.resolution.status == Status::AwaitsContent && is_old(record)) {
-                Some(record) => {
-                    history.prune_record(&record)?;
-                    history.resolve_subject(&Subject::from_payload(&record.header.payload))
-                }
-                None => Ok(()),
+    /// Erases the revisions among a subject's resolved `records` that a pruned one hides, such as an edit that arrives late.
+    pub(super) fn prune_replaced_revisions(&mut self, records: &[Record]) -> Result<(), StoreError> {
+        if !records.iter().any(|record| record.resolution.status == Status::Pruned) {
+            return Ok(());
+        }
+        let pruned_positions = records.iter().filter(|it| it.resolution.is_pruned).map(|it| it.header.position());
+        let last_position = pruned_positions.max();
+        let mut revisions = records.iter().filter(|it| it.has_content && Some(it.header.position()) < last_position);
+        revisions.try_for_each(|record| self.prune_record(record))
+    }
+
+    /// Erases the old contents that are buffered or voided. It also stops waiting for those that other devices have
+    /// pruned, which ends their gap.
+    fn prune_hidden_contents(
+        &mut self,
+        conversation_id: ConversationId,
+        before_ms: u64,
+        is_in_outbox: &impl Fn(OperationHandle) -> Result<bool, StoreError>,
+    ) -> Result<(), StoreError> {
+        let mut prune_if_hidden = |history: &mut Self, record: &Record| {
+            let is_old = record.header.time_ms().is_some_and(|time_ms| time_ms < before_ms);
+            if !is_old || !(record.has_content || record.resolution.status == Status::AwaitsContent) {
+                return Ok(());
             }
-        })
+            // Resolving an earlier record's subject may have changed this one.
+            let subject = Subject::from_payload(&record.header.payload);
+            let records = history.load_subject(&subject)?;
+            let Some(record) = records.iter().find(|it| it.handle == record.handle) else { return Ok(()) };
+            if record.resolution.status == Status::AwaitsContent
+                || record.has_content
+                    && !records.iter().any(|it| it.resolution.status.is_displayed())
+                    && !history.has_unacknowledged_record(&records, is_in_outbox)?
+            {
+                history.prune_record(record)?;
+                history.resolve_subject(&subject)?;
+            }
+            Ok(())
+        };
+        self.scan_waiting(conversation_id, &mut prune_if_hidden)?;
+        let membership = self.load_membership(conversation_id)?;
+        for (stream, _) in self.store.list_streams(conversation_id, None)? {
+            if stream.lane == Lane::Message && membership.may_void(stream.device.account_id) {
+                self.scan_stream(conversation_id, stream, 1, &mut prune_if_hidden)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_unacknowledged_record(
+        &self,
+        records: &[Record],
+        is_in_outbox: &impl Fn(OperationHandle) -> Result<bool, StoreError>,
+    ) -> Result<bool, StoreError> {
+        for record in records.iter().filter(|record| record.header.device() == self.local_device.address) {
+            if record.header.is_pending() || is_in_outbox(record.handle)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Erases the content of a message or an edit, without asking for it again. Resolve its subject afterwards.

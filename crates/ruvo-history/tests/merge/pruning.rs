@@ -150,3 +150,33 @@ fn read_marker_does_not_cover_pruned_messages() {
     laptop.receive(&phone.publish_draft(draft, 40).1);
     assert_eq!([&mut phone, &mut laptop].map(|device| get_summary(device, id).unread_count), [0, 2]);
 }
+
+fn count_contents(device: &mut TestDevice, id: ConversationId) -> usize {
+    export_operations(device, id).iter().filter(|operation| operation.content.is_some()).count()
+}
+
+#[test]
+fn pruning_erases_the_revisions_that_are_not_shown() {
+    let ([mut phone, _, mut friend], id, messages) = create_conversation();
+    let mut edit = |message, time_ms| friend.publish(id, build_edit(message, "edit"), time_ms).remove(0);
+    let (awaited_edit, late_edit, last_edit) = (edit(&messages[0], 40), edit(&messages[1], 50), edit(&messages[1], 60));
+    let missing_message = friend.send_text(id, "missing", 70);
+    let buffered_edit = friend.publish(id, build_edit(&missing_message, "buffered"), 80).remove(0);
+    phone.receive(&[awaited_edit.strip_content(), last_edit, buffered_edit]);
+    assert_eq!(prune(&mut phone, id, 100), 3);
+    assert_eq!(count_contents(&mut phone, id), 0);
+
+    phone.receive([&late_edit]);
+    assert_eq!(count_contents(&mut phone, id), 0);
+    assert_texts(&mut phone, id, &[]);
+}
+
+#[test]
+fn pruning_erases_an_old_voided_message() {
+    let ([mut admin, mut member], id) = create_group(2);
+    admin.publish(id, Change::RemoveMembers(vec![member.account_id()]), 10);
+    admin.receive(&[member.send_text(id, "old", 20), member.send_text(id, "new", 200)]);
+    assert_eq!(count_contents(&mut admin, id), 2);
+    prune(&mut admin, id, 100);
+    assert_eq!(count_contents(&mut admin, id), 1);
+}

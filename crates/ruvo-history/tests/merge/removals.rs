@@ -452,3 +452,19 @@ fn former_member_reveals_its_leaving_to_a_member_that_it_did_not_know() {
     added.sync_from(&mut former);
     assert_eq!(list_members(&mut added, id), [0, 2]);
 }
+
+#[test]
+fn confirmation_in_a_full_group_fits_the_relays_limit_of_recipients() {
+    let [mut remover, mut confirmer] = [1, 2].map(|device_index| TestDevice::new(0, device_index));
+    let (id, mut operations) = remover.publish_draft(Draft::CreateGroup { members: derive_account_ids(1..5_000) }, 1);
+    remover.has_gap = true;
+    operations.extend(remover.publish(id, Change::RemoveMembers(derive_account_ids([1])), 10));
+    operations.extend(remover.publish(id, Change::AddMembers(derive_account_ids([5_000])), 20));
+    confirmer.receive(&operations);
+
+    let draft = confirmer.open_history().plan_maintenance(id, 30, false).unwrap().unwrap();
+    let handle = confirmer.create(draft, 30).unwrap().handles[0];
+    let recipients = confirmer.seal(handle, 30).recipients;
+    assert_eq!((recipients.readers.len(), recipients.withheld_accounts.len()), (5_000, 1));
+    assert!(recipients.is_confirmation && recipients.readers.contains(&confirmer.account_id()));
+}
