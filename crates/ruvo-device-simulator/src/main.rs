@@ -49,6 +49,10 @@ struct Arguments {
     /// Make most actions changes of members, in every seed with that feature instead of a tenth.
     #[arg(long)]
     churn: bool,
+    /// Add senders that vanish and devices that stay away for weeks, and check that every sync shows what is acknowledged.
+    /// It leaves out the features that lose data.
+    #[arg(long)]
+    departures: bool,
     /// Generate no other features than these.
     #[arg(long, value_delimiter = ',')]
     only: Vec<Feature>,
@@ -105,10 +109,13 @@ fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome 
     system::virtualize_thread(seed);
 
     let is_allowed = |feature: &Feature| {
-        (arguments.only.is_empty() || arguments.only.contains(feature)) && !arguments.without.contains(feature)
+        (arguments.only.is_empty() || arguments.only.contains(feature))
+            && !arguments.without.contains(feature)
+            && !(arguments.departures && feature.causes_loss())
     };
     let mut scenario = Scenario::generate(seed, arguments.all_features, is_allowed);
     scenario.has_churn |= arguments.churn;
+    scenario.has_departures = arguments.departures;
     world::start(&scenario, Duration::from_secs(arguments.cpu_timeout));
     let mut users = Users::new(scenario, directory);
     users.run();
@@ -116,7 +123,7 @@ fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome 
     let (trace_hash, mut counters) = world::take_results();
 
     let mut first_violations = BTreeMap::new();
-    for violation in oracle::find_violations(&record) {
+    for violation in oracle::find_violations(&record, arguments.departures) {
         tracing::info!("VIOLATION {}: {}", violation.kind, violation.description);
         first_violations.entry(violation.kind).or_insert(violation.description);
     }

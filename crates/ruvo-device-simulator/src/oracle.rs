@@ -6,6 +6,7 @@
 mod gaps;
 mod membership;
 mod messages;
+mod readability;
 mod state;
 
 use std::fmt::Display;
@@ -32,7 +33,8 @@ impl Findings<'_> {
     }
 }
 
-pub fn find_violations(record: &Record) -> Vec<Violation> {
+/// If the seed `is_lossless`, a gap does not excuse a missing operation.
+pub fn find_violations(record: &Record, is_lossless: bool) -> Vec<Violation> {
     let final_observations = record.observations.iter().filter(|it| it.stage == Stage::Final).collect();
     let (oracle, mut violations) = (Oracle { record, final_observations }, record.violations.clone());
     for observation in &record.observations {
@@ -40,6 +42,9 @@ pub fn find_violations(record: &Record) -> Vec<Violation> {
         let findings =
             &mut Findings { subject: format!("{name} at {time:.3?} ({stage:?})"), violations: &mut violations };
         oracle.check_messages(observation, findings);
+        if is_lossless {
+            oracle.check_readability(observation, findings);
+        }
         for (&conversation, view) in &observation.views {
             oracle.check_members(observation, conversation, view, findings);
             oracle.check_state(observation, conversation, view, findings);

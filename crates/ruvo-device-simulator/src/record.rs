@@ -58,6 +58,8 @@ pub struct Violation {
 pub struct Device {
     pub name: String,
     pub account: AccountNumber,
+    /// The relay has delivered to it whatever was created after this time.
+    pub enrolled_at: Time,
     /// Whether its user has stopped using it for good.
     pub is_lost: bool,
     pub was_restored: bool,

@@ -39,6 +39,14 @@ pub enum Feature {
     HeaderDamage,
 }
 
+impl Feature {
+    /// Whether it can take an acknowledged operation from a device, which then needs another device to supply it.
+    pub fn causes_loss(self) -> bool {
+        use Feature::*;
+        matches!(self, Block | DeviceRestore | Expiry | RelayRestore | Damage | HeaderDamage)
+    }
+}
+
 /// The probability that a seed has each feature. A seed with few reaches states that a uniform mix rarely does.
 const FEATURE_PROBABILITIES: [(Feature, f64); 15] = [
     (Feature::Membership, 0.7),
@@ -74,6 +82,8 @@ pub struct Scenario {
     pub node_count: u32,
     /// Whether most actions change a group's members, and most members become admins.
     pub has_churn: bool,
+    /// Whether senders vanish after an acknowledgement and devices stay away for weeks, while nothing is lost.
+    pub has_departures: bool,
 }
 
 impl Scenario {
@@ -92,6 +102,7 @@ impl Scenario {
             retention: if features.contains(&Feature::Expiry) { SHORT_RETENTION } else { LONG_RETENTION },
             node_count: if features.contains(&Feature::Outage) { 4 } else { 1 },
             has_churn: random.random_bool(0.1) && features.contains(&Feature::Membership),
+            has_departures: false,
             features,
         }
     }

@@ -1,6 +1,7 @@
 //! The users: each step is one action on one device, or one fault. They decide by what their devices show.
 
 mod conversations;
+mod departures;
 mod devices;
 mod ending;
 mod enrollment;
@@ -61,6 +62,8 @@ enum Activity {
     DamageHeader,
     LeaveDuringBlock,
     RestoreCancelledOperation,
+    SendAndVanish,
+    StayAway,
 }
 
 /// Each activity's usual weight, and the feature that it needs.
@@ -143,6 +146,9 @@ impl Users {
                 weights.push((activity, weight * self.choose(&[1, 1, 2, 3])));
             }
         }
+        if self.scenario.has_departures {
+            weights.extend([(Activity::SendAndVanish, 24), (Activity::StayAway, 4)]);
+        }
         for _ in 0..self.scenario.action_count {
             let (activity, _) =
                 *weights.choose_weighted(&mut self.random, |it| it.1).expect("the weights are positive");
@@ -210,6 +216,8 @@ impl Users {
             Activity::RestoreDevice => self.restore_any_device(),
             Activity::RestoreCancelledOperation => self.restore_cancelled_operation(device),
             Activity::LeaveDuringBlock => self.leave_during_block(device),
+            Activity::SendAndVanish => self.send_and_vanish(device),
+            Activity::StayAway => self.stay_away(device),
             Activity::Crash => self.crash_device(device),
             Activity::ResetConnection => {
                 self.log_action(device, "loses its connection");

@@ -40,6 +40,14 @@ fn seeds_with_all_features_have_no_violation() {
 }
 
 #[test]
+fn acknowledged_operations_are_readable_without_their_senders() {
+    let counters = &assert_no_violation("--seed 0 --seed-count 20 --departures")["counters"];
+    for name in ["activities.SendAndVanish", "activities.StayAway", "activities.Link", "activities.ToggleNodes"] {
+        assert!(counters[name].as_u64() > Some(0), "{name} is missing in {counters}");
+    }
+}
+
+#[test]
 fn seeds_replay_in_any_process_and_with_any_thread_count() {
     let [first, second] = [1, 4].map(|count| parse_summary(&run_simulator("--seed 0 --seed-count 6", count)));
     assert_eq!(first, second);

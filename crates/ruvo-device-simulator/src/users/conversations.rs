@@ -241,7 +241,7 @@ impl Users {
     }
 
     /// Opens one of the conversations that `device` lists, and submits the action that is chosen for it.
-    fn perform_action(
+    pub(super) fn perform_action(
         &mut self,
         device: DeviceNumber,
         choose_action: impl FnOnce(&mut Self, AccountNumber, &View) -> Option<Action>,
@@ -261,8 +261,13 @@ impl Users {
     fn finish_action(&mut self, device: DeviceNumber, receipt: Option<Receipt>) {
         let Some(receipt) = receipt.filter(|_| self.random.random_bool(0.6)) else { return };
         let timeout = self.draw_timeout();
+        self.wait_for_acknowledgement(device, &receipt, timeout);
+        self.end_call(device);
+    }
+
+    pub(super) fn wait_for_acknowledgement(&mut self, device: DeviceNumber, receipt: &Receipt, timeout: Duration) {
         self.log_action(device, "waits for the acknowledgement");
-        let result = self.call(device, |client| client.wait_for_acknowledgement(&receipt, timeout));
+        let result = self.call(device, |client| client.wait_for_acknowledgement(receipt, timeout));
         if result.is_ok() && !receipt.is_empty() {
             let record = &mut *self.record.borrow_mut();
             record
@@ -270,7 +275,6 @@ impl Users {
                 .filter(|it| it.id == receipt.operation_id)
                 .for_each(Operation::acknowledge);
         }
-        self.end_call(device);
     }
 
     fn build_change(&self, action: &Action) -> Change {

@@ -74,7 +74,9 @@ impl Users {
     pub(super) fn attach_client(&mut self, device: DeviceNumber, client: Client) {
         let client = Rc::new(client);
         Monitor::attach(device, &client, &self.record, &self.directory);
-        self.apps[device].id = Some(client.device_id());
+        if self.apps[device].id.replace(client.device_id()).is_none() {
+            self.record.borrow_mut().devices[device].enrolled_at = system::get_time();
+        }
         self.apps[device].client = Some(client);
     }
 
