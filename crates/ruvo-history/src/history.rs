@@ -14,6 +14,7 @@ mod placement;
 mod prune;
 mod query;
 mod read_state;
+mod readers;
 mod restored;
 mod state;
 mod sync;

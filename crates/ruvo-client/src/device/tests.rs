@@ -1,6 +1,7 @@
 //! Drives a device with scripted frames, for the answers that a real cluster does not give on demand.
 
 mod aborted_transactions;
+mod sealing;
 mod signed_operations;
 
 use std::time::{Duration, Instant};

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Instant;
 
 use prost::Message;
 use ruvo_protocol::limits::SEND_WINDOW;
@@ -130,6 +131,11 @@ impl<'a> Uplink<'a> {
 
     pub fn are_requests_rate_limited(&self) -> bool {
         self.session.find_request_refusal().is_some_and(|error| error.code() == ErrorCode::RateLimited)
+    }
+
+    /// Sends a ping, or another after the answer to an outstanding one. Its `Pong` renews the estimate of the relay's time.
+    pub fn request_relay_time(&mut self, now: Instant) {
+        self.session.probe_connection(now);
     }
 
     /// Subscribes if necessary, and returns the ID of a new check of the mailbox.

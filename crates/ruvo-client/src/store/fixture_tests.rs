@@ -62,7 +62,9 @@ fn write_fixture(directory: &Path, key: Option<StoreKey>) {
     drop(device.device);
     fs::create_dir_all(directory).unwrap();
     copy_files(device.directory.path(), directory);
-    fs::remove_file(directory.join("lock")).unwrap();
+    for name in ["lock", "device.sqlite-wal", "device.sqlite-shm"] {
+        fs::remove_file(directory.join(name)).unwrap();
+    }
     fs::write(
         directory.join(ENVELOPES_FILE_NAME),
         Deliver { first_sequence: 9, envelopes, position: None }.encode_to_vec(),

@@ -36,7 +36,7 @@ pub enum FailureReason {
     NotAdmin,
     #[error("a change of the group's members made it invalid")]
     MembersChanged,
-    #[error("the recipient has deleted its account")]
+    #[error("the recipient's account does not exist, or was deleted")]
     RecipientDeleted,
     #[error("the relay refused it")]
     Refused,

@@ -15,7 +15,7 @@ mod receipt;
 mod sealing;
 mod upload;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -51,8 +51,8 @@ pub struct Outbox {
     is_waiting_for_mailbox: bool,
     /// Whether the last step left the confirmation of a removal that the relay has not accepted.
     is_waiting_for_acceptance: bool,
-    /// The positions of the unsent confirmations whose own check of the mailbox has started.
-    checked_confirmations: BTreeSet<i64>,
+    /// By position, how many checks of the mailbox each unsent confirmation has started.
+    confirmation_check_counts: BTreeMap<i64, u32>,
     /// Whether an operation for overdue accounts alone has delayed another recipient's.
     must_bypass_overdue_accounts: bool,
 }
@@ -206,6 +206,9 @@ pub fn reissue_operations(context: &mut Context, is_restored: bool, time: ClockR
     let mut first_copies = Vec::new();
     for handle in context.store.outbox().list_handles()? {
         let is_only_copy = !is_restored || first_created_handle.is_some_and(|first_handle| first_handle <= handle);
+        if is_only_copy {
+            seal_no_op_of_refusal(context, handle, time.relay_time_ms)?;
+        }
         let header = load_header(context, handle)?;
         let age_ms = time.wall_time_ms.checked_sub(header.payload.identity.id.wall_time_ms());
         let created_at_ms =
@@ -226,6 +229,21 @@ pub fn reissue_operations(context: &mut Context, is_restored: bool, time: ClockR
         holds::end_hold(context, conversation_id)?;
     }
     context.store.outbox().mark_all_unsent()
+}
+
+/// If `handle` is the pending no-op of a refused operation, seals it at its old dot. A later operation may be
+/// acknowledged, and only that copy can then fill the hole.
+fn seal_no_op_of_refusal(context: &mut Context, handle: OperationHandle, relay_time_ms: u64) -> Result<()> {
+    let Some(entry) = context.store.outbox().find_entry(handle)?.filter(|entry| entry.is_no_op) else { return Ok(()) };
+    if context.store.outbox().find_first_refusal(&(entry.position..entry.position + 1))?.is_none() {
+        return Ok(());
+    }
+    context.history.run(&context.store, |history| {
+        if history.find_readers(handle)?.is_some() {
+            history.seal(handle, relay_time_ms, |text| context.identity.sign_text(text))?;
+        }
+        Ok(())
+    })
 }
 
 /// Whether a store that was already restored may have created operations of the outbox, which are then newer than others

@@ -61,9 +61,9 @@ impl Sealer {
             let audience = self.select_audience(context, uplink, key_waits, &withheld_accounts.into())?;
             audience.send_operations(context, uplink, &[operation.strip_content()])?;
         }
-        if let Some(&first_account_id) = added_accounts.first() {
-            let audience = self.select_audience(context, uplink, key_waits, &added_accounts.into())?;
-            send_control_operations(context, uplink, audience, entry.conversation_id, first_account_id)?;
+        if !added_accounts.is_empty() {
+            let audience = self.select_audience(context, uplink, key_waits, &added_accounts[..].into())?;
+            send_control_operations(context, uplink, audience, entry.conversation_id, &added_accounts)?;
         }
         let audience = self.select_audience(context, uplink, key_waits, &readers)?;
         let is_shared = operation.header.payload.lane != Lane::Private;
@@ -96,21 +96,28 @@ impl Sealer {
     }
 }
 
-/// Sends new members, of which `account_id` is one, the group's membership operations and state.
+/// Sends the new members `account_ids` the group's membership operations, and the state that all of them may read.
 fn send_control_operations(
     context: &mut Context,
     uplink: &mut Uplink<'_>,
     audience: &mut PreparedAudience,
     conversation_id: ConversationId,
-    account_id: AccountId,
+    account_ids: &[AccountId],
 ) -> Result<()> {
-    let known = VersionVector::default();
+    let (known, account_id) = (VersionVector::default(), account_ids[0]);
     let request = SyncRequest { conversation_id, account_id, known: &known, filter: SyncFilter::Control };
     let mut cursor = None;
     loop {
-        let page = context
-            .history
-            .run(&context.store, |history| history.read_missing_operations(&request, cursor, MAX_OPERATION_BYTES))?;
+        let page = context.history.run(&context.store, |history| {
+            let mut page = history.read_missing_operations(&request, cursor, MAX_OPERATION_BYTES)?;
+            // A former member may read its own overwritten writes.
+            for operation in std::mem::take(&mut page.operations) {
+                if history.may_all_read_control(&operation.header, account_ids)? {
+                    page.operations.push(operation);
+                }
+            }
+            Ok(page)
+        })?;
         if !page.operations.is_empty() {
             audience.send_operations(context, uplink, &page.operations)?;
         }

@@ -21,6 +21,9 @@ use crate::store::tables::outbox::{OutboxEntry, Prerequisite};
 
 /// The operations that one step encrypts, which bounds how long other callers wait for the device.
 const MAX_STEP_OPERATION_COUNT: usize = 256;
+/// The checks of the mailbox that a confirmation waits for, one after the other. A ping is requested with the first, but may
+/// wait for the answer to an earlier ping. The relay answers in order, so its `Pong` precedes the end of the second.
+const CONFIRMATION_CHECK_COUNT: u32 = 2;
 
 /// What is known about the members of an operation's conversation.
 #[derive(PartialEq)]
@@ -106,7 +109,10 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         }
         let recipients =
             self.context.history.run(&self.context.store, |history| history.list_recipients(entry.handle))?;
-        if recipients.is_confirmation && !self.outbox.checked_confirmations.contains(&entry.position) {
+        let check_count = self.outbox.confirmation_check_counts.get(&entry.position).copied().unwrap_or(0);
+        if recipients.is_confirmation
+            && (check_count == 0 || check_count < CONFIRMATION_CHECK_COUNT && membership == Membership::Current)
+        {
             membership = self.start_confirmation_check(entry)?;
         } else if recipients.is_confirmation
             && membership == Membership::Current
@@ -161,12 +167,18 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         if prerequisite == Prerequisite::EarlierOperations && !is_held {
             return Ok(Membership::Current);
         }
-        let are_blocks_checked = self.sync.is_ready() && self.sync.check_blocks(self.context, self.uplink, entry)?;
-        if self.outbox.mailbox_checks.covers(position) && are_blocks_checked {
-            if prerequisite == Prerequisite::Membership
-                && let Some(reason) = self.check_hold(entry)?
-            {
-                return holds::start_hold(self.context, entry, reason).map(|()| Membership::Held);
+        // A held removal can be cancelled, so the operations that it withholds from a member are held with it.
+        let later_entries = self.list_withholding_entries(entry)?;
+        let last_entry = later_entries.last().unwrap_or(entry);
+        let are_blocks_checked =
+            self.sync.is_ready() && self.sync.check_blocks(self.context, self.uplink, last_entry)?;
+        if self.outbox.mailbox_checks.covers(last_entry.position) && are_blocks_checked {
+            for checked_entry in [entry].into_iter().chain(&later_entries) {
+                if checked_entry.prerequisite == Prerequisite::Membership
+                    && let Some(reason) = self.check_hold(checked_entry)?
+                {
+                    return holds::start_hold(self.context, entry, reason).map(|()| Membership::Held);
+                }
             }
             // The no-op of a cancelled operation says nothing about the hold of the later ones.
             if !is_held || entry.is_no_op {
@@ -177,8 +189,18 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             self.outbox.mailbox_checks.invalidate(position);
             return self.check_membership(entry);
         }
-        self.wait_for_mailbox(position)?;
+        self.wait_for_mailbox(last_entry.position)?;
         Ok(if is_held { Membership::Held } else { Membership::Unchecked })
+    }
+
+    /// Returns the later changes of members that can still be held, through the last removal that withholds `entry`.
+    fn list_withholding_entries(&mut self, entry: &OutboxEntry) -> Result<Vec<OutboxEntry>> {
+        let (context, mut entries) = (&mut *self.context, Vec::new());
+        for handle in context.history.run(&context.store, |history| history.list_withholding_changes(entry.handle))? {
+            let later_entry = context.store.outbox().find_entry(handle)?;
+            entries.extend(later_entry.filter(|it| it.prerequisite == Prerequisite::Membership));
+        }
+        Ok(entries)
     }
 
     /// Returns why `entry` must be held. A restored operation that turns out to be unsent gets the current members.
@@ -214,13 +236,18 @@ impl<'a, 'session> UploadPass<'a, 'session> {
     }
 
     /// The confirmation of a removal voids what this device has not applied. Its check of the mailbox therefore starts
-    /// once the relay has accepted the removal, and covers everything that was acknowledged before.
+    /// once the relay has accepted the removal, and covers everything that was acknowledged before. After a gap it spares
+    /// what has an earlier timestamp, so it also needs a new reading of the relay's time: the last one may have been delayed.
     fn start_confirmation_check(&mut self, entry: &OutboxEntry) -> Result<Membership> {
         if self.context.store.outbox().has_send_after(self.uplink.accepted_sequence(), entry.conversation_id)? {
             self.outbox.is_waiting_for_acceptance = true;
         } else {
-            self.outbox.checked_confirmations.insert(entry.position);
-            self.sync.invalidate_block_checks(entry.position);
+            let check_count = self.outbox.confirmation_check_counts.entry(entry.position).or_default();
+            *check_count += 1;
+            if *check_count == 1 {
+                self.uplink.request_relay_time(self.now);
+                self.sync.invalidate_block_checks(entry.position);
+            }
             self.outbox.mailbox_checks.invalidate(entry.position);
             self.wait_for_mailbox(entry.position)?;
         }
@@ -233,14 +260,14 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         let is_postponed = self.sync.must_postpone_confirmation(context, entry.conversation_id)?
             && context.history.run(&context.store, |history| history.postpone_confirmation(entry.handle))?;
         if is_postponed {
-            self.outbox.checked_confirmations.remove(&entry.position);
+            self.outbox.confirmation_check_counts.remove(&entry.position);
         }
         Ok(is_postponed)
     }
 
     /// Tells the history if the device lacks nothing that the removed accounts have sent.
     fn complete_cutoff(&mut self, &OutboxEntry { position, handle, conversation_id, .. }: &OutboxEntry) -> Result<()> {
-        self.outbox.checked_confirmations.remove(&position);
+        self.outbox.confirmation_check_counts.remove(&position);
         if self.sync.has_all_operations(self.context, conversation_id)? {
             self.context.history.run(&self.context.store, |history| history.complete_cutoff(handle))?;
         }

@@ -1,0 +1,63 @@
+//! An operation is sealed for exactly the accounts that may read it, or is reported as failed.
+
+use ruvo_client::{AccountId, Change, ConversationId, StateScope};
+
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::outbox::create_group;
+use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+
+fn write_title(device: &SdkDevice, group_id: ConversationId, value: &'static str) {
+    let change = Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: value.into() };
+    device.publish(group_id, change);
+}
+
+#[test]
+fn member_whose_removal_is_cancelled_gets_the_message_that_preceded_it() {
+    let cluster = TestCluster::start();
+    let ([admin, blocked, kept], group_id) = create_group(&cluster);
+    let new_member = SdkDevice::create_account(&cluster);
+    admin.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
+    admin.disconnect();
+    // The withheld write holds only adds, and what follows them.
+    write_title(&blocked, group_id, "title");
+    let message = admin.send_text(group_id, "text").unwrap();
+    let changes = [Change::AddMembers(vec![new_member.account_id()]), Change::RemoveMembers(vec![kept.account_id()])];
+    let receipts = admin.submit_batch(group_id, changes).unwrap();
+    assert!(admin.sync_once().held_count >= 2);
+
+    for receipt in receipts.iter().rev() {
+        admin.cancel_held_operations(group_id, receipt.operation_id).unwrap();
+    }
+    admin.upload(Ok(message));
+    kept.sync_once();
+    assert_converged(&[&kept], group_id, &["text"]);
+}
+
+#[test]
+fn joint_add_gives_no_account_the_overwritten_state_of_another() {
+    let cluster = TestCluster::start();
+    let [admin, mut added @ ..] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    added.sort_by_key(|device| device.account_id());
+    let [former_member, new_member] = &added;
+    let group_id = admin.upload(admin.create_group(&[former_member.account_id()])).conversation_id;
+    former_member.sync_once();
+    write_title(former_member, group_id, "old title");
+    write_title(former_member, group_id, "new title");
+    admin.publish(group_id, Change::RemoveMembers(vec![former_member.account_id()]));
+
+    admin.publish(group_id, Change::AddMembers(added.iter().map(|device| device.account_id()).collect()));
+    run_sync_rounds(&[new_member, former_member, &admin]);
+    assert!(added.iter().all(|device| !device.has_gap(group_id)));
+    let headers = String::from_utf8_lossy(&std::fs::read(new_member.directory.join("headers")).unwrap()).into_owned();
+    assert_eq!([headers.contains("old title"), headers.contains("new title")], [false, true]);
+}
+
+#[test]
+fn message_to_an_account_that_never_existed_fails() {
+    let cluster = TestCluster::start();
+    let sender = SdkDevice::create_account(&cluster);
+    let conversation_id = sender.open_direct_conversation(AccountId([7; 16])).unwrap().conversation_id;
+    let receipt = sender.send_text(conversation_id, "text").unwrap();
+    assert_eq!(sender.wait_for_acknowledgement(&receipt, TIMEOUT).unwrap_err().code(), "unknown_account");
+    assert_eq!(sender.sync_once().pending_count, 0);
+}

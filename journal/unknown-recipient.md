@@ -1,0 +1,13 @@
+# A message to an account that never existed was acknowledged
+
+**Found by** a model's review of the code, which [left it alone](device-code-review.md#left-alone).
+
+**Cause.** The relay reports such a recipient with version 0. The device ignored that, because an account that a restored relay has lost
+looks the same, and recovers the operation when it registers again.
+
+**Fix.** The sender can tell the two apart if it has ever had the account's device list. Without one, an operation of a direct
+conversation fails with `unknown_account`, as it does for a deleted account. A group continues without such a member.
+
+**Test.** `message_to_an_account_that_never_existed_fails`.
+
+**Cost.** A first message to an account that a restored relay has lost is reported as failed, although sync may supply it later.
