@@ -99,6 +99,6 @@ After the last fix, seeds 9001 to 9080 of the randomized test passed.
 | A `create_account` that is cancelled during its last local commit loses the recovery key | uniffi discards that result. Closing the window means storing the key beyond the call |
 | A device that is restored while its shard starts a new epoch does not know that it was restored | Treating each new epoch as a restore would leave every account permanent gaps |
 | A client that only uploads does not learn of a removal | It would have to download its whole backlog before each send |
-| Operations for an account that does not exist are acknowledged | A restored relay's lost accounts look the same, and recover them later. `verify_accounts` and the command line check |
+| Operations for an account that does not exist are acknowledged | A restored relay's lost accounts look the same, and recover them later. `verify_accounts` and the command line check. [Fixed since](unknown-recipient.md) |
 | A restored device tells a correspondent that it has no gap once that account has answered, although a non-admin of a large group supplied none of its operations there | That correspondent's other devices also ask the admins. This was found by reading, and has no test |
 | The bindings have an event queue of their own | The SDK's blocks a thread, and theirs must be cancellable |

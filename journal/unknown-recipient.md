@@ -1,13 +1,16 @@
 # A message to an account that never existed was acknowledged
 
-**Found by** a model's review of the code, which [left it alone](device-code-review.md#left-alone).
+**Found by** a model's review of the code, which [left it alone](device-code-review.md#left-alone). An independent model tester then showed
+that such an account, as a member, succeeded a group's last admin, after which nobody could change the members.
 
 **Cause.** The relay reports such a recipient with version 0. The device ignored that, because an account that a restored relay has lost
 looks the same, and recovers the operation when it registers again.
 
 **Fix.** The sender can tell the two apart if it has ever had the account's device list. Without one, an operation of a direct
-conversation fails with `unknown_account`, as it does for a deleted account. A group continues without such a member.
+conversation fails with `unknown_account`, as it does for a deleted account. A group continues without such a member, and an
+admin that has learned of one removes it before giving up its role, as it removes deleted accounts.
 
-**Test.** `message_to_an_account_that_never_existed_fails`.
+**Test.** `message_to_an_account_that_never_existed_fails` and `account_that_never_existed_does_not_succeed_the_last_admin`.
 
-**Cost.** A first message to an account that a restored relay has lost is reported as failed, although sync may supply it later.
+**Cost.** A first message to an account that a restored relay has lost is reported as failed, although sync may supply it later. An admin
+that leaves before any of its sends to the unknown member has completed can still promote it.

@@ -61,3 +61,17 @@ fn message_to_an_account_that_never_existed_fails() {
     assert_eq!(sender.wait_for_acknowledgement(&receipt, TIMEOUT).unwrap_err().code(), "unknown_account");
     assert_eq!(sender.sync_once().pending_count, 0);
 }
+
+#[test]
+fn account_that_never_existed_does_not_succeed_the_last_admin() {
+    let cluster = TestCluster::start();
+    let [creator, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = creator.upload(creator.create_group(&[member.account_id(), AccountId([0; 16])])).conversation_id;
+    creator.publish(group_id, Change::RemoveMembers(vec![creator.account_id()]));
+    member.sync_once();
+    let members = member.list_members(group_id).unwrap();
+    assert_eq!(
+        members.iter().map(|it| (it.account_id, it.is_admin)).collect::<Vec<_>>(),
+        [(member.account_id(), true)]
+    );
+}

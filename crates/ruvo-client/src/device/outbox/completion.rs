@@ -5,6 +5,7 @@ use ruvo_protocol::wire::{self, SendResult};
 
 use super::backfills::plan_backfills;
 use super::failures::{FailureReason, record_deleted_recipient, record_entry_failure};
+use super::unknown_accounts::record_unknown_accounts;
 use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::device::sync::HistorySync;
@@ -29,9 +30,11 @@ pub fn handle_send_completion(
     for account_id in parse_ids(result.recipients.iter().filter(|it| it.is_deleted).map(|it| &it.account_id)) {
         sync.record_account_state(context, account_id, true)?;
     }
+    let has_unknown_recipient =
+        record_unknown_accounts(context, &result)? || result.recipients.iter().any(|recipient| recipient.is_deleted);
     let Some(entry) = context.store.outbox().find_sent_entry(send_sequence)? else { return Ok(()) };
-    // A group continues without a deleted member.
-    if !entry.conversation_id.is_group() && has_unknown_recipient(context, &result)? {
+    // A group continues without such a member.
+    if !entry.conversation_id.is_group() && has_unknown_recipient {
         record_deleted_recipient(context, &entry)?;
     }
     match result.refusal {
@@ -39,19 +42,6 @@ pub fn handle_send_completion(
         _ if !context.store.backfills().is_empty()? => context.store.outbox().mark_awaiting_keys(entry.position),
         _ => remove_entry(context, &entry),
     }
-}
-
-/// Whether a recipient is deleted, or does not exist. One whose device list the sender has did exist, so a restored relay
-/// has lost it, and it recovers the operation by sync when it registers again.
-fn has_unknown_recipient(context: &mut Context, result: &SendResult) -> Result<bool> {
-    for account_id in
-        parse_ids(result.recipients.iter().filter(|it| it.device_list_version == 0).map(|it| &it.account_id))
-    {
-        if context.directory.load_list(&context.store, account_id)?.version() == 0 {
-            return Ok(true);
-        }
-    }
-    Ok(result.recipients.iter().any(|recipient| recipient.is_deleted))
 }
 
 /// A refused operation becomes a no-op, so that its dot leaves no hole, unless it cannot be undone. A no-op then

@@ -2,7 +2,7 @@
 //!
 //! - `upload` decides which operations are sealed now, with `mailbox_checks`, `holds` and `key_waits`.
 //! - `sealing` and `key_distribution` encrypt them, and `backfills` supplies the devices that got no key with them.
-//! - `completion`, `failures` and `receipt` record and report their outcome.
+//! - `completion`, `failures`, `unknown_accounts` and `receipt` record and report their outcome.
 
 mod backfills;
 mod completion;
@@ -13,6 +13,7 @@ mod key_waits;
 mod mailbox_checks;
 mod receipt;
 mod sealing;
+mod unknown_accounts;
 mod upload;
 
 use std::collections::BTreeMap;
@@ -165,7 +166,7 @@ fn append_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resul
     Ok((Receipt { conversation_id, operation_id, positions, is_one_conversation: false }, refusal))
 }
 
-/// Before an admin gives up its role, removes the deleted accounts besides `named_ids`, which could otherwise succeed it.
+/// Before an admin gives up its role, removes the deleted and unknown accounts besides `named_ids`, which could otherwise succeed it.
 fn remove_deleted_members(
     context: &mut Context,
     id: ConversationId,
@@ -177,9 +178,9 @@ fn remove_deleted_members(
     if !members.iter().any(|member| member.account_id == own_account_id && member.is_admin) {
         return Ok(());
     }
-    let mut deleted_ids = Vec::new();
+    let (mut deleted_ids, unknown_ids) = (Vec::new(), unknown_accounts::list_unknown_accounts(context)?);
     for account_id in members.iter().map(|member| member.account_id).filter(|it| !named_ids.contains(it)) {
-        if context.store.sync_peers().is_deleted(account_id)?
+        if (unknown_ids.contains(&account_id) || context.store.sync_peers().is_deleted(account_id)?)
             && context
                 .history
                 .run(&context.store, |history| history.may_remove_member(id, own_account_id, account_id))?
