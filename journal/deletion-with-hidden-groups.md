@@ -10,3 +10,4 @@
 | Cost | A deletion can time out for up to an hour after the requests |
 
 The wait has a limit because one absent correspondent would otherwise prevent the deletion forever. A group that nobody reveals within it keeps the account.
+The first attempt asked the correspondents only if own operations were missing, and so did not wait for an account that had written nothing.

@@ -15,6 +15,10 @@ impl History<'_> {
             return Ok(false);
         }
         let (payload, address) = (&header.payload, self.local_device.address);
+        // A former member can send it to nobody, whoever was added.
+        if self.list_published_members(payload.conversation_id)?.iter().all(|it| it.account_id != address.account_id) {
+            return Ok(false);
+        }
         let damaged_dots = self.list_damaged_dots(payload.conversation_id)?;
         // A member gets the current conversation state whether or not it is in its audience.
         Ok(damaged_dots.iter().any(|(stream, _)| (stream.device, stream.lane) == (address, payload.lane))

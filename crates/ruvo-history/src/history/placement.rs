@@ -124,6 +124,13 @@ impl History<'_> {
             placement.is_cutoff_complete &=
                 placement.cutoff.len() <= max_dot_count || action.list_member_removals().count() == 1;
             placement.cutoff.truncate(max_dot_count);
+        } else if placement.cutoff.iter().any(|dot| dot.stream.device == self.local_device.address) {
+            // The operations before a reissued leaving were reissued with it, and it would void their new dots.
+            for stream in [Lane::Control, Lane::Message].map(|lane| self.local_stream(lane)) {
+                let counter = self.load_stream(conversation_id, stream)?.last_known_counter();
+                placement.cutoff.extend((counter > 0).then_some(Dot { stream, counter }));
+            }
+            placement.cutoff.truncate(max_dot_count);
         }
         Ok(placement)
     }

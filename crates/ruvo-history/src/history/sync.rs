@@ -42,7 +42,8 @@ pub enum SyncFilter {
     Control,
     /// The operations of one account.
     Author(AccountId),
-    /// The operations of one account and of the requester's, and all membership operations, on which those depend.
+    /// The operations of one account and of the requester's, all membership operations, on which those depend, and the
+    /// current conversation state, which no member may have.
     FormerMember(AccountId),
 }
 
@@ -337,7 +338,7 @@ impl History<'_> {
                     for record in records {
                         let position = SyncCursor { dot: record.header.dot(), handle: record.handle };
                         if !record.header.is_pending()
-                            && request.selects(&record.header)
+                            && request.selects(&record)
                             && self.may_read(&record.header, account_id, &membership)
                         {
                             let has_content = record.has_content && !membership.is_withheld(&record.header, account_id);
@@ -424,9 +425,12 @@ impl History<'_> {
 
 impl SyncRequest<'_> {
     /// Whether the filter selects an operation of one of its streams.
-    fn selects(&self, Header { payload, .. }: &Header) -> bool {
+    fn selects(&self, Record { header, resolution, .. }: &Record) -> bool {
         let SyncFilter::FormerMember(author) = self.filter else { return true };
-        payload.is_membership_operation() || [author, self.account_id].contains(&payload.identity.author)
+        let payload = &header.payload;
+        payload.is_membership_operation()
+            || resolution.status == Status::Latest
+            || [author, self.account_id].contains(&payload.identity.author)
     }
 }
 

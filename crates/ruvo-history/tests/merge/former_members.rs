@@ -153,3 +153,20 @@ fn removal_that_is_voided_with_its_succession_fails_once() {
     assert_eq!(admin.receive(&demotion).voided, [(id, get_id(&removal[0]))]);
     assert_eq!(list_members(&mut admin, id), [0, 1, 2]);
 }
+
+#[test]
+fn former_member_supplies_the_current_state_of_a_third_account() {
+    let ([mut adder, mut writer], id) = create_group(2);
+    let (key, mut new_member) = ("title".to_owned(), TestDevice::new(2, 1));
+    let change = Change::SetState { scope: ruvo_history::StateScope::Conversation, key, value: "Title".into() };
+    adder.receive(&writer.publish(id, change, 10));
+    adder.publish(id, Change::RemoveMembers(derive_account_ids([1])), 20);
+    adder.publish(id, Change::AddMembers(derive_account_ids([2])), 30);
+    adder.publish(id, Change::RemoveMembers(derive_account_ids([0])), 40);
+
+    let (account_id, filter) = (new_member.account_id(), ruvo_history::SyncFilter::FormerMember(adder.account_id()));
+    let request = ruvo_history::SyncRequest { conversation_id: id, account_id, known: &Default::default(), filter };
+    new_member.receive(&adder.read_missing(&request));
+    let title = new_member.open_history().get_state(id, ruvo_history::StateScope::Conversation, "title").unwrap();
+    assert_eq!(title, Some("Title".into()));
+}

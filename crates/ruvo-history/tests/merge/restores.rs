@@ -263,3 +263,31 @@ fn restored_leaving_succeeds_although_its_first_succession_is_voided() {
     assert_eq!(list_members(&mut member, id), [1]);
     assert!(!get_summary(&mut member, id).has_gap);
 }
+
+#[test]
+fn reissued_leaving_spares_the_operations_that_were_reissued_before_it() {
+    let ([mut admin, mut author], id) = create_group(2);
+    let mut handles = create_messages(&mut author, id, ["farewell"]).to_vec();
+    let change = Change::RemoveMembers(derive_account_ids([1]));
+    handles.extend(author.create(Draft::Change { conversation_id: id, change }, 20).unwrap().handles);
+    handles.iter().for_each(|&handle| drop(author.seal(handle, 20)));
+    author.local_device.incarnation += 1;
+    handles.iter().for_each(|&handle| author.open_history().reissue_only_copy(handle).unwrap());
+
+    admin.receive(&Vec::from_iter(handles.iter().map(|&handle| author.seal(handle, 30).operation)));
+    for device in [&mut admin, &mut author] {
+        assert_texts(device, id, &["farewell"]);
+    }
+}
+
+#[test]
+fn restored_message_of_a_former_member_fails_without_its_first_copy() {
+    let ([mut admin, mut author], id) = create_group(2);
+    let [handle] = create_messages(&mut author, id, ["text"]);
+    let mut restored = restore_backup(&author, 1, &[handle]);
+    restored.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([2])), 20));
+    assert!(restored.open_history().needs_first_copy(handle).unwrap());
+    restored.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 30));
+    assert!(!restored.open_history().needs_first_copy(handle).unwrap());
+    assert_eq!(restored.open_history().update_pending_operations(id).unwrap().len(), 1);
+}

@@ -257,11 +257,9 @@ fn hold_ends_if_counted_changes_return_after_the_relay_has_lost_its_counts() {
         member.send_text(id, "after the restore").unwrap();
         run_sync_rounds(&[&recovered, &member, &other_member]);
         assert_eq!(member.sync_once().held_count > 0, has_lost_change);
-        if has_lost_change {
-            recovered.send_text(id, "from the admin").unwrap();
-            run_sync_rounds(&[&recovered, &member, &other_member]);
-            assert!(recovered.sync_once().held_count > 0);
-        }
+        recovered.send_text(id, "from the admin").unwrap();
+        run_sync_rounds(&[&recovered, &member, &other_member]);
+        assert_eq!(recovered.sync_once().held_count > 0, has_lost_change);
         assert_eq!(other_member.read_texts(id).is_empty(), has_lost_change);
     }
 }

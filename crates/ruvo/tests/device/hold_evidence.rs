@@ -186,13 +186,16 @@ fn leaving_ends_an_earlier_add_that_a_block_withheld() {
 
 #[test]
 fn linked_device_deletes_its_account_only_once_it_knows_the_groups() {
-    let cluster = TestCluster::start();
-    let [phone, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = create_group(&phone, &[&member], 0);
-    let tablet = phone.link_device(&cluster);
-    assert_eq!(tablet.delete_account(crate::outbox::SHORT_TIMEOUT).unwrap_err().code(), "timeout");
-    [&phone, &member].into_iter().for_each(|device| device.connect().unwrap());
-    tablet.delete_account(TIMEOUT).unwrap();
-    member.sync_once();
-    assert!(!is_member(&member, group_id, &phone));
+    for is_creator in [true, false] {
+        let cluster = TestCluster::start();
+        let [phone, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+        let group_id =
+            if is_creator { create_group(&phone, &[&member], 0) } else { create_group(&member, &[&phone], 0) };
+        let tablet = phone.link_device(&cluster);
+        assert_eq!(tablet.delete_account(crate::outbox::SHORT_TIMEOUT).unwrap_err().code(), "timeout");
+        [&phone, &member].into_iter().for_each(|device| device.connect().unwrap());
+        tablet.delete_account(TIMEOUT).unwrap();
+        member.sync_once();
+        assert!(!is_member(&member, group_id, &phone));
+    }
 }

@@ -37,6 +37,8 @@ mod requester;
 mod responder;
 mod review;
 mod send_counts;
+#[cfg(test)]
+mod tests;
 mod withheld_changes;
 
 use std::collections::BTreeSet;

@@ -25,7 +25,7 @@ impl Device {
         self.run_transaction(|Device { context, sync, .. }| {
             let account_ids = GapView::load(context)?.list_gap_accounts();
             let has_own_gap = account_ids.contains(&context.account_id());
-            if has_own_gap && is_waiting_for_own_devices(context) {
+            if !account_ids.is_empty() && is_waiting_for_own_devices(context) {
                 (context.progress.own_gap.asks_correspondents, sync.must_review) = (true, true);
                 return Ok(true);
             }
