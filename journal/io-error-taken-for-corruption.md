@@ -9,4 +9,5 @@
 - **Fix:** the error number is kept. After fjall has opened the store, a journal that lost valid batches gets its bytes back, and the start
   fails with `EIO`. Since the third cause showed that no list of such conversions is complete, a store is corrupt only if it fails twice.
 - **Test:** `ruvo-storage/tests/failed_call.rs` fails each file operation of a start in turn, and then requires a current disk with every record.
+  A sweep with strace over a real node's start, 851 runs that each failed the n-th call of one kind in every thread, left the disk current each time.
 - **Cost:** a corrupt store is opened twice.

@@ -1,6 +1,7 @@
 //! The state that the WAL and the store share: the manifest, the write counts and the corruption marker.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 
@@ -14,6 +15,8 @@ pub(crate) const CORRUPTION_MARKER_NAME: &str = "corrupt";
 /// Keeps the manifest and the sync counter of an open disk up to date.
 pub(crate) struct DiskState {
     pub data_directory: Arc<dyn Directory>,
+    /// Whether a store commit has failed. A release that was queued behind it would discard records that nothing replaces.
+    pub has_failed_commit: AtomicBool,
     runtime_directory: Arc<dyn Directory>,
     manifest: Mutex<Manifest>,
     counter: Mutex<CounterState>,
@@ -33,7 +36,13 @@ impl DiskState {
         counts: WriteCounts,
     ) -> Self {
         let counter = CounterState { value: SyncCounter { disk_id: manifest.disk_id, counts }, file: None };
-        Self { data_directory, runtime_directory, manifest: Mutex::new(manifest), counter: Mutex::new(counter) }
+        Self {
+            data_directory,
+            has_failed_commit: AtomicBool::new(false),
+            runtime_directory,
+            manifest: Mutex::new(manifest),
+            counter: Mutex::new(counter),
+        }
     }
 
     pub fn manifest(&self) -> Manifest {

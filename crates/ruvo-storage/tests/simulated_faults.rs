@@ -226,3 +226,15 @@ fn handles_of_a_crashed_process_cannot_write() {
     assert!(storage.store.commit(WriteBatch::new()).is_err());
     assert_eq!(verify_records(&open_expecting(&disk, DiskCondition::Current)).unwrap(), 3);
 }
+
+#[test]
+fn release_after_a_failed_commit_discards_nothing() {
+    let (disk, storage) = create_used_disk(1, 0);
+    let positions = Vec::from_iter((0..100).map(|index| storage.wal.append(&[generate_record(index)]).unwrap()));
+    disk.fail_sync_after(0);
+    let mut batch = WriteBatch::new();
+    batch.put("key", vec![1; 100_000]);
+    assert!(storage.store.commit(batch).is_err());
+    assert!(storage.wal.release_before(storage.wal.end_position()).is_err());
+    assert!(storage.wal.read(positions[0], 0, 1).unwrap().is_some());
+}

@@ -6,6 +6,7 @@ mod segments;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -186,6 +187,9 @@ impl Wal {
     ///
     /// Returns false if a full disk prevented the release, which the caller must then repeat.
     pub fn release_before(&self, position: WalPosition) -> Result<bool> {
+        if self.state.has_failed_commit.load(Ordering::Relaxed) {
+            return Err(StorageError::Poisoned { component: "store" });
+        }
         let _release_guard = self.release_lock.lock();
         let (first_segment, wal_record_count) = {
             let segments = self.segments.lock();

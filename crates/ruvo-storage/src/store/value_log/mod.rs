@@ -141,8 +141,11 @@ impl Store for ValueLogStore {
     fn commit(&self, mut batch: WriteBatch) -> Result<()> {
         // In key order, the values that one scan reads are adjacent in the file.
         batch.sort();
-        let min_value_bytes = self.log.select_min_value_bytes(&batch)?;
-        self.log.use_writer(|writer| self.log.write_batch(writer, batch, min_value_bytes))?;
+        let result = self.log.use_writer(|writer| {
+            let min_value_bytes = self.log.select_min_value_bytes(&batch)?;
+            self.log.write_batch(writer, batch, min_value_bytes)
+        });
+        result.inspect_err(|_| self.log.state.has_failed_commit.store(true, Ordering::Relaxed))?;
 
         let commit_count = self.log.commit_count.fetch_add(1, Ordering::Relaxed) + 1;
         match &self.collection {
