@@ -24,3 +24,6 @@ lost its connection and returned later uploads the same bytes. A session now end
 
 **Cost.** Up to 64 Olm sessions per absent peer instead of 8, and a silent sender's last Megolm ratchets stay. They open no stored message.
 The fix is on the receiving side: a laptop with an earlier version still evicts.
+
+**Checked** on a real cluster with three devices: the laptop edited a message that the offline phone deleted, and the tablet returned
+after 14 days and edited another before it synced. All three and the peer showed the same history, without a gap.

@@ -122,6 +122,36 @@ fn only_a_member_supplies_the_group_operations_of_an_abandoned_list() {
     assert_eq!(fixture.scripted.list_texts(id), ["text"]);
 }
 
+/// Revokes the author, and lets the member supply `change` with the revoked key's signature.
+fn supply_forged_change(fixture: &mut Fixture, change: Change) {
+    fixture.revoke_author();
+    let operations = fixture.author.history.publish(fixture.group_id, change, 2);
+    let operations: Vec<_> = operations.iter().map(|it| sign_operation(it, &fixture.author.keys)).collect();
+    fixture.supply_operations(get_address(&fixture.member), &operations);
+}
+
+/// A known bug: see `journal/revoked-key-with-a-member.md`.
+#[test]
+#[should_panic(expected = "the forged edit took effect")]
+fn member_cannot_supply_an_edit_that_a_revoked_key_signs_later() {
+    let mut fixture = Fixture::new();
+    let message = fixture.sign_text(fixture.group_id, "1111");
+    fixture.scripted.deliver_envelopes(vec![fixture.author.encrypt(&message)]);
+    let message_id = message.header.payload.identity.id;
+    supply_forged_change(&mut fixture, Change::Edit { message_id, content: Content::from_text("9999") });
+    assert_eq!(fixture.scripted.list_texts(fixture.group_id), ["1111"], "the forged edit took effect");
+}
+
+/// A known bug: see `journal/revoked-key-with-a-member.md`.
+#[test]
+#[should_panic(expected = "the forged add took effect")]
+fn member_cannot_supply_an_add_that_a_revoked_key_signs_later() {
+    let mut fixture = Fixture::new();
+    let add = Change::AddMembers(vec![fixture.stranger.history.account_id()]);
+    supply_forged_change(&mut fixture, add);
+    assert_eq!(fixture.scripted.device.list_members(fixture.group_id).unwrap().len(), 3, "the forged add took effect");
+}
+
 #[test]
 fn control_operation_of_a_group_needs_a_valid_signature_from_its_author_too() {
     let mut fixture = Fixture::new();
