@@ -16,12 +16,11 @@ use serde::{Deserialize, Serialize};
 use crate::offline_split::{ParentState, StateSplit};
 use crate::record::{self, Checkpoint, ReplicaRecord};
 use crate::state::{StatePage, StateRegion};
-use crate::{Configuration, LogPosition, MAX_PEER_MESSAGE_BYTES};
+use crate::{Configuration, LogPosition};
 
 /// Includes the format version.
 const MAGIC: &[u8; 8] = b"RUVOBK02";
 const PAGE_BYTES: u64 = 1 << 20;
-const MAX_FRAME_BYTES: usize = MAX_PEER_MESSAGE_BYTES;
 
 /// One shard in a backup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -227,7 +226,8 @@ fn read_pages(
 }
 
 fn write_frame(payload: &[u8], output: &mut dyn Write) -> io::Result<()> {
-    let length = (payload.len() as u32).to_le_bytes();
+    let length =
+        u32::try_from(payload.len()).map_err(|_| io::Error::other("a value of the store exceeds 4 GiB"))?.to_le_bytes();
     output.write_all(&length)?;
     output.write_all(&compute_checksum(&length, payload))?;
     output.write_all(payload)
@@ -237,9 +237,6 @@ fn read_frame(input: &mut dyn Read) -> Result<Bytes, BackupError> {
     let header = read_exactly(input, 8)?;
     let (length_bytes, checksum) = header.split_first_chunk().expect("the header has 8 bytes");
     let length = u32::from_le_bytes(*length_bytes) as usize;
-    if length > MAX_FRAME_BYTES {
-        return Err(BackupError::Invalid { reason: "a frame is too long" });
-    }
     let payload = read_exactly(input, length)?;
     if compute_checksum(length_bytes, &payload) != checksum {
         return Err(BackupError::Invalid { reason: "a frame fails its checksum" });
@@ -259,13 +256,13 @@ fn read_page(input: &mut dyn Read) -> Result<Option<ShardPage>, BackupError> {
     frame.map(Some).ok_or(BackupError::Invalid { reason: "a frame does not decode" })
 }
 
+/// A page has at least one whole value, of any size. The buffer grows with the input, since `length` may be damaged.
 fn read_exactly(input: &mut dyn Read, length: usize) -> Result<Vec<u8>, BackupError> {
-    let mut buffer = vec![0; length];
-    match input.read_exact(&mut buffer) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-            Err(BackupError::Invalid { reason: "it is truncated" })
-        }
-        result => Ok(result.map(|()| buffer)?),
+    let mut buffer = Vec::with_capacity(length.min(PAGE_BYTES as usize));
+    match input.take(length as u64).read_to_end(&mut buffer) {
+        Ok(read_length) if read_length == length => Ok(buffer),
+        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error.into()),
+        _ => Err(BackupError::Invalid { reason: "it is truncated" }),
     }
 }
 

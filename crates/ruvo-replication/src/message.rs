@@ -285,6 +285,9 @@ pub(crate) struct SnapshotRequest {
     pub snapshot_id: u64,
     #[prost(bytes = "bytes", tag = "2")]
     pub start_key: Bytes,
+    /// How much of the first value the receiver has. A build that takes only whole values neither sets nor returns it.
+    #[prost(uint64, optional, tag = "3")]
+    pub value_offset: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -297,6 +300,9 @@ pub(crate) struct SnapshotChunk {
     pub page: StatePage,
     #[prost(message, required, tag = "4")]
     pub configuration: Configuration,
+    /// The page has one pair, whose value continues in the next chunk.
+    #[prost(bool, tag = "5")]
+    pub is_value_incomplete: bool,
 }
 
 impl Body {

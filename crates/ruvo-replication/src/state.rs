@@ -282,7 +282,7 @@ impl StateWriter {
     /// The maximum length of a key.
     pub const MAX_KEY_BYTES: usize = ruvo_storage::MAX_KEY_BYTES - PREFIX_LENGTH;
 
-    /// Sets `key` to `value`. A snapshot chunk holds whole values, so keep them below [`crate::MAX_ENTRY_BYTES`].
+    /// Sets `key` to `value`. A snapshot or a backup holds a whole value in memory.
     pub fn put(&mut self, key: &[u8], value: impl Into<Bytes>) {
         self.write(key, Some(Value::Encoded(value.into())));
     }

@@ -173,9 +173,9 @@ impl Account {
 
 impl SendState {
     /// Builds a `SendAck` with the pending sends above `omitted_sequence`, and with the results of the complete sends
-    /// that `includes_result` selects by sequence.
-    pub fn build_ack(&self, omitted_sequence: u64, includes_result: impl Fn(u64) -> bool) -> SendAck {
-        let is_reported = |it: &&SendResult| includes_result(it.send_sequence) && !self.is_pending(it.send_sequence);
+    /// that `includes_result` selects. It is called in ascending order of sequence.
+    pub fn build_ack(&self, omitted_sequence: u64, mut includes_result: impl FnMut(&SendResult) -> bool) -> SendAck {
+        let is_reported = |it: &&SendResult| !self.is_pending(it.send_sequence) && includes_result(it);
         let omitted_count = self.pending_sequences.partition_point(|&sequence| sequence <= omitted_sequence);
         let mut pending_sequences = self.pending_sequences[omitted_count..].to_vec();
         pending_sequences.dedup();

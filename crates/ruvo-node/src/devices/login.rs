@@ -243,6 +243,7 @@ impl DevicesView<'_> {
             ..Welcome::default()
         };
 
+        let mut accepted_sequence = 0;
         let mut fence = Fence { login_id: self.state.requests.allocate_id(), replaced_login_id: 0 };
         if device.device_index.0 == 0 {
             let missing_key = || Error::new(ErrorCode::Unauthenticated, "the account has no recovery key");
@@ -276,7 +277,7 @@ impl DevicesView<'_> {
             }
             welcome.replaced_incarnations = pending.replaced_incarnations.clone();
             welcome.mailbox_sequence = listed_device.mailbox.last_sequence();
-            welcome.send_state = (!is_peek_only).then(|| listed_device.sends.build_ack(0, |_| true));
+            accepted_sequence = if is_peek_only { 0 } else { sends.accepted_sequence };
             let keys = shard.read_login_keys(device, incarnation)?;
             pending.verify(&keys.signing_key).and(active_result)?;
             if let Some(standby) = pending.login.standby {
@@ -309,15 +310,15 @@ impl DevicesView<'_> {
             is_peek_only,
             device_list_version: welcome.device_list_version,
             fence,
-            sends: SendTracker::new(
-                welcome.send_state.as_ref().map_or(0, |state| state.accepted_sequence),
-                uses_partial_acks,
-            ),
+            sends: SendTracker::new(accepted_sequence, uses_partial_acks),
             delivery: Delivery::new(position),
         });
         let replicas = self.order_replicas(self.shards.get_replica(shard_id).get_route_key());
         welcome.replica_addresses = self.list_device_addresses(&replicas);
         let is_primary = device.device_index.0 != 0 && !is_peek_only;
+        if is_primary {
+            welcome.send_state = self.build_send_ack(connection_id)?;
+        }
         welcome.standby_offer =
             is_primary.then(|| self.build_standby_offer(shard_id, &replicas, opens_standby, is_takeover));
         self.state.connections.queue_message(connection_id, server_message::Kind::Welcome(welcome));

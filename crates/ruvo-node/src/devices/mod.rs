@@ -25,7 +25,7 @@ mod traces;
 mod unresponsive_shards;
 mod withdrawal;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use rand::RngExt;
@@ -68,6 +68,8 @@ pub struct Devices {
     held_logins: HeldLogins,
     /// Connections that have had unaccepted sends since the last tick.
     sending_connections: Vec<ConnectionId>,
+    /// Connections whose last `SendAck` could not hold all results.
+    deferred_result_ids: BTreeSet<ConnectionId>,
     requests: Requests,
     catch_up: CatchUpQueue,
     next_idle_sweep_at: Instant,
@@ -102,6 +104,7 @@ impl Devices {
             checked_logins: VecDeque::new(),
             held_logins: HeldLogins::new(),
             sending_connections: Vec::new(),
+            deferred_result_ids: BTreeSet::new(),
             requests: Requests::new(context.rng.random()),
             catch_up: CatchUpQueue::new(now),
             next_idle_sweep_at: now + IDLE_SWEEP_INTERVAL,

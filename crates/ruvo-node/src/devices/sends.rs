@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use prost::Message;
 use ruvo_protocol::limits::{EXTENDED_SEND_WINDOW, SEND_WINDOW};
-use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, SendAck, server_message};
+use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, SendAck, SendResult, server_message};
 use ruvo_protocol::{DeviceAddress, ShardId};
 use ruvo_shard::format::{SendState, command};
 use ruvo_shard::{Outbox, Recipients, prepare_send};
@@ -26,6 +26,8 @@ const MAX_UNACCEPTED_BYTES: usize = 16 << 20;
 const MAX_DESTINATION_BYTES: u64 = 8 << 20;
 /// This many accepted sends cause a `SendAck` although none has completed, which frees the device's window.
 const MAX_UNREPORTED_SEND_COUNT: u64 = SEND_WINDOW / 2;
+/// The results of a `SendAck` end with the one that reaches this size. Those of a drained backlog can exceed any frame.
+const RESULT_PAGE_BYTES: usize = 256 << 10;
 
 /// One connection's sends.
 pub struct SendTracker {
@@ -41,11 +43,14 @@ pub struct SendTracker {
     uses_partial_acks: bool,
     /// The `accepted_sequence` of the last `SendAck`.
     reported_sequence: u64,
-    /// The sends through `reported_sequence` that have completed since then.
+    /// The sends through `reported_sequence` that are complete, and were last reported as pending.
     completed_sequences: Vec<u64>,
+    /// Whether results wait for the next tick, because a `SendAck` was full.
+    has_deferred_results: bool,
 }
 
 impl SendTracker {
+    /// Its first `SendAck` reports all of the incarnation's unconfirmed sends.
     pub fn new(accepted_sequence: u64, uses_partial_acks: bool) -> Self {
         Self {
             accepted_sequence,
@@ -54,8 +59,9 @@ impl SendTracker {
             awaits_retransmission: false,
             needs_ack: false,
             uses_partial_acks,
-            reported_sequence: accepted_sequence,
+            reported_sequence: 0,
             completed_sequences: Vec::new(),
+            has_deferred_results: false,
         }
     }
 
@@ -77,18 +83,37 @@ impl SendTracker {
         self.completed_sequences.extend(completed_sequence.filter(|&sequence| sequence <= self.reported_sequence));
     }
 
-    /// Builds the next `SendAck`, with the results of the sends that it is the first to show as complete.
+    /// Builds the next `SendAck`, with the results of the sends that it is the first to show as complete. It shows
+    /// a send whose result does not fit as pending.
     fn build_ack(&mut self, sends: &SendState) -> SendAck {
         let reported_sequence = std::mem::replace(&mut self.reported_sequence, sends.accepted_sequence);
         let mut completed_sequences = std::mem::take(&mut self.completed_sequences);
         completed_sequences.sort_unstable();
         let is_new = |sequence| sequence > reported_sequence || completed_sequences.binary_search(&sequence).is_ok();
-        if self.uses_partial_acks && sends.pending_sequences.first().is_some_and(|&first| first <= reported_sequence) {
-            let ack = sends.build_ack(reported_sequence, is_new);
-            SendAck { completed_sequences, ..ack }
-        } else {
-            sends.build_ack(0, is_new)
+        let is_partial = self.uses_partial_acks
+            && (self.has_deferred_results
+                || sends.pending_sequences.first().is_some_and(|&first| first <= reported_sequence));
+        let mut free_bytes = if self.has_deferred_results { 0 } else { RESULT_PAGE_BYTES };
+        let deferred_sequences = &mut self.completed_sequences;
+        let includes_result = |result: &SendResult| {
+            if !is_new(result.send_sequence) {
+                false
+            } else if free_bytes == 0 {
+                deferred_sequences.push(result.send_sequence);
+                false
+            } else {
+                free_bytes = free_bytes.saturating_sub(result.encoded_len());
+                true
+            }
+        };
+        let mut ack = sends.build_ack(if is_partial { reported_sequence } else { 0 }, includes_result);
+        if !deferred_sequences.is_empty() {
+            self.has_deferred_results = true;
+            ack.pending_sequences.extend(deferred_sequences.iter().filter(|&&it| it > ack.omitted_sequence));
+            ack.pending_sequences.sort();
+            completed_sequences.retain(|sequence| deferred_sequences.binary_search(sequence).is_err());
         }
+        if is_partial { SendAck { completed_sequences, ..ack } } else { ack }
     }
 
     fn next_sequence(&self) -> u64 {
@@ -227,10 +252,30 @@ impl DevicesView<'_> {
         if !std::mem::take(&mut session.sends.needs_ack) {
             return Ok(());
         }
+        if let Some(ack) = self.build_send_ack(connection_id)? {
+            self.context.output.write_device_message(connection_id, server_message::Kind::SendAck(ack));
+        }
+        Ok(())
+    }
+
+    /// Builds the next `SendAck` of a session that is not requests-only. The caller must send it.
+    pub(super) fn build_send_ack(&mut self, connection_id: ConnectionId) -> Result<Option<SendAck>, StorageError> {
+        let Some(session) = self.state.connections.get_session(connection_id) else { return Ok(None) };
         let device = session.load_device(self.shards)?;
         let ack = session.sends.build_ack(&device.sends);
-        self.context.output.write_device_message(connection_id, server_message::Kind::SendAck(ack));
-        Ok(())
+        self.state.deferred_result_ids.extend(session.sends.has_deferred_results.then_some(connection_id));
+        Ok(Some(ack))
+    }
+
+    /// Schedules the next page of each connection's deferred results. Call it at every tick: a page in each round would
+    /// exceed the socket's output limit before the socket is reported as blocked.
+    pub fn schedule_deferred_results(&mut self) {
+        for connection_id in std::mem::take(&mut self.state.deferred_result_ids) {
+            let Some(session) = self.state.connections.get_session(connection_id) else { continue };
+            session.sends.has_deferred_results = false;
+            session.sends.schedule_ack(None);
+            self.state.connections.schedule_write(connection_id);
+        }
     }
 
     /// Asks the device for its unaccepted sends again, if it has any. The shard drops those that were not lost.
@@ -310,4 +355,39 @@ fn admit_send(
 
 fn build_overload_error(reason: &str) -> Error {
     Error::new(ErrorCode::Overloaded, reason).with_retry_delay(MIN_RETRY_DELAY)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use ruvo_protocol::wire::RecipientResult;
+
+    use super::*;
+
+    #[test]
+    fn each_send_completes_once_with_its_result_while_results_are_deferred() {
+        let recipients = vec![RecipientResult { account_id: vec![1; 16].into(), ..RecipientResult::default() }; 5_000];
+        let build_result = |send_sequence| SendResult { send_sequence, refusal: None, recipients: recipients.clone() };
+        for uses_partial_acks in [false, true] {
+            let (results, pending_sequences) = ((1..=40).map(build_result).collect(), (1..=40).step_by(4).collect());
+            let mut sends = SendState { accepted_sequence: 40, results, pending_sequences, ..SendState::default() };
+            let mut tracker = SendTracker::new(40, uses_partial_acks);
+            let mut incomplete_sequences = BTreeSet::from_iter(1..=40);
+            for round in 0..40 {
+                let ack = tracker.build_ack(&sends);
+                assert!(ack.encoded_len() < 2 * RESULT_PAGE_BYTES && ack.pending_sequences.is_sorted());
+                let is_complete = |sequence: &u64| match *sequence <= ack.omitted_sequence {
+                    true => ack.completed_sequences.contains(sequence),
+                    false => !ack.pending_sequences.contains(sequence),
+                };
+                let completed_sequences: Vec<_> = incomplete_sequences.extract_if(.., is_complete).collect();
+                assert!(ack.results.iter().map(|result| result.send_sequence).eq(completed_sequences));
+                tracker.schedule_ack(sends.pending_sequences.pop());
+                // Every second round has a tick.
+                tracker.has_deferred_results &= round % 2 == 0;
+            }
+            assert_eq!(incomplete_sequences, BTreeSet::new());
+        }
+    }
 }

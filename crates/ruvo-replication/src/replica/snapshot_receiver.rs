@@ -31,8 +31,16 @@ struct IncomingSnapshot {
     offer: SnapshotOffer,
     state_id: StateId,
     next_key: Bytes,
+    /// The parts so far of the first value from `next_key` on, if that exceeds a peer message.
+    partial_value: Vec<u8>,
     phase: Phase,
     ticks_since_offer: u32,
+}
+
+impl IncomingSnapshot {
+    fn new(term: u64, offer: SnapshotOffer, state_id: StateId, phase: Phase) -> Self {
+        Self { term, offer, state_id, next_key: Bytes::new(), partial_value: Vec::new(), phase, ticks_since_offer: 0 }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,8 +98,7 @@ impl Replica {
         context.budgets.incoming_snapshot_count += 1;
         let receiver = &mut self.snapshot_receiver;
         receiver.latest_offer = (term, offer.snapshot_id);
-        let (state_id, next_key, phase) = (context.allocate_state_id(), Bytes::new(), Phase::Throttled);
-        receiver.transfer = Some(IncomingSnapshot { term, offer, state_id, next_key, phase, ticks_since_offer: 0 });
+        receiver.transfer = Some(IncomingSnapshot::new(term, offer, context.allocate_state_id(), Phase::Throttled));
         self.request_chunk(context);
     }
 
@@ -111,7 +118,7 @@ impl Replica {
     }
 
     pub(super) fn handle_snapshot_chunk(&mut self, chunk: SnapshotChunk, context: &mut Context) {
-        let SnapshotChunk { request, checkpoint, page, configuration } = chunk;
+        let SnapshotChunk { request, checkpoint, mut page, configuration, is_value_incomplete } = chunk;
         if !self.apply_splits_before(&configuration) {
             return;
         }
@@ -120,6 +127,7 @@ impl Replica {
         let Some(transfer) = self.snapshot_receiver.transfer.as_mut().filter(|transfer| {
             (transfer.term, transfer.offer.snapshot_id, &transfer.next_key)
                 == (self.raft.term(), request.snapshot_id, &request.start_key)
+                && request.value_offset.unwrap_or(0) == transfer.partial_value.len() as u64
                 && matches!(transfer.phase, Phase::Requested { .. })
         }) else {
             return;
@@ -131,11 +139,19 @@ impl Replica {
             return self.report_committed_position(context);
         }
 
+        context.budgets.snapshot_bytes -=
+            page.pairs.iter().map(|pair| (pair.key.len() + pair.value.len()) as i64).sum::<i64>();
+        if let Some(pair) = page.pairs.first_mut().filter(|_| is_value_incomplete || !transfer.partial_value.is_empty())
+        {
+            transfer.partial_value.extend_from_slice(&pair.value);
+            if is_value_incomplete {
+                return self.request_chunk(context);
+            }
+            pair.value = std::mem::take(&mut transfer.partial_value).into();
+        }
         let (state_id, is_last) = (transfer.state_id, page.next_key.is_none());
         transfer.phase = if is_last { Phase::Installing } else { Phase::Writing };
         transfer.next_key = page.next_key.map(|key| Bytes::copy_from_slice(&key)).unwrap_or_default();
-        context.budgets.snapshot_bytes -=
-            page.pairs.iter().map(|pair| (pair.key.len() + pair.value.len()) as i64).sum::<i64>();
         if is_last {
             let children = self.claim_skipped_children(&configuration, context);
             let record = self.build_full_record(Checkpoint { state_id, ..checkpoint }, configuration);
@@ -153,9 +169,8 @@ impl Replica {
         self.cancel_incoming_snapshot(context);
         context.budgets.incoming_snapshot_count += 1;
         let (term, state_id) = (self.raft.term(), context.allocate_state_id());
-        let (offer, next_key, phase) = (SnapshotOffer::default(), Bytes::new(), Phase::Installing);
         self.snapshot_receiver.transfer =
-            Some(IncomingSnapshot { term, offer, state_id, next_key, phase, ticks_since_offer: 0 });
+            Some(IncomingSnapshot::new(term, SnapshotOffer::default(), state_id, Phase::Installing));
         let configuration = Configuration::clone(self.newest_committed_configuration());
         let record = self.build_full_record(Checkpoint { state_id, position, ..Checkpoint::default() }, configuration);
         self.install_state(record, Vec::new(), Vec::new(), context);
@@ -206,8 +221,11 @@ impl Replica {
         transfer.phase = Phase::Throttled;
         if let Some(leader) = leader.filter(|_| transfer.term == self.raft.term()) {
             transfer.phase = Phase::Requested { elapsed_ticks: 0 };
-            let request =
-                SnapshotRequest { snapshot_id: transfer.offer.snapshot_id, start_key: transfer.next_key.clone() };
+            let request = SnapshotRequest {
+                snapshot_id: transfer.offer.snapshot_id,
+                start_key: transfer.next_key.clone(),
+                value_offset: Some(transfer.partial_value.len() as u64),
+            };
             self.send_now(leader, Body::SnapshotRequest(request), context);
         }
     }

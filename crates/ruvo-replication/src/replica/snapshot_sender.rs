@@ -6,15 +6,17 @@ use ruvo_protocol::NodeId;
 use ruvo_storage::{JobQueue, StorageError, StoreView};
 
 use super::Replica;
-use crate::LogPosition;
 use crate::context::Context;
 use crate::event::ReplicaCompletion;
 use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
 use crate::position::extract_generation;
 use crate::record::ReplicaRecord;
+use crate::{LogPosition, MAX_ENTRY_BYTES};
 
 /// A store snapshot retains replaced files, so it is dropped after this long without a request.
 pub(super) const IDLE_TIMEOUT_TICKS: u32 = 100;
+/// A value above [`MAX_ENTRY_BYTES`] exceeds a peer message, and is sent in parts of this size.
+const VALUE_PART_BYTES: usize = 1 << 20;
 
 pub(super) struct OutgoingSnapshot {
     offer: SnapshotOffer,
@@ -26,6 +28,21 @@ pub(super) struct OutgoingSnapshot {
     index: Option<u64>,
     idle_ticks: u32,
     is_read_running: bool,
+    /// The last chunk, if its value is sent in parts. Each part would otherwise read the whole value.
+    oversized_chunk: Option<SnapshotChunk>,
+}
+
+impl OutgoingSnapshot {
+    /// Returns `chunk`, or the requested part of its only value if that exceeds a peer message.
+    fn select_value_part(&mut self, mut chunk: SnapshotChunk) -> SnapshotChunk {
+        let is_oversized = matches!(&chunk.page.pairs[..], [pair] if pair.value.len() > MAX_ENTRY_BYTES);
+        let Some(value_offset) = chunk.request.value_offset.filter(|_| is_oversized) else { return chunk };
+        self.oversized_chunk = Some(chunk.clone());
+        let value = &mut chunk.page.pairs[0].value;
+        let remainder = value.slice(value.len().min(value_offset as usize)..);
+        *value = remainder.slice(..remainder.len().min(VALUE_PART_BYTES));
+        SnapshotChunk { is_value_incomplete: remainder.len() > VALUE_PART_BYTES, ..chunk }
+    }
 }
 
 impl Replica {
@@ -89,13 +106,16 @@ impl Replica {
         if std::mem::replace(&mut snapshot.is_read_running, true) {
             return;
         }
+        if let Some(chunk) = snapshot.oversized_chunk.take().filter(|it| it.request.start_key == request.start_key) {
+            return self.handle_read_chunk(node, term, SnapshotChunk { request, ..chunk }, context);
+        }
         let view = Arc::clone(snapshot.view.get_or_insert_with(|| context.storage.store.snapshot()));
         self.run_job(JobQueue::StoreRead, context, move |_| {
             let record = ReplicaRecord::read(&*view, shard)?;
             let record = record.ok_or_else(|| StorageError::corrupt(format!("shard {shard} has no replica record")))?;
             let page = record.region().read_page(&*view, &request.start_key, max_bytes)?;
             let ReplicaRecord { checkpoint, configuration, .. } = record;
-            let chunk = SnapshotChunk { request, checkpoint, page, configuration };
+            let chunk = SnapshotChunk { request, checkpoint, page, configuration, is_value_incomplete: false };
             Ok(ReplicaCompletion::ChunkRead { node, term, chunk })
         });
     }
@@ -111,6 +131,7 @@ impl Replica {
             self.find_follower(node).into_iter().for_each(|follower| follower.snapshot_restart_count += 1);
             self.offer_new_snapshot(node, lost_position, context);
         } else {
+            let chunk = snapshot.select_value_part(chunk);
             self.send_now(node, Body::SnapshotChunk(Box::new(chunk)), context);
         }
     }
@@ -127,6 +148,7 @@ impl Replica {
             index: None,
             idle_ticks: 0,
             is_read_running: false,
+            oversized_chunk: None,
         };
         leadership
             .followers

@@ -10,6 +10,7 @@ mod checker;
 mod cluster;
 mod controller;
 mod invalid_input;
+mod large_values;
 mod moves;
 mod process;
 mod random_faults;

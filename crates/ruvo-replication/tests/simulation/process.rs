@@ -20,6 +20,8 @@ pub struct Process {
     pub pending_reads: BTreeMap<u64, (ShardId, ValueCounts)>,
     /// When each ordered queue has finished its jobs.
     pub queue_end_ms: BTreeMap<JobQueue, u64>,
+    /// A checkpoint with new entries also stores it under two keys, which follow those of the entries.
+    pub large_value: Option<Bytes>,
     commit_indexes: BTreeMap<ShardId, u64>,
 }
 
@@ -57,6 +59,7 @@ impl Process {
             shards: BTreeMap::new(),
             pending_reads: BTreeMap::new(),
             queue_end_ms: BTreeMap::new(),
+            large_value: None,
             commit_indexes: BTreeMap::new(),
         }
     }
@@ -159,7 +162,13 @@ impl Process {
             CheckpointPhase::Begun(position, count) => {
                 let new_values = state.history.values[state.stored_count..count].to_vec();
                 (state.checkpoint, state.stored_count) = (CheckpointPhase::Writing, count);
+                let large_value = self.large_value.clone().zip(new_values.first().copied().map(extract_hash));
                 let build = Box::new(move |_: &_, writer: &mut ruvo_replication::StateWriter| {
+                    if let Some((value, hash)) = large_value {
+                        for suffix in 0..2 {
+                            writer.put(&[&[u8::MAX][..], &hash.to_be_bytes(), &[suffix]].concat(), value.clone());
+                        }
+                    }
                     for value in new_values {
                         let table = [0, 1, u8::MAX - 1][value as usize % 3];
                         let number = (value as u32).to_be_bytes();

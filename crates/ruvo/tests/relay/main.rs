@@ -9,5 +9,6 @@ mod listeners;
 mod process;
 mod raw_device;
 mod requests;
+mod send_results;
 mod stalled_connections;
 mod standbys;
