@@ -56,7 +56,7 @@ impl Shard {
         };
         let previous_branch_id =
             if previous_position > progress { self.history.find_outbox_branch(previous_position).0 } else { 0 };
-        let destination_position = self.destination_positions.get(&first_hash).copied();
+        let destination_position = self.list_destination_positions(first_hash).next();
         Some(ForwardBatch { header: Some(header), progress, items, previous_branch_id, destination_position })
     }
 
@@ -144,12 +144,12 @@ impl Shard {
             }
             return Ok(());
         }
-        if let Some(position) = ack.destination_position {
-            self.destination_positions.insert(destination_range.first, position);
-        }
         // Without the answer to an earlier batch, that batch's results would be missing.
         if self.outbox.has_pending_through(destination_range, header.previous_position) {
             return Ok(());
+        }
+        if let Some(answer) = ack.destination_position {
+            self.record_destination_position(&header, destination_range, answer);
         }
         for result in ack.results.iter().filter(|result| result.position <= header.last_position) {
             self.record_results(result, destination_range)?;

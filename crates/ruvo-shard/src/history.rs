@@ -4,8 +4,6 @@
 //! positions. But its next leader draws a new branch ID, so whoever saw a lost entry can prove it, and nobody else is
 //! affected. `journal/rollback-detection.md` has the alternatives.
 
-use std::collections::BTreeMap;
-
 use ruvo_protocol::wire::HistoryPosition;
 
 use crate::format::{Branch, DestinationPosition, HistoryRecord};
@@ -72,11 +70,6 @@ impl Shard {
             None if !branches.is_empty() => PositionStatus::Unknown,
             _ => PositionStatus::Lost,
         }
-    }
-
-    /// The position at which each destination last answered a batch, by its first hash.
-    pub fn destination_positions(&self) -> &BTreeMap<u64, DestinationPosition> {
-        &self.destination_positions
     }
 
     /// Whether this shard answered a batch at `answer` in its present epoch, and has lost that entry.

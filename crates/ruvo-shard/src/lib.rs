@@ -16,6 +16,7 @@ mod chunk;
 mod chunk_sweep;
 mod chunk_view;
 mod destination_parts;
+mod destination_positions;
 mod envelope_log;
 mod forwards;
 mod history;

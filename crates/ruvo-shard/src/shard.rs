@@ -19,7 +19,7 @@ use crate::checkpoint::CheckpointProgress;
 use crate::destination_parts::DestinationParts;
 use crate::envelope_log::EnvelopeLog;
 use crate::format::command::Kind;
-use crate::format::{DestinationPosition, ForwardAck, HistoryRecord, LogEntry, Origin, RetentionRecord, ShardRecord};
+use crate::format::{AnsweredRange, ForwardAck, HistoryRecord, LogEntry, Origin, RetentionRecord, ShardRecord};
 use crate::keys::{Table, decode_value};
 use crate::mailbox::Mailbox;
 use crate::outbox::Outbox;
@@ -45,7 +45,7 @@ pub struct Shard {
     /// Whether it has emitted [`ShardEvent::Diverged`].
     pub(crate) has_diverged: bool,
     /// Where each destination last applied a batch, by the first hash of its range.
-    pub(crate) destination_positions: BTreeMap<u64, DestinationPosition>,
+    pub(crate) destination_positions: BTreeMap<u64, AnsweredRange>,
     pub(crate) accounts: AccountCache,
     pub(crate) envelope_log: EnvelopeLog,
     pub(crate) records: RecordOverlay,

@@ -2,7 +2,6 @@
 //!
 //! A destination that was rolled back would otherwise hide the loss of acknowledged sends until its next batch.
 
-use std::ops::Bound;
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::{NodeId, ShardId};
@@ -15,14 +14,14 @@ use crate::peer_wire::{PositionCheck, peer_message};
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct PositionChecks {
-    /// Excludes the first hash of the last destination.
-    start: Bound<u64>,
+    /// The first hash of the last destination.
+    checked_hash: Option<u64>,
     next_check_at: Instant,
 }
 
 impl PositionChecks {
     pub fn new(now: Instant) -> Self {
-        Self { start: Bound::Unbounded, next_check_at: now + CHECK_INTERVAL }
+        Self { checked_hash: None, next_check_at: now + CHECK_INTERVAL }
     }
 }
 
@@ -34,12 +33,16 @@ impl ShardsView<'_> {
         }
         checks.next_check_at = self.context.now.instant + CHECK_INTERVAL;
         let sources = self.state.replicas.values().filter(|replica| replica.is_forwarding());
-        let sources = sources.map(|replica| replica.shard.destination_positions());
-        let find_hash =
-            |start| sources.clone().flat_map(|it| it.range((start, Bound::Unbounded)).next()).map(|it| *it.0).min();
-        let Some(first_hash) = find_hash(checks.start).or_else(|| find_hash(Bound::Unbounded)) else { return };
-        checks.start = Bound::Excluded(first_hash);
-        let positions = sources.flat_map(|positions| positions.get(&first_hash)).copied().collect();
+        let find_hash = |start_hash, split_hash| {
+            sources.clone().filter_map(|source| source.shard.find_next_destination(start_hash, split_hash)).min()
+        };
+        // The destination may have split since its answer, so the next shard of the map may have that answer too.
+        let next_hash = checks.checked_hash.and_then(|hash| {
+            find_hash(hash.checked_add(1)?, self.context.cluster_map.find_range(hash).last.checked_add(1))
+        });
+        let Some(first_hash) = next_hash.or_else(|| find_hash(0, None)) else { return };
+        checks.checked_hash = Some(first_hash);
+        let positions = sources.flat_map(|source| source.shard.list_destination_positions(first_hash)).collect();
         let key = self.state.find_route_key(first_hash, &self.context.cluster_map);
         self.send_to_leader(key, peer_message::Kind::PositionCheck(PositionCheck { first_hash, positions }));
     }

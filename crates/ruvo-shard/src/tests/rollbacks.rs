@@ -45,6 +45,15 @@ impl Fixture {
         let ack = self.forward(0);
         self.record_progress(ack)
     }
+
+    /// Gives the destination the source's positions for it, and returns whether it starts an epoch.
+    fn check_positions(&mut self) -> bool {
+        let (shard_hash, epoch) = (self.destination.shard.range().first, self.destination.shard.epoch());
+        for answer in self.source.shard.list_destination_positions(shard_hash).map(Some) {
+            self.destination.apply(command::Kind::CheckPosition(CheckPosition { shard_hash, answer }));
+        }
+        self.destination.shard.epoch() != epoch
+    }
 }
 
 #[test]
@@ -257,5 +266,69 @@ fn a_trim_from_another_history_deletes_nothing() {
         shard.apply(command::Kind::Trim(trim));
         let account = shard.shard.load_account(recipient.id()).unwrap().unwrap();
         assert_eq!(account.devices[0].mailbox.trimmed_sequence(), expected_sequence);
+    }
+}
+
+#[test]
+fn each_return_to_the_same_checkpoint_starts_one_epoch() {
+    let mut fixture = Fixture::with_branches();
+    fixture.destination.write_checkpoint();
+    for send_sequence in 1..=4 {
+        fixture.send(send_sequence, "lost");
+        assert_eq!(fixture.forward_first_item(), []);
+        fixture.source.write_checkpoint();
+        fixture.source.restart();
+        assert!(!fixture.check_positions(), "send {send_sequence} is not lost yet");
+        fixture.destination.roll_back(send_sequence * 100);
+        assert!(fixture.check_positions(), "send {send_sequence} is lost");
+        assert!(!fixture.check_positions(), "the loss of send {send_sequence} is reported");
+    }
+}
+
+#[test]
+fn a_late_answer_does_not_replace_a_newer_position() {
+    let mut fixture = Fixture::with_branches();
+    fixture.send(1, "kept");
+    let late_ack = fixture.forward(0);
+    fixture.forward_first_item();
+    fixture.destination.write_checkpoint();
+    fixture.send(2, "lost");
+    fixture.forward_first_item();
+    fixture.record_progress(late_ack);
+    fixture.destination.roll_back(2);
+    assert!(fixture.check_positions());
+}
+
+#[test]
+fn a_child_gets_the_position_of_its_parent_from_before_the_split_only() {
+    for is_rolled_back in [false, true] {
+        let mut fixture = Fixture::with_branches();
+        let range = fixture.destination.shard.range();
+        let parent_range = HashRange { last: u64::MAX / 4 * 3, ..range };
+        let child_range = HashRange { first: parent_range.last + 1, ..range };
+        fixture.destination.write_checkpoint();
+        fixture.send(1, "before the split");
+        fixture.forward_first_item();
+        if is_rolled_back {
+            fixture.destination.roll_back(2);
+        }
+        fixture.destination.shard.begin_split_checkpoint(child_range);
+        let write = fixture.destination.shard.prepare_checkpoint_write(usize::MAX).unwrap();
+        fixture.destination.commit(write);
+        let store = fixture.destination.store.clone();
+        let source = &mut fixture.source.shard;
+        assert_eq!(source.find_next_destination(range.first + 1, Some(child_range.first)), Some(child_range.first));
+
+        source.outbox_mut().set_destinations([0, parent_range.first, child_range.first].into());
+        fixture.source.apply(fixture.sender.build_send(2, &[&TestAccount::find_in_range(parent_range, 0)], "after"));
+        let batch = fixture.source.shard.build_forward_batch(parent_range.first, 0, 1, ruvo_protocol::NodeId(0));
+        fixture.destination = TestShard::load(parent_range, store.clone());
+        fixture.destination.start_branch(3);
+        let ack = fixture.apply_batch(&batch.unwrap());
+        assert_eq!(fixture.record_progress(ack), []);
+
+        fixture.destination = TestShard::load(child_range, store);
+        fixture.destination.start_branch(4);
+        assert_eq!(fixture.check_positions(), is_rolled_back);
     }
 }

@@ -1,0 +1,36 @@
+# A source lost the proof of its destination's rollback
+
+An independent model tester found two cases on real processes, and a third by reading. In each, an offline device lacked an
+acknowledged message and showed no gap.
+
+## Cause
+
+A source kept one position per first hash of a destination, and any answer replaced it.
+
+- A destination that returned to the same old disks twice was in its first epoch again, and ignored the position of the second.
+- A destination that split after its rollback got the proof only in its lower half.
+- A late answer replaced a newer position with one that the old disks still had.
+
+## Fix
+
+Only the source changes, and only in what it asks its destinations to check. So there is no new feature version, and a destination of
+an earlier build acts on the proof.
+
+- When a range answers in another epoch, the source keeps the pair of the former epoch and that answer's position. No history of the
+  former epoch has that position, so the existing check proves a return to it.
+- Positions are stored by range. The periodic check visits each shard of the map within a range, and an answer for a part divides it.
+- An answer counts only for the parts in which it completes operations. That of a backlog's page counts unless the same epoch has a later one.
+
+Letting the destination treat every unknown epoch as lost was rejected on paper. It does not know its earlier epochs after an upgrade or a
+recovery from nothing, and would start an epoch for each source that still has one of them.
+
+## Tests
+
+`each_return_to_the_same_checkpoint_starts_one_epoch`, `a_child_gets_the_position_of_its_parent_from_before_the_split_only` and
+`a_late_answer_does_not_replace_a_newer_position`.
+
+## Cost
+
+9 bytes per destination in a shard's record, and about 25 for each of up to 8 former epochs, there and in the periodic check. Earlier builds
+ignore the fields. If answers of two epochs arrive in reverse order, the destination may start one more epoch than it needs. A position that an
+earlier build stored covers only its first hash, until the next answer.
