@@ -8,8 +8,9 @@ use crate::limits::MAX_FRAME_MESSAGE_COUNT;
 use crate::wire::{ClientFrame, Error, ErrorCode};
 
 /// The nested messages of a `ClientFrame` that can repeat.
-const CLIENT_FRAME: Schema = Schema(&[(1, Schema(&[(1, SEND), (6, REQUEST)]))]);
+const CLIENT_FRAME: Schema = Schema(&[(1, Schema(&[(1, SEND), (3, LOGIN), (6, REQUEST)]))]);
 const SEND: Schema = Schema(&[(4, Schema(&[(3, Schema::LEAF)]))]);
+const LOGIN: Schema = Schema(&[(8, Schema(&[(4, Schema::LEAF)]))]);
 const REQUEST: Schema = Schema(&[(4, Schema(&[(2, Schema::LEAF)]))]);
 
 /// Decodes `frame`. An empty message takes two bytes on the wire and up to 400 in memory, so they are counted first.
@@ -27,11 +28,16 @@ pub fn decode_client_frame(frame: Bytes) -> Result<ClientFrame, Error> {
     ClientFrame::decode(frame).map_err(|error| malformed(error.to_string()))
 }
 
+/// Copies a decoded `message`, whose fields of bytes would otherwise keep their whole frame in memory.
+pub fn copy_message<M: Message + Default>(message: &M) -> M {
+    M::decode(Bytes::from(message.encode_to_vec())).expect("an encoded message decodes")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::limits::{MAX_DEVICE_COUNT, MAX_RECIPIENT_COUNT};
-    use crate::wire::{ClientMessage, DeviceHeader, Recipient, Send, client_message};
+    use crate::wire::{ClientMessage, DeviceHeader, Login, Recipient, Send, SignUp, client_message};
 
     fn encode_send(recipient_count: usize, header_count: usize) -> Bytes {
         let header = DeviceHeader { device_index: 1, header: vec![1; 8].into() };
@@ -49,5 +55,14 @@ mod tests {
             assert_eq!(decode_client_frame(frame).unwrap_err().code(), ErrorCode::LimitExceeded);
         }
         assert_eq!(decode_client_frame(vec![0xff; 1 << 20].into()).unwrap_err().code(), ErrorCode::Malformed);
+    }
+
+    #[test]
+    fn device_list_entries_of_a_login_are_counted() {
+        let sign_up =
+            Some(SignUp { later_entries: vec![Default::default(); MAX_FRAME_MESSAGE_COUNT + 1], ..SignUp::default() });
+        let kind = Some(client_message::Kind::Login(Login { sign_up, ..Login::default() }));
+        let frame = ClientFrame { messages: vec![ClientMessage { kind }] }.encode_to_vec();
+        assert_eq!(decode_client_frame(frame.into()).err().map(|error| error.code()), Some(ErrorCode::LimitExceeded));
     }
 }

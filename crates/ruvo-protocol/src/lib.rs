@@ -16,7 +16,7 @@ mod withdrawal;
 pub use address::{build_node_name, format_proxied_address, parse_device_address, parse_node_name};
 pub use client_config::ClientConfig;
 pub use device_list::{Device, DeviceList, DeviceListError};
-pub use frame::decode_client_frame;
+pub use frame::{copy_message, decode_client_frame};
 pub use generation::{GENERATION_SHIFT, extract_generation};
 pub use ids::{
     AccountId, ClusterId, DeviceAddress, DeviceId, DeviceIndex, HashRange, IdError, NodeId, ShardId, derive_trace_id,

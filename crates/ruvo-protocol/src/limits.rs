@@ -12,9 +12,9 @@ pub const MAX_RECIPIENT_COUNT: usize = 5_000;
 pub const MAX_SEND_BYTES: usize = 4 << 20;
 /// The size of one WebSocket message, in either direction.
 pub const MAX_FRAME_BYTES: usize = MAX_SEND_BYTES + (64 << 10);
-/// The Protobuf messages in one frame from a device, counting each send, recipient, header and one-time key.
+/// The Protobuf messages in one frame from a device, counting each send, recipient, header, one-time key and list entry.
 pub const MAX_FRAME_MESSAGE_COUNT: usize = 1 << 17;
-/// The size of one WebSocket message from a device before `Welcome`.
+/// The size of one WebSocket message from a device before `Welcome`, and of any `Login`.
 pub const MAX_LOGIN_FRAME_BYTES: usize = 4 << 10;
 /// How far a send's `send_sequence` may exceed its `confirmed_sequence`.
 pub const SEND_WINDOW: u64 = 1_024;

@@ -25,7 +25,7 @@ impl Shard {
             None if origin.device_index.0 != 0 => Err(build_revoked_error(origin).into()),
             None => match self.read_recovery_key(origin.account_id).map_err(Storage)? {
                 Some(key) if derive_recovery_incarnation(&key) == incarnation => Ok(()),
-                _ => Err(Error::new(ErrorCode::PermissionDenied, "the login's recovery key was replaced").into()),
+                _ => Err(build_replaced_key_error().into()),
             },
         }
     }
@@ -72,4 +72,9 @@ pub fn build_revoked_error(device: DeviceAddress) -> Error {
 /// The error for an incarnation that `current_incarnation` replaced.
 pub fn build_superseded_error(current_incarnation: u64) -> Error {
     Error { current_incarnation, ..Error::new(ErrorCode::DeviceSuperseded, "another copy of this device took over") }
+}
+
+/// The error for a recovery login whose key is no longer the account's.
+pub fn build_replaced_key_error() -> Error {
+    Error::new(ErrorCode::PermissionDenied, "the login's recovery key was replaced")
 }

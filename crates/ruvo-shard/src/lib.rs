@@ -44,7 +44,8 @@ pub use account::{Account, Device};
 pub use account_log::ACCOUNT_LOG_FEATURE_VERSION;
 pub use account_state::ACCOUNT_STATE_FEATURE_VERSION;
 pub use authorization::{
-    build_revoked_error, build_superseded_error, build_unknown_account_error, derive_recovery_incarnation,
+    build_replaced_key_error, build_revoked_error, build_superseded_error, build_unknown_account_error,
+    derive_recovery_incarnation,
 };
 pub use backlog::{Backlog, BacklogPages, BacklogRead, Backlogs};
 pub use checkpoint::CheckpointWrite;

@@ -7,7 +7,6 @@ use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
 use super::DevicesView;
-use super::connection::ConnectionState;
 
 impl DevicesView<'_> {
     /// Makes the account's connections deliver their new envelopes.
@@ -75,19 +74,16 @@ impl DevicesView<'_> {
                 }
             }
         }
-        Ok(())
+        self.check_request_logins(shard_id, account_id)
     }
 
-    /// Closes all logins of an account that is no longer active. Those that only make requests have no index.
+    /// Closes all logins of an account that is no longer active.
     pub fn handle_account_state(&mut self, shard_id: ShardId, account_id: AccountId) -> Result<(), StorageError> {
         let account = self.shards.get_shard_mut(shard_id).load_account(account_id)?.expect("a changed account exists");
         tracing::info!(%account_id, state = ?account.state(), "the operator set an account's state");
         let Err(error) = account.require_active(account_id) else { return Ok(()) };
-        let connection_ids = self.state.connections.find_all(|connection| match &connection.state {
-            ConnectionState::LoggedIn(session) => session.device.account_id == account_id,
-            _ => false,
-        });
-        connection_ids.into_iter().for_each(|connection_id| self.close_with_error(connection_id, error.clone()));
-        Ok(())
+        let connections = self.state.registry.get(shard_id).by_account.get(&account_id).cloned().unwrap_or_default();
+        connections.into_iter().for_each(|(_, connection_id)| self.close_with_error(connection_id, error.clone()));
+        self.check_request_logins(shard_id, account_id)
     }
 }

@@ -11,7 +11,7 @@ use crate::timing::LOGIN_TIMEOUT;
 
 /// One in this many connections is reserved for primary ones, so that an admitted standby is not evicted at once.
 const PRIMARY_RESERVE_DIVISOR: usize = 8;
-/// A connection that has sent no login for this long can be evicted.
+/// A connection that has sent no login for this long can be evicted. One that only makes requests is then evicted early.
 const MIN_EVICTION_AGE: Duration = Duration::from_secs(2);
 
 impl DevicesView<'_> {
@@ -23,15 +23,23 @@ impl DevicesView<'_> {
         Ok(())
     }
 
-    /// Closes the connections above the limit: first those that never sent a login, then standby connections.
+    /// Closes the connections above the limit: first those that never sent a login, then old logins that only make
+    /// requests, then standby connections, and last the recent logins that only make requests.
     /// `exempt_id` is the connection that needs the capacity.
     pub(super) fn evict_excess_connections(&mut self, exempt_id: ConnectionId) {
         while self.state.connections.by_id.len() > self.context.options.max_connection_count
             && let Some(connection_id) =
-                self.find_silent_connection(exempt_id).or_else(|| self.state.standbys.select_for_eviction())
+                self.find_silent_connection(exempt_id).or_else(|| self.find_secondary_connection())
         {
             self.context.counters.evicted_connection_count += 1;
             self.close_with_error(connection_id, self.build_capacity_error());
+        }
+    }
+
+    fn find_secondary_connection(&self) -> Option<ConnectionId> {
+        match self.state.request_logins.find_oldest() {
+            Some((login_time, id)) if login_time + MIN_EVICTION_AGE <= self.context.now.instant => Some(id),
+            oldest => self.state.standbys.select_for_eviction().or(oldest.map(|(_, id)| id)),
         }
     }
 

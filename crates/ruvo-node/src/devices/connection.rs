@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use rand::RngExt;
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, server_message};
-use ruvo_protocol::{DeviceAddress, NodeId, PROTOCOL_VERSION, ShardId};
+use ruvo_protocol::{DeviceAddress, NodeId, PROTOCOL_VERSION, ShardId, copy_message};
 use ruvo_shard::Device;
 use ruvo_shard::format::{Fence, Origin};
 use ruvo_storage::{StorageError, prefetch};
@@ -67,6 +67,8 @@ pub struct Session {
     pub device: DeviceAddress,
     pub incarnation: u64,
     pub is_peek_only: bool,
+    /// It is a recovery login with a key that the account has replaced since.
+    pub is_key_replaced: bool,
     pub device_list_version: u32,
     pub fence: Fence,
     pub sends: SendTracker,
@@ -93,7 +95,7 @@ impl From<StorageError> for MessageError {
 }
 
 impl Session {
-    /// Returns the shard's state of the device. A revocation closes the session unless [`Self::is_requests_only`].
+    /// Returns the shard's state of the device. A revocation closes the session.
     pub fn load_device<'a>(&self, shards: &'a mut Shards) -> Result<&'a Device, StorageError> {
         let account = shards.get_shard_mut(self.shard_id).load_account(self.device.account_id)?;
         Ok(account.and_then(|it| it.find_device(self.device.device_index)).expect("a connected device is active"))
@@ -333,7 +335,9 @@ impl DevicesView<'_> {
                 }
                 (Some(Kind::Send(send)), _) => self.handle_send(connection_id, send)?,
                 (Some(Kind::Ack(ack)), _) => self.handle_ack(connection_id, ack)?,
-                (Some(Kind::Subscribe(subscribe)), _) => self.handle_subscribe(connection_id, subscribe)?,
+                (Some(Kind::Subscribe(subscribe)), _) => {
+                    self.handle_subscribe(connection_id, copy_message(&subscribe))?
+                }
                 (Some(Kind::CheckMailbox(check)), _) => self.handle_check_mailbox(connection_id, check.check_id),
             }
         }
@@ -351,6 +355,7 @@ impl DevicesView<'_> {
 
     fn remove_connection(&mut self, connection_id: ConnectionId) -> Option<Box<Connection>> {
         self.state.login_prefetches.remove_login(connection_id);
+        self.state.request_logins.remove(connection_id);
         let mut connection = self.state.connections.by_id.remove(&connection_id)?;
         if let ConnectionState::Standby(standby) = &connection.state {
             self.state.standbys.remove(connection_id, standby.device, standby.primary_node_id);

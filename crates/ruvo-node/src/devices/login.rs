@@ -5,14 +5,19 @@ use std::sync::LazyLock;
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use curve25519_dalek::constants::EIGHT_TORSION;
+use prost::Message;
+use ruvo_protocol::limits::MAX_LOGIN_FRAME_BYTES;
 use ruvo_protocol::wire::{
     AppendDeviceList, Error, ErrorCode, Login, ReplacedIncarnation, SignUp, Welcome, server_message,
 };
 use ruvo_protocol::{
     AccountId, DeviceAddress, DeviceIndex, DeviceList, NodeId, PROTOCOL_VERSION, ShardId, build_login_text,
+    copy_message,
 };
 use ruvo_shard::format::{CreateAccount, Fence, RedeemToken, StartIncarnation, shard_request};
-use ruvo_shard::{PositionStatus, build_revoked_error, build_unknown_account_error, derive_recovery_incarnation};
+use ruvo_shard::{
+    PositionStatus, build_revoked_error, build_unknown_account_error, check_limit, derive_recovery_incarnation,
+};
 use ruvo_storage::StorageError;
 
 use super::connection::{ConnectionState, MessageError, Session, build_origin};
@@ -102,6 +107,8 @@ impl DevicesView<'_> {
             }
             _ => return Err(Error::new(ErrorCode::Malformed, "a connection has only one Login")),
         };
+        // The transport does not limit a takeover, whose connection is already authenticated.
+        check_limit("login size", login.encoded_len(), MAX_LOGIN_FRAME_BYTES)?;
         if login.protocol_version != PROTOCOL_VERSION {
             let message = format!("protocol_version is {}, expected {PROTOCOL_VERSION}", login.protocol_version);
             return Err(Error::new(ErrorCode::UnsupportedVersion, message));
@@ -164,7 +171,7 @@ impl DevicesView<'_> {
             shard_id,
             device,
             signed_text: nonce.map(|nonce| build_login_text(cluster_id, &nonce, account_id, login.device_index)),
-            login,
+            login: copy_message(&login),
             standby,
             verified_key: standby.map(|standby| standby.verified_key),
             replaced_incarnations: Vec::new(),
@@ -308,6 +315,7 @@ impl DevicesView<'_> {
             device,
             incarnation,
             is_peek_only,
+            is_key_replaced: false,
             device_list_version: welcome.device_list_version,
             fence,
             sends: SendTracker::new(accepted_sequence, uses_partial_acks),
@@ -329,6 +337,8 @@ impl DevicesView<'_> {
             if let Some(subscribe) = subscribe {
                 self.subscribe_at_login(connection_id, subscribe)?;
             }
+        } else {
+            self.register_request_login(connection_id, device);
         }
         Ok(())
     }

@@ -15,6 +15,7 @@ mod push;
 mod rate_limits;
 mod redirects;
 mod registry;
+mod request_logins;
 mod requests;
 mod sends;
 mod shutdown;
@@ -39,6 +40,7 @@ use self::login_prefetches::LoginPrefetches;
 use self::push::DeferredWakeUps;
 use self::rate_limits::RateLimiter;
 use self::registry::Registry;
+use self::request_logins::RequestLogins;
 use self::requests::Requests;
 use self::shutdown::Drain;
 use self::standbys::Standbys;
@@ -56,6 +58,7 @@ pub struct Devices {
     connections: Connections,
     registry: Registry,
     standbys: Standbys,
+    request_logins: RequestLogins,
     /// Empty outside the handling of a split's events.
     handovers: Vec<Handover>,
     login_deadlines: VecDeque<(Instant, ConnectionId)>,
@@ -97,6 +100,7 @@ impl Devices {
             connections: Connections::default(),
             registry: Registry::default(),
             standbys: Standbys::new(now),
+            request_logins: RequestLogins::default(),
             handovers: Vec::new(),
             login_deadlines: VecDeque::new(),
             examined_deadline_count: 0,

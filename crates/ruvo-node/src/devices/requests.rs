@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use prost::Message;
-use ruvo_protocol::AccountId;
 use ruvo_protocol::limits::{
     MAX_DEVICE_COUNT, MAX_DEVICE_LIST_CHANGE_BYTES, MAX_LINK_RECORD_BYTES, MAX_ONE_TIME_KEY_COUNT,
     MAX_PENDING_REQUEST_COUNT, MAX_PREKEY_BYTES, MAX_PUSH_TOKEN_BYTES, MAX_RECOVERY_RECORD_BYTES,
 };
 use ruvo_protocol::wire::{Error, ErrorCode, Prekey, Request, Response, request, response, server_message};
+use ruvo_protocol::{AccountId, copy_message};
 use ruvo_shard::format::shard_request::Kind;
 use ruvo_shard::format::{Origin, ShardRequest, StoreLinkRecord, command};
-use ruvo_shard::{ACCOUNT_LOG_FEATURE_VERSION, Account, check_limit};
+use ruvo_shard::{ACCOUNT_LOG_FEATURE_VERSION, Account, build_replaced_key_error, check_limit};
 use ruvo_storage::StorageError;
 
 use super::DevicesView;
@@ -87,14 +87,13 @@ impl Requests {
 impl DevicesView<'_> {
     pub(super) fn handle_request(&mut self, connection_id: ConnectionId, request: Request) -> Result<(), MessageError> {
         let session = self.state.connections.get_session(connection_id);
-        // A revocation does not close such a connection, and only a peek checks that its device is still active. Any
-        // account may read a device list.
         let is_peek = matches!(request.kind, Some(request::Kind::PeekEnvelope(_)));
         let reads_list = matches!(request.kind, Some(request::Kind::GetDeviceList(_)));
         if session.as_ref().is_some_and(|session| session.is_peek_only) && !is_peek && !reads_list {
             let message = "this login only sends PeekEnvelope and GetDeviceList";
             return Err(Error::new(ErrorCode::PermissionDenied, message).into());
         }
+        let is_key_replaced = session.as_ref().is_some_and(|session| session.is_key_replaced);
         let (account_id, origin) = session.map(|session| (session.device.account_id, session.build_origin())).unzip();
         if origin.is_none() && !matches!(request.kind, Some(request::Kind::GetLinkRecord(_))) {
             return Err(Error::new(ErrorCode::Unauthenticated, "the request needs a login").into());
@@ -103,6 +102,11 @@ impl DevicesView<'_> {
         connection.pending_request_count += 1;
         check_limit("unanswered request count", connection.pending_request_count, MAX_PENDING_REQUEST_COUNT)?;
         let requester = Requester::Device { request_id: request.request_id };
+        if is_key_replaced {
+            // It must not use up the account's rate limits.
+            self.answer_requester(connection_id, requester, Some(response::Kind::Error(build_replaced_key_error())));
+            return Ok(());
+        }
         let reads_mailbox = is_peek || matches!(request.kind, Some(request::Kind::ListMailboxSenders(_)));
         let usage = Usage::build_request(
             if reads_mailbox { PEEK_COST_BYTES } else { request.encoded_len() },
@@ -149,7 +153,8 @@ impl DevicesView<'_> {
         let session = self.state.connections.get_session(connection_id);
         let fence = session.filter(|session| overwrites_value && !session.is_requests_only()).map(|it| it.fence);
         let (reply_node_id, feature_version) = (self.context.node_id.0, self.context.cluster_map.feature_version);
-        let request = ShardRequest { reply_node_id, request_id, origin, kind: Some(kind), fence, feature_version };
+        let request =
+            copy_message(&ShardRequest { reply_node_id, request_id, origin, kind: Some(kind), fence, feature_version });
         let key = self.shards.find_route_key(request.shard_hash(), &self.context.cluster_map);
         if matches!(requester, Requester::Device { .. })
             && !self.state.requests.unresponsive_shards.admit_request(key, request_id)
@@ -331,4 +336,37 @@ fn check_link_id(link_id: &[u8]) -> Result<(), Error> {
         return Err(Error::new(ErrorCode::Malformed, format!("link_id has {} bytes, expected 16", link_id.len())));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use ruvo_controller::{ClusterMap, Policy};
+    use ruvo_protocol::wire::{ClientFrame, ClientMessage, GetLinkRecord, client_message};
+    use ruvo_protocol::{ClusterId, NodeId, Now};
+    use ruvo_storage::SimulatedDisk;
+
+    use super::*;
+    use crate::routing::build_nodes;
+    use crate::{Effect, Node, NodeConfig};
+
+    #[test]
+    fn unanswered_request_does_not_retain_its_frame() {
+        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(86_400));
+        let cluster_map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
+        let config = NodeConfig { node_id: NodeId(0), cluster_map, options: Default::default() };
+        let (disk, now) = (SimulatedDisk::new(1), Now { instant: Instant::now(), wall_time_ms: 1 << 40 });
+        Node::bootstrap(&config, &disk.open().unwrap()).unwrap();
+        let mut node = Node::open(config, disk.open().unwrap(), now, [0; 32]).unwrap();
+
+        let kind = Some(request::Kind::GetLinkRecord(GetLinkRecord { link_id: vec![1; 16].into() }));
+        let kind = Some(client_message::Kind::Request(Request { request_id: 1, kind }));
+        let frame = Bytes::from(ClientFrame { messages: vec![ClientMessage { kind }] }.encode_to_vec());
+        node.handle_device_connected(ConnectionId(1), now);
+        node.handle_device_frame(ConnectionId(1), frame.clone(), now);
+        node.flush(now).unwrap();
+        let mut effects = std::iter::from_fn(|| node.poll_effect());
+        assert!(!effects.any(|effect| matches!(effect, Effect::CloseDevice { .. })));
+        assert!(frame.is_unique());
+    }
 }

@@ -69,7 +69,11 @@ impl Node {
         // Most followers have no connections, and only the leader answers other nodes.
         let is_leader = self.shards.get_replica(shard_id).is_leader();
         if !is_leader && self.devices.count_connected_accounts(shard_id) == 0 {
-            events.retain(|event| matches!(event, ShardEvent::RollbackProved | ShardEvent::Diverged));
+            use ShardEvent::{AccountStateSet, DevicesChanged, Diverged, RollbackProved};
+            // A login that only makes requests is not counted.
+            events.retain(|event| {
+                matches!(event, RollbackProved | Diverged | DevicesChanged { .. } | AccountStateSet { .. })
+            });
         }
         self.devices().prefetch_event_connections(shard_id, &events);
         for event in events.drain(..) {

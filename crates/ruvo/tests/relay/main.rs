@@ -8,6 +8,7 @@ mod held_logins;
 mod listeners;
 mod process;
 mod raw_device;
+mod request_logins;
 mod requests;
 mod send_results;
 mod stalled_connections;

@@ -12,12 +12,12 @@ use crate::raw_device::{Bystanders, RawDevice, TIMEOUT, build_cluster_options, s
 
 const GET_RECORD: request::Kind = request::Kind::GetRecoveryRecord(wire::GetRecoveryRecord {});
 
-fn send_requests(device: &mut RawDevice, kind: &request::Kind, count: usize) {
+pub fn send_requests(device: &mut RawDevice, kind: &request::Kind, count: usize) {
     let kind = Some(ClientKind::Request(wire::Request { request_id: 1, kind: Some(kind.clone()) }));
     device.send_frame(wire::ClientFrame { messages: vec![wire::ClientMessage { kind }; count] }.encode_to_vec());
 }
 
-fn receive_response(device: &mut RawDevice) -> Result<Option<response::Kind>, ErrorCode> {
+pub fn receive_response(device: &mut RawDevice) -> Result<Option<response::Kind>, ErrorCode> {
     loop {
         match device.receive() {
             Some(ServerKind::Response(wire::Response { kind: Some(response::Kind::Error(error)), .. })) => {
@@ -31,14 +31,14 @@ fn receive_response(device: &mut RawDevice) -> Result<Option<response::Kind>, Er
 }
 
 /// Repeats the request until its answer is final.
-fn complete_request(device: &mut RawDevice, kind: &request::Kind) -> Result<Option<response::Kind>, ErrorCode> {
+pub fn complete_request(device: &mut RawDevice, kind: &request::Kind) -> Result<Option<response::Kind>, ErrorCode> {
     wait_until(|| {
         send_requests(device, kind, 1);
         Some(receive_response(device)).filter(|result| !result.as_ref().is_err_and(|code| code.is_retryable()))
     })
 }
 
-fn log_in_with_recovery_key(cluster: &LocalCluster, account: &TestAccount) -> RawDevice {
+pub fn log_in_with_recovery_key(cluster: &LocalCluster, account: &TestAccount) -> RawDevice {
     let mut device = RawDevice::connect(cluster);
     device.send(ClientKind::Login(device.build_login(&account.build_recovery_identity())));
     assert!(matches!(device.receive(), Some(ServerKind::Welcome(_))));
@@ -144,6 +144,11 @@ fn recovery_login_loses_its_access_when_the_key_is_replaced() {
         request::Kind::ListBlockedAccounts(wire::ListBlockedAccounts {}),
         put_record,
         GET_RECORD,
+        request::Kind::ClaimPrekeys(wire::ClaimPrekeys {
+            account_id: owner.account_id.to_bytes(),
+            device_indexes: vec![1],
+        }),
+        request::Kind::PutLinkRecord(wire::PutLinkRecord { link_id: vec![1; 16].into(), record: "record".into() }),
     ] {
         assert_eq!(complete_request(&mut recovery, &request), Err(ErrorCode::PermissionDenied), "{request:?}");
     }
