@@ -1,6 +1,8 @@
 //! What an account's devices need to tell whether they lack something: how far each of its devices' incarnations sent,
 //! which accounts it unblocked, and what its blocks withheld. It is written from feature version 2 on.
 
+use std::collections::BTreeMap;
+
 use ruvo_protocol::wire::{DeviceIncarnations, IncarnationEnd, Incarnations, response};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 use ruvo_storage::StorageError;
@@ -16,6 +18,23 @@ use crate::recipients::RecipientView;
 pub const ACCOUNT_LOG_FEATURE_VERSION: u32 = 2;
 /// The latest entries of each kind that are kept.
 const MAX_ENTRY_COUNT: usize = 256;
+/// An estimate of the memory of a decoded entry of any kind.
+const ENTRY_BYTES: usize = 96;
+
+/// The logs that changed since the last checkpoint began. They stay decoded, because a send changes one per recipient
+/// that blocks its sender, and a log can have 25 KB.
+#[derive(Default)]
+pub struct EditedAccountLogs {
+    logs: BTreeMap<AccountId, AccountLogRecord>,
+    bytes: usize,
+}
+
+impl EditedAccountLogs {
+    /// An estimate of their memory.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
 
 impl Shard {
     /// Records the incarnation of `sends`, which was replaced or, with `is_last`, revoked.
@@ -82,7 +101,22 @@ impl Shard {
     }
 
     pub(crate) fn read_account_log(&self, account_id: AccountId) -> Result<AccountLogRecord, StorageError> {
+        if let Some(log) = self.edited_account_logs.logs.get(&account_id) {
+            return Ok(log.clone());
+        }
         Ok(self.records.get(&Table::AccountLog.build_account_key(account_id))?.unwrap_or_default())
+    }
+
+    pub(crate) fn delete_account_log(&mut self, account_id: AccountId) {
+        self.edited_account_logs.logs.remove(&account_id);
+        self.records.delete(Table::AccountLog.build_account_key(account_id));
+    }
+
+    /// Moves the edited logs to the records, for the checkpoint that begins.
+    pub(crate) fn encode_account_logs(&mut self) {
+        for (account_id, log) in std::mem::take(&mut self.edited_account_logs).logs {
+            self.records.put(Table::AccountLog.build_account_key(account_id), &log);
+        }
     }
 
     fn edit_account_log(
@@ -90,9 +124,13 @@ impl Shard {
         account_id: AccountId,
         edit: impl FnOnce(&mut AccountLogRecord),
     ) -> Result<(), StorageError> {
-        let mut log = self.read_account_log(account_id)?;
+        let (counted_bytes, mut log) = match self.edited_account_logs.logs.remove(&account_id) {
+            Some(log) => (log.estimate_bytes(), log),
+            None => (0, self.read_account_log(account_id)?),
+        };
         edit(&mut log);
-        self.records.put(Table::AccountLog.build_account_key(account_id), &log);
+        self.edited_account_logs.bytes += log.estimate_bytes().saturating_sub(counted_bytes);
+        self.edited_account_logs.logs.insert(account_id, log);
         Ok(())
     }
 
@@ -122,6 +160,11 @@ impl AccountLogRecord {
 
     pub(crate) fn get_withheld_write_count(&self, blocked_id: &[u8]) -> u64 {
         self.find_block(blocked_id).map_or(0, |index| self.blocks[index].withheld_write_count)
+    }
+
+    fn estimate_bytes(&self) -> usize {
+        size_of::<Self>()
+            + (self.ended_incarnations.len() + self.unblocked_account_ids.len() + self.blocks.len()) * ENTRY_BYTES
     }
 
     fn edit_block(&mut self, blocked_id: &[u8]) -> &mut BlockRecord {

@@ -49,7 +49,7 @@ impl Shard {
         account.blocked_account_ids = Vec::new();
         let devices = std::mem::take(&mut account.devices);
         self.records.delete(Table::Recovery.build_account_key(account_id));
-        self.records.delete(Table::AccountLog.build_account_key(account_id));
+        self.delete_account_log(account_id);
         self.discard_devices(account_id, devices);
         Ok(())
     }

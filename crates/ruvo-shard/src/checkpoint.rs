@@ -62,6 +62,7 @@ impl Shard {
         usize::from(self.is_modified)
             + self.envelope_log.count_bytes(self.checkpoint.block_count)
             + self.records.written_bytes()
+            + self.edited_account_logs.bytes()
             + self.accounts.modified_bytes()
     }
 
@@ -82,6 +83,7 @@ impl Shard {
 
     /// Captures the state after the last applied entry.
     pub fn begin_checkpoint(&mut self) {
+        self.encode_account_logs();
         self.checkpoint.bytes = self.modified_bytes();
         self.is_modified = false;
         let envelope_log;

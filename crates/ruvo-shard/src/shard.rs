@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 
 use crate::account::Account;
 use crate::account_cache::AccountCache;
+use crate::account_log::EditedAccountLogs;
 use crate::backlog::Backlogs;
 use crate::checkpoint::CheckpointProgress;
 use crate::destination_parts::DestinationParts;
@@ -49,6 +50,7 @@ pub struct Shard {
     pub(crate) accounts: AccountCache,
     pub(crate) envelope_log: EnvelopeLog,
     pub(crate) records: RecordOverlay,
+    pub(crate) edited_account_logs: EditedAccountLogs,
     pub(crate) outbox: Outbox,
     pub(crate) destination_parts: DestinationParts,
     pub(crate) retention: RetentionRecord,
@@ -164,6 +166,7 @@ impl Shard {
             accounts: AccountCache::new(state.clone(), options.account_cache_capacity),
             envelope_log: EnvelopeLog::default(),
             records: RecordOverlay::new(state.clone()),
+            edited_account_logs: EditedAccountLogs::default(),
             outbox,
             destination_parts: DestinationParts::load(range, record.destination_parts)?,
             retention: record.retention.unwrap_or(RetentionRecord { period: 1, ..RetentionRecord::default() }),
