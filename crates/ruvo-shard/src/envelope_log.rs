@@ -134,6 +134,11 @@ impl EnvelopeLog {
         )
     }
 
+    /// Returns a log with all records so far. It copies the open block, which [`Self::seal`] would make count as full.
+    pub fn snapshot(&self) -> Self {
+        Self { sealed_blocks: self.sealed_blocks.clone(), open_block: self.open_block.clone(), ..*self }
+    }
+
     /// Whether the record at `address` is still in the log.
     pub fn contains(&self, address: LogAddress) -> bool {
         self.find_block_index(address) <= self.sealed_blocks.len()

@@ -8,6 +8,7 @@ use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
 
 use crate::Shard;
+use crate::envelope_log::{EnvelopeLog, LogAddress};
 use crate::format::{ChunkHeader, Origin};
 use crate::identity::RequestError;
 use crate::keys::{build_chunk_key, decode_value};
@@ -16,13 +17,14 @@ use crate::sender_set::SenderSet;
 /// The chunk headers that one scan reads. Beyond them, its result is incomplete.
 const MAX_CHUNK_COUNT: usize = 100_000;
 
-/// A blocking read of the store, which runs outside the event loop.
+/// A blocking read of the store and of the envelope log, which runs outside the event loop.
 pub struct SenderScan {
     state: StateReader,
     /// The mailboxes with unacknowledged envelopes in the store, each with the first of those.
     first_sequences: Vec<(DeviceAddress, u64)>,
-    /// Those of the envelope log.
-    senders: SenderSet,
+    log: EnvelopeLog,
+    /// The mailboxes with unacknowledged envelopes in `log`, each with the last of those and their number.
+    log_tails: Vec<(LogAddress, u64)>,
     is_incomplete: bool,
 }
 
@@ -42,15 +44,20 @@ impl Shard {
             Err(RequestError::Storage(error)) => return Err(error),
         }
         let (state, log) = (self.state.snapshot(), &self.envelope_log);
-        let mut scan =
-            SenderScan { state, first_sequences: Vec::new(), senders: SenderSet::default(), is_incomplete: false };
+        let mut scan = SenderScan {
+            state,
+            first_sequences: Vec::new(),
+            log: log.snapshot(),
+            log_tails: Vec::new(),
+            is_incomplete: false,
+        };
         for device in self.accounts.get(account_id)?.iter().flat_map(|account| &account.devices) {
             let mailbox = &device.mailbox;
             let (trimmed_sequence, released_sequence) =
                 (mailbox.trimmed_sequence(), mailbox.find_released_sequence(log));
-            for address in mailbox.walk_back(log, trimmed_sequence.max(released_sequence)) {
-                scan.senders.add_sender(log.read_envelope(address).0.sender_account_id);
-            }
+            let skipped_sequence = trimmed_sequence.max(released_sequence);
+            let last_address = mailbox.walk_back(log, skipped_sequence).next();
+            scan.log_tails.extend(last_address.map(|address| (address, mailbox.last_sequence() - skipped_sequence)));
             if trimmed_sequence < released_sequence {
                 scan.first_sequences
                     .push((DeviceAddress { account_id, device_index: device.index }, trimmed_sequence + 1));
@@ -62,14 +69,19 @@ impl Shard {
 }
 
 impl SenderScan {
-    /// Reads the headers of the chunks.
-    pub fn run(mut self) -> Result<MailboxSenders, StorageError> {
+    /// Reads the envelopes of the log and the headers of the chunks.
+    pub fn run(self) -> Result<MailboxSenders, StorageError> {
+        let mut senders = SenderSet::default();
+        for address in self.log_tails.into_iter().flat_map(|(last, count)| self.log.walk_back(last, count)) {
+            senders.add_sender(self.log.read_envelope(address).0.sender_account_id);
+        }
+        drop(self.log);
         let (mut chunk_count, mut result) = (0, Ok(()));
         for (device, first_sequence) in self.first_sequences {
             let (start_key, end_key) = (build_chunk_key(device, first_sequence), build_chunk_key(device, u64::MAX));
             self.state.scan_headers(&start_key, &end_key, &mut |_, header| {
                 chunk_count += 1;
-                result = decode_value(header).map(|header: ChunkHeader| self.senders.add_header(&header));
+                result = decode_value(header).map(|header: ChunkHeader| senders.add_header(&header));
                 if result.is_ok() && chunk_count <= MAX_CHUNK_COUNT {
                     ControlFlow::Continue(())
                 } else {
@@ -78,7 +90,7 @@ impl SenderScan {
             })?;
             std::mem::replace(&mut result, Ok(()))?;
         }
-        let header = self.senders.into_header(Vec::new());
+        let header = senders.into_header(Vec::new());
         let is_incomplete = self.is_incomplete || header.senders_incomplete || chunk_count > MAX_CHUNK_COUNT;
         Ok(MailboxSenders { account_ids: header.list_senders(), is_incomplete })
     }

@@ -24,6 +24,7 @@ pub struct Peek {
     preceding_bytes: usize,
     /// The envelopes so far. Without a `preceding_count`, only those that have a header, without their bodies.
     earlier_envelopes: Vec<Envelope>,
+    later_envelope_count: u64,
 }
 
 /// The result of [`Shard::advance_peek`].
@@ -38,6 +39,11 @@ impl Peek {
     /// The mailbox.
     pub fn device(&self) -> DeviceAddress {
         self.device
+    }
+
+    /// The envelopes in memory that the last [`Shard::advance_peek`] may have skipped, since each links only to its predecessor.
+    pub fn later_envelope_count(&self) -> u64 {
+        self.later_envelope_count
     }
 }
 
@@ -54,6 +60,7 @@ impl Shard {
             preceding_count,
             preceding_bytes: 0,
             earlier_envelopes: Vec::new(),
+            later_envelope_count: 0,
         }
     }
 
@@ -73,6 +80,12 @@ impl Shard {
             )));
         }
         let exists = peek.epoch == self.epoch && peek.sequence <= device.mailbox.last_sequence();
+        let released_sequence = device.mailbox.find_released_sequence(&self.envelope_log);
+        peek.later_envelope_count = if peek.sequence > released_sequence {
+            device.mailbox.last_sequence().saturating_sub(peek.sequence)
+        } else {
+            0
+        };
         peek.reader.forget_log_addresses();
         while exists && peek.reader.next_sequence() <= peek.sequence {
             let (mut sequence, mut requested_envelope) = (peek.reader.delivered_sequence(), None);

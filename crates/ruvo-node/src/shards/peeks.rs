@@ -11,6 +11,9 @@ use crate::effect::{Effect, JobOutput, JobResult, PendingPeek, QuerySource};
 
 /// The peeks and scans of senders that wait for the store. Each holds at most 256 headers or 256 KiB of envelopes, and a page.
 const MAX_READING_PEEK_COUNT: usize = 8;
+/// What counts toward the budget of queries: an envelope that a peek skips, and a scan of senders.
+const SKIPPED_ENVELOPE_BYTES: usize = 8;
+const SENDER_SCAN_BYTES: usize = 256 << 10;
 
 impl ShardsView<'_> {
     pub(super) fn start_peek(
@@ -30,7 +33,10 @@ impl ShardsView<'_> {
         let Some(shard_id) = self.state.find_led_shard(pending.peek.device().account_id.shard_hash()) else {
             return Ok(());
         };
-        let kind = match self.state.get_replica_mut(shard_id).shard.advance_peek(&mut pending.peek, page)? {
+        let status = self.state.get_replica_mut(shard_id).shard.advance_peek(&mut pending.peek, page)?;
+        let skipped_bytes = pending.peek.later_envelope_count() as usize * SKIPPED_ENVELOPE_BYTES;
+        self.state.query_usage.record_read(pending.source.account_id, skipped_bytes);
+        let kind = match status {
             PeekStatus::Completed(Ok(peeked)) => response::Kind::PeekedEnvelopes(peeked),
             PeekStatus::Completed(Err(error)) => response::Kind::Error(error),
             PeekStatus::PageRequired(_) if self.state.reading_peek_count == MAX_READING_PEEK_COUNT => {
@@ -54,12 +60,14 @@ impl ShardsView<'_> {
         source: QuerySource,
         origin: &Origin,
     ) -> Result<(), StorageError> {
+        if self.state.reading_peek_count == MAX_READING_PEEK_COUNT {
+            self.send_query_response(source, Some(build_overload_error()));
+            return Ok(());
+        }
         match self.state.get_replica_mut(shard_id).shard.prepare_sender_scan(origin)? {
             Err(error) => self.send_query_response(source, Some(response::Kind::Error(error))),
-            Ok(_) if self.state.reading_peek_count == MAX_READING_PEEK_COUNT => {
-                self.send_query_response(source, Some(build_overload_error()));
-            }
             Ok(scan) => {
+                self.state.query_usage.record_read(source.account_id, SENDER_SCAN_BYTES);
                 self.state.reading_peek_count += 1;
                 let job = Job::new(JobQueue::StoreRead, || scan.run());
                 let job = job.map(move |senders| JobResult(JobOutput::MailboxSenders { source, senders }));

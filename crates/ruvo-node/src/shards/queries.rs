@@ -41,7 +41,15 @@ impl QueryUsage {
             Some(response::Kind::DeviceList(list)) => list.version as usize * DEVICE_LIST_ENTRY_BYTES,
             _ => 0,
         };
-        let bytes = read_bytes.max(response.encoded_len());
+        self.add_bytes(account_id, read_bytes.max(response.encoded_len()));
+    }
+
+    /// Counts work that the answer's size does not show. One query uses up at most its own account's budget.
+    pub(super) fn record_read(&mut self, account_id: Option<AccountId>, bytes: usize) {
+        self.add_bytes(account_id, bytes.min(MAX_ACCOUNT_BYTES));
+    }
+
+    fn add_bytes(&mut self, account_id: Option<AccountId>, bytes: usize) {
         *self.account_bytes.entry(account_id).or_default() += bytes;
         self.total_bytes += bytes;
     }

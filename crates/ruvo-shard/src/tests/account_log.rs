@@ -1,6 +1,8 @@
 //! What a device can learn about the account's other mailboxes, incarnations and blocks.
 
-use ruvo_protocol::wire::{ListBlockedAccounts, ListIncarnations, SetBlocked};
+use std::time::Instant;
+
+use ruvo_protocol::wire::{ListBlockedAccounts, ListIncarnations, PushPriority, SetBlocked};
 
 use super::*;
 use crate::format::shard_request::Kind;
@@ -64,4 +66,55 @@ fn ended_blocks_are_logged_from_feature_version_2() {
     let response = shard.request(account.build_origin(), Kind::ListBlockedAccounts(ListBlockedAccounts {}));
     let Some(response::Kind::BlockedAccounts(blocks)) = response else { panic!("expected blocked accounts") };
     assert_eq!((blocks.unblock_count, blocks.unblocked_account_ids), (1, vec![other.id().to_bytes()]));
+}
+
+#[test]
+fn scan_of_senders_walks_the_envelope_log_in_its_job_and_outlasts_a_checkpoint() {
+    let [recipient, sender] = [1, 2].map(TestAccount::new);
+    let mut shard = TestShard::new(RANGE, &[&recipient, &sender]);
+    (1..=50_000).for_each(|send_sequence| drop(shard.apply(sender.build_send(send_sequence, &[&recipient], ""))));
+    let prepare_scan = |_| {
+        let start = Instant::now();
+        (shard.shard.prepare_sender_scan(&recipient.build_origin()).unwrap().unwrap(), start.elapsed())
+    };
+    // The fastest of several is not affected by the machine's load.
+    let (scan, preparation_time) = (0..20).map(prepare_scan).min_by_key(|&(_, duration)| duration).unwrap();
+    shard.write_checkpoint();
+    let start = Instant::now();
+    assert_eq!(scan.run().unwrap().account_ids, [sender.id().to_bytes()]);
+    assert!(preparation_time < start.elapsed(), "preparation_time is {preparation_time:?}");
+}
+
+#[test]
+fn withheld_sends_are_counted_without_rewriting_the_log() {
+    let [recipient, sender] = [1, 2].map(TestAccount::new);
+    let mut shard = TestShard::new(RANGE, &[&recipient, &sender]);
+    shard.apply(command::Kind::StartBranch(1));
+    for account_id in (0..500).map(|index| AccountId(u128::to_be_bytes(index))).chain([sender.id()]) {
+        let block = Kind::SetBlocked(SetBlocked { account_id: account_id.to_bytes(), is_blocked: true });
+        assert_eq!(shard.request(recipient.build_origin(), block), None);
+    }
+    shard.write_checkpoint();
+    let push_priority = PushPriority::Normal.into();
+    let recipients = vec![Recipient {
+        account_id: recipient.id().to_bytes(),
+        device_list_version: 1,
+        push_priority,
+        ..Recipient::default()
+    }];
+    let mut modified_bytes = Vec::new();
+    for send_sequence in 1..=100 {
+        let command::Kind::AcceptSend(mut send) = sender.build_send(send_sequence, &[], "") else { unreachable!() };
+        send.recipients = crate::recipients::encode_recipients(&recipients);
+        shard.apply(command::Kind::AcceptSend(send));
+        modified_bytes.push(shard.shard.modified_bytes());
+    }
+    assert!(modified_bytes[99] < 2 * modified_bytes[0], "{modified_bytes:?}");
+    for _ in 0..2 {
+        let response = shard.request(recipient.build_origin(), Kind::ListBlockedAccounts(ListBlockedAccounts {}));
+        let Some(response::Kind::BlockedAccounts(blocks)) = response else { panic!("expected blocked accounts") };
+        assert_eq!(blocks.withheld_counts.last(), Some(&100));
+        shard.write_checkpoint();
+        shard.restart();
+    }
 }

@@ -174,3 +174,17 @@ fn small_requests_for_large_records_are_refused_beyond_a_budget() {
     }
     assert!(complete_request(&mut owner, &GET_RECORD) == Ok(Some(response::Kind::Record(record))));
 }
+
+#[test]
+fn peeks_that_skip_many_envelopes_are_refused_beyond_the_budget() {
+    let cluster = start_cluster(build_cluster_options());
+    let [mut sender, mut recipient] = [1, 2].map(|seed| RawDevice::sign_up(&cluster, seed));
+    for _ in 0..3_000 {
+        sender.send_body(recipient.account_id, b"");
+    }
+    let peek = request::Kind::PeekEnvelope(wire::PeekEnvelope { sequence: 1, preceding_count: 0 });
+    send_requests(&mut recipient, &peek, MAX_PENDING_REQUEST_COUNT);
+    let codes: Vec<_> = (0..MAX_PENDING_REQUEST_COUNT).filter_map(|_| receive_response(&mut recipient).err()).collect();
+    assert!(codes.contains(&ErrorCode::Overloaded), "{codes:?}");
+    assert!(matches!(complete_request(&mut recipient, &peek), Ok(Some(response::Kind::PeekedEnvelopes(_)))));
+}
