@@ -267,9 +267,9 @@ impl DevicesView<'_> {
         Ok(Some(ack))
     }
 
-    /// Schedules the next page of each connection's deferred results. Call it at every tick: a page in each round would
+    /// Schedules the next page of each connection's deferred results. A page in each round instead of each tick would
     /// exceed the socket's output limit before the socket is reported as blocked.
-    pub fn schedule_deferred_results(&mut self) {
+    fn schedule_deferred_results(&mut self) {
         for connection_id in std::mem::take(&mut self.state.deferred_result_ids) {
             let Some(session) = self.state.connections.get_session(connection_id) else { continue };
             session.sends.has_deferred_results = false;
@@ -289,8 +289,9 @@ impl DevicesView<'_> {
         }
     }
 
-    /// Repairs the connections whose sends have stalled.
+    /// Repairs the connections whose sends have stalled, and continues deferred results. Call it at every tick.
     pub fn check_sending_connections(&mut self) {
+        self.schedule_deferred_results();
         let now = self.context.now.instant;
         let mut connection_ids = std::mem::take(&mut self.state.sending_connections);
         connection_ids.retain(|&connection_id| {

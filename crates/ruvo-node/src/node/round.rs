@@ -192,7 +192,6 @@ impl Node {
     fn run_tick(&mut self) {
         self.devices().update_send_windows();
         self.devices().check_sending_connections();
-        self.devices().schedule_deferred_results();
         self.shards().sweep_routes();
         self.shards().check_streams();
         self.shards().check_backlogs();
