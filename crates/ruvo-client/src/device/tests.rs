@@ -1,6 +1,8 @@
 //! Drives a device with scripted frames, for the answers that a real cluster does not give on demand.
 
 mod aborted_transactions;
+mod admission;
+mod receiving;
 mod sealing;
 mod signed_operations;
 

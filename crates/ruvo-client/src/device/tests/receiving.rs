@@ -15,7 +15,7 @@ impl ScriptedDevice {
         }
         let check_id = self.session.check_mailbox();
         self.run_step();
-        self.receive(server_message::Kind::CaughtUp(CaughtUp { sequence, check_id, ..CaughtUp::default() }));
+        self.receive(server_message::Kind::CaughtUp(CaughtUp { sequence, check_id }));
         self.run_pending_steps();
     }
 
