@@ -34,6 +34,12 @@ pub enum ClusterError {
          To restore at new addresses, edit them in a copy of the backup's cluster.toml, and give that to every node"
     )]
     MovedNode { node_id: NodeId, backup_address: String },
+    #[error(
+        "node {node_id} was added after the backup, and its cluster.toml lists no replica on it, so nothing was restored. \
+         Give every node the latest cluster.toml, such as the workstation's, and restore each into an empty data directory. \
+         If this node had no replica, just start it"
+    )]
+    AddedNode { node_id: NodeId },
     #[error("cannot use the backup {}", path.display())]
     Backup { path: PathBuf, source: BackupError },
     #[error("the cluster has no shard {shard_id}")]

@@ -160,6 +160,12 @@ pub fn verify_backup(input: &mut dyn Read) -> Result<Vec<ShardBackup>, BackupErr
     Ok(summaries)
 }
 
+/// Returns the hashes of the first shard in a backup, or `None` if that is the controller.
+pub fn read_backup_range(input: &mut dyn Read) -> Result<Option<ruvo_protocol::HashRange>, BackupError> {
+    read_header(input)?;
+    Ok(read_page(input)?.ok_or(BackupError::Invalid { reason: "it has no shard" })?.configuration.range())
+}
+
 fn check_empty_disk(storage: &Storage) -> Result<(), BackupError> {
     if storage.condition() != DiskCondition::Empty {
         return Err(BackupError::DiskNotEmpty { condition: storage.condition() });

@@ -30,7 +30,9 @@ mod wal_latency;
 mod wal_record;
 mod wal_writer;
 
-pub use backup::{BackupError, ShardBackup, restore_backup, restore_children, verify_backup, write_backup};
+pub use backup::{
+    BackupError, ShardBackup, read_backup_range, restore_backup, restore_children, verify_backup, write_backup,
+};
 pub use configuration::{Configuration, MAX_VOTER_COUNT};
 pub use disk_claim::find_other_owner;
 pub use error::{ForceRecoveryError, OpenError, PeerMessageError, ProposeError, SplitError};

@@ -50,6 +50,9 @@ pub struct ReplicaStatus {
     pub commit_index: u64,
     /// The index of the last entry that it applied.
     pub applied_index: u64,
+    /// The term of that entry, or 0 from a release that does not report it.
+    #[serde(default)]
+    pub applied_term: u64,
     /// The index of the last entry in its durable checkpoint.
     pub checkpoint_index: u64,
     /// A node without whose answer its recovery cannot proceed.

@@ -90,6 +90,7 @@ fn build_shard_status(shard: &ShardInfo, node_id: NodeId) -> ShardStatus {
             last_index: index,
             commit_index: index,
             applied_index: index,
+            applied_term: 0,
             checkpoint_index: 0,
             waiting_for: None,
             recovery_wait_reason: None,

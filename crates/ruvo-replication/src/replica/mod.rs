@@ -193,6 +193,7 @@ impl Replica {
             last_index: self.log().last_index(),
             commit_index: self.commit_index(),
             applied_index: self.applied.position.index,
+            applied_term: self.applied.position.term,
             checkpoint_index: self.checkpoint.position.index,
             waiting_for: self.find_awaited_node(),
             recovery_wait_reason: self.find_recovery_wait_reason(),

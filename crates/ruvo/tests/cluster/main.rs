@@ -2,6 +2,7 @@
 #![cfg(test)]
 
 mod backlogs;
+mod backups;
 mod commands;
 mod conflicts;
 mod deployment;

@@ -22,6 +22,7 @@ fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, lea
         last_index,
         commit_index: last_index.min(COMMIT_INDEX),
         applied_index: 0,
+        applied_term: 0,
         checkpoint_index: 0,
         waiting_for: None,
         recovery_wait_reason: None,

@@ -1,0 +1,276 @@
+//! Copies the shards of a running cluster, in rounds: each repeats the shards that failed, or split, during the last one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::{Duration, Instant, SystemTime};
+
+use itertools::Itertools;
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
+use ruvo_protocol::{HashRange, NodeId, ShardId};
+use ruvo_relay::admin::{AdminNode, RelayStatus};
+use ruvo_replication::{BackupError, ReplicaStatus, ShardBackup, read_backup_range, verify_backup};
+
+use super::{BackupManifest, MANIFEST_NAME, build_shard_path, open_file, remove_pending_shards};
+use crate::administrator::{Administrator, select_nodes};
+use crate::error::{ClusterError, IoContext, Result};
+use crate::files::{create_directory, create_toml_file};
+use crate::polling::{list_replica_statuses, select_leader};
+use crate::provisioning::CLUSTER_MAP_NAME;
+use crate::status::query_nodes;
+
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(300);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The pause after a round that left a shard without a copy.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A shard without a leader is postponed for this many rounds, since a move or a split may be about to give it one.
+const LEADERLESS_ROUND_COUNT: u32 = 2;
+const MAX_FAILURE_COUNT: u32 = 8;
+/// The time in which the map must show a split that a copy has revealed.
+const SPLIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// For each shard that one node supplies, the index that its copy must include.
+type CommitIndexes = BTreeMap<ShardId, u64>;
+
+/// A shard's file, and the hashes that it has. The controller's has no range.
+type Download = Result<(ShardBackup, Option<HashRange>)>;
+
+/// The replicas that can supply a shard.
+struct Source {
+    node_id: NodeId,
+    index: u64,
+    /// The current followers of the same term, for the case that `node_id` has a damaged value.
+    substitutes: Vec<AdminNode>,
+}
+
+/// What the backup has of one group.
+struct ShardCopy {
+    /// `None` if no replica answered.
+    summary: Option<ShardBackup>,
+    /// The group's range in the map of its round. The file has at least these hashes.
+    range: HashRange,
+    is_leaderless: bool,
+}
+
+#[derive(Default)]
+struct Progress {
+    copies: BTreeMap<ShardId, ShardCopy>,
+    attempts: BTreeMap<ShardId, Attempts>,
+}
+
+#[derive(Default)]
+struct Attempts {
+    leaderless_count: u32,
+    failure_count: u32,
+    split_deadline: Option<Instant>,
+}
+
+impl Administrator {
+    /// Copies each shard from its leader to `directory`, which must be new or empty. The cluster keeps serving.
+    /// A shard without a leader is copied from the replica that has applied most, if one answers.
+    pub fn create_backup(&self, directory: &Path) -> Result<BackupManifest> {
+        if std::fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()) {
+            let (expectation, value) = ("new or empty".to_owned(), format!("{}, which has files", directory.display()));
+            return Err(ClusterError::InvalidSetting { name: "the backup's directory", expectation, value });
+        }
+        let (started_at, mut progress) = (SystemTime::now(), Progress::default());
+        let final_map = loop {
+            let cluster_map = self.fetch_committed_map().or_else(|_| self.fetch_current_map())?;
+            let existing_map = remove_pending_shards(&cluster_map);
+            let groups = progress.discard_outdated_copies(&existing_map, directory)?;
+            if groups.is_empty() {
+                break cluster_map;
+            }
+            create_directory(directory)?;
+            self.copy_groups(&existing_map, &groups, directory, &mut progress)?;
+            if groups.iter().any(|group| !progress.copies.contains_key(&group.shard_id)) {
+                std::thread::sleep(RETRY_DELAY);
+            }
+        };
+
+        create_toml_file(&directory.join(CLUSTER_MAP_NAME), &final_map)?;
+        let sync_directory = || File::open(directory).and_then(|file| file.sync_all()).context("sync", directory);
+        sync_directory()?;
+        let manifest = BackupManifest {
+            cluster_id: final_map.cluster_id,
+            started_at,
+            shards: progress.copies.values().filter_map(|copy| copy.summary).collect(),
+            leaderless_shards: progress
+                .copies
+                .iter()
+                .filter(|(_, copy)| copy.is_leaderless)
+                .map(|(&id, _)| id)
+                .collect(),
+        };
+        create_toml_file(&directory.join(MANIFEST_NAME), &manifest)?;
+        sync_directory().map(|()| manifest)
+    }
+
+    /// Runs one round. It fails only if a group has used up its attempts.
+    fn copy_groups(
+        &self,
+        cluster_map: &ClusterMap,
+        groups: &[&ShardInfo],
+        directory: &Path,
+        progress: &mut Progress,
+    ) -> Result<()> {
+        let statuses = self.poll_until_leaders(cluster_map, &groups.iter().map(|group| group.shard_id).collect());
+        let statuses: BTreeMap<_, _> = statuses.iter().map(|status| (status.node_id, status)).collect();
+        let (mut sources, mut planned_copies) = (BTreeMap::new(), BTreeMap::new());
+        for group in groups {
+            let (shard_id, range) = (group.shard_id, cluster_map.find_group_range(group));
+            let replicas =
+                group.list_nodes().filter_map(|node_id| Some((node_id, *statuses.get(&node_id)?))).collect_vec();
+            let (source, is_leaderless) = select_source(cluster_map, shard_id, &replicas);
+            let attempts = progress.attempts.entry(shard_id).or_default();
+            attempts.leaderless_count += u32::from(is_leaderless);
+            if is_leaderless && attempts.leaderless_count <= LEADERLESS_ROUND_COUNT {
+                continue;
+            }
+            let copies = if source.is_some() { &mut planned_copies } else { &mut progress.copies };
+            copies.insert(shard_id, ShardCopy { summary: None, range, is_leaderless });
+            sources.extend(source.map(|source| (shard_id, source)));
+        }
+
+        let node_ids: BTreeSet<_> = sources.values().map(|source| source.node_id).collect();
+        let results = query_nodes(&select_nodes(cluster_map, |node_id| node_ids.contains(&node_id)), |node| {
+            let sources = sources.iter().filter(|(_, source)| source.node_id == node.node_id);
+            self.copy_shards(node, &sources.map(|(&shard_id, source)| (shard_id, source)).collect(), directory)
+        });
+        for (shard_id, result) in results.into_iter().flatten_ok().collect::<Result<Vec<_>>>()? {
+            let (attempts, mut copy) =
+                (progress.attempts.entry(shard_id).or_default(), planned_copies.remove(&shard_id));
+            match result {
+                Ok((summary, range)) => {
+                    copy = copy.filter(|copy| range.is_none_or(|range| range.contains_range(copy.range)));
+                    if let Some(copy) = copy {
+                        progress.copies.insert(shard_id, ShardCopy { summary: Some(summary), ..copy });
+                        attempts.split_deadline = None;
+                    } else if Instant::now() >= *attempts.split_deadline.get_or_insert(Instant::now() + SPLIT_TIMEOUT) {
+                        let remedy = "start a new backup once the controller has recorded that split";
+                        return Err(ClusterError::SplitBackup { shard_id, remedy });
+                    }
+                }
+                Err(error) if attempts.failure_count + 1 >= MAX_FAILURE_COUNT => return Err(error),
+                Err(_) => attempts.failure_count += 1,
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the result of each shard, unless a checkpoint times out.
+    fn copy_shards(
+        &self,
+        node: &AdminNode,
+        sources: &BTreeMap<ShardId, &Source>,
+        directory: &Path,
+    ) -> Result<Vec<(ShardId, Download)>> {
+        let commit_indexes = sources.iter().map(|(&shard_id, source)| (shard_id, source.index)).collect();
+        match self.wait_for_checkpoints(node, &commit_indexes) {
+            Err(error @ ClusterError::Timeout { .. }) => return Err(error),
+            // The next round repeats the node's other shards too.
+            Err(error) => {
+                return Ok(sources.keys().next().map(|&shard_id| (shard_id, Err(error))).into_iter().collect());
+            }
+            Ok(()) => {}
+        }
+        let results = sources.iter().map(|(&shard_id, source)| {
+            let download = |node: &AdminNode| self.download_shard(node, shard_id, source.index, directory);
+            let download_substitute = |node: &AdminNode| {
+                self.wait_for_checkpoints(node, &[(shard_id, source.index)].into()).and_then(|()| download(node)).ok()
+            };
+            (
+                shard_id,
+                download(node).or_else(|error| source.substitutes.iter().find_map(download_substitute).ok_or(error)),
+            )
+        });
+        Ok(results.collect())
+    }
+
+    /// Replaces the shard's file, and verifies that it includes `index`.
+    fn download_shard(&self, node: &AdminNode, shard_id: ShardId, index: u64, directory: &Path) -> Download {
+        let path = build_shard_path(directory, shard_id);
+        let mut input = self.client.open_backup(node, shard_id)?;
+        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
+        let mut file = file.context("create", &path)?;
+        io::copy(&mut input, &mut file).and_then(|_| file.sync_all()).context("download", &path)?;
+        let convert_error = |source| ClusterError::Backup { path: path.clone(), source };
+        let summaries = verify_backup(&mut open_file(&path)?).map_err(convert_error)?;
+        let summary = summaries.into_iter().find(|it| it.shard == shard_id && it.position.index >= index);
+        let reason = "the replica was replaced by an earlier one during the backup";
+        let summary = summary.ok_or_else(|| convert_error(BackupError::Invalid { reason }))?;
+        Ok((summary, read_backup_range(&mut open_file(&path)?).map_err(convert_error)?))
+    }
+
+    /// A backup has only what is in the store, so this waits until the store of `node` includes `commit_indexes`.
+    fn wait_for_checkpoints(&self, node: &AdminNode, commit_indexes: &CommitIndexes) -> Result<()> {
+        let deadline = Instant::now() + CHECKPOINT_TIMEOUT;
+        loop {
+            let mut shards = self.client.get_status(node)?.node.shards;
+            shards.retain(|shard| commit_indexes.get(&shard.shard_id) > Some(&shard.replica.checkpoint_index));
+            let Some(first_shard) = shards.first() else { return Ok(()) };
+            if Instant::now() >= deadline {
+                return Err(ClusterError::Timeout {
+                    expectation: "a checkpoint did not complete",
+                    timeout: CHECKPOINT_TIMEOUT,
+                    state: format!("shard {} on node {}", first_shard.shard_id, node.node_id),
+                });
+            }
+            shards.iter().try_for_each(|shard| self.client.request_checkpoint(node, shard.shard_id))?;
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+}
+
+impl Progress {
+    /// Forgets the copies whose ranges differ from those in `cluster_map`, and returns the groups without a copy.
+    fn discard_outdated_copies<'a>(
+        &mut self,
+        cluster_map: &'a ClusterMap,
+        directory: &Path,
+    ) -> Result<Vec<&'a ShardInfo>> {
+        let ranges =
+            BTreeMap::from_iter(cluster_map.list_groups().map(|it| (it.shard_id, cluster_map.find_group_range(it))));
+        let mut outdated = self.copies.extract_if(.., |id, copy| ranges.get(id) != Some(&copy.range)).collect_vec();
+        // The controller's copy must know every split that the other files have.
+        if cluster_map.shards.iter().any(|shard| !self.attempts.contains_key(&shard.shard_id)) {
+            outdated.extend(self.copies.remove_entry(&CONTROLLER_SHARD_ID));
+        }
+        for (shard_id, _) in outdated.into_iter().filter(|(_, copy)| copy.summary.is_some()) {
+            let path = build_shard_path(directory, shard_id);
+            std::fs::remove_file(&path).context("remove", &path)?;
+        }
+        Ok(cluster_map.list_groups().filter(|group| !self.copies.contains_key(&group.shard_id)).collect())
+    }
+}
+
+/// Returns the leader of `shard_id`, or else the replica that has applied most, and whether the shard is leaderless.
+fn select_source(
+    cluster_map: &ClusterMap,
+    shard_id: ShardId,
+    statuses: &[(NodeId, &RelayStatus)],
+) -> (Option<Source>, bool) {
+    let replicas =
+        list_replica_statuses(shard_id, statuses.iter().copied()).map(|(id, shard)| (id, shard.replica)).collect_vec();
+    // A new leader has every committed entry, but may not know yet that it is committed.
+    let leader = select_leader(shard_id, statuses.iter().copied()).map(|(id, it)| (id, it.term, it.last_index));
+    let follower = select_follower(&replicas).map(|(id, it)| (id, it.term, it.applied_index));
+    let source = leader.or(follower).map(|(node_id, term, index)| {
+        let is_substitute = |other_id| {
+            other_id != node_id && replicas.iter().any(|&(id, it)| id == other_id && it.is_current && it.term == term)
+        };
+        Source { node_id, index, substitutes: select_nodes(cluster_map, is_substitute) }
+    });
+    (source, leader.is_none())
+}
+
+/// Returns the replica with the latest applied entry. Its own term says little of its log, so that counts only beside
+/// a release without `applied_term`. A bootstrapped replica is at index 1, with a random term.
+fn select_follower(replicas: &[(NodeId, ReplicaStatus)]) -> Option<(NodeId, ReplicaStatus)> {
+    let replicas = replicas.iter().copied().filter(|(_, replica)| replica.applied_index > 0).collect_vec();
+    let has_terms = replicas.iter().all(|(_, replica)| replica.applied_term > 0);
+    let get_term = |it: &ReplicaStatus| if has_terms { it.applied_term } else { it.term };
+    replicas.into_iter().max_by_key(|(_, it)| (it.applied_index > 1, get_term(it), it.applied_index))
+}

@@ -1,0 +1,91 @@
+//! Backups of a cluster that changes or has failed nodes.
+
+use std::path::Path;
+
+use ruvo_cluster::{BackupManifest, LocalNode};
+use ruvo_controller::ClusterMap;
+use ruvo_protocol::ShardId;
+use ruvo_relay::read_toml_file;
+
+use crate::conflicts::restore_backup;
+use crate::fixture::{TestCluster, bootstrap_node_again, run_command, wait_until};
+
+/// Creates a backup in `directory`, and checks that it has a file of each group that exists in its map.
+fn create_backup(cluster: &TestCluster, directory: &Path) -> BackupManifest {
+    let manifest = cluster.administrator().create_backup(directory).unwrap();
+    let cluster_map: ClusterMap = read_toml_file(&directory.join("cluster.toml")).unwrap();
+    let groups = cluster_map.list_groups().filter(|group| group.parent_version.is_none());
+    let mut expected_ids = Vec::from_iter(groups.map(|group| group.shard_id));
+    expected_ids.sort();
+    assert_eq!(Vec::from_iter(manifest.shards.iter().map(|it| it.shard)), expected_ids);
+    manifest
+}
+
+#[test]
+fn backups_complete_while_shards_split() {
+    let cluster = TestCluster::start();
+    std::thread::scope(|scope| {
+        let splits = scope.spawn(|| ["0", "1", "2"].map(|shard| cluster.run_admin(&["split-shard", shard])));
+        while !splits.is_finished() {
+            create_backup(&cluster, tempfile::tempdir().unwrap().path());
+        }
+    });
+}
+
+#[tokio::test]
+async fn backup_with_a_pending_split_restores_the_parent() {
+    let cluster = TestCluster::start_with(|options| options.node_count = 6);
+    cluster.run_admin(&["set-policy", "is_balancing_enabled=false"]);
+    let ClusterMap { controller, shards, .. } = cluster.cluster_map();
+    let shard = shards.iter().find(|shard| shard.replicas.iter().all(|&id| !controller.has_node(id))).unwrap();
+    let (mut sender, mut recipient) =
+        (cluster.create_device(shard.shard_id).await, cluster.create_device(shard.shard_id).await);
+    recipient.disconnect().await;
+    sender.send_messages(&[recipient.account_id()], 0..10).await;
+    sender.disconnect().await;
+    let leader_index = cluster.find_leader(shard.shard_id).index();
+    let follower_indexes = cluster.list_replicas(shard.shard_id).into_iter().filter(|&index| index != leader_index);
+    follower_indexes.for_each(|index| cluster.nodes()[index].kill().unwrap());
+    let (config_path, shard_text) = (cluster.admin_config_path(), shard.shard_id.to_string());
+    wait_until("the pending split", || {
+        run_command(&["admin", "--config", config_path.to_str().unwrap(), "split-shard", &shard_text, "--wait", "1s"]);
+        cluster.administrator().fetch_cluster_map().shards.iter().any(|it| it.is_splitting)
+    });
+
+    let backup_path = cluster.directory().join("backup");
+    create_backup(&cluster, &backup_path);
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    restore_backup(&cluster, cluster.nodes(), backup_path.to_str().unwrap());
+    cluster.start_stopped_nodes();
+    recipient.allows_epoch_change = true;
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..10));
+}
+
+#[test]
+fn backup_without_leaders_prefers_an_intact_replica_to_a_bootstrapped_one() {
+    let cluster = TestCluster::start_with(|options| options.spec.policy.shards_per_node = 10);
+    cluster.nodes()[..2].iter().for_each(|node| node.kill().unwrap());
+    bootstrap_node_again(&cluster.nodes()[1]);
+    cluster.nodes()[1].start().unwrap();
+    wait_until("the terms of the empty replicas", || {
+        cluster.get_node_state(1).is_some_and(|node| node.shards.iter().all(|shard| shard.replica.term > 1))
+    });
+    let manifest = create_backup(&cluster, &cluster.directory().join("backup"));
+    let empty_ids = manifest.shards.iter().filter(|it| it.position.index <= 1).map(|it| it.shard);
+    assert_eq!(Vec::from_iter(empty_ids), [ShardId(0); 0]);
+}
+
+#[test]
+fn restore_refuses_a_later_node_whose_map_gives_it_nothing() {
+    let mut cluster = TestCluster::start();
+    let backup_path = cluster.directory().join("backup");
+    create_backup(&cluster, &backup_path);
+    cluster.run_admin(&["set-policy", "is_balancing_enabled=false"]);
+    cluster.add_nodes(1).unwrap();
+    cluster.nodes()[3].wipe_disk().unwrap();
+    let config_path = cluster.nodes()[3].config_path();
+    let (backup, config) = (backup_path.to_str().unwrap(), config_path.to_str().unwrap());
+    let (exit_code, result) = run_command(&["admin", "restore", "--backup", backup, "--relay-config", config]);
+    assert!(exit_code == 1 && result.to_string().contains("was added after the backup"), "{result}");
+}
