@@ -76,6 +76,8 @@ pub enum Error {
     NotHeld { conversation_id: ConversationId, operation_id: Option<OperationId> },
     #[error("held operation {operation_id} cannot be cancelled: it is a delete, or it may have been uploaded before")]
     NotCancellable { operation_id: OperationId },
+    #[error("this device is revoking itself or deleting its account, and creates no operation until that call fails")]
+    Retiring,
     #[error("this device was revoked")]
     DeviceRevoked,
     #[error("this account was deleted")]
@@ -163,6 +165,7 @@ impl Error {
             Self::OperationFailed(failure) => failure.reason.code(),
             Self::NotHeld { .. } => "not_held",
             Self::NotCancellable { .. } => "not_cancellable",
+            Self::Retiring => "retiring",
             Self::DeviceRevoked => "device_revoked",
             Self::AccountDeleted => "account_deleted",
             Self::AccountSuspended => "account_suspended",

@@ -16,7 +16,8 @@ pub enum Event {
     Disconnected(DisconnectReason),
     /// The client stopped connecting, because a retry cannot help.
     Stopped(Error),
-    /// The messages, members or state of a conversation changed, or one of its own operations was acknowledged.
+    /// The messages, members or state of a conversation changed, or one of its own operations was acknowledged. A read
+    /// marker causes only this event, although it changes `is_unread` of the messages that it covers.
     ConversationChanged(ConversationId),
     /// Messages appeared, were edited, deleted or acknowledged, or disappeared because their author was removed.
     MessagesChanged {

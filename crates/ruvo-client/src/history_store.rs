@@ -52,6 +52,25 @@ impl<'a> SqliteHistoryStore<'a> {
         self.database.query_rows(sql, (), limit, |row| row.get(0).map(ConversationId))
     }
 
+    /// Returns the handle of the operation that was stored last, or the default if there is none.
+    pub(crate) fn find_last_handle(&self) -> Result<OperationHandle, StoreError> {
+        Ok(self
+            .query_handles("SELECT handle FROM history_operations ORDER BY handle DESC LIMIT 1")?
+            .pop()
+            .unwrap_or_default())
+    }
+
+    /// Like [`HistoryStore::list_waiting`], for all conversations.
+    pub(crate) fn list_waiting_handles(&self) -> Result<Vec<OperationHandle>, StoreError> {
+        self.query_handles(
+            "SELECT handle FROM history_operations INDEXED BY history_operations_waiting WHERE resolution & 4",
+        )
+    }
+
+    fn query_handles(&self, sql: &str) -> Result<Vec<OperationHandle>, StoreError> {
+        self.database.query_rows(sql, (), usize::MAX, |row| row.get(0).map(OperationHandle))
+    }
+
     /// Like [`HistoryStore::list_displayed`], but reads only the index of the silent messages or that of the others.
     fn list_messages(
         &self,

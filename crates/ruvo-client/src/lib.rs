@@ -35,6 +35,8 @@ pub use client::runtime;
 pub use client::{
     CancellationGuard, Client, Deadline, PendingAccount, PendingRecovery, Subscription, SyncReport, fetch_notification,
 };
+#[doc(hidden)]
+pub use device::ChangeCursor;
 pub use device::{
     Conversation, Delivery, DeviceInfo, FailedOperation, FailureReason, HeldOperation, HoldReason, Message,
     MessageState, Receipt, SyncProgress,

@@ -54,7 +54,7 @@ pub enum Notification {
 /// It only reads the store, so it works while another process has the device open, and that process later receives the
 /// same envelopes as usual.
 pub fn decrypt_notification(options: impl Into<StoreOptions>, envelopes: &[Envelope]) -> Result<Notification> {
-    Ok(read_notification(&options.into(), envelopes, None)?.unwrap_or(Notification::Unavailable))
+    Ok(read_notification(&options.into(), envelopes, &[])?.unwrap_or(Notification::Unavailable))
 }
 
 /// What the store lacks for a notification, and the relay may have.
@@ -68,18 +68,18 @@ pub(crate) enum Missing {
     Membership,
 }
 
-/// Like [`decrypt_notification`]. `fetched_list` supplies the keys of a device that the store does not have.
+/// Like [`decrypt_notification`]. `fetched_lists` supply the keys of devices that the store does not have.
 pub(crate) fn read_notification(
     options: &StoreOptions,
     envelopes: &[Envelope],
-    fetched_list: Option<&DeviceList>,
+    fetched_lists: &[DeviceList],
 ) -> Result<Result<Notification, Missing>> {
     let (store, _, membership) = open_device_snapshot(options)?;
     if store.has_earlier_format()? {
         return Ok(Ok(Notification::Unavailable));
     }
     let local_device = LocalDevice { address: membership.address, incarnation: Progress::load(&store)?.incarnation.id };
-    Reader { store, local_device, fetched_list, sessions: BTreeMap::new() }.read_notification(envelopes)
+    Reader { store, local_device, fetched_lists, sessions: BTreeMap::new() }.read_notification(envelopes)
 }
 
 /// Opens the last commit of a device that belongs to an account.
@@ -94,7 +94,7 @@ pub(crate) fn open_device_snapshot(options: &StoreOptions) -> Result<(Store, Cli
 struct Reader<'a> {
     store: Store,
     local_device: LocalDevice,
-    fetched_list: Option<&'a DeviceList>,
+    fetched_lists: &'a [DeviceList],
     /// The sessions that have decrypted an envelope. Finding a key may take an Olm handshake.
     sessions: BTreeMap<InboundSessionId, InboundSession>,
 }
@@ -133,8 +133,11 @@ impl Reader<'_> {
         // An admin's unreadable envelope may remove the author.
         if status == Status::Original && !unreadable_senders.is_empty() {
             let members = history.list_known_members(conversation_id)?;
-            if let Some(admin) = members.iter().find(|it| it.is_admin && unreadable_senders.contains(&it.account_id)) {
-                return Ok(Err(Missing::DeviceList(admin.account_id)));
+            let stored_admins = members.iter().filter(|member| member.is_admin).map(|member| &member.account_id);
+            let payloads = unapplied.iter().map(|operation| &operation.operation().header.payload);
+            let new_admins = payloads.filter(|it| it.conversation_id == conversation_id).flat_map(list_new_admins);
+            if let Some(&admin) = stored_admins.chain(new_admins).find(|admin| unreadable_senders.contains(admin)) {
+                return Ok(Err(Missing::DeviceList(admin)));
             }
         }
         Ok(match (status, content.clone().and_then(|content| Content::decode(content).ok())) {
@@ -171,7 +174,7 @@ impl Reader<'_> {
 
     fn find_sender_keys(&self, sender: DeviceAddress) -> Result<Option<PublicKeys>> {
         let stored_list = Directory::default().load_list(&self.store, sender.account_id)?;
-        let fetched_list = self.fetched_list.filter(|list| list.account_id() == sender.account_id);
+        let fetched_list = self.fetched_lists.iter().find(|list| list.account_id() == sender.account_id);
         let device = stored_list.find_device(sender.device_index);
         Ok(device.or_else(|| fetched_list?.find_device(sender.device_index)).map(PublicKeys::from))
     }
@@ -197,6 +200,15 @@ impl Reader<'_> {
             }
         }
         Ok(None)
+    }
+}
+
+/// Returns the accounts to which `payload` grants the admin role, if it is valid.
+fn list_new_admins(payload: &Payload) -> &[AccountId] {
+    match &payload.action {
+        Action::CreateGroup { .. } => std::slice::from_ref(&payload.identity.author),
+        Action::ChangeMembers { add_admins, .. } => add_admins,
+        _ => &[],
     }
 }
 

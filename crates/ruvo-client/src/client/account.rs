@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ruvo_history::Change;
-use ruvo_protocol::AccountId;
+use ruvo_history::{Change, Draft};
 use ruvo_protocol::wire::{DeleteAccount, ListBlockedAccounts, SetBlocked, SetPushToken, request, response};
+use ruvo_protocol::{AccountId, Now};
 
 use super::connection::Call;
 use super::{Client, Deadline};
@@ -46,16 +46,19 @@ impl Client {
 
     /// Deletes the account from the relay for good; the recovery key cannot undo it. Its devices then fail with
     /// [`Error::AccountDeleted`], and keep their directories until the app removes them. The call may be repeated.
+    /// While it runs, creating an operation fails with [`Error::Retiring`].
     ///
     /// It first empties the outbox, so release or cancel held operations before. It then leaves all groups, so that each
     /// keeps an admin. While a gap may hide a group, as on a new device, it waits for the devices that it has asked, for up
     /// to an hour across calls. After an error, the account may have left its groups.
     pub fn delete_account(&self, timeout: impl Into<Deadline>) -> Result<()> {
         let (request, deadline) = (request::Kind::DeleteAccount(DeleteAccount {}), &timeout.into());
-        match self.leave_all_groups(deadline).and_then(|()| self.send_request(request, deadline)) {
-            Ok(_) | Err(Error::AccountDeleted) => Ok(()),
-            Err(error) => Err(error),
-        }
+        self.retire_device(Error::AccountDeleted, || {
+            match self.leave_all_groups(deadline).and_then(|()| self.send_request(request, deadline)) {
+                Ok(_) | Err(Error::AccountDeleted) => Ok(()),
+                Err(error) => Err(error),
+            }
+        })
     }
 
     /// Syncs until no answer is awaited that may reveal a group of the account.
@@ -79,7 +82,9 @@ impl Client {
         let account_id = self.account_id();
         for id in self.list_conversations()?.into_iter().map(|conversation| conversation.id) {
             if id.is_group() && self.list_members(id)?.iter().any(|member| member.account_id == account_id) {
-                self.submit(id, Change::RemoveMembers(vec![account_id]))?;
+                // `submit` refuses operations during the deletion.
+                let draft = Draft::Change { conversation_id: id, change: Change::RemoveMembers(vec![account_id]) };
+                self.change_device(|device| device.submit([draft.clone()], Now::read_system_clocks().wall_time_ms))?;
             }
         }
         self.flush(deadline)?;

@@ -242,6 +242,7 @@ impl Worker {
             runtime::await_with_timeout(sleep, has_input).await;
             for command in commands {
                 match command {
+                    Command::Call { deadline, .. } if deadline.has_passed() => {}
                     Command::Call { call, deadline, reply } => {
                         let session_id = start_call(&mut self.session, &call);
                         self.is_subscribed |= matches!(call, Call::Sync);
@@ -255,7 +256,10 @@ impl Worker {
                     Command::Probe => self.session.probe_connection(Instant::now()),
                     Command::Wake => {}
                     Command::Decrypted(batch) => input.decrypted_batches.push(batch),
-                    Command::Close => return self.end_session(),
+                    Command::Close => {
+                        self.cancel_calls(|_| true);
+                        return self.end_session();
+                    }
                 }
             }
             timeout_at = catch_unwind(AssertUnwindSafe(|| self.step_device(input))).unwrap_or(Err(Error::Panicked))?;
@@ -269,7 +273,7 @@ impl Worker {
         input: &mut StepInput,
         commands: &mut Vec<Command>,
     ) -> Poll<()> {
-        self.cancel_expired_calls();
+        self.cancel_calls(|pending| pending.deadline.has_passed());
         while let Poll::Ready(Some(command)) = self.inputs.poll_recv(context) {
             commands.push(command);
         }
@@ -295,10 +299,7 @@ impl Worker {
         self.record_refusals();
         self.awaited_sequence = None;
         let shared = Arc::clone(&self.shared);
-        let mut device = shared.device.lock();
-        if device.session_number() != self.session_number {
-            return Ok(None);
-        }
+        let Some(mut device) = shared.lock_session_device(self.session_number) else { return Ok(None) };
         let result = device.step(&mut self.session, input, Now::read_system_clocks()).and_then(|is_session_usable| {
             if !is_session_usable {
                 self.restart_session(&mut device)?;
@@ -319,7 +320,7 @@ impl Worker {
             self.session.last_sequence() > self.session.completed_sequence();
         let replies = if result.is_ok() { self.take_completed_calls(&device) } else { Vec::new() };
         let events = device.take_events();
-        parking_lot::MutexGuard::unlock_fair(device);
+        parking_lot::MappedMutexGuard::unlock_fair(device);
         shared.publish_events(events);
         for (reply, result) in replies {
             let _ = reply.send(result.map(|()| None));
@@ -328,10 +329,7 @@ impl Worker {
     }
 
     fn end_session(&mut self) -> Result<()> {
-        let mut device = self.shared.device.lock();
-        if device.session_number() != self.session_number {
-            return Ok(());
-        }
+        let Some(mut device) = self.shared.lock_session_device(self.session_number) else { return Ok(()) };
         let (result, events) = (device.end_session(), device.take_events());
         drop(device);
         self.shared.publish_events(events);
@@ -375,9 +373,9 @@ impl Worker {
         Ok(())
     }
 
-    /// Forgets the calls that have timed out or are cancelled. A retry of such a request could undo a later one.
-    fn cancel_expired_calls(&mut self) {
-        for pending in self.calls.extract_if(.., |pending| pending.deadline.has_passed()) {
+    /// Forgets the calls for which `has_ended` is true. A retry of such a request could undo a later one.
+    fn cancel_calls(&mut self, has_ended: impl Fn(&PendingCall) -> bool) {
+        for pending in self.calls.extract_if(.., |pending| has_ended(pending)) {
             if matches!(pending.call, Call::Request(_)) {
                 self.session.cancel_request(pending.session_id);
             }

@@ -1,5 +1,7 @@
 //! Reads and changes conversations. Every call is local: a change takes effect at once and waits in the outbox.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bytes::Bytes;
 use ruvo_history::{
     Change, Content, ConversationId, Direction, Draft, Identity, Member, OperationId, Position, StateScope,
@@ -7,7 +9,7 @@ use ruvo_history::{
 use ruvo_protocol::{AccountId, Now};
 
 use super::Client;
-use crate::{Conversation, Delivery, Message, Receipt, Result};
+use crate::{ChangeCursor, Conversation, Delivery, Message, Receipt, Result};
 
 impl Client {
     /// Starts the direct conversation with `peer`, unless it exists. Its ID is the same on both sides.
@@ -98,6 +100,18 @@ impl Client {
         self.query_device(|device| device.get_message(conversation_id, identity))
     }
 
+    /// Returns the argument of a later [`Self::list_changed_messages`], which another client of the store may call.
+    #[doc(hidden)]
+    pub fn create_change_cursor(&self) -> Result<ChangeCursor> {
+        self.query_device(|device| device.create_change_cursor())
+    }
+
+    /// Returns the messages that may have been added, acknowledged, edited or deleted since `cursor`.
+    #[doc(hidden)]
+    pub fn list_changed_messages(&self, cursor: &ChangeCursor) -> Result<BTreeMap<ConversationId, BTreeSet<Identity>>> {
+        self.query_device(|device| device.list_changed_messages(cursor))
+    }
+
     /// Returns which recipients have sent a delivery receipt for one of the account's messages.
     pub fn get_delivery(&self, conversation_id: ConversationId, message_id: OperationId) -> Result<Delivery> {
         self.query_device(|device| device.get_delivery(conversation_id, message_id))
@@ -127,6 +141,9 @@ impl Client {
     }
 
     fn submit_drafts(&self, drafts: Vec<Draft>) -> Result<Vec<Receipt>> {
-        self.change_device(|device| device.submit(drafts.clone(), Now::read_system_clocks().wall_time_ms))
+        self.change_device(|device| {
+            self.retirement.lock().require_active()?;
+            device.submit(drafts.clone(), Now::read_system_clocks().wall_time_ms)
+        })
     }
 }

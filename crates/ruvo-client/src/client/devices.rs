@@ -2,8 +2,8 @@
 
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{
-    AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, GetLinkRecord, GetRecoveryRecord,
-    ListMailboxSenders, Prekey, PutLinkRecord, PutRecoveryRecord, request, response,
+    self, AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, GetLinkRecord,
+    GetRecoveryRecord, ListMailboxSenders, Prekey, PutLinkRecord, PutRecoveryRecord, request, response,
 };
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, DeviceList};
 
@@ -37,6 +37,11 @@ impl Client {
         // The record is on another shard than the list, which must not change while that shard is unavailable.
         match self.send_request(request::Kind::GetLinkRecord(GetLinkRecord { link_id: code.link_id() }), deadline) {
             Err(Error::Refused(error)) if error.code() == ErrorCode::NotFound => {}
+            Ok(Some(response::Kind::Record(record)))
+                if code.unseal_record(&record).is_some_and(|(it, _)| it.address.account_id != self.account_id()) =>
+            {
+                return Err(wire::Error::new(ErrorCode::PermissionDenied, "another account approved this code").into());
+            }
             result => drop(result?),
         }
         let device_index = self.edit_own_list(deadline, |editor| editor.add_device(code.keys, &code.fallback_key))?;
@@ -46,19 +51,31 @@ impl Client {
         // The device is in the list, and is of no use without its record.
         let deadline = &deadline.ignore_cancellation();
         self.fetch_device_list(self.account_id(), deadline)?;
-        self.send_request(request, deadline).map(drop)
+        let result = self.send_request(request, deadline).map(drop);
+        // Another account has approved the code at the same time, and has the device.
+        if matches!(&result, Err(Error::Refused(error)) if error.code() == ErrorCode::PermissionDenied) {
+            self.append_revocation(code.device_id(), deadline)?;
+        }
+        result
     }
 
     /// Revokes a device of the account, which may be this one but not the last. The relay then refuses it, and senders
     /// replace their keys when they learn of it. The call may be repeated.
     ///
     /// This device revokes itself only once its outbox is empty, so release or cancel held operations first. Creating an
-    /// operation then fails with [`Error::DeviceRevoked`].
+    /// operation fails with [`Error::Retiring`] during that call, and with [`Error::DeviceRevoked`] after its success.
     pub fn revoke_device(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
-        if device_id == self.device_id() {
-            self.wait_for_operations(Call::EmptyOutbox, None, deadline)?;
+        if device_id != self.device_id() {
+            return self.append_revocation(device_id, deadline);
         }
+        self.retire_device(Error::DeviceRevoked, || {
+            self.wait_for_empty_outbox(deadline)?;
+            self.append_revocation(device_id, deadline)
+        })
+    }
+
+    fn append_revocation(&self, device_id: DeviceId, deadline: &Deadline) -> Result<()> {
         // After a device revokes itself, the relay closes its connection, perhaps before it answers.
         self.fetch_device_list(self.account_id(), deadline)?;
         match self.edit_own_list(deadline, |editor| editor.revoke_device(device_id)) {
@@ -135,7 +152,7 @@ impl Client {
     }
 
     pub(super) fn send_request(&self, kind: request::Kind, deadline: &Deadline) -> Result<Option<response::Kind>> {
-        self.open_connection(false)?.wait_for_call(Call::Request(kind), deadline)
+        self.open_connection(false, Some(deadline))?.wait_for_call(Call::Request(kind), deadline)
     }
 }
 

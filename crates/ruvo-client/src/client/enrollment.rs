@@ -9,9 +9,9 @@ use bytes::Bytes;
 use ruvo_protocol::wire::{
     DeviceListChange, DeviceListEntry, ErrorCode, GetLinkRecord, SignUp, SignUpToken, request, response,
 };
-use ruvo_protocol::{ClientConfig, DeviceAddress, DeviceIndex, Now};
-use ruvo_session::Credentials;
+use ruvo_protocol::{ClientConfig, DeviceAddress, DeviceId, DeviceIndex, Now};
 use ruvo_session::transport::Connector;
+use ruvo_session::{Credentials, StopReason};
 
 use super::devices::{ListEditor, fetch_list_entries};
 use super::single_request::{SingleResponse, run_single_request};
@@ -44,14 +44,26 @@ pub struct PendingAccount {
 }
 
 impl PendingAccount {
+    /// The ID of the account's first device.
+    pub fn device_id(&self) -> DeviceId {
+        self.device.identity.public_keys().device_id()
+    }
+
+    /// The key that [`Self::complete`] returns, for a caller that may fail to pass it on.
+    pub fn recovery_key(&self) -> RecoveryKey {
+        let (account_id, secret) = (self.address.account_id, self.recovery_secret.clone());
+        RecoveryKey { account_id, secret, inherited_record_key: None }
+    }
+
     /// Erases the recovery key from the store and returns it, without waiting for the relay.
     pub fn complete(self) -> Result<(Client, RecoveryKey)> {
-        let Self { device, address, first_entry, recovery_secret: secret } = self;
-        let (account_id, recovery_record_key) = (address.account_id, secret.derive_record_key());
+        let recovery_key = self.recovery_key();
+        let Self { device, address, first_entry, .. } = self;
+        let (account_id, recovery_record_key) = (address.account_id, recovery_key.derive_record_key());
         let client = device.complete(Membership { address, recovery_record_key }, |store, _| {
             Directory::default().append_entries(store, account_id, 0, &[first_entry])
         })?;
-        Ok((client, RecoveryKey { account_id, secret, inherited_record_key: None }))
+        Ok((client, recovery_key))
     }
 }
 
@@ -121,10 +133,15 @@ impl Client {
         // The keys are published now, so that others can start sessions before this device connects again.
         let publication = device.identity.prepare_publication(0).expect("no key is published");
         device.save(device.profile.enrollment.clone(), |_, _| Ok(()))?;
-        let response =
-            run_single_request(config, Some(credentials), request::Kind::PublishPrekeys(publication), deadline)?;
-        response.result?;
-        device.progress.incarnation.epoch = response.epoch;
+        match run_single_request(config, Some(credentials), request::Kind::PublishPrekeys(publication), deadline) {
+            Ok(response) => {
+                response.result?;
+                device.progress.incarnation.epoch = response.epoch;
+            }
+            // The store is a backup, and its original has completed the account. The next login handles the restore.
+            Err(Error::IncompatibleRelay(StopReason::CloneDetected { .. }) | Error::DeviceSuperseded) => {}
+            Err(error) => return Err(error),
+        }
         device.identity.confirm_publication();
         Ok(PendingAccount { device, address, first_entry, recovery_secret })
     }
@@ -268,7 +285,7 @@ impl NewDevice {
     fn open(options: &StoreOptions, config: &ClientConfig, lock_timeout: Duration) -> Result<Self> {
         Connector::new(config)?;
         let config = ClientConfig { sign_up_token: None, ..config.clone() };
-        let store = Store::create_or_open(options, lock_timeout)?;
+        let store = Store::create_or_open(&resolve_directory(options)?, lock_timeout)?;
         match Profile::load(&store)?.map(|profile| profile.enrollment) {
             Some(Enrollment::Complete(Membership { address, .. })) => {
                 Err(Error::DeviceExists { directory: options.directory.clone(), account_id: address.account_id })
@@ -335,8 +352,15 @@ impl NewDevice {
     }
 }
 
+/// Returns `options` with an absolute directory. A store uses its path again later, when the working directory may differ.
+fn resolve_directory(options: &StoreOptions) -> Result<StoreOptions> {
+    // Joining makes an empty path the working directory.
+    let directory = std::path::absolute(Path::new(".").join(&options.directory));
+    Ok(StoreOptions { directory: directory.map_err(Error::build_io(&options.directory))?, ..options.clone() })
+}
+
 fn open_profile(options: &StoreOptions, lock_timeout: Duration) -> Result<(Store, Profile)> {
-    let store = Store::open(options, lock_timeout)?;
+    let store = Store::open(&resolve_directory(options)?, lock_timeout)?;
     let profile = Profile::load(&store)?.ok_or_else(|| Error::NoDevice { directory: options.directory.clone() })?;
     Ok((store, profile))
 }

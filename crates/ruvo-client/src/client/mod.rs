@@ -9,19 +9,21 @@ mod enrollment;
 mod outbox;
 mod peek;
 mod progress;
+mod retirement;
 pub mod runtime;
 mod single_request;
 mod subscription;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use connection::{Call, Connection, ConnectionHandle};
 pub use deadline::{CancellationGuard, Deadline};
 pub use enrollment::{PendingAccount, PendingRecovery};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 pub use peek::fetch_notification;
 pub use progress::SyncReport;
+use retirement::Retirement;
 use ruvo_protocol::{AccountId, ClientConfig, DeviceId};
 use ruvo_session::transport::Connector;
 use subscription::Subscriber;
@@ -43,6 +45,9 @@ use crate::{ConversationId, Error, Event, Receipt, Result, SyncProgress, Timeout
 pub struct Client {
     // Declared first, so that its thread has ended when the store's lock is released.
     connection: Mutex<Option<Connection>>,
+    /// Read with `connection` locked, so that no connection starts after [`Self::close`] has taken the last.
+    is_closed: AtomicBool,
+    retirement: Mutex<Retirement>,
     shared: Arc<Shared>,
     membership: Membership,
     device_id: DeviceId,
@@ -53,7 +58,8 @@ type Listener = Arc<dyn Fn(Event) + Send + Sync>;
 /// What the app's threads share with the connection thread.
 struct Shared {
     process_id: ProcessId,
-    device: Mutex<Device>,
+    /// `None` after [`Client::close`].
+    device: Mutex<Option<Device>>,
     /// The threads in [`Self::lock_device`].
     waiting_caller_count: Arc<AtomicUsize>,
     listener: Mutex<Option<Listener>>,
@@ -67,11 +73,13 @@ impl Client {
         let progress = device.measure_progress()?;
         Ok(Self {
             connection: Mutex::new(None),
+            is_closed: AtomicBool::new(false),
+            retirement: Mutex::default(),
             membership: device.membership(),
             device_id: device.identity().public_keys().device_id(),
             shared: Arc::new(Shared {
                 process_id: ProcessId::current(),
-                device: Mutex::new(device),
+                device: Mutex::new(Some(device)),
                 waiting_caller_count: Arc::default(),
                 listener: Mutex::new(None),
                 subscribers: Mutex::default(),
@@ -93,7 +101,10 @@ impl Client {
     /// Returns all events from now on. Subscribe before reading, so that no change falls between the two.
     pub fn subscribe(&self) -> Subscription {
         let (subscription, subscriber) = Subscription::new();
-        self.shared.subscribers.lock().push(subscriber);
+        let mut subscribers = self.shared.subscribers.lock();
+        if !self.is_closed.load(Ordering::Relaxed) {
+            subscribers.push(subscriber);
+        }
         subscription
     }
 
@@ -107,7 +118,7 @@ impl Client {
     /// Starts to upload, receive and sync in the background, and returns at once. The client reconnects by itself,
     /// until [`Event::Stopped`].
     pub fn connect(&self) -> Result<()> {
-        self.open_connection(true).map(|connection| connection.subscribe())
+        self.open_connection(true, None).map(|connection| connection.subscribe())
     }
 
     /// Checks the connection at once, and replaces it if the relay does not answer. A client that is reconnecting ends
@@ -127,7 +138,22 @@ impl Client {
         if self.shared.process_id.is_current() {
             let connection = self.connection.lock().take();
             drop(connection);
-            self.shared.device.lock().wait_for_checkpoint();
+            if let Some(device) = &*self.shared.device.lock() {
+                device.wait_for_checkpoint();
+            }
+        }
+    }
+
+    /// Disconnects, releases the directory and ends the subscriptions, even while other threads share the client. Their
+    /// running calls, and all later ones, fail with [`Error::Disconnected`]. Dropping the client has the same effect.
+    pub fn close(&self) {
+        if self.shared.process_id.is_current() {
+            self.is_closed.store(true, Ordering::Relaxed);
+            self.disconnect();
+            *self.shared.device.lock() = None;
+            self.shared.subscribers.lock().clear();
+            let listener = self.shared.listener.lock().take();
+            drop(listener);
         }
     }
 
@@ -142,6 +168,11 @@ impl Client {
     /// last operations omitted. It does not wait for held operations. Call it before the app exits or is suspended.
     pub fn flush(&self, timeout: impl Into<Deadline>) -> Result<()> {
         self.wait_for_call(Call::UploadIdle, timeout)
+    }
+
+    /// Like [`Self::flush`], and also waits until every own operation, even a held one, is acknowledged or has failed.
+    pub fn wait_for_empty_outbox(&self, timeout: impl Into<Deadline>) -> Result<()> {
+        self.wait_for_operations(Call::EmptyOutbox, None, timeout)
     }
 
     /// After [`Error::DeviceSuperseded`], makes this copy of the device replace the
@@ -190,13 +221,22 @@ impl Client {
 
     fn wait_for_call(&self, call: Call, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
-        self.open_connection(false)?.wait_for_call(call, deadline).map(drop)
+        self.open_connection(false, Some(deadline))?.wait_for_call(call, deadline).map(drop)
     }
 
-    /// `is_subscribed` applies only to a connection that this call starts.
-    fn open_connection(&self, is_subscribed: bool) -> Result<ConnectionHandle> {
+    /// `is_subscribed` applies only to a connection that this call starts. It starts none after `deadline`, because a
+    /// cancelled call's thread may get here after the app has disconnected.
+    fn open_connection(&self, is_subscribed: bool, deadline: Option<&Deadline>) -> Result<ConnectionHandle> {
         self.shared.process_id.require_current()?;
         let mut slot = self.connection.lock();
+        if self.is_closed.load(Ordering::Relaxed) {
+            return Err(Error::Disconnected);
+        }
+        if let Some(deadline) = deadline.filter(|deadline| deadline.has_passed())
+            && slot.as_ref().is_none_or(|connection| connection.handle().has_stopped())
+        {
+            return Err(deadline.build_error(None));
+        }
         let stopped_connection = slot.take_if(|connection| connection.handle().has_stopped());
         let connection = match &mut *slot {
             Some(connection) => connection,
@@ -262,13 +302,19 @@ impl Drop for Client {
 
 impl Shared {
     /// Locks the device for an app's thread. The connection thread ends its current step early.
-    fn lock_device(&self) -> Result<MutexGuard<'_, Device>> {
+    fn lock_device(&self) -> Result<MappedMutexGuard<'_, Device>> {
         self.process_id.require_current()?;
         reseed_after_fork();
         self.waiting_caller_count.fetch_add(1, Ordering::Relaxed);
         let device = self.device.lock();
         self.waiting_caller_count.fetch_sub(1, Ordering::Relaxed);
-        Ok(device)
+        MutexGuard::try_map(device, Option::as_mut).map_err(|_| Error::Disconnected)
+    }
+
+    /// Locks the device for a connection thread, unless the client is closed or has a session after `session_number`.
+    fn lock_session_device(&self, session_number: u64) -> Option<MappedMutexGuard<'_, Device>> {
+        let device = MutexGuard::try_map(self.device.lock(), Option::as_mut).ok()?;
+        (device.session_number() == session_number).then_some(device)
     }
 
     fn publish_events(&self, events: Vec<Event>) {

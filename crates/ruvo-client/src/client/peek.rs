@@ -1,5 +1,7 @@
 //! Fetches the envelope that a push wake-up names, beside the process that owns the device.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use ruvo_protocol::wire::{Envelope, ErrorCode, PeekEnvelope, PeekedEnvelopes, request, response};
 use ruvo_session::Credentials;
@@ -18,6 +20,8 @@ use crate::{Error, Notification, Result, StoreOptions};
 const MAX_EARLIER_ENVELOPE_COUNT: usize = 4;
 /// The following envelopes in which a message's key is sought. Each takes a connection.
 const MAX_LATER_ENVELOPE_COUNT: usize = 4;
+/// The unknown device lists of the sender and of admins that are fetched. Each takes a connection.
+const MAX_FETCHED_LIST_COUNT: usize = 4;
 
 /// Fetches and decrypts the envelope with the `sequence` of a push wake-up. It changes neither the store nor the
 /// mailbox, and works while another process has the device open and connected.
@@ -29,13 +33,17 @@ pub fn fetch_notification(
     let (options, deadline) = (options.into(), &timeout.into());
     let (store, config, membership) = open_device_snapshot(&options)?;
     let login = Identity::load(&store)?.build_login(membership.address);
-    let mut unapplied_count = sequence.saturating_sub(Progress::load(&store)?.stored_sequence() + 1);
+    let cursor = Progress::load(&store)?.cursor;
     // An open snapshot delays the app's erasures.
     drop(store);
 
     let credentials = || Credentials { is_peek_only: true, subscribe: false, ..Credentials::new(login.clone(), 1) };
-    let send_request =
-        |kind| run_single_request(&config, Some(credentials()), kind, deadline)?.result.map_err(Error::from);
+    let epoch = Cell::new(None);
+    let send_request = |kind| {
+        let response = run_single_request(&config, Some(credentials()), kind, deadline)?;
+        epoch.set(response.epoch);
+        response.result.map_err(Error::from)
+    };
     let peek_envelope = |sequence, preceding_count| match send_request(request::Kind::PeekEnvelope(PeekEnvelope {
         sequence,
         preceding_count,
@@ -47,11 +55,14 @@ pub fn fetch_notification(
         Err(error) => Err(error),
     };
 
-    let (mut peeked, mut list) = (peek_envelope(sequence, 0)?, None);
+    let (mut peeked, mut lists) = (peek_envelope(sequence, 0)?, Vec::new());
+    // The mailbox's sequences repeat in a new epoch and after a rollback, so the cursor may cover none of its envelopes.
+    let cursor = cursor.filter(|cursor| Some(cursor.epoch) == epoch.get() && cursor.sequence < sequence);
+    let mut unapplied_count = sequence.saturating_sub(cursor.map_or(0, |cursor| cursor.sequence) + 1);
     let mut earlier_sequences = (1..sequence).rev().take(MAX_EARLIER_ENVELOPE_COUNT);
     let mut later_headers = Vec::new();
     loop {
-        let result = read_notification(&options, &[&later_headers[..], &peeked.envelopes].concat(), list.as_ref())?;
+        let result = read_notification(&options, &[&later_headers[..], &peeked.envelopes].concat(), &lists)?;
         let depends_on_members = match &result {
             Ok(Notification::Message { conversation_id, .. }) => conversation_id.is_group(),
             result => matches!(result, Err(Missing::Membership)),
@@ -66,9 +77,11 @@ pub fn fetch_notification(
                 }
             }
             Ok(notification) => return Ok(notification),
-            Err(Missing::DeviceList(account_id)) if list.is_none() => {
+            Err(Missing::DeviceList(account_id))
+                if lists.len() < MAX_FETCHED_LIST_COUNT && lists.iter().all(|list| list.account_id() != account_id) =>
+            {
                 match fetch_list_entries(account_id, send_request) {
-                    Ok(entries) => list = Some(verify_list(account_id, &entries)?),
+                    Ok(entries) => lists.push(verify_list(account_id, &entries)?),
                     // A relay of version 0.1.0 refuses the request.
                     Err(Error::Refused(_) | Error::UnknownAccount { .. }) => return Ok(Notification::Unavailable),
                     Err(error) => return Err(error),

@@ -45,7 +45,7 @@ impl Client {
     ) -> Result<SyncReport> {
         let (deadline, old_counters) = (&timeout.into(), self.shared.lock_device()?.counters());
         let mut report = || report_progress(self.get_sync_progress());
-        self.open_connection(true)?.poll_call(Call::Sync, deadline, PROGRESS_INTERVAL, &mut report)?;
+        self.open_connection(true, Some(deadline))?.poll_call(Call::Sync, deadline, PROGRESS_INTERVAL, &mut report)?;
         report();
         self.build_sync_report(old_counters)
     }

@@ -30,6 +30,7 @@ pub struct Context {
     pub events: Vec<Event>,
     /// Whether the last step stopped at a limit on its duration.
     pub has_more_work: bool,
+    pub sent_receipts: super::delivery_receipts::SentReceipts,
     /// Increases whenever the account may have a new correspondent.
     pub correspondent_version: u64,
     /// The first own operation since the store was opened. No restored backup contained it or a later one.

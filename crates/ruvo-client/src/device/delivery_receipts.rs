@@ -1,7 +1,7 @@
 //! Optional delivery receipts. A receipt is a version vector in an Olm message, not an operation: one covers any number
 //! of messages, replaces a lost predecessor, and adds nothing to the history.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_history::{ConversationId, Identity, Lane, MAX_OPERATION_BYTES, OperationHandle, VersionVector};
 use ruvo_protocol::{AccountId, DeviceAddress};
@@ -17,6 +17,9 @@ const MAX_MEMBER_COUNT: usize = 32;
 /// The receipts of one conversation, one per device.
 #[derive(Default)]
 pub struct Receipts(Vec<(AccountId, VersionVector)>);
+
+/// For each author, the conversations of the receipts that it was sent since the device was opened.
+pub type SentReceipts = BTreeMap<AccountId, BTreeSet<ConversationId>>;
 
 /// Which of the other accounts that an own message was sent to have received it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -62,6 +65,18 @@ pub fn schedule_delivery_receipts(context: &mut Context, id: ConversationId, mes
     let authors: BTreeSet<_> = messages.iter().map(|message| message.author).collect();
     for author in authors.into_iter().filter(|&author| author != context.account_id()) {
         context.store.receipts().insert_due(id, author)?;
+    }
+    Ok(())
+}
+
+/// Plans the sent receipts again after the device list of `author` has changed. The relay reports a new device only in
+/// answer to a send that has omitted it.
+pub fn repeat_delivery_receipts(context: &mut Context, author: AccountId) -> Result<()> {
+    if context.progress.sends_delivery_receipts {
+        for id in context.sent_receipts.remove(&author).unwrap_or_default() {
+            context.store.receipts().insert_due(id, author)?;
+            context.has_more_work = true;
+        }
     }
     Ok(())
 }
@@ -121,6 +136,7 @@ fn send_delivery_receipt(
     for peer in peers {
         uplink.send_olm_message(context, peer, device_message::Kind::DeliveryReceipt(receipt.clone()))?;
     }
+    context.sent_receipts.entry(author).or_default().insert(id);
     Ok(true)
 }
 

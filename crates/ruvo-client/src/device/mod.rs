@@ -14,6 +14,7 @@
 //! - [`Context`] has the store and its caches.
 
 mod accept;
+mod changes;
 mod context;
 mod decryption;
 mod delivery_receipts;
@@ -40,6 +41,7 @@ mod uplink;
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use changes::ChangeCursor;
 use context::Context;
 pub use decryption::{DecryptedBatch, get_thread_pool};
 pub use delivery_receipts::Delivery;
@@ -108,6 +110,7 @@ impl Device {
                 has_more_work: false,
                 correspondent_version: 0,
                 first_created_handle: None,
+                sent_receipts: Default::default(),
                 admin_check_group_ids: Default::default(),
             },
             config,
@@ -216,9 +219,10 @@ impl Device {
             delivery_receipts::schedule_delivery_receipts(&mut self.context, conversation_id, &messages)?;
             self.context.events.push(Event::MessagesChanged { conversation_id, messages });
         }
-        self.context
-            .events
-            .extend(self.context.directory.take_changed_accounts().into_iter().map(Event::DevicesChanged));
+        for account_id in self.context.directory.take_changed_accounts() {
+            delivery_receipts::repeat_delivery_receipts(&mut self.context, account_id)?;
+            self.context.events.push(Event::DevicesChanged(account_id));
+        }
         self.context.events.extend(changes.conversations.into_iter().map(Event::ConversationChanged));
         self.context.events.extend(changes.conflicts.into_iter().map(Event::Conflict));
         Ok(())

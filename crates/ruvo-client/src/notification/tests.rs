@@ -77,3 +77,20 @@ fn notification_shows_only_what_the_history_would() {
     assert_eq!(decrypt(&[Envelope::default()]), Notification::Silent);
     assert_eq!(decrypt(&[TestSender::new(&mut recipient, false).encrypt(&message)]), Notification::Unavailable);
 }
+
+#[test]
+fn unreadable_envelope_of_an_admin_that_is_not_stored_yet_prevents_a_preview() {
+    let mut recipient = ScriptedDevice::new();
+    let (mut author, mut admin) = (TestSender::new(&mut recipient, true), TestSender::new(&mut recipient, false));
+    let members = vec![recipient.device.membership().address.account_id, admin.history.account_id()];
+    let (id, mut operations) = author.history.publish_draft(Draft::CreateGroup { members }, 1);
+    operations.extend(author.history.publish(id, Change::AddAdmins(vec![admin.history.account_id()]), 2));
+    let mut envelopes: Vec<_> = operations.iter().map(|operation| author.encrypt(operation)).collect();
+    let message = author.history.send_text(id, "text", 10);
+    envelopes.push(author.encrypt(&message));
+    let decrypt = |envelopes: &[Envelope]| decrypt_notification(recipient.directory.path(), envelopes).unwrap();
+    assert_eq!(decrypt(&envelopes), build_expected_message(&message, "text"));
+
+    envelopes.insert(envelopes.len() - 1, admin.encrypt(&message));
+    assert_eq!(decrypt(&envelopes), Notification::Unavailable);
+}

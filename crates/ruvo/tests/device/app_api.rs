@@ -1,5 +1,7 @@
 //! What an app builds its screens from: events, message states, progress and safety numbers.
 
+mod call_results;
+
 use std::time::Duration;
 
 use ruvo_client::{Change, ClientConfig, Direction, Error, Event, MessageState, Subscription};

@@ -1,0 +1,44 @@
+//! Finds the messages that changed while another client had the store open, for which this one got no event.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ruvo_history::{Action, ConversationId, HistoryError, HistoryStore, Identity, OperationHandle, Status};
+
+use super::Device;
+use crate::Result;
+use crate::history_store::SqliteHistoryStore;
+
+/// The state of a store's history at one time. Handles ascend in arrival order, unlike positions.
+pub struct ChangeCursor {
+    last_handle: OperationHandle,
+    /// The stored operations that take effect later: those that are buffered or pending.
+    incomplete_handles: Vec<OperationHandle>,
+}
+
+impl Device {
+    pub fn create_change_cursor(&self) -> Result<ChangeCursor> {
+        let store = SqliteHistoryStore::new(&self.context.store);
+        let mut incomplete_handles = store.list_waiting_handles().map_err(HistoryError::from)?;
+        incomplete_handles.extend(self.context.store.outbox().list_handles()?);
+        Ok(ChangeCursor { last_handle: store.find_last_handle().map_err(HistoryError::from)?, incomplete_handles })
+    }
+
+    /// Returns the messages that may have been added, acknowledged, edited or deleted since `cursor`.
+    pub fn list_changed_messages(&self, cursor: &ChangeCursor) -> Result<BTreeMap<ConversationId, BTreeSet<Identity>>> {
+        let (store, mut changes) = (SqliteHistoryStore::new(&self.context.store), BTreeMap::<_, BTreeSet<_>>::new());
+        let last_handle = store.find_last_handle().map_err(HistoryError::from)?;
+        let new_handles = (cursor.last_handle.0 + 1..=last_handle.0).map(OperationHandle);
+        for handle in cursor.incomplete_handles.iter().copied().chain(new_handles) {
+            let Some(record) = store.get_record(handle).map_err(HistoryError::from)? else { continue };
+            let (payload, status) = (&record.header.payload, record.resolution.status);
+            let identity = match payload.action {
+                Action::Message if status.is_displayed() => payload.identity,
+                Action::Edit { target, .. } if status == Status::Latest => target,
+                Action::Delete { target } if target.author == payload.identity.author => target,
+                _ => continue,
+            };
+            changes.entry(payload.conversation_id).or_default().insert(identity);
+        }
+        Ok(changes)
+    }
+}
