@@ -1,6 +1,5 @@
 # A finished call returns its result without checking for a cancellation, which would leak the result.
 s/UniffiHandleMap<CancellableContinuation<Byte>>/UniffiHandleMap<kotlinx.coroutines.CompletableDeferred<Byte>>/
-s/\(uniffiContinuationHandleMap\.remove(data)\)\.resume(/\1.complete(/
 /val pollResult = suspendCancellableCoroutine<Byte> {/,/^            }$/{
     s/suspendCancellableCoroutine<Byte> {/kotlinx.coroutines.CompletableDeferred<Byte>().also {/
     s/^            }$/&.await()/

@@ -29,6 +29,9 @@ def adapt_module(source: str) -> tuple[str, str]:
         source = re.sub(rf"\b{enum}\.{name}\b", f"{enum}.{variant}", source)
         source += f"\n{enum}.{variant}.__qualname__ = '{enum}.{variant}'\n"
 
+    source += "\nfrom . import _exit\n"
+    source += "_uniffi_rust_call_async = _exit.track_calls(_uniffi_rust_call_async, _UniffiLib)\n"
+
     module = ast.parse(replace_reader(source))
     module.body = [node for node in module.body if not (isinstance(node, ast.ClassDef) and is_protocol(node))]
     for node in module.body:

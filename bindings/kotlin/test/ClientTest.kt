@@ -2,16 +2,21 @@ package ruvo
 
 import kotlinx.coroutines.CoroutineScope
 import kotlinx.coroutines.CoroutineStart
+import kotlinx.coroutines.Dispatchers
 import kotlinx.coroutines.async
+import kotlinx.coroutines.cancel
 import kotlinx.coroutines.flow.filterIsInstance
 import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.flow.toList
+import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
 import kotlinx.coroutines.withTimeout
 import org.junit.Rule
 import org.junit.Test
 import org.junit.rules.TemporaryFolder
 import java.io.File
+import java.net.InetAddress
+import java.net.ServerSocket
 import kotlin.test.assertContains
 import kotlin.test.assertContentEquals
 import kotlin.test.assertEquals
@@ -139,5 +144,61 @@ class ClientTest {
             openDevice(getPath("laptop")).use { client ->
                 assertEquals("Kept", client.messages(conversationId, Direction.FORWARD).single().text)
             }
+        }
+
+    @Test
+    fun closeEndsARunningCall() =
+        runWithClients { laptop, friend, _ ->
+            ServerSocket(0, 1, InetAddress.getLoopbackAddress()).use { listener ->
+                val addresses = """addresses = ["127.0.0.1:${listener.localPort}"]"""
+                laptop.updateRelayConfig(config.replace(Regex("""addresses = \[[^]]*]"""), addresses))
+                val call =
+                    async(start = CoroutineStart.UNDISPATCHED) {
+                        assertFailsWith<RuvoException.Disconnected> { laptop.setBlocked(friend.accountId(), true) }
+                    }
+                laptop.close()
+                openDevice(getPath("laptop"), timeout = 0.milliseconds).close()
+                call.await()
+                assertFailsWith<RuvoException.Closed> { laptop.listConversations() }
+                assertEquals(32, laptop.accountId().length)
+            }
+        }
+
+    @Test
+    fun coroutineWithoutADispatcherDoesNotBlockTheConnection() =
+        runWithClients { laptop, _, conversationId ->
+            val collector =
+                async(Dispatchers.Unconfined) {
+                    laptop.events().first()
+                    runBlocking { laptop.waitForAcknowledgement(laptop.sendText(conversationId, "Hello")) }
+                }
+            laptop.connect()
+            collector.await()
+        }
+
+    @Test
+    fun cancelledCollectionLosesNoEvent() =
+        runWithClients { laptop, _, conversationId ->
+            val (subscription, expected) = List(2) { laptop.subscribe() }
+            repeat(3) { laptop.sendText(conversationId, "Hello") }
+            laptop.close()
+            val events = mutableListOf<Event>()
+            launch {
+                subscription.asFlow().collect { event ->
+                    events += event
+                    cancel()
+                }
+            }.join()
+            assertEquals(expected.asFlow().toList(), events + subscription.asFlow().toList())
+        }
+
+    @Test
+    fun uploadDoesNotDisturbTheSequence() =
+        runWithClients { laptop, _, conversationId ->
+            val receipts = laptop.sendBatch(conversationId, List(300) { Content("text/plain", byteArrayOf(1)) })
+            val messages = laptop.messages(conversationId, Direction.FORWARD).iterator()
+            val firstId = messages.next().id
+            laptop.sync()
+            assertEquals(receipts.map { it.messageId }, listOf(firstId) + messages.asSequence().map { it.id })
         }
 }

@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from ruvo import Client, Content
+
 PYTHON_DIRECTORY = Path(__file__).parents[1]
 PYTHON_CHAT = [sys.executable, str(PYTHON_DIRECTORY / "examples/chat.py")]
 TIMEOUT = 120
@@ -50,3 +52,16 @@ def test_manual_prints_what_it_says(config_path: Path, tmp_path: Path) -> None:
     (tmp_path / "hello.py").write_text(match[1])
     subprocess.run([sys.executable, "-m", "mypy", "--strict", "hello.py"], cwd=tmp_path, check=True)
     assert subprocess.check_output([sys.executable, "hello.py"], cwd=tmp_path, text=True, timeout=TIMEOUT) == match[2]
+
+
+@pytest.mark.parametrize("program", [PYTHON_CHAT, ["ruvo-chat"]], ids=["python", "rust"])
+async def test_app_prints_every_unread_message(
+    program: list[str], config_path: Path, tmp_path: Path, laptop: Client, friend: Client, conversation_id: str
+) -> None:
+    laptop.send_batch(conversation_id, [Content("text/plain", b"unread")] * 150)
+    for client in [laptop, friend]:
+        await client.sync(TIMEOUT)
+    friend.close()
+    command = [*program, str(config_path), str(tmp_path / "friend"), laptop.account_id()]
+    output = await asyncio.to_thread(subprocess.check_output, command, input=b"", timeout=TIMEOUT)
+    assert len(output.splitlines()) == 150

@@ -78,7 +78,16 @@ fn print_latest_messages(
     conversation_id: ConversationId,
     printed_lines: &mut HashMap<Identity, String>,
 ) -> Result<()> {
-    for message in client.read_messages(conversation_id, Direction::Backward, None, 100)?.iter().rev() {
+    // The read marker covers every message, so the list extends to the oldest unread one.
+    let (unread_count, mut limit) = (client.get_conversation(conversation_id)?.unread_count, 100);
+    let messages = loop {
+        let messages = client.read_messages(conversation_id, Direction::Backward, None, limit)?;
+        if messages.len() < limit || messages.iter().filter(|it| it.is_unread).count() as u64 >= unread_count {
+            break messages;
+        }
+        limit *= 2;
+    };
+    for message in messages.iter().rev() {
         let (identity, line) = (Identity { author: message.author, id: message.id }, format_message(message));
         if printed_lines.get(&identity) != Some(&line) {
             println!("{line}");

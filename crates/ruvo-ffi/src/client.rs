@@ -65,11 +65,12 @@ impl Client {
         }
     }
 
-    /// Disconnects and releases the directory. Unacknowledged operations stay in the outbox.
+    /// Disconnects and releases the directory. Running calls fail with `Disconnected`, and later ones with `Closed`.
+    /// Unacknowledged operations stay in the outbox.
     pub fn close(&self) {
         let client = self.sdk_client.lock().take();
-        // A cancelled call's thread may still hold the client, and returns when the connection ends.
-        client.inspect(|client| client.disconnect());
+        // A call's thread may still hold the client.
+        client.inspect(|client| client.close());
     }
 
     /// Uploads the outbox, downloads the mailbox, and sends and answers sync requests. It does not wait for other

@@ -9,6 +9,18 @@ use crate::error::Result;
 use crate::records::{Content, Conversation, Delivery, Message, MessageReference, Receipt};
 use crate::scalars::MessageId;
 
+/// The messages of a [`MessagePage`], unless it must extend over pending ones.
+const PAGE_LENGTH: usize = 256;
+
+/// The result of `read_page`.
+#[derive(uniffi::Record)]
+pub struct MessagePage {
+    /// In the direction of the read.
+    pub messages: Vec<Message>,
+    /// The `after` of the next page. The last page has none.
+    pub next_position: Option<Position>,
+}
+
 #[uniffi::export]
 impl Client {
     /// Starts the direct conversation with `peer`, unless it exists. Its ID is the same on both sides.
@@ -51,7 +63,7 @@ impl Client {
         self.call(|client| client.submit_batch(conversation_id, changes)).map(convert_items)
     }
 
-    /// Replaces one of the account's messages, including its `relates_to`, by a text.
+    /// Replaces one of the account's messages by a text. Without `relates_to`, the message keeps its own.
     #[uniffi::method(default(relates_to = None))]
     pub fn edit_text(
         &self,
@@ -64,7 +76,7 @@ impl Client {
         self.submit(conversation_id, Change::Edit { message_id, content })
     }
 
-    /// Replaces one of the account's messages, including its `relates_to`, by typed bytes.
+    /// Replaces one of the account's messages by typed bytes. Without `relates_to`, the message keeps its own.
     #[uniffi::method(default(relates_to = None))]
     pub fn edit_content(
         &self,
@@ -118,8 +130,9 @@ impl Client {
     }
 
     /// Erases from this device the messages that were sent before `before`, and returns their number. Other devices
-    /// keep them. It runs on another thread, since a long history takes seconds.
-    pub async fn prune_history(&self, conversation_id: ConversationId, before: SystemTime) -> Result<u64> {
+    /// keep them. Without `conversation_id` it prunes all conversations, which is much faster than one call for each.
+    /// It runs on another thread, since a long history takes seconds.
+    pub async fn prune_history(&self, conversation_id: Option<ConversationId>, before: SystemTime) -> Result<u64> {
         let before_ms = before.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis();
         let before_ms = before_ms.try_into().unwrap_or(u64::MAX);
         self.call_on_thread(None, move |client, _| client.prune_history(conversation_id, before_ms)).await
@@ -171,6 +184,25 @@ impl Client {
         limit: u32,
     ) -> Result<Vec<Message>> {
         self.call(|client| client.read_messages(conversation_id, direction, after, limit as usize)).map(convert_items)
+    }
+
+    /// Like `read_messages`, for a loop over a whole conversation. No page continues from a pending message, which
+    /// moves when it is uploaded, so the loop neither skips nor repeats one.
+    pub fn read_page(
+        &self,
+        conversation_id: ConversationId,
+        direction: Direction,
+        after: Option<Position>,
+    ) -> Result<MessagePage> {
+        let mut limit = PAGE_LENGTH;
+        loop {
+            let messages = self.call(|client| client.read_messages(conversation_id, direction, after, limit))?;
+            let next_position = messages.last().filter(|last| last.time_ms().is_some()).map(|last| last.position);
+            if next_position.is_some() || messages.len() < limit {
+                return Ok(MessagePage { messages: convert_items(messages), next_position });
+            }
+            limit *= 2;
+        }
     }
 }
 

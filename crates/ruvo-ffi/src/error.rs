@@ -77,6 +77,8 @@ define_errors! {
     LastDevice = "last_device",
     /// The device list cannot take the change, for example because it is full.
     InvalidDeviceChange = "invalid_device_change",
+    /// The device is revoking itself or deleting its account, and creates no operation until that call fails.
+    Retiring = "retiring",
     /// This device was revoked.
     DeviceRevoked = "device_revoked",
     /// The account was deleted. Remove the directory.

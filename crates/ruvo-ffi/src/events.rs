@@ -22,7 +22,8 @@ pub enum Event {
     Disconnected { reason: String },
     /// The client stopped connecting, because a retry cannot help. `code` is, for example, `device_revoked`.
     Stopped { code: String, reason: String },
-    /// The messages, members or state of a conversation changed, or one of its own operations was acknowledged.
+    /// The messages, members or state of a conversation changed, or one of its own operations was acknowledged. A read
+    /// marker causes only this event, although it changes `is_unread` of the messages that it covers.
     ConversationChanged { conversation_id: ConversationId },
     /// Messages appeared, changed or disappeared. `get_message` returns each.
     MessagesChanged { conversation_id: ConversationId, messages: Vec<MessageReference> },

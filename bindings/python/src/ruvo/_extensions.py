@@ -8,8 +8,6 @@ from typing import TYPE_CHECKING, Self, cast
 if TYPE_CHECKING:
     from ._native import Client, ConversationId, Direction, Event, Message, Subscription
 
-PAGE_SIZE = 256
-
 
 class ClientExtensions:
     def __enter__(self) -> Self:
@@ -21,9 +19,11 @@ class ClientExtensions:
     def iter_messages(self, conversation_id: ConversationId, direction: Direction) -> Iterator[Message]:
         """Yields the messages of a conversation, and reads them one page at a time."""
         after = None
-        while page := cast("Client", self).read_messages(conversation_id, direction, after, PAGE_SIZE):
-            yield from page
-            after = page[-1].position
+        while True:
+            page = cast("Client", self).read_page(conversation_id, direction, after)
+            yield from page.messages
+            if (after := page.next_position) is None:
+                return
 
 
 class SubscriptionExtensions:

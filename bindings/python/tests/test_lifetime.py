@@ -1,0 +1,94 @@
+"""A client ends with `close` or with the interpreter, and does not depend on what changes while it is in use."""
+
+import asyncio
+import datetime
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import ruvo
+from ruvo import Client, Content, Direction, RuvoError
+
+TIMEOUT = 120
+# Its own exit handler makes a call after the SDK's, and its finalization lasts while more events arrive.
+APP_SOURCE = """
+import asyncio, atexit, sys, threading, time
+
+class SlowFinalizer:
+    def __del__(self, sleep=time.sleep):
+        sleep(1)
+
+atexit.register(lambda: print(asyncio.run(client.list_blocked_accounts(120)), flush=True))
+import ruvo
+
+async def follow_events():
+    async for event in client.subscribe():
+        has_event.set()
+
+client = asyncio.run(ruvo.open_device(sys.argv[1]))
+has_event, sys.finalizer = threading.Event(), SlowFinalizer()
+for _ in range(8):
+    threading.Thread(target=asyncio.run, args=[follow_events()], daemon=True).start()
+client.connect()
+has_event.wait()
+"""
+
+
+async def test_close_ends_starting_calls_and_releases_the_directory(
+    laptop: Client, unresponsive_config: str, tmp_path: Path
+) -> None:
+    laptop.update_relay_config(unresponsive_config)
+    laptop.close()
+    for _ in range(20):
+        with await ruvo.open_device(tmp_path / "laptop", timeout=0) as client:
+            calls = [asyncio.ensure_future(client.sync(TIMEOUT)) for _ in range(8)]
+            await asyncio.sleep(0)
+        (await ruvo.open_device(tmp_path / "laptop", timeout=0)).close()
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        assert {type(result) for result in results} == {RuvoError.Disconnected}
+
+
+async def test_interpreter_exits_while_events_arrive(
+    laptop: Client, friend: Client, conversation_id: str, tmp_path: Path
+) -> None:
+    friend.close()
+    laptop.connect()
+    for _ in range(3):
+        command = [sys.executable, "-c", APP_SOURCE, str(tmp_path / "friend")]
+        app = asyncio.ensure_future(asyncio.to_thread(subprocess.run, command, capture_output=True, timeout=TIMEOUT))
+        while not app.done():
+            laptop.send_text(conversation_id, "text")
+            await asyncio.sleep(0.02)
+        assert (app.result().returncode, app.result().stdout) == (0, b"[]\n"), app.result().stderr
+
+
+async def test_relative_directory_outlives_the_working_directory(
+    config: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)
+    with (await ruvo.create_account("phone", config)).client as client:
+        monkeypatch.chdir("phone")
+        assert (await client.sync(TIMEOUT)).pending_count == 0
+    with await ruvo.open_device(".") as client:
+        monkeypatch.chdir("..")
+        assert (await client.sync(TIMEOUT)).pending_count == 0
+
+
+@pytest.mark.parametrize("direction", list(Direction))
+async def test_iteration_is_not_disturbed_by_an_upload(
+    laptop: Client, conversation_id: str, direction: Direction
+) -> None:
+    receipts = laptop.send_batch(conversation_id, [Content("text/plain", b"text")] * 600)
+    messages = laptop.iter_messages(conversation_id, direction)
+    first_id = next(messages).id
+    await laptop.sync(TIMEOUT)
+    expected_ids = [receipt.message_id for receipt in receipts][:: 1 if direction == Direction.FORWARD else -1]
+    assert [first_id, *(message.id for message in messages)] == expected_ids
+
+
+async def test_all_conversations_are_pruned_without_an_id(laptop: Client, conversation_id: str) -> None:
+    for target_id in [conversation_id, laptop.create_group([]).conversation_id]:
+        await laptop.wait_for_acknowledgement(laptop.send_text(target_id, "old"), TIMEOUT)
+    assert await laptop.prune_history(None, datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=10)) == 2

@@ -1,0 +1,16 @@
+# Python aborted at exit
+
+**Found.** An independent model tester let an app exit without `close` while events arrived: SIGABRT, "exception not
+rethrown".
+
+**Cause.** A finalizing CPython ends any other thread that enters it with `pthread_exit`. The connection thread entered it to
+wake a future, and Rust aborts on that unwinding.
+
+**Fix.** An exit handler cancels every polled Rust future, after which uniffi calls nothing, and waits for the callbacks that
+are running. A wrong guess was that cancelling suffices: uniffi invokes a callback outside its lock. Closing all clients
+would miss calls without one, such as `open_device`, and break later exit handlers.
+
+**Test.** `test_interpreter_exits_while_events_arrive`.
+
+**Cost and limits.** Each asynchronous call has a wrapper in Python, whose time was not measured. Once the handler has run,
+calls on other threads than the exiting one never complete or are cancelled.
