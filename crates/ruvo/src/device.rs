@@ -3,6 +3,7 @@
 mod arguments;
 mod command_lock;
 mod input;
+mod line_writer;
 mod lists;
 mod progress;
 mod text;
@@ -15,7 +16,7 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 pub use arguments::DeviceArguments;
 use arguments::{ChangeCommand, ContentArguments, DeviceCommand, QueryCommand, select_scope};
 use command_lock::CommandLock;
@@ -55,9 +56,17 @@ pub fn run_command(arguments: DeviceArguments, output: Output) -> Result<ExitCod
         output,
         command_lock: OnceCell::new(),
     };
-    invocation.run(command).map_err(|failure| match failure.error.downcast_ref::<Error>() {
-        Some(error) => Failure { code: error.code().to_owned(), ..failure },
-        None => failure,
+    let stores_operation = matches!(command, DeviceCommand::Change(_) | DeviceCommand::Release { .. });
+    invocation.run(command).or_else(|mut failure| {
+        if let Some(error) = failure.error.downcast_ref::<Error>() {
+            failure.code = error.code().to_owned();
+            // For these commands, the exit code of a timeout means that the operation is stored.
+            if stores_operation && matches!(error, Error::StoreLocked { .. }) {
+                output.report_failure(&failure);
+                return Ok(ExitCode::FAILURE);
+            }
+        }
+        Err(failure)
     })
 }
 
@@ -97,11 +106,7 @@ impl Invocation {
                     error: anyhow!("this command needs the relay, but --offline is set"),
                 });
             }
-            DeviceCommand::CreateAccount { relay, token } => {
-                let (client, key) =
-                    Client::create_account(&self.store, &read_config(&relay)?, token.as_deref(), self.timeout)?;
-                json!({"account_id": client.account_id(), "device_id": client.device_id(), "recovery_key": key.to_string()})
-            }
+            DeviceCommand::CreateAccount { relay, token } => return self.create_account(&relay, token.as_deref()),
             DeviceCommand::RecoverAccount { relay, recovery_key } => {
                 let key = input::read_argument(recovery_key)?.parse()?;
                 let client = Client::recover_account(&self.store, &read_config(&relay)?, &key, self.timeout)?;
@@ -109,7 +114,8 @@ impl Invocation {
             }
             DeviceCommand::ReplaceRecoveryKey => {
                 let key = self.open_client()?.replace_recovery_key(self.compute_remaining_time())?;
-                json!({"account_id": key.account_id(), "recovery_key": key.to_string()})
+                let result = json!({"account_id": key.account_id(), "recovery_key": key.to_string()});
+                return self.print_recovery_key(&result, "replace-recovery-key").map(|()| ExitCode::SUCCESS);
             }
             DeviceCommand::RequestLink { relay } => {
                 let code = Client::request_link(&self.store, &read_config(&relay)?, self.timeout)?;
@@ -166,6 +172,24 @@ impl Invocation {
         self.print_fields(&result).map(|()| ExitCode::SUCCESS)
     }
 
+    /// The store keeps the recovery key until it is printed, so that the command can be repeated.
+    fn create_account(&self, config_path: &Path, token: Option<&str>) -> Result<ExitCode, Failure> {
+        let account = Client::prepare_account(&self.store, &read_config(config_path)?, token, self.timeout)?;
+        let key = account.recovery_key();
+        let result =
+            json!({"account_id": key.account_id(), "device_id": account.device_id(), "recovery_key": key.to_string()});
+        self.print_recovery_key(&result, "create-account")?;
+        let Err(error) = account.complete() else { return Ok(ExitCode::SUCCESS) };
+        // Standard output already has its one value.
+        eprintln!("error: {:#}; repeat create-account", anyhow!(error));
+        Ok(ExitCode::FAILURE)
+    }
+
+    fn print_recovery_key(&self, result: &Value, command_name: &str) -> Result<(), Failure> {
+        let outcome = self.output.write_result(result, || text::format_fields(result));
+        Ok(outcome.with_context(|| format!("cannot print the recovery key; repeat {command_name}"))?)
+    }
+
     fn run_sync(&self, audits_history: bool) -> Result<ExitCode, Failure> {
         self.announce_command();
         let client = self.complete_link()?;
@@ -194,7 +218,9 @@ impl Invocation {
                 return self.send_messages(conversation_id, &content, silent);
             }
             ChangeCommand::Edit { conversation_id, message_id, content } => {
-                (conversation_id, Change::Edit { message_id, content: build_content(&content, content.text.clone()) })
+                let text = input::read_single_text(content.text.clone())?;
+                self.started_at = Instant::now();
+                (conversation_id, Change::Edit { message_id, content: build_content(&content, text) })
             }
             ChangeCommand::Delete { conversation_id, message_id } => (conversation_id, Change::Delete { message_id }),
             ChangeCommand::MarkRead { conversation_id } => (conversation_id, Change::MarkRead),
@@ -313,46 +339,62 @@ impl Invocation {
         }
         // Without a new operation, nothing has shown yet that the relay accepts this device.
         if receipt.is_none_or(|receipt| receipt.is_empty()) {
-            return client.flush(self.compute_remaining_time());
+            client.flush(self.compute_remaining_time())?;
+            return match client.get_sync_report()?.pending_count {
+                0 => Ok(()),
+                _ => client.wait_for_empty_outbox(self.compute_remaining_time()),
+            };
         }
         // The command's own operations are saved, and the next command repeats whatever this leaves undone.
         let _ = client.flush(FLUSH_TIMEOUT.min(self.compute_remaining_time()));
         Ok(())
     }
 
-    fn run_query(&self, command: QueryCommand) -> Result<(), Failure> {
-        let client = self.open_client()?;
+    /// It closes the device before it prints, because the reader of a long output may wait for another command.
+    fn run_query(&mut self, command: QueryCommand) -> Result<(), Failure> {
         match command {
             QueryCommand::History { conversation_id, last } => {
-                let history = match last {
-                    Some(count) => HistoryView::load_last(&client, conversation_id, count)?,
-                    None => HistoryView::load(&client, conversation_id)?,
-                };
-                drop(client);
+                let history = self.query_client(|client| match last {
+                    Some(count) => HistoryView::load_last(client, conversation_id, count),
+                    None => HistoryView::load(client, conversation_id),
+                })?;
                 self.output.print_result(&history, || history.to_string())
             }
             QueryCommand::GetState(register) => {
-                let value =
-                    client.get_state(register.conversation_id, select_scope(register.private), &register.key)?;
+                let value = self.query_client(|client| {
+                    client.get_state(register.conversation_id, select_scope(register.private), &register.key)
+                })?;
                 self.print_fields(&json!({"value": value.as_deref().map(String::from_utf8_lossy)}))
             }
             QueryCommand::ListConversations { limit } => {
-                let rows = ConversationRow::load_recent(&client, limit.unwrap_or(usize::MAX))?;
-                self.print_conversations(rows, &client.list_gaps()?)
+                let (rows, gaps) = self.query_client(|client| {
+                    Ok((ConversationRow::load_recent(client, limit.unwrap_or(usize::MAX))?, client.list_gaps()?))
+                })?;
+                self.print_conversations(rows, &gaps)
             }
             QueryCommand::ListMembers { conversation_id } => {
-                self.print_rows(client.list_members(conversation_id)?.into_iter().map(MemberRow::from).collect())
+                let members = self.query_client(|client| client.list_members(conversation_id))?;
+                self.print_rows(members.into_iter().map(MemberRow::from).collect())
             }
-            QueryCommand::ListHeld { conversation_id } => self.print_rows(
-                client.list_held_operations(conversation_id)?.into_iter().map(OperationRow::from).collect(),
-            ),
-            QueryCommand::ListFailed { conversation_id } => self.print_rows(
-                client.list_failed_operations(conversation_id)?.into_iter().map(OperationRow::from).collect(),
-            ),
+            QueryCommand::ListHeld { conversation_id } => {
+                let operations = self.query_client(|client| client.list_held_operations(conversation_id))?;
+                self.print_rows(operations.into_iter().map(OperationRow::from).collect())
+            }
+            QueryCommand::ListFailed { conversation_id } => {
+                let operations = self.query_client(|client| client.list_failed_operations(conversation_id))?;
+                self.print_rows(operations.into_iter().map(OperationRow::from).collect())
+            }
             QueryCommand::ListDevices => {
-                self.print_rows(client.list_devices()?.into_iter().map(DeviceRow::from).collect())
+                let devices = self.query_client(Client::list_devices)?;
+                self.print_rows(devices.into_iter().map(DeviceRow::from).collect())
             }
         }
+    }
+
+    fn query_client<T>(&mut self, query: impl FnOnce(&Client) -> Result<T, Error>) -> Result<T, Error> {
+        let result = query(&self.open_client()?);
+        self.command_lock.take();
+        result
     }
 
     fn open_client(&self) -> Result<Client, Error> {

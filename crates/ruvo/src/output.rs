@@ -32,12 +32,17 @@ impl<E: Into<anyhow::Error>> From<E> for Failure {
 impl Output {
     /// Prints `value` with `--json`, and otherwise the text that `format_text` returns.
     pub fn print_result(self, value: &impl Serialize, format_text: impl FnOnce() -> String) -> Result<(), Failure> {
-        let text = if self.json { serde_json::to_string(value)? } else { format_text() };
-        match writeln!(std::io::stdout(), "{}", text.trim_end()) {
+        match self.write_result(value, format_text) {
             // The reader, such as `head`, needs no more output.
             Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
             result => Ok(result?),
         }
+    }
+
+    /// Like [`Self::print_result`], but a closed pipe is an error, for a result that must not be lost.
+    pub fn write_result(self, value: &impl Serialize, format_text: impl FnOnce() -> String) -> std::io::Result<()> {
+        let text = if self.json { serde_json::to_string(value)? } else { format_text() };
+        writeln!(std::io::stdout(), "{}", text.trim_end())
     }
 
     /// Prints the failure's cause and returns its exit code.

@@ -220,7 +220,7 @@ pub struct WatchArguments {
 
 #[derive(Args)]
 pub struct ContentArguments {
-    /// At most 96 KiB.
+    /// At most 96 KiB. With `-`, it is read from standard input.
     #[arg(allow_hyphen_values = true)]
     pub text: String,
     /// A media type, or any name that the app chooses.

@@ -25,6 +25,16 @@ pub fn read_argument(argument: String) -> Result<String, Failure> {
     Ok(read_lines(std::io::stdin().lock())?.into_iter().next().context("standard input is empty")?)
 }
 
+/// Returns `argument`, or the only non-blank line of standard input if it stands for that.
+pub fn read_single_text(argument: String) -> Result<String, Failure> {
+    if argument != STANDARD_INPUT {
+        return Ok(argument);
+    }
+    let [text] = <[String; 1]>::try_from(read_lines(std::io::stdin().lock())?)
+        .map_err(|lines| anyhow!("standard input has {} non-blank lines; expected 1", lines.len()))?;
+    Ok(text)
+}
+
 /// Returns the key in the file at `path`, or else in the environment. An empty value is an error, not the lack of a key.
 pub fn read_store_key(path: Option<&Path>) -> Result<Option<StoreKey>, Failure> {
     let (source, bytes) = match (path, std::env::var_os(KEY_VARIABLE)) {

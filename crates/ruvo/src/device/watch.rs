@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::{BuildHasher, RandomState};
-use std::io::{ErrorKind, Write};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
@@ -11,6 +10,7 @@ use serde::Serialize;
 
 use super::arguments::WatchArguments;
 use super::command_lock::CommandLock;
+use super::line_writer::LineWriter;
 use super::views::{MessageView, read_pages};
 use super::{Invocation, print_warning};
 use crate::output::Failure;
@@ -33,6 +33,7 @@ struct Line {
 struct Watcher {
     arguments: WatchArguments,
     is_json: bool,
+    writer: LineWriter,
     /// For each conversation, the last message that was printed or that preceded the command.
     last_positions: BTreeMap<ConversationId, Position>,
     line_hashes: HashMap<(ConversationId, Identity), u64>,
@@ -42,60 +43,73 @@ struct Watcher {
 }
 
 pub(super) fn watch_device(invocation: &Invocation, arguments: WatchArguments) -> Result<(), Failure> {
-    let mut client = invocation.complete_link()?;
-    let lock = CommandLock::open(&invocation.store.directory)?;
+    let client = invocation.complete_link()?;
     if let Some(conversation_id) = arguments.conversation_id {
         client.get_conversation(conversation_id)?;
     }
     let mut watcher = Watcher {
         arguments,
         is_json: invocation.output.json,
+        writer: LineWriter::start()?,
         last_positions: find_last_positions(&client)?,
         line_hashes: HashMap::new(),
         hasher: RandomState::new(),
         printed_count: 0,
         is_disconnected: false,
     };
-    while watcher.follow_events(&client, &lock)?.is_continue() {
-        drop(client);
-        client = loop {
-            lock.wait_for_commands()?;
-            match invocation.complete_link() {
-                Err(Error::StoreLocked { .. }) => {}
-                result => break result?,
-            }
-        };
-    }
-    Ok(())
+    let result = watcher.share_device(invocation, client);
+    watcher.writer.finish()?;
+    result
 }
 
 impl Watcher {
-    /// Prints changes until another command needs the device.
+    /// Follows the events, and closes the device while another command needs it or the reader is far behind.
+    fn share_device(&mut self, invocation: &Invocation, mut client: Client) -> Result<(), Failure> {
+        let lock = CommandLock::open(&invocation.store.directory)?;
+        while self.follow_events(&client, &lock)?.is_continue() {
+            let cursor = client.create_change_cursor()?;
+            drop(client);
+            while self.writer.is_full() {
+                std::thread::sleep(LOCK_POLL_INTERVAL);
+            }
+            client = loop {
+                lock.wait_for_commands()?;
+                match invocation.complete_link() {
+                    Err(Error::StoreLocked { .. }) => {}
+                    result => break result?,
+                }
+            };
+            for (conversation_id, identities) in client.list_changed_messages(&cursor)? {
+                if self.print_changed_messages(&client, conversation_id, identities)?.is_break() {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Prints changes until the device must be closed.
     fn follow_events(&mut self, client: &Client, lock: &CommandLock) -> Outcome {
         let (subscription, mut timeout) = (client.subscribe(), LOCK_POLL_INTERVAL);
-        let mut flow = self.print_new_messages(client)?;
         client.connect()?;
-        while flow.is_continue() {
-            if lock.has_commands()? {
+        while !self.writer.has_failed() {
+            if self.writer.is_full() || lock.has_commands()? {
                 client.disconnect();
                 timeout = Duration::ZERO;
             }
-            match subscription.wait_for_event(timeout) {
-                Some(event) => flow = self.handle_event(client, event)?,
-                None if timeout.is_zero() => break,
-                None => {}
+            match subscription.wait_for_event(timeout).map(|event| self.handle_event(client, event)).transpose()? {
+                Some(ControlFlow::Break(())) => break,
+                None if timeout.is_zero() => return Ok(ControlFlow::Continue(())),
+                _ => {}
             }
         }
-        Ok(flow)
+        Ok(ControlFlow::Break(()))
     }
 
     fn handle_event(&mut self, client: &Client, event: Event) -> Outcome {
         match event {
-            Event::MessagesChanged { conversation_id, messages } if self.is_watched(conversation_id) => {
-                let messages = messages.into_iter().map(|identity| client.get_message(conversation_id, identity));
-                let mut messages: Vec<_> = messages.filter_map(Result::transpose).collect::<Result<_, _>>()?;
-                messages.sort_by_key(|message| message.position);
-                return self.print_messages(conversation_id, &messages);
+            Event::MessagesChanged { conversation_id, messages } => {
+                return self.print_changed_messages(client, conversation_id, messages);
             }
             Event::Lagged => {
                 eprintln!("warning: too much changed at once; the output may omit edits, deletes and late messages");
@@ -111,7 +125,22 @@ impl Watcher {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// Prints the messages that another command or a dropped event has added.
+    fn print_changed_messages(
+        &mut self,
+        client: &Client,
+        conversation_id: ConversationId,
+        identities: impl IntoIterator<Item = Identity>,
+    ) -> Outcome {
+        if !self.is_watched(conversation_id) {
+            return Ok(ControlFlow::Continue(()));
+        }
+        let messages = identities.into_iter().map(|identity| client.get_message(conversation_id, identity));
+        let mut messages: Vec<_> = messages.filter_map(Result::transpose).collect::<Result<_, _>>()?;
+        messages.sort_by_key(|message| message.position);
+        self.print_messages(conversation_id, &messages)
+    }
+
+    /// Prints the messages that dropped events have added at the end of a conversation.
     fn print_new_messages(&mut self, client: &Client) -> Outcome {
         for id in client.list_conversations()?.iter().rev().map(|conversation| conversation.id) {
             if self.is_watched(id) {
@@ -150,13 +179,9 @@ impl Watcher {
             false => format!("{:.8}  {}", line.conversation_id, line.message.format_line()),
         };
         self.printed_count += 1;
-        match writeln!(std::io::stdout(), "{text}") {
-            Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
-            Ok(()) if self.arguments.count.is_none_or(|count| self.printed_count < count.get()) => {
-                Ok(ControlFlow::Continue(()))
-            }
-            _ => Ok(ControlFlow::Break(())),
-        }
+        self.writer.queue_line(text);
+        let needs_more = self.arguments.count.is_none_or(|count| self.printed_count < count.get());
+        Ok(if needs_more { ControlFlow::Continue(()) } else { ControlFlow::Break(()) })
     }
 
     fn is_watched(&self, conversation_id: ConversationId) -> bool {

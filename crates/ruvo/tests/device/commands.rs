@@ -1,5 +1,7 @@
 //! The results, errors and exit codes of `ruvo device` and `ruvo demo`.
 
+mod results;
+
 use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
 use std::process::{Command, Output, Stdio};

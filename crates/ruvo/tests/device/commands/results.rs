@@ -1,0 +1,134 @@
+//! A command reports what happened, and its reader cannot block other commands.
+
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
+use std::sync::mpsc::{Receiver, sync_channel};
+
+use ruvo_client::{Change, Content};
+use serde_json::{Value, json};
+
+use super::{CommandDevice, UNKNOWN_ID, get_text};
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::sdk_device::{SdkDevice, generate_texts};
+
+/// A running `watch`, whose output is read only on request.
+struct Watch {
+    process: Child,
+    lines: Receiver<String>,
+}
+
+impl Watch {
+    fn start(device: &CommandDevice) -> Self {
+        let mut process = device.build_command(&["--json", "watch"]).stdout(Stdio::piped()).spawn().unwrap();
+        let (output, (sender, lines)) = (BufReader::new(process.stdout.take().unwrap()), sync_channel(0));
+        std::thread::spawn(move || output.lines().try_for_each(|line| sender.send(line.unwrap())));
+        Self { process, lines }
+    }
+
+    #[track_caller]
+    fn read_text(&self) -> String {
+        get_text(&serde_json::from_str(&self.lines.recv_timeout(TIMEOUT).unwrap()).unwrap(), "text")
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+fn convert_device(device: SdkDevice, cluster: &TestCluster) -> CommandDevice {
+    CommandDevice { directory: device.close(), ..CommandDevice::new(cluster) }
+}
+
+#[test]
+fn watch_lets_commands_run_while_its_output_is_not_read() {
+    let cluster = TestCluster::start();
+    let [bot, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let (id, texts) = (friend.open_conversation(&bot), generate_texts(&"x".repeat(10_000), 300));
+    friend.send_all(id, &texts);
+    let bot = convert_device(bot, &cluster);
+    let watch = Watch::start(&bot);
+    let mut printed_texts = BTreeSet::from([watch.read_text()]);
+    bot.run(&["--timeout", "1m", "send", &id.to_string(), "answer"]);
+    printed_texts.extend(texts.iter().map(|_| watch.read_text()));
+    assert!(printed_texts == texts.into_iter().chain(["answer".to_owned()]).collect());
+}
+
+#[test]
+fn watch_prints_a_late_message_and_an_edit_that_another_command_has_applied() {
+    let cluster = TestCluster::start();
+    let [bot, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let id = friend.open_conversation(&bot);
+    bot.sync_once();
+    let message_id = friend.send(id, "first");
+    let bot = convert_device(bot, &cluster);
+    let watch = Watch::start(&bot);
+    assert_eq!(watch.read_text(), "first");
+
+    // With this lock, `watch` stays closed between the commands.
+    let lock = std::fs::File::open(bot.directory.join("command-lock")).unwrap();
+    lock.lock_shared().unwrap();
+    bot.run(&["--timeout", "2m", "list-devices"]);
+    friend.send(id, "late");
+    bot.run(&["send", &id.to_string(), "own"]);
+    lock.unlock().unwrap();
+    assert_eq!(BTreeSet::from([watch.read_text(), watch.read_text()]), ["late", "own"].map(String::from).into());
+
+    lock.lock_shared().unwrap();
+    bot.run(&["--timeout", "2m", "list-devices"]);
+    friend.publish(id, Change::Edit { message_id, content: Content::from_text("edited") });
+    bot.run(&["sync"]);
+    lock.unlock().unwrap();
+    assert_eq!(watch.read_text(), "edited");
+}
+
+#[test]
+fn command_without_a_new_operation_reports_a_held_one() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = friend.upload(friend.create_group(&[laptop.account_id()])).conversation_id;
+    laptop.sync_once();
+    friend.send(group_id, "lost");
+    let laptop = laptop.lose_mailbox(&cluster, group_id);
+    laptop.send_text(group_id, "held").unwrap();
+    assert_eq!(laptop.sync_once().held_count, 1);
+    let arguments = ["--timeout", "3s", "send", &group_id.to_string(), "-"];
+    assert_eq!(convert_device(laptop, &cluster).expect_exit_code(&arguments, b"", 3)["state"], "pending");
+}
+
+#[test]
+fn send_that_cannot_open_the_device_does_not_exit_as_pending() {
+    let cluster = TestCluster::start();
+    let app = SdkDevice::create_account(&cluster);
+    let device = CommandDevice { directory: app.directory.clone(), ..CommandDevice::new(&cluster) };
+    let result = device.expect_exit_code(&["--timeout", "100ms", "send", UNKNOWN_ID, "text"], b"", 1);
+    assert_eq!((&result["error"]["code"], &result["state"]), (&json!("timeout"), &Value::Null));
+    device.expect_exit_code(&["--timeout", "100ms", "sync"], b"", 3);
+}
+
+#[test]
+fn command_that_cannot_print_a_recovery_key_fails_and_can_be_repeated() {
+    let cluster = TestCluster::start();
+    let laptop = CommandDevice::new(&cluster);
+    for arguments in [&["create-account", "--relay", &laptop.config_path][..], &["replace-recovery-key"]] {
+        let (_, writer) = std::io::pipe().unwrap();
+        let output = laptop.build_command(arguments).stdout(writer).output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{output:?}");
+        let key = get_text(&laptop.run(arguments), "recovery_key");
+        CommandDevice::new(&cluster).run(&["recover-account", "--relay", &laptop.config_path, &key]);
+    }
+}
+
+#[test]
+fn edit_reads_one_line_of_standard_input() {
+    let cluster = TestCluster::start();
+    let (laptop, _) = CommandDevice::create_account(&cluster);
+    let id = &get_text(&laptop.run(&["create-conversation", "--group"]), "conversation_id");
+    let arguments = ["edit", id, &get_text(&laptop.run(&["send", id, "text"]), "message_id"), "-"];
+    laptop.expect_exit_code(&arguments, b"edited\r\n\n", 0);
+    laptop.expect_exit_code(&arguments, b"one\ntwo\n", 1);
+    laptop.expect_exit_code(&arguments, b"", 1);
+    assert_eq!(laptop.read_texts(id), json!(["edited"]));
+}

@@ -1,0 +1,12 @@
+# A command without a new operation reported `acknowledged` for a pending outbox
+
+**Found.** An independent model tester ran `mark-read` while a send waited for an unavailable shard.
+
+**Cause.** The command took the success of `flush`, which means only that the relay has accepted what can be sent, for an
+acknowledgement.
+
+**Fix.** If operations are pending after `flush`, it waits for an empty outbox.
+
+**Test.** `command_without_a_new_operation_reports_a_held_one`.
+
+**Cost and limits.** Such a command now takes its whole timeout, like a `send` in the same state.
