@@ -83,10 +83,6 @@ These failed when this was written, and a seed replays only with the same build:
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| None; a directed test | A longer hold | A recovered admin with an absent correspondent needs two witnesses after a relay restore. A member that answers before it can be one repeats its answer only when its own gaps close, so the hold can last until the next daily request or a release |
 | None; a directed test | A temporary wrong failure | A former member that lacks the confirmed removal of an admin applies that admin's stale confirmation, and hides its own message until an admin confirms its leaving. Found by [reading](membership-races.md#a-buffered-confirmation-of-a-removed-admin) |
 | 1013581 at 1b90b36 | `stale_state` | An admin lacks a title because it blocks its author, and adds a member. That add is now [held](sync-gaps.md#a-blocked-members-write-of-state), so it takes a release. That member shows the admin's value without a gap until the author reveals the title or the block ends. Naming the author in the add would reveal the block. A flag in the add would need an answer that ends the gap, which nobody can give once the admin has left a group of two |
-| 34104918 at 7ab8343 | `false_gap` | The gap is real: a new member lacks conversation state that only former members have, because its copy expired. The author was removed before that add and does not know the member. The adder has left, and a former member supplies a third account's membership operations, but not its state |
-| 34114273 at 7ab8343 | `false_gap` | In a large group, envelopes of a device that was then lost expire for the admin and most members. Two ordinary members have no gap and could end it, but are never asked: only a hole or a hold names daily suppliers. Calling `name_daily_suppliers` in `review_group_suppliers` for a gap older than an hour passes the seed, with 2,242 sends instead of 1,714. Not adopted: each member with a gap would ask up to 32 others, which was not measured in a group of thousands |
-| 77200223 at 7ab8343, with `--only membership,expiry,relay-restore,outage,damage,device-restore,prune` | `endless_hold` | Not diagnosed. A member is removed, added again and restored three times, and still holds its messages a day later |
-| 36005323 and 36009327 at e5c4543 | `endless_hold` | Not diagnosed. The wider `restored_outbox` hold of 191b8af is a candidate |
+| 36005323 and 910004768 at 624efec, and 77200223 with `--only membership,expiry,relay-restore,outage,damage,device-restore,prune` | `endless_hold` | A [`restored_outbox` hold](restored-outbox-holds.md) that no device can end |
