@@ -22,9 +22,12 @@ The first design ignored the file's version entirely. By reading, one emptied no
 forget the later nodes that were down, and advise a forced recovery. So answers that do not continue the file count only if their
 controller confirms them, and `status` lists the members that only the file has.
 
+A second tester then showed that `backup` omitted a new shard without a warning, if a node that was cut off answered 250 ms before the
+others. A late voter of the controller now gets the whole timeout, until a majority of them has answered.
+
 ## Tests
 
-`operator_map` in the cluster tests. Both tests fail with the previous executable.
+`operator_map` in the cluster tests. The tests fail with the previous executable.
 
 ## Cost
 

@@ -14,10 +14,10 @@ use ruvo_relay::admin::{
     AdminClient, AdminConfig, AdminError, AdminNode, CertificateStatus, DiscardedHistory, RelayStatus,
 };
 use ruvo_relay::{CertificateAuthority, Credential, format_error_chain, read_toml_file};
-use ruvo_replication::RecoveryPlan;
+use ruvo_replication::{RecoveryPlan, RecoveryScope};
 
 use crate::error::{ClusterError, Result};
-use crate::health::{ClusterSurvey, list_leader_conflicts};
+use crate::health::{ClusterSurvey, describe_forked_child, list_leader_conflicts};
 use crate::polling::list_neighbors;
 use crate::status::query_nodes;
 
@@ -116,15 +116,36 @@ impl Administrator {
         node_ids: &[NodeId],
         dry_run: bool,
     ) -> Result<Vec<(NodeId, RecoveryPlan)>> {
+        self.recover_shard_in_scope(shard_id, node_ids, None, dry_run)
+    }
+
+    /// Like [`Self::recover_shard`]. `scope` is required, and only permitted, if the shard and a child have different histories.
+    pub fn recover_shard_in_scope(
+        &self,
+        shard_id: ShardId,
+        node_ids: &[NodeId],
+        scope: Option<RecoveryScope>,
+        dry_run: bool,
+    ) -> Result<Vec<(NodeId, RecoveryPlan)>> {
         let survey = self.survey_cluster(None)?;
         let (cluster_map, advisor) = (&survey.cluster_map, survey.create_advisor());
+        let refuse = |reasons| Err(ClusterError::RecoveryRefused { shard_id, reasons });
         let nodes = if node_ids.is_empty() {
+            // A replica that cannot reach one of the others waits, although those serve.
+            if cluster_map.find_group(shard_id).is_some_and(|group| survey.describe_outage(group, &advisor).is_none()) {
+                return refuse("it has a leader and a majority, so it does not wait".to_owned());
+            }
             let group = cluster_map.find_group(shard_id).ok_or(ClusterError::UnknownShard { shard_id })?;
             self.select_members(&Vec::from_iter(advisor.list_recovery_nodes(group)))?
         } else {
             self.select_members(node_ids)?
         };
-        let scope = Some(advisor.select_recovery_scope(shard_id));
+        let forked_id = cluster_map.find_group(shard_id).and_then(|group| advisor.find_forked_child(group));
+        let scope = match (forked_id, scope) {
+            (Some(child_id), None) => return refuse(describe_forked_child(shard_id, child_id)),
+            (None, Some(_)) => return refuse("no child is from another history, so omit --keep".to_owned()),
+            _ => scope.or(Some(advisor.select_recovery_scope(shard_id))),
+        };
         // An earlier release has no scopes.
         let scope = scope.filter(|_| cluster_map.feature_version >= BRANCH_FEATURE_VERSION);
         let recover = |node: &AdminNode| {
@@ -138,7 +159,7 @@ impl Administrator {
             }
         }
         if plans.is_empty() {
-            return Err(ClusterError::RecoveryRefused { shard_id, reasons: refusals.iter().join("; ") });
+            return refuse(refusals.iter().join("; "));
         }
         Ok(plans)
     }

@@ -19,6 +19,7 @@ use self::leaders::describe_leader_conflict;
 pub(crate) use self::leaders::list_leader_conflicts;
 pub use self::leaders::{LeaderConflict, Leadership};
 use self::recovery::describe_conflict;
+pub(crate) use self::recovery::describe_forked_child;
 use crate::polling::select_leader;
 
 /// A replica that is further behind its leader would delay commits if they needed it. The statuses are not
@@ -232,7 +233,7 @@ impl ClusterSurvey {
 
     /// Returns what the shard waits for, unless it has a leader and a majority of intact replicas whose disks work.
     /// [`Self::describe_full_disk`] covers the disks that wait for space.
-    fn describe_outage(&self, shard: &ShardInfo, advisor: &RecoveryAdvisor<'_>) -> Option<String> {
+    pub(crate) fn describe_outage(&self, shard: &ShardInfo, advisor: &RecoveryAdvisor<'_>) -> Option<String> {
         let replicas = shard.replicas.iter().map(|&node_id| (node_id, self.find_replica(shard, node_id))).collect_vec();
         let is_durable = |&&(node_id, replica): &&(NodeId, Option<&ReplicaStatus>)| {
             replica.is_some_and(|replica| replica.condition == ReplicaCondition::Intact)

@@ -39,6 +39,6 @@ pub use health::{ClusterHealth, ClusterSurvey, HealthState, LeaderConflict, Lead
 pub use local_cluster::{ClusterOptions, LocalCluster};
 pub use local_node::LocalNode;
 pub use provisioning::{ClusterSpec, DEFAULT_RETENTION, NodeSpec, provision_cluster};
-pub use ruvo_replication::SalvageOutcome;
+pub use ruvo_replication::{RecoveryScope, SalvageOutcome};
 pub use status::{ClusterStatus, LocalNodeStatus};
 pub use tokens::TokenIssuer;

@@ -38,7 +38,7 @@ impl Administrator {
         let known_map = self.get_known_map();
         let is_successor =
             |map: &ClusterMap| map.version >= known_map.version && !known_map.is_other_history(&map.build_delta(0));
-        let (mut asked_ids, mut answers, mut last_error) = (BTreeSet::new(), Vec::new(), None);
+        let (mut asked_ids, mut answers, mut last_error) = (BTreeSet::new(), BTreeMap::new(), None);
         let mut cluster_map = None;
         loop {
             // The first nodes may all be down, or have lost their disks.
@@ -50,8 +50,8 @@ impl Administrator {
             if sources.is_empty() {
                 break;
             }
-            last_error = self.collect_answers(sources.into_values().collect(), &mut answers).or(last_error);
-            cluster_map = known_map.build_from_answers(&answers);
+            last_error = self.collect_answers(sources, &known_map, &mut answers).or(last_error);
+            cluster_map = known_map.build_from_answers(answers.values());
         }
         let cluster_map =
             cluster_map.ok_or_else(|| ClusterError::Unreachable(last_error.expect("a map has a member")))?;
@@ -84,23 +84,35 @@ impl Administrator {
         Err(ClusterError::NoController { voters })
     }
 
-    /// Asks `nodes` concurrently, and returns the last error. Once there is an answer, a silent node costs little time.
-    fn collect_answers(&self, nodes: Vec<AdminNode>, answers: &mut Vec<MapDelta>) -> Option<AdminError> {
+    /// Asks `nodes` concurrently, and returns the last error. The first answers may be from nodes that are cut off, so a
+    /// late voter of the controller gets the whole timeout until a majority has answered.
+    fn collect_answers(
+        &self,
+        nodes: BTreeMap<NodeId, AdminNode>,
+        known_map: &ClusterMap,
+        answers: &mut BTreeMap<NodeId, MapDelta>,
+    ) -> Option<AdminError> {
         let (pool, (sender, receiver)) = (create_request_pool(nodes.len()), mpsc::channel());
-        for node in nodes {
+        let (mut pending_ids, mut last_error) = (BTreeSet::from_iter(nodes.keys().copied()), None);
+        for (node_id, node) in nodes {
             let (client, sender) = (self.client.clone(), sender.clone());
-            pool.spawn_fifo(move || _ = sender.send(client.get_map_delta(&node, 0)));
+            pool.spawn_fifo(move || _ = sender.send((node_id, client.get_map_delta(&node, 0))));
         }
         drop(sender);
-        let get_timeout = |answers: &[_]| if answers.is_empty() { Duration::MAX } else { LATE_ANSWER_TIMEOUT };
-        let mut last_error = None;
-        while let Ok(result) = receiver.recv_timeout(get_timeout(answers)) {
+        loop {
+            let newest_groups = answers.values().max_by_key(|answer| answer.version).map(|answer| &answer.groups);
+            let controller = newest_groups.into_iter().flatten().rfind(|group| group.shard_id == CONTROLLER_SHARD_ID);
+            let voters = &controller.unwrap_or(&known_map.controller).replicas;
+            let has_majority = voters.iter().filter(|id| answers.contains_key(id)).count() > voters.len() / 2;
+            let must_wait = answers.is_empty() || (!has_majority && voters.iter().any(|id| pending_ids.contains(id)));
+            let timeout = if must_wait { Duration::MAX } else { LATE_ANSWER_TIMEOUT };
+            let Ok((node_id, result)) = receiver.recv_timeout(timeout) else { return last_error };
+            pending_ids.remove(&node_id);
             match result {
-                Ok(answer) => answers.push(answer),
+                Ok(answer) => _ = answers.insert(node_id, answer),
                 Err(error) => last_error = Some(error),
             }
         }
-        last_error
     }
 }
 

@@ -10,9 +10,11 @@ impl ClusterMap {
     /// Merges `answers`, which have base version 0, and returns `None` if there is none. Call [`Self::validate`] on the result.
     ///
     /// This map supplies the cluster's identity and the admin addresses, and selects its own history if several answer.
-    pub fn build_from_answers(&self, answers: &[MapDelta]) -> Option<Self> {
-        let has_own_history = answers.iter().any(|answer| !self.is_other_history(answer));
-        let mut answers = Vec::from_iter(answers.iter().filter(|it| !has_own_history || !self.is_other_history(it)));
+    pub fn build_from_answers<'a>(&self, answers: impl IntoIterator<Item = &'a MapDelta>) -> Option<Self> {
+        let mut answers = Vec::from_iter(answers);
+        if answers.iter().any(|answer| !self.is_other_history(answer)) {
+            answers.retain(|answer| !self.is_other_history(answer));
+        }
         // A map that can refute a recovery goes before the map from that recovery.
         answers.sort_by_key(|answer| (answer.recoveries.len(), !has_all_rows(answer), Reverse(answer.version)));
         let (&first, others) = answers.split_first()?;

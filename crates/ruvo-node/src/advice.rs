@@ -8,7 +8,7 @@ use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, HashRange, NodeId, ShardId};
 use ruvo_replication::{RecoveryScope, RecoveryWaitReason};
 
-use crate::control::{BootstrapConflict, build_configuration};
+use crate::control::{BootstrapConflict, build_configuration, find_next_shard};
 use crate::status::{NodeStatus, ShardStatus};
 
 /// A cluster's map, and the status of each node that has answered.
@@ -191,6 +191,33 @@ impl<'a> RecoveryAdvisor<'a> {
     pub fn select_recovery_scope(&self, shard_id: ShardId) -> RecoveryScope {
         let has_former_range = self.former_ranges.iter().any(|&(id, _)| id == shard_id);
         if has_former_range { RecoveryScope::FormerRange } else { RecoveryScope::OwnRange }
+    }
+
+    /// Returns a shard to which a forced recovery of `group` would leave hashes, although it may descend from another history
+    /// than the replicas of `group`. Both may then have envelopes of those hashes, so only an operator can choose.
+    pub fn find_forked_child(&self, group: &ShardInfo) -> Option<ShardId> {
+        let replicas =
+            || self.list_recovery_nodes(group).into_iter().filter_map(|id| self.find_replica(group.shard_id, id));
+        // A bootstrapped log ends at index 1.
+        let last_index = replicas().map(|it| it.replica.last_index).max().filter(|&index| index > 1)?;
+        let configuration = build_configuration(self.map, group)?;
+        // One report records a split in both rows. A row without a configuration has no range of its own.
+        let is_covered = |&(_, first_hash): &(ShardId, u64)| match group.configuration.is_empty() {
+            true => replicas().filter_map(|it| it.range).any(|range| range.contains(first_hash)),
+            false => configuration.range().is_some_and(|range| range.contains(first_hash)),
+        };
+        let unrecorded_id = find_next_shard(self.map, group.shard_id).filter(is_covered).map(|(child_id, _)| child_id);
+        // The log has another entry at the index of that split.
+        let diverged_id = match self.find_recovery_wait(group) {
+            Some(RecoveryWait::LostSplit { child_id }) => {
+                configuration.find_split_index(child_id).filter(|&index| index <= last_index).map(|_| child_id)
+            }
+            _ => None,
+        };
+        // Before feature version 2, a forced recovery leaves no hashes to a child.
+        let leaves_hashes = self.map.feature_version >= BRANCH_FEATURE_VERSION
+            && self.select_recovery_scope(group.shard_id) == RecoveryScope::OwnRange;
+        unrecorded_id.or(diverged_id).filter(|_| leaves_hashes)
     }
 
     /// Returns what ends `conflict`, which a node with `history_id` has reported.

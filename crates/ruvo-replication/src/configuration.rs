@@ -168,6 +168,11 @@ impl Configuration {
         self.splits.iter().map(|split| (ShardId(split.child), split.build_child_configuration()))
     }
 
+    /// Returns the index of the entry that created `child`, if that was split from this shard.
+    pub fn find_split_index(&self, child: ShardId) -> Option<u64> {
+        self.splits.iter().find(|split| split.child == child.0).map(|split| split.position.index)
+    }
+
     /// Whether a shard can run with this configuration. Check it after decoding.
     pub fn is_valid(&self) -> bool {
         let is_valid_split = |split: &Split| {

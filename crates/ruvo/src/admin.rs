@@ -121,6 +121,9 @@ enum AdminCommand {
         /// The nodes whose replicas resume, if a conflict has left them outside the cluster map.
         #[arg(long, num_args = 1.., value_name = "NODE_ID")]
         nodes: Vec<u32>,
+        /// Which of them serves the accounts that the shard and a child from another history both have.
+        #[arg(long)]
+        keep: Option<recovery::KeptHistory>,
         /// Only show what would happen.
         #[arg(long)]
         dry_run: bool,
@@ -170,8 +173,8 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
                 format!("Restored {} shards; start the node", shards.len())
             })
         }
-        AdminCommand::RecoverShard { shard, nodes, dry_run } => {
-            recovery::recover_shard(&open_administrator()?, shard, &nodes, dry_run, output)
+        AdminCommand::RecoverShard { shard, nodes, keep, dry_run } => {
+            recovery::recover_shard(&open_administrator()?, shard, &nodes, keep, dry_run, output)
         }
         AdminCommand::DiscardHistory { nodes, shards } => {
             recovery::discard_history(&open_administrator()?, &nodes, &shards, output)

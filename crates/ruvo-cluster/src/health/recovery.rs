@@ -29,6 +29,9 @@ impl ClusterSurvey {
             }
             RecoveryWait::Conflict => "its replicas have conflicting histories".to_owned(),
             RecoveryWait::LostSplit { child_id } => {
+                if let Some(forked_id) = advisor.find_forked_child(shard) {
+                    return Some(describe_forked_child(shard.shard_id, forked_id));
+                }
                 let result = match advisor.select_recovery_scope(shard.shard_id) {
                     RecoveryScope::OwnRange => "resumes only this shard from that copy",
                     RecoveryScope::FormerRange => "returns the whole former range to that copy",
@@ -139,6 +142,14 @@ pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'
             node_ids.iter().join(" ")
         ),
     })
+}
+
+pub(crate) fn describe_forked_child(shard_id: ShardId, child_id: ShardId) -> String {
+    format!(
+        "shard {child_id} may have split off in another history than its copies, so both may have envelopes of the same \
+         accounts. `ruvo admin recover-shard {shard_id} --keep parent` serves those accounts from the copies, and \
+         `--keep child` from shard {child_id}. The other side's data moves to a superseded-shard-* file"
+    )
 }
 
 fn format_shard_argument(shard_id: ShardId) -> String {

@@ -434,3 +434,25 @@ fn advice_to_discard_a_history_names_the_shards_without_another_copy() {
     assert!(description.contains("discard-history 0 1 2`") && description.contains(&expected_text), "{description}");
     assert!(!describe_conflicts(&[5], |_| {}).contains("only copies"));
 }
+
+#[test]
+fn child_whose_split_the_row_of_its_parent_lacks_needs_the_operators_choice() {
+    let mut survey = build_survey(3);
+    let find_forked_child =
+        |survey: &ClusterSurvey| survey.create_advisor().find_forked_child(&survey.cluster_map.shards[0]);
+    assert_eq!(find_forked_child(&survey), None);
+
+    let [first, second] = [1, 2].map(|index| ShardInfo {
+        split_version: index,
+        ..ShardInfo::new(ShardId(100 + index as u32), 1_000 * index, survey.cluster_map.shards[0].replicas.clone())
+    });
+    survey.cluster_map.shards.insert(1, second);
+    assert_eq!(find_forked_child(&survey), Some(ShardId(102)));
+    // A fork's later split can have the version that the parent's next one would have.
+    survey.cluster_map.shards.insert(1, first);
+    let parent = &mut survey.cluster_map.shards[0];
+    let range = ruvo_protocol::HashRange { first: 0, last: 3_000 };
+    parent.configuration =
+        prost::Message::encode_to_vec(&ruvo_replication::Configuration::new(Some(range), &parent.replicas));
+    assert_eq!(find_forked_child(&survey), Some(ShardId(102)));
+}

@@ -228,7 +228,7 @@ impl ControlView<'_> {
 }
 
 /// Returns the ID and the first hash of the next row after that of `shard_id` whose shard exists.
-fn find_next_shard(map: &ClusterMap, shard_id: ShardId) -> Option<(ShardId, u64)> {
+pub fn find_next_shard(map: &ClusterMap, shard_id: ShardId) -> Option<(ShardId, u64)> {
     let mut rows = map.shards.iter().skip_while(|row| row.shard_id != shard_id);
     let parent = build_configuration(map, rows.next()?).unwrap_or_default();
     let is_covered = |row: &ShardInfo| parent.range().is_some_and(|range| range.contains(row.first_hash));

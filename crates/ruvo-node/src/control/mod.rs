@@ -20,6 +20,7 @@ use ruvo_controller::{MapGossip, Outbox, Reporter};
 use ruvo_storage::{DiskCondition, Storage};
 
 use self::confirmations::Confirmations;
+pub use self::confirmations::find_next_shard;
 use self::conflicts::Conflicts;
 pub use self::conflicts::{BootstrapConflict, DiscardedHistory};
 use self::controller_replica::ControllerReplica;

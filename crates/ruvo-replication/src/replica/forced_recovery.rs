@@ -17,6 +17,7 @@ impl Replica {
         context: &mut Context,
     ) -> Result<RecoveryPlan, ForceRecoveryError> {
         let shard = self.shard;
+        self.recovery.remove_expired_reports();
         let result = self.collect_reports().filter(|result| result.voters.contains(&self.node_id()));
         let result = result.ok_or(ForceRecoveryError::NotWaiting { shard })?;
         let has_quorums = result.has_quorums(|_| true);

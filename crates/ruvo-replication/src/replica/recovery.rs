@@ -80,6 +80,10 @@ impl Recovery {
         self.survey.as_ref().map(|survey| survey.recovery_id)
     }
 
+    pub fn remove_expired_reports(&mut self) {
+        self.survey.iter_mut().for_each(Survey::remove_expired_reports);
+    }
+
     pub fn permits_vote(&self, candidate_position: LogPosition) -> bool {
         self.target.is_none_or(|target| candidate_position >= target)
     }
@@ -206,9 +210,10 @@ impl Replica {
         self.record_log_position(from, nonce, last_position, context);
         if let Some(survey) = self.recovery.survey.as_mut().filter(|survey| survey.nonce == nonce) {
             let condition = condition.try_into().unwrap_or(ReplicaCondition::Lost);
-            survey
-                .reports
-                .insert(from, Report { term, condition, last_position, target, recovery_id, active_configuration });
+            survey.record_report(
+                from,
+                Report { term, condition, last_position, target, recovery_id, active_configuration },
+            );
             self.evaluate_survey(context);
         }
     }

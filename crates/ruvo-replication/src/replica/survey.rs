@@ -10,6 +10,9 @@ use crate::{Configuration, Confirmation, ConfirmationRequest, LogPosition, Recov
 /// A confirmation authorizes a fence for this long. Afterwards the replica requests another one.
 const CONFIRMATION_LIFETIME_TICKS: u32 = 20;
 
+/// A survey asks every member at each tick. One that has not answered for this long no longer runs.
+const REPORT_LIFETIME_TICKS: u32 = 20;
+
 /// From this version on, the controller answers every request for a confirmation, and learners accept a nomination.
 const RECOVERY_EVIDENCE_FEATURE_VERSION: u32 = 2;
 
@@ -22,6 +25,8 @@ pub(super) struct Survey {
     /// answered before they had the log.
     configuration: Configuration,
     pub reports: BTreeMap<NodeId, Report>,
+    /// The `elapsed_ticks` at the arrival of each report.
+    report_ticks: BTreeMap<NodeId, u32>,
     /// The nodes that have answered that they have no replica.
     pub vacant_nodes: BTreeSet<NodeId>,
     /// It precedes every answer.
@@ -89,7 +94,7 @@ impl Survey {
         confirmation: Option<(ConfirmationRequest, Confirmation)>,
         feature_version: u32,
     ) -> Self {
-        let (reports, vacant_nodes, elapsed_ticks, wait_reason) = Default::default();
+        let (reports, report_ticks, vacant_nodes, elapsed_ticks, wait_reason) = Default::default();
         let (request, confirmation) = confirmation.unzip();
         let may_start_generation = request.is_some_and(|request| request.starts_generation);
         let is_upgraded = feature_version >= RECOVERY_EVIDENCE_FEATURE_VERSION;
@@ -100,6 +105,7 @@ impl Survey {
             recovery_id,
             configuration,
             reports,
+            report_ticks,
             vacant_nodes,
             confirmation,
             elapsed_ticks,
@@ -109,6 +115,17 @@ impl Survey {
 
     pub fn tick(&mut self) {
         self.elapsed_ticks = self.elapsed_ticks.saturating_add(1);
+    }
+
+    pub fn record_report(&mut self, node: NodeId, report: Report) {
+        self.reports.insert(node, report);
+        self.report_ticks.insert(node, self.elapsed_ticks);
+    }
+
+    /// Forgets the reports of the nodes that have stopped answering.
+    pub fn remove_expired_reports(&mut self) {
+        let is_recent = |&tick: &u32| self.elapsed_ticks - tick < REPORT_LIFETIME_TICKS;
+        self.reports.retain(|node, _| self.report_ticks.get(node).is_some_and(is_recent));
     }
 
     pub fn collect_reports(&self, node_id: NodeId, own_report: Report, loss_term: Option<u64>) -> SurveyResult<'_> {

@@ -2,22 +2,35 @@
 
 use anyhow::anyhow;
 use itertools::Itertools;
-use ruvo_cluster::Administrator;
+use ruvo_cluster::{Administrator, RecoveryScope};
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::DiscardedHistory;
 use serde_json::json;
 
 use crate::output::{Failure, Output};
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum KeptHistory {
+    /// The recovered shard takes them back, and supersedes the child.
+    Parent,
+    /// The child keeps them.
+    Child,
+}
+
 pub fn recover_shard(
     administrator: &Administrator,
     shard_id: ShardId,
     nodes: &[u32],
+    kept_history: Option<KeptHistory>,
     dry_run: bool,
     output: Output,
 ) -> Result<(), Failure> {
+    let scope = kept_history.map(|kept_history| match kept_history {
+        KeptHistory::Parent => RecoveryScope::FormerRange,
+        KeptHistory::Child => RecoveryScope::OwnRange,
+    });
     let (node_ids, plans): (Vec<_>, Vec<_>) =
-        administrator.recover_shard(shard_id, &to_node_ids(nodes), dry_run)?.into_iter().unzip();
+        administrator.recover_shard_in_scope(shard_id, &to_node_ids(nodes), scope, dry_run)?.into_iter().unzip();
     output.print_result(&json!({ "dry_run": dry_run, "nodes": node_ids, "plans": plans }), || {
         let verb = if dry_run { "would resume" } else { "resumes" };
         let lines = node_ids.iter().zip(&plans).map(|(node_id, plan)| {

@@ -10,6 +10,8 @@ mod device;
 mod disks;
 mod expiry;
 mod fixture;
+mod forced_recovery;
+mod forked_splits;
 mod full_disk;
 mod membership;
 mod operations;

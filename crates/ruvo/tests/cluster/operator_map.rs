@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ruvo_cluster::Administrator;
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, ShardId};
 
 use crate::fixture::{TIMEOUT, TestCluster, run_command, run_successfully, wait_until};
 
@@ -47,4 +47,21 @@ fn commands_confirm_nothing_while_no_node_answers() {
     assert_eq!(check_restart(), 1);
     let administrator = Administrator::open(&config_path, TIMEOUT).unwrap();
     assert!(administrator.wait_until_empty(&[NodeId(3)], Duration::ZERO, drop).is_err());
+}
+
+#[test]
+fn map_of_an_isolated_node_does_not_count_as_current_because_it_arrives_first() {
+    let cluster = TestCluster::start_with(|options| options.has_partition_proxies = true);
+    cluster.partition(&[2]);
+    let child_id = cluster.administrator().split_shard(ShardId(0), TIMEOUT).unwrap();
+    let administrator = Administrator::open(&cluster.admin_config_path(), TIMEOUT).unwrap();
+    let late_nodes = &cluster.nodes()[..2];
+    late_nodes.iter().for_each(|node| node.pause().unwrap());
+    let cluster_map = std::thread::scope(|scope| {
+        let request = scope.spawn(|| administrator.fetch_current_map().unwrap());
+        std::thread::sleep(Duration::from_secs(2));
+        late_nodes.iter().for_each(|node| node.resume().unwrap());
+        request.join().unwrap()
+    });
+    assert!(cluster_map.find_group(child_id).is_some());
 }

@@ -1,0 +1,34 @@
+//! `recover-shard` starts no epoch that is needless or cannot serve.
+
+use ruvo_protocol::{NodeId, ShardId};
+
+use crate::fixture::{TestCluster, wait_until};
+
+fn wait_until_replica_awaits(cluster: &TestCluster, index: usize, awaited_id: NodeId) {
+    wait_until("the replica to wait", || {
+        let shard = cluster.get_node_state(index).and_then(|node| node.shards.into_iter().next());
+        shard.is_some_and(|shard| shard.replica.waiting_for == Some(awaited_id))
+    });
+}
+
+#[test]
+fn recovery_of_a_serving_shard_is_refused_although_one_replica_waits() {
+    let cluster = TestCluster::start_with(|options| options.has_partition_proxies = true);
+    cluster.block_links(|source, destination| source + destination == 3);
+    cluster.nodes()[2].simulate_reboot().and_then(|()| cluster.nodes()[2].start()).unwrap();
+    wait_until_replica_awaits(&cluster, 2, NodeId(1));
+    wait_until("every shard to serve", || cluster.run_admin(&["status"])["health"]["state"] == "degraded");
+    let error = cluster.administrator().recover_shard(ShardId(0), &[], true).unwrap_err();
+    assert!(error.to_string().contains("it has a leader and a majority"), "{error}");
+}
+
+#[test]
+fn recovery_counts_no_replica_that_has_died_since_its_answer() {
+    let cluster = TestCluster::start();
+    cluster.nodes()[0].kill().unwrap();
+    cluster.nodes()[1].simulate_reboot().and_then(|()| cluster.nodes()[1].start()).unwrap();
+    let plan_recovery = || cluster.administrator().recover_shard(ShardId(0), &[], true);
+    wait_until("two running replicas", || plan_recovery().is_ok());
+    cluster.nodes()[2].kill().unwrap();
+    wait_until("a refusal", || plan_recovery().is_err_and(|error| error.to_string().contains("1 running")));
+}

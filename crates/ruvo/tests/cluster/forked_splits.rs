@@ -1,0 +1,57 @@
+//! A shard has split in one history, and has acknowledged sends for the same accounts in another.
+
+use ruvo_cluster::LocalNode;
+use ruvo_protocol::ShardId;
+use ruvo_session::test_identity::TestAccount;
+
+use crate::conflicts::restore_backup;
+use crate::device::Device;
+use crate::fixture::{TestCluster, run_command, wait_until};
+
+const MESSAGE_COUNT: u64 = 50;
+
+#[tokio::test]
+async fn forced_recovery_is_refused_until_the_operator_selects_a_history() {
+    let cluster = TestCluster::start_with(|options| options.spec.policy.is_balancing_enabled = false);
+    let [early_backup, late_backup] = ["early", "late"].map(|name| cluster.directory().join(name));
+    let [early_backup, late_backup] = [&early_backup, &late_backup].map(|path| path.to_str().unwrap());
+    let range = cluster.cluster_map().find_range(0);
+    let is_in_upper_half =
+        |seed: &u128| (range.last / 2 + 1..range.last).contains(&TestAccount::derive_account_id(*seed).shard_hash());
+    let account = TestAccount::new((1_000..).find(is_in_upper_half).unwrap());
+    let mut recipient = Device::sign_up(cluster.client_config(), account).await;
+    let mut sender = cluster.create_device(ShardId(0)).await;
+    recipient.disconnect().await;
+    cluster.run_admin(&["backup", "--output", early_backup]);
+    for number in 0..MESSAGE_COUNT {
+        sender.send_messages(&[recipient.account_id()], number..number + 1).await;
+    }
+    sender.disconnect().await;
+    cluster.run_admin(&["backup", "--output", late_backup]);
+
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    restore_backup(&cluster, cluster.nodes(), early_backup);
+    cluster.start_stopped_nodes();
+    cluster.run_admin(&["split-shard", "0"]);
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    // The child and the map stay those of the second history, and only the parent returns to the first.
+    let split_backup = cluster.directory().join("split");
+    cluster.run_admin(&["backup", "--output", split_backup.to_str().unwrap()]);
+    std::fs::copy(format!("{late_backup}/shard-0"), split_backup.join("shard-0")).unwrap();
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    restore_backup(&cluster, cluster.nodes(), split_backup.to_str().unwrap());
+    cluster.start().unwrap();
+    cluster.wait_for_advice("recover-shard 0");
+
+    let config_path = cluster.admin_config_path();
+    let (exit_code, result) = run_command(&["admin", "--config", config_path.to_str().unwrap(), "recover-shard", "0"]);
+    assert!(exit_code == 1 && result.to_string().contains("--keep parent"), "{result}");
+    cluster.run_admin(&["recover-shard", "0", "--keep", "parent"]);
+    wait_until("the parent's envelopes", || {
+        let account = cluster.administrator().inspect_account(recipient.account_id());
+        account.is_ok_and(|account| account.mailboxes[0].waiting_count == MESSAGE_COUNT)
+    });
+    recipient.allows_epoch_change = true;
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..MESSAGE_COUNT));
+}
