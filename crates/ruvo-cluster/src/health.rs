@@ -32,6 +32,8 @@ const STALLED_SHARDS_ADVICE: &str =
 const SILENT_LEADER_ADVICE: &str = "no answer from the controller; check the network between the nodes' peer ports";
 const DAMAGED_REPLICA_ADVICE: &str = "a backup found a damaged replica; once `ruvo admin check-restart` approves this node, \
     stop it, move the files in its data directory aside, and start it";
+const REPLACED_NODE_ADVICE: &str = "stopped, since another machine runs as this node. Shut that down and restart this one, \
+    or give it this address";
 const UNLISTED_NODE_ADVICE: &str = "only in cluster.toml, which is from another history than the running nodes. Start \
     them if they have data. Otherwise replace that file with the output of `ruvo admin get-map`";
 
@@ -293,7 +295,8 @@ impl ClusterSurvey {
             (expires_soon, "the certificate expires within 14 days"),
         ];
         let problem = problems.into_iter().find(|&(applies, _)| applies).map(|(_, description)| description.to_owned());
-        describe_conflict(&status.node, advisor)
+        (status.node.is_replaced.then(|| REPLACED_NODE_ADVICE.to_owned()))
+            .or_else(|| describe_conflict(&status.node, advisor))
             .or_else(|| status.describe_unreadiness())
             .or_else(|| describe_withdrawal(&status.node))
             .or(problem)

@@ -44,6 +44,7 @@ pub(crate) enum JobOutput {
     LoginsPrefetched(Vec<ConnectionId>),
     MapStored,
     BootstrapIdStored(u64),
+    IncarnationStored(u64),
 }
 
 /// Who made a query.

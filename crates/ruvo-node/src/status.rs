@@ -26,6 +26,9 @@ pub struct NodeStatus {
     pub bootstrap_conflict: Option<BootstrapConflict>,
     /// A node without whose answer its replica of the controller does not start, or confirms no shard's epoch.
     pub awaited_node: Option<NodeId>,
+    /// Whether it has stopped serving because another process runs as this node.
+    #[serde(default)]
+    pub is_replaced: bool,
     /// Whether the controller's leader has not answered its reports for several seconds.
     #[serde(default)]
     pub is_controller_silent: bool,

@@ -51,6 +51,7 @@ fn build_status(node_id: NodeId) -> RelayStatus {
             history_id: None,
             bootstrap_conflict: None,
             awaited_node: None,
+            is_replaced: false,
             is_controller_silent: false,
             stalled_shards: Vec::new(),
             node_id,

@@ -33,6 +33,10 @@ pub struct Output {
     /// That of the node's map or, until it has one, of the first peer with one. Every peer frame has it.
     pub bootstrap_id: Option<u64>,
     pub recovery_header: RecoveryHeader,
+    /// That of the node, or 0 until it is stored. Every peer frame has it.
+    pub incarnation: u64,
+    /// Whether another process runs as this node. This one then sends nothing, since each new link would close the other's.
+    pub is_replaced: bool,
     pub effects: VecDeque<Effect>,
     /// Messages from this node to itself.
     pub local_messages: VecDeque<peer_message::Kind>,
@@ -61,6 +65,8 @@ impl Output {
         Self {
             node_id,
             bootstrap_id: None,
+            incarnation: 0,
+            is_replaced: false,
             recovery_header: RecoveryHeader::default(),
             effects,
             local_messages,
@@ -80,12 +86,14 @@ impl Output {
     pub fn send_to_peer_by(&mut self, node_id: NodeId, kind: peer_message::Kind, deadline: Option<Instant>) {
         if node_id == self.node_id {
             return self.local_messages.push_back(kind);
+        } else if self.is_replaced {
+            return;
         }
         let message = PeerMessage { kind: Some(kind) };
         let buffer = self.peer_frames.entry(node_id).or_default();
         buffer.encoded_bytes += encoding::message::encoded_len(MESSAGES_TAG, &message);
         buffer.frame.messages.push(message);
-        buffer.frame.bootstrap_id = self.bootstrap_id;
+        (buffer.frame.bootstrap_id, buffer.frame.incarnation) = (self.bootstrap_id, self.incarnation);
         self.recovery_header.write(node_id, &mut buffer.frame);
         buffer.is_urgent |= deadline.is_none();
         self.batch_deadline = self.batch_deadline.or(deadline);

@@ -57,6 +57,8 @@ pub struct Conflicts {
     pub stale_recoveries: StaleRecoveries,
     /// Whether a peer has reported that this node was removed from the cluster.
     pub is_removed: bool,
+    /// Whether a peer has reported that another process runs as this node.
+    pub is_replaced: bool,
     next_notice_at: Instant,
     discard_at: Option<Instant>,
 }
@@ -78,6 +80,7 @@ impl Conflicts {
             peers: BTreeSet::new(),
             stale_recoveries: StaleRecoveries::default(),
             is_removed: false,
+            is_replaced: false,
             next_notice_at: now,
             discard_at: None,
         }
@@ -87,6 +90,7 @@ impl Conflicts {
         let is_larger_side = self.peers.len() >= self.foreign_nodes.len();
         self.discard_at.is_some()
             || self.is_removed
+            || self.is_replaced
             || self.stale_recoveries.is_refuted()
             || self.foreign_nodes.values().any(|node| node.has_requested_stop && !(node.is_listed && is_larger_side))
     }
@@ -114,7 +118,7 @@ impl Conflicts {
 }
 
 impl Control {
-    /// Whether the node has stopped serving, because of a conflict or its removal.
+    /// Whether the node has stopped serving, because of a conflict, its removal or its replacement.
     pub fn is_stopped(&self) -> bool {
         self.conflicts.is_stopped()
     }

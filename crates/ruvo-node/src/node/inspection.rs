@@ -67,6 +67,7 @@ impl Node {
             history_id: self.context.cluster_map.find_history_id().or(self.context.output.bootstrap_id),
             bootstrap_conflict: self.control.describe_conflict(&self.context.cluster_map),
             awaited_node: self.control.find_awaited_node(&self.context),
+            is_replaced: self.context.output.is_replaced,
             is_controller_silent: self.control.is_controller_silent(),
             stalled_shards: self.control.list_stalled_shards(self.context.now.instant),
             leader_count: self.shards.count_led_shards(),

@@ -106,7 +106,7 @@ impl Node {
 
     /// Returns the nodes that share a shard with this one. The runtime keeps connections to them open.
     pub fn list_replication_peers(&self) -> Vec<NodeId> {
-        self.context.replication.list_peers().collect()
+        self.context.replication.list_peers().filter(|_| !self.context.output.is_replaced).collect()
     }
 
     fn devices(&mut self) -> DevicesView<'_> {

@@ -49,7 +49,8 @@ impl Node {
         let frame = match PeerFrame::decode(frame).inspect(|frame| self.context.handle_clock_readings(node_id, frame)) {
             Ok(frame)
                 if self.control().check_recoveries(node_id, &frame)
-                    && self.control().check_bootstrap_id(node_id, &frame) =>
+                    && self.control().check_bootstrap_id(node_id, &frame)
+                    && self.control().check_incarnation(node_id, &frame) =>
             {
                 frame
             }
@@ -96,6 +97,7 @@ impl Node {
             Kind::Unreachable(unreachable) => self.routing().handle_unreachable(source, NodeId(unreachable.node_id)),
             Kind::Probe(_) | Kind::ClockReading(_) | Kind::StaleRecovery(_) | Kind::QueryStaleRecovery(_) => {}
             Kind::Removal(_) => self.control().handle_removal(),
+            Kind::Replacement(replacement) => self.control().handle_replacement(replacement),
             // The answer shows that this node is not, or no longer, from another bootstrap.
             Kind::BootstrapConflict(_) => self.context.output.send_to_peer(source, Kind::Probe(Probe {})),
             Kind::Retention(retention) => self.shards().handle_retention(source, retention),

@@ -67,7 +67,12 @@ impl Replication {
     pub(super) fn recover_if_disk_is_behind(&mut self) {
         if std::mem::take(&mut self.context.is_disk_behind) {
             tracing::error!("the disk lacks entries that it acknowledged, so its replicas recover");
-            self.update_all_replicas(|replica, context| replica.start_recovery(ReplicaCondition::Lost, context));
+            self.recover_all_replicas();
         }
+    }
+
+    /// Makes every replica leave Raft, and recover as from a disk that lacks confirmed writes.
+    pub fn recover_all_replicas(&mut self) {
+        self.update_all_replicas(|replica, context| replica.start_recovery(ReplicaCondition::Lost, context));
     }
 }

@@ -18,6 +18,7 @@ mod operations;
 mod operator_map;
 mod recovery;
 mod reinstallation;
+mod replacements;
 mod restarts;
 mod retention;
 mod routing;

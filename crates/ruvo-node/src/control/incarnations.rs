@@ -1,0 +1,206 @@
+//! Fences a machine that returns after its node was started elsewhere. Its disk looks current, but lacks what the
+//! replacement has acknowledged.
+//!
+//! A node takes a higher incarnation at each start from a disk that may lack its writes. Its replicas then survey all of
+//! their voters, so each of those stores the number, and from then on ignores a lower one. The replaced process stops if
+//! its replacement runs. Otherwise it recovers as from an old disk, and takes a higher incarnation itself.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ruvo_controller::{decode_json, encode_json};
+use ruvo_protocol::NodeId;
+use ruvo_storage::{DiskCondition, Job, JobQueue, StorageError, Store, WriteBatch};
+use serde::{Deserialize, Serialize};
+
+use super::ControlView;
+use crate::context::Context;
+use crate::effect::{Effect, JobOutput, JobResult};
+use crate::peer_wire::peer_message::Kind;
+use crate::peer_wire::{PeerFrame, Replacement};
+
+/// The keys of replication start with other bytes.
+const INCARNATIONS_KEY: &[u8] = b"map-incarnations";
+/// Two incarnations both run if their frames alternate for this long.
+const OVERLAP_DURATION: Duration = Duration::from_secs(1);
+/// A replication peer that is silent for this long does not run.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The votes and acknowledgements from before a recovery leave within this time, with the fenced incarnation.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(1);
+
+pub struct Incarnations {
+    store: Arc<dyn Store>,
+    /// The node's frames have it once it is stored.
+    own_incarnation: u64,
+    /// The next one, and when to store it.
+    next_incarnation: Option<(u64, Instant)>,
+    peers: BTreeMap<NodeId, PeerIncarnation>,
+    /// What the last write has.
+    written: StoredIncarnations,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct StoredIncarnations {
+    own: u64,
+    /// Only the replication peers.
+    peers: BTreeMap<NodeId, u64>,
+}
+
+/// The highest incarnation of another node.
+struct PeerIncarnation {
+    incarnation: u64,
+    last_frame_at: Instant,
+    /// The arrival of the first and the last frame with a lower one, without a silence between them.
+    fenced_frames_at: Option<(Instant, Instant)>,
+}
+
+impl PeerIncarnation {
+    fn new(incarnation: u64, now: Instant) -> Self {
+        Self { incarnation, last_frame_at: now, fenced_frames_at: None }
+    }
+
+    /// Records a frame with a lower incarnation, and returns the answer once it is known whether this one runs.
+    fn handle_fenced_frame(&mut self, now: Instant) -> Option<Replacement> {
+        let frames_at = self.fenced_frames_at.filter(|&(_, last_at)| now < last_at + SILENCE_TIMEOUT);
+        let first_at = frames_at.map_or(now, |(first_at, _)| first_at);
+        self.fenced_frames_at = Some((first_at, now));
+        let is_running = self.last_frame_at >= first_at + OVERLAP_DURATION;
+        // Counted from `first_at`, since this node may itself have been paused or cut off before.
+        let is_silent = now >= self.last_frame_at.max(first_at) + SILENCE_TIMEOUT;
+        (is_running || is_silent).then_some(Replacement { incarnation: self.incarnation, is_running: !is_silent })
+    }
+}
+
+impl Incarnations {
+    /// `condition` is that of the disk at the node's start.
+    pub fn open(store: Arc<dyn Store>, condition: DiskCondition, context: &mut Context) -> Result<Self, StorageError> {
+        let stored = store.get(INCARNATIONS_KEY)?.map(|value| decode_json(&value)).transpose();
+        let written: StoredIncarnations = stored
+            .map_err(|error| StorageError::corrupt(format!("the stored incarnations cannot be decoded: {error}")))?
+            .unwrap_or_default();
+        let (now, own) = (context.now, written.own);
+        let peers =
+            written.peers.iter().map(|(&id, &number)| (id, PeerIncarnation::new(number, now.instant))).collect();
+        let mut incarnations = Self { store, own_incarnation: own, next_incarnation: None, peers, written };
+        if condition == DiskCondition::Current && own > 0 {
+            context.output.incarnation = own;
+        } else {
+            // An empty disk has no earlier number. If the clock is behind that, the peers correct it.
+            incarnations.own_incarnation = now.wall_time_ms.max(own + 1);
+            incarnations.store_changes(context);
+        }
+        Ok(incarnations)
+    }
+
+    fn store_changes(&mut self, context: &mut Context) {
+        let peers = context.replication.list_peers().filter_map(|id| Some((id, self.peers.get(&id)?.incarnation)));
+        let stored = StoredIncarnations { own: self.own_incarnation, peers: peers.collect() };
+        if stored == self.written {
+            return;
+        }
+        self.written = stored.clone();
+        let store = Arc::clone(&self.store);
+        context.output.effects.push_back(Effect::RunJob(Job::new(JobQueue::StoreWrite, move || {
+            let mut batch = WriteBatch::new();
+            batch.put(INCARNATIONS_KEY, encode_json(&stored));
+            store.commit(batch).map(|()| JobResult(JobOutput::IncarnationStored(stored.own)))
+        })));
+    }
+}
+
+impl ControlView<'_> {
+    /// Returns whether the messages of `frame` may be handled.
+    pub fn check_incarnation(&mut self, source: NodeId, frame: &PeerFrame) -> bool {
+        let incarnation = frame.incarnation;
+        // A node acknowledges no entry of this cluster before it has the `bootstrap_id`.
+        if incarnation == 0 || frame.bootstrap_id.is_none() {
+            return true;
+        }
+        let (state, now) = (&mut self.state.incarnations, self.context.now.instant);
+        let peer = state.peers.entry(source).or_insert_with(|| PeerIncarnation::new(0, now));
+        if incarnation == peer.incarnation {
+            peer.last_frame_at = now;
+            return true;
+        }
+        if incarnation > peer.incarnation {
+            *peer = PeerIncarnation::new(incarnation, now);
+            state.store_changes(self.context);
+        } else if self.context.replication.list_peers().any(|node_id| node_id == source) {
+            // Other nodes count no votes of `source`, and its silence tells them nothing.
+            if let Some(replacement) = peer.handle_fenced_frame(now) {
+                self.context.output.send_to_peer(source, Kind::Replacement(replacement));
+            }
+            return false;
+        }
+        true
+    }
+
+    pub fn handle_replacement(&mut self, replacement: Replacement) {
+        let state = &mut self.state.incarnations;
+        let incarnation = state.next_incarnation.map_or(state.own_incarnation, |(incarnation, _)| incarnation);
+        if replacement.incarnation <= incarnation || self.context.output.is_replaced {
+            return;
+        }
+        if replacement.is_running {
+            tracing::error!("another process runs as this node, so this one has stopped serving; shut it down");
+            (self.context.output.is_replaced, self.state.conflicts.is_replaced) = (true, true);
+            self.context.output.effects.push_back(Effect::UpdatePeers);
+        } else {
+            tracing::error!("this node has run with another disk, so its replicas recover");
+            self.context.replication.recover_all_replicas();
+            state.next_incarnation = Some((replacement.incarnation + 1, self.context.now.instant + TAKEOVER_DELAY));
+        }
+    }
+
+    pub(super) fn store_incarnations(&mut self) {
+        let state = &mut self.state.incarnations;
+        if let Some((incarnation, _)) =
+            state.next_incarnation.take_if(|(_, due_at)| *due_at <= self.context.now.instant)
+        {
+            state.own_incarnation = incarnation;
+        }
+        state.store_changes(self.context);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+    use ruvo_controller::{ClusterMap, Policy};
+    use ruvo_protocol::{ClusterId, Now};
+    use ruvo_storage::SimulatedDisk;
+
+    use super::*;
+    use crate::routing::build_nodes;
+    use crate::{Node, NodeConfig};
+
+    #[test]
+    fn process_stops_if_its_frames_alternate_with_those_of_a_later_incarnation() {
+        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(1));
+        let cluster_map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
+        let start = Now { instant: Instant::now(), wall_time_ms: 5 };
+        let [mut original, mut peer] = [0, 1].map(|id| {
+            let config =
+                NodeConfig { node_id: NodeId(id), cluster_map: cluster_map.clone(), options: Default::default() };
+            let disk = SimulatedDisk::new(id.into());
+            Node::bootstrap(&config, &disk.open().unwrap()).unwrap();
+            Node::open(config, disk.open().unwrap(), start, [0; 32]).unwrap()
+        });
+        for (delay, is_replaced) in [(Duration::ZERO, false), (OVERLAP_DURATION, true)] {
+            let now = Now { instant: start.instant + delay, ..start };
+            for incarnation in [9, 5] {
+                let frame = PeerFrame { incarnation, bootstrap_id: Some(1), ..PeerFrame::default() };
+                peer.handle_peer_frame(NodeId(0), frame.encode_to_vec().into(), now);
+            }
+            peer.flush(now).unwrap();
+            while let Some(effect) = peer.poll_effect() {
+                if let Effect::SendToPeer { node_id: NodeId(0), frame } = effect {
+                    original.handle_peer_frame(NodeId(1), frame, now);
+                }
+            }
+            assert_eq!(original.status().is_replaced, is_replaced);
+            assert_eq!(original.list_replication_peers().is_empty(), is_replaced);
+        }
+    }
+}
