@@ -36,7 +36,7 @@ struct Peer {
     is_member: bool,
     /// The ticks since this node last sent it a heartbeat, up to [`LEASE_TICKS`].
     heartbeat_age_ticks: Option<usize>,
-    /// The ticks since it last sent anything, while it gets heartbeats.
+    /// The ticks since its last answer, while it gets heartbeats.
     unanswered_ticks: u32,
     /// When the last message arrived.
     last_contact: Option<Instant>,
@@ -44,7 +44,7 @@ struct Peer {
     /// From its last message, and the ticks since that.
     fitness: Option<FitnessReport>,
     fitness_age_ticks: usize,
-    /// It fell silent as a leader, and counts as unresponsive for this many more ticks unless it sends anything.
+    /// It fell silent as a leader, and counts as unresponsive for this many more ticks unless it answers.
     remaining_suspicion_ticks: usize,
     /// When its connection closed, until that has been checked again.
     disconnection: Option<Instant>,
@@ -128,7 +128,7 @@ impl Peers {
         }
     }
 
-    /// Lists the peers that get heartbeats from this node, each with the ticks since it last sent anything.
+    /// Lists the peers that get heartbeats from this node, each with the ticks since its last answer.
     pub fn list_unanswered_ticks(&self) -> impl Iterator<Item = (NodeId, u32)> {
         let followers = self.peers.iter().filter(|(_, peer)| peer.heartbeat_age_ticks.is_some());
         followers.map(|(&node, peer)| (node, peer.unanswered_ticks))
@@ -145,8 +145,15 @@ impl Peers {
     pub fn record_fitness(&mut self, node: NodeId, report: Option<FitnessReport>) -> Option<WithdrawalReason> {
         let peer = self.peers.get_mut(&node)?;
         let previous_reason = peer.get_reported_reason();
-        (peer.fitness, peer.fitness_age_ticks, peer.remaining_suspicion_ticks) = (report, 0, 0);
+        (peer.fitness, peer.fitness_age_ticks) = (report, 0);
         peer.get_reported_reason().filter(|&reason| Some(reason) != previous_reason)
+    }
+
+    /// Records a message of `node` that has more than pre-votes, which a node also sends if it receives nothing.
+    pub fn record_answer(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            (peer.unanswered_ticks, peer.remaining_suspicion_ticks) = (0, 0);
+        }
     }
 
     /// Makes the leader `node` unresponsive, until the heartbeats of its successor can show that.
@@ -193,7 +200,7 @@ impl Peers {
 
     pub fn record_contact(&mut self, node: NodeId, wall_time_ms: u64, now: Now) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            (peer.last_contact, peer.unanswered_ticks) = (Some(now.instant), 0);
+            peer.last_contact = Some(now.instant);
             peer.clock.record_reading(wall_time_ms, now.instant);
         }
     }

@@ -129,6 +129,11 @@ impl Replication {
             return Err(PeerMessageError::OwnMessage { node: from });
         }
         self.context.peers.record_contact(from, wall_time_ms, now);
+        if messages.is_empty()
+            || !messages.iter().all(|it| matches!(&it.body, Some(Body::VoteRequest(request)) if request.is_pre_vote))
+        {
+            self.context.peers.record_answer(from);
+        }
         let new_reason = self.context.peers.record_fitness(from, fitness);
         // raft-rs probes a follower with an empty append if its heartbeat response precedes its acknowledgement.
         messages.sort_by_key(|message| matches!(message.body, Some(Body::HeartbeatResponse(_))));
