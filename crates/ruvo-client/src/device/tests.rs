@@ -2,6 +2,7 @@
 
 mod aborted_transactions;
 mod admission;
+mod deleted_members;
 mod receiving;
 mod sealing;
 mod signed_operations;

@@ -18,6 +18,9 @@ use crate::wire::{MegolmKey, OperationBatch, body, device_message};
 
 /// The key headers of one send. With a full body and 5,000 recipients, it stays far below `MAX_SEND_BYTES`.
 const MAX_HEADER_BYTES_PER_SEND: usize = 1 << 20;
+/// While this many accepted sends are unconfirmed, a group's sends omit its deleted members. The relay keeps a result for
+/// each until the oldest send completes, and refuses all sends above 20,000 results.
+const MAX_UNCONFIRMED_SEND_COUNT: u64 = 8;
 
 /// A Megolm session, with what the device needs to send its key.
 pub struct PreparedAudience {
@@ -97,6 +100,15 @@ impl PreparedAudience {
         operations: &[Operation],
     ) -> Result<u64> {
         let mut recipients = self.attach_key_headers(context, uplink)?;
+        // In a direct conversation, that result fails the operation. Otherwise the member is usually named, since a
+        // restore of the relay can revert its deletion.
+        if uplink.accepted_sequence() - context.progress.incarnation.confirmed_sequence >= MAX_UNCONFIRMED_SEND_COUNT
+            && operations.iter().all(|operation| operation.header.payload.conversation_id.is_group())
+        {
+            let deleted_ids = context.store.sync_peers().list_deleted_accounts()?;
+            let is_deleted = |id: &[u8]| AccountId::try_from(id).is_ok_and(|id| deleted_ids.contains(&id));
+            recipients.retain(|recipient| !recipient.headers.is_empty() || !is_deleted(&recipient.account_id));
+        }
         let is_message =
             |operation: &&Operation| operation.header.payload.action == Action::Message && operation.content.is_some();
         let message = operations.iter().find(is_message);

@@ -1,7 +1,7 @@
 //! `sync_peers`: this device's latest request to each other device, and that device's latest answer. Also
 //! `incomplete_answers`: the devices that it answered while it had a gap, and `deleted_accounts`: those that cannot answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use prost::Message;
 use ruvo_protocol::{AccountId, DeviceAddress};
@@ -150,6 +150,10 @@ impl PeerTable<'_> {
 
     pub fn has_deleted_accounts(&self) -> Result<bool> {
         self.0.query_value("SELECT EXISTS (SELECT 1 FROM deleted_accounts)", ())
+    }
+
+    pub fn list_deleted_accounts(&self) -> Result<BTreeSet<AccountId>> {
+        self.0.query_all("SELECT account_id FROM deleted_accounts", (), |row| Ok(AccountId(row.get(0)?)))
     }
 
     pub fn is_deleted(&self, account_id: AccountId) -> Result<bool> {
