@@ -41,7 +41,7 @@ fn seeds_with_all_features_have_no_violation() {
 
 #[test]
 fn acknowledged_operations_are_readable_without_their_senders() {
-    let counters = &assert_no_violation("--seed 0 --seed-count 20 --departures")["counters"];
+    let counters = &assert_no_violation("--seed 0 --seed-count 24 --departures")["counters"];
     for name in ["activities.SendAndVanish", "activities.StayAway", "activities.Link", "activities.ToggleNodes"] {
         assert!(counters[name].as_u64() > Some(0), "{name} is missing in {counters}");
     }

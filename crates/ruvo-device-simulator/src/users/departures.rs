@@ -8,6 +8,7 @@ use super::relay_faults::start_nodes;
 use super::{CALL_TIMEOUT, Users};
 use crate::record::{Action, DeviceNumber};
 use crate::scenario::Feature;
+use crate::system::Time;
 use crate::world;
 
 /// Longer than the interval of the SDK's daily work.
@@ -18,9 +19,23 @@ const KEY_WAIT: Duration = Duration::from_secs(3);
 impl Users {
     /// Kills `sender` as soon as its messages are acknowledged. Every other device then syncs without it.
     pub(super) fn send_and_vanish(&mut self, sender: DeviceNumber) {
-        let message_count = self.random.random_range(1..=3);
-        let mut receipts: Vec<_> =
-            (0..message_count).filter_map(|_| self.perform_action(sender, |_, _, _| Some(Action::Send))).collect();
+        let peer = self.choose_other_account(sender);
+        if let Some(&approver) = self.list_account_devices(peer).first()
+            && self.scenario.has_feature(Feature::Link)
+            && self.random.random()
+        {
+            // The sender's list of the peer's devices becomes outdated.
+            self.close_device(sender);
+            self.link_device(approver);
+        }
+        // A direct message does not wait for the mailbox, which may have the requests of new devices and new sessions.
+        let mut receipts = Vec::new();
+        if let Some(conversation) = self.open_conversation_with(sender, peer) {
+            receipts.extend(self.submit_action(sender, conversation, Action::Send, Time::ZERO));
+        }
+        for _ in 0..self.choose(&[0, 0, 1, 2]) {
+            receipts.extend(self.perform_action(sender, |_, _, _| Some(Action::Send)));
+        }
         let is_outage = !world::access(|world| world.relay.is_fully_running());
         if let Some(receipt) = receipts.last() {
             // The next delete may find the messages encrypted, and their keys not yet sent.
