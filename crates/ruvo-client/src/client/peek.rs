@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use ruvo_protocol::wire::{Envelope, ErrorCode, PeekEnvelope, PeekedEnvelopes, request, response};
-use ruvo_session::Credentials;
+use ruvo_session::{Credentials, StopReason};
 
 use super::Deadline;
 use super::devices::fetch_list_entries;
@@ -33,16 +33,24 @@ pub fn fetch_notification(
     let (options, deadline) = (options.into(), &timeout.into());
     let (store, config, membership) = open_device_snapshot(&options)?;
     let login = Identity::load(&store)?.build_login(membership.address);
-    let cursor = Progress::load(&store)?.cursor;
+    let cursor = Cell::new(Progress::load(&store)?.cursor);
     // An open snapshot delays the app's erasures.
     drop(store);
 
-    let credentials = || Credentials { is_peek_only: true, subscribe: false, ..Credentials::new(login.clone(), 1) };
-    let epoch = Cell::new(None);
-    let send_request = |kind| {
-        let response = run_single_request(&config, Some(credentials()), kind, deadline)?;
-        epoch.set(response.epoch);
-        response.result.map_err(Error::from)
+    let send_request = |kind: request::Kind| loop {
+        let credentials = Credentials {
+            is_peek_only: true,
+            subscribe: false,
+            epoch: cursor.get().map(|cursor| cursor.epoch),
+            position: cursor.get().and_then(|cursor| cursor.position).map(Into::into),
+            ..Credentials::new(login.clone(), 1)
+        };
+        match run_single_request(&config, Some(credentials), kind.clone(), deadline) {
+            // The mailbox's sequences repeat, so the cursor may cover none of its envelopes.
+            Err(Error::IncompatibleRelay(StopReason::EpochChanged { .. } | StopReason::RolledBack { .. }))
+                if cursor.take().is_some() => {}
+            response => break response?.result.map_err(Error::from),
+        }
     };
     let peek_envelope = |sequence, preceding_count| match send_request(request::Kind::PeekEnvelope(PeekEnvelope {
         sequence,
@@ -56,9 +64,9 @@ pub fn fetch_notification(
     };
 
     let (mut peeked, mut lists) = (peek_envelope(sequence, 0)?, Vec::new());
-    // The mailbox's sequences repeat in a new epoch and after a rollback, so the cursor may cover none of its envelopes.
-    let cursor = cursor.filter(|cursor| Some(cursor.epoch) == epoch.get() && cursor.sequence < sequence);
-    let mut unapplied_count = sequence.saturating_sub(cursor.map_or(0, |cursor| cursor.sequence) + 1);
+    // A cursor without a position cannot reveal a rollback, but a new message that it covers does.
+    let stored_sequence = cursor.get().map(|cursor| cursor.sequence).filter(|&stored| stored < sequence);
+    let mut unapplied_count = sequence.saturating_sub(stored_sequence.unwrap_or(0) + 1);
     let mut earlier_sequences = (1..sequence).rev().take(MAX_EARLIER_ENVELOPE_COUNT);
     let mut later_headers = Vec::new();
     loop {

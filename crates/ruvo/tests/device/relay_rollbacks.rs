@@ -1,11 +1,11 @@
 //! Machines that reboot with old disks, which replication cannot tell from a power loss.
 
-use ruvo_client::GapCause;
+use ruvo_client::{GapCause, Notification, fetch_notification};
 use ruvo_cluster::LocalNode;
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds, wait_for_trim};
+use crate::sdk_device::{SdkDevice, assert_converged, count_envelopes, run_sync_rounds, wait_for_trim};
 
 fn save_disks(cluster: &TestCluster) {
     cluster.apply_to_nodes(LocalNode::stop).unwrap();
@@ -128,4 +128,21 @@ fn a_device_that_returns_from_another_epoch_detects_a_copy_that_used_its_former_
     roll_back_disks(&cluster);
     run_sync_rounds(&[&laptop]);
     assert!(has_lost_store() && laptop.has_gap(notes_id));
+}
+
+#[test]
+fn a_preview_reads_the_envelopes_whose_sequences_were_reused() {
+    let cluster = TestCluster::start();
+    let [admin, friend, phone] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&phone);
+    run_sync_rounds(&[&friend, &phone]);
+    save_disks(&cluster);
+    (0..8).for_each(|_| _ = friend.send(conversation_id, "received"));
+    phone.sync_once();
+    roll_back_disks(&cluster);
+
+    let group_id = admin.upload(admin.create_group(&[phone.account_id()])).conversation_id;
+    (0..16).for_each(|_| _ = admin.send(group_id, "text"));
+    let notification = fetch_notification(&phone.directory, count_envelopes(&cluster, &phone), TIMEOUT).unwrap();
+    assert!(matches!(notification, Notification::Message { .. }), "{notification:?}");
 }
