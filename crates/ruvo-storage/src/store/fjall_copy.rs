@@ -10,7 +10,7 @@ use fjall::{Database, KeyspaceCreateOptions};
 use tempfile::TempDir;
 
 use super::fjall::{FjallStore, KEYSPACE_NAME, convert_error, open_database};
-use super::fjall_files::{extract_io_error, parse_journal_id};
+use super::fjall_files::{extract_io_error, list_journals, parse_journal_id};
 use super::fjall_journal::{Journals, read_journal, select_valid_batches};
 use super::fjall_snapshot::FjallSnapshot;
 use super::{CountedStore, ScanVisitor, StoreView};
@@ -52,11 +52,18 @@ impl FjallCopy {
     ) -> Result<()> {
         let has_tables =
             || has_table_files(store_path).map_err(|error| convert_error("list", store_path, error.into()));
-        if !journals.has_invalid_batch() && (!journals.requires_tables() || has_tables()?) {
+        let mut commit_count = if journals.requires_tables() && !has_tables()? {
+            0
+        } else if journals.may_lose_commits(required_commit_count) {
+            match Self::open_files(store_path, scratch_directory, options, |path| parse_journal_id(path).is_none()) {
+                Ok(tables) => CountedStore::read_counts(&*tables)?.store_commit_count,
+                // The cause may be in `scratch_directory`. Damaged metadata also fails the opening of the store itself.
+                Err(StorageError::Corrupt { .. }) => return Ok(()),
+                Err(error) => return Err(error),
+            }
+        } else {
             return Ok(());
-        }
-        let tables = Self::open_files(store_path, scratch_directory, options, |path| parse_journal_id(path).is_none())?;
-        let mut commit_count = CountedStore::read_counts(&*tables)?.store_commit_count;
+        };
         for &number in &journals.commit_numbers {
             commit_count += u64::from(number == commit_count + 1);
         }
@@ -115,7 +122,9 @@ impl FjallCopy {
 
     fn open_copy(store_path: &Path, directory: TempDir, options: &StorageOptions) -> Result<Arc<Self>> {
         let convert = |error| convert_error("open", store_path, error);
-        let journals = Journals::read(directory.path()).map_err(|error| convert_copy_error(&directory, error))?;
+        let journals = ensure_journal(directory.path())
+            .and_then(|()| Journals::read(directory.path()))
+            .map_err(|error| convert_copy_error(&directory, error))?;
         // Without workers, nothing is flushed or compacted.
         let database = open_database(directory.path(), &journals, options, 0).map_err(convert)?;
         let keyspace = database.keyspace(KEYSPACE_NAME, KeyspaceCreateOptions::default).map_err(convert)?;
@@ -133,6 +142,12 @@ impl StoreView for FjallCopy {
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
         self.snapshot.scan(start, end, visit)
     }
+}
+
+/// Creates an empty journal if `copy_path` has none. Without a journal, fjall does not recover its sequence number from
+/// the tables, so its snapshots would precede all of their entries.
+fn ensure_journal(copy_path: &Path) -> io::Result<()> {
+    if list_journals(copy_path)?.is_empty() { fs::write(copy_path.join("0.jnl"), []) } else { Ok(()) }
 }
 
 fn has_table_files(store_path: &Path) -> io::Result<bool> {

@@ -46,9 +46,13 @@ impl Journals {
         Ok(Self { files, commit_numbers })
     }
 
-    /// Whether a batch is torn or damaged, so that fjall would discard it and the rest of its journal.
-    pub(super) fn has_invalid_batch(&self) -> bool {
-        self.files.iter().any(|journal| journal.valid_length < journal.contents.len())
+    /// Whether fjall, which discards an invalid batch and the rest of its journal, may discard a commit that a later
+    /// journal builds on, or one of the first `required_commit_count`. A batch that a crash tore is neither.
+    pub(super) fn may_lose_commits(&self, required_commit_count: u64) -> bool {
+        let Some((active_journal, sealed_journals)) = self.files.split_last() else { return false };
+        let last_number = self.commit_numbers.last().map_or(0, |&number| number);
+        sealed_journals.iter().any(Journal::has_invalid_batch)
+            || (active_journal.has_invalid_batch() && last_number < required_commit_count)
     }
 
     /// Whether only tables can have the store's first commit. Its loss alone leaves no second commit marker.
@@ -80,6 +84,10 @@ impl Journals {
 }
 
 impl Journal {
+    fn has_invalid_batch(&self) -> bool {
+        self.valid_length < self.contents.len()
+    }
+
     /// Returns `None` if a flush has made the file obsolete.
     fn read_length(&self) -> io::Result<Option<usize>> {
         match fs::metadata(&self.path) {
