@@ -9,7 +9,7 @@ use ruvo_relay::format_error_chain;
 
 use crate::administrator::Administrator;
 use crate::error::{ClusterError, Result};
-use crate::provisioning::{NodeSpec, provision_added_nodes, update_operator_files};
+use crate::provisioning::{NodeSpec, provision_added_nodes, rename_abandoned_directory, update_operator_files};
 
 /// The time that the controller has to commit a command, which includes its election.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -38,6 +38,9 @@ impl Administrator {
             described_nodes.push(info);
         }
         let node_ids: Vec<NodeId> = described_nodes.iter().map(|node| node.node_id).collect();
+        for &node_id in node_ids.iter().filter(|&&node_id| cluster_map.find_node(node_id).is_none()) {
+            rename_abandoned_directory(&self.cluster_map_path, node_id)?;
+        }
         for chunk in described_nodes.chunks(NODES_PER_COMMAND) {
             cluster_map = self.run_command(&Command::AddNodes { nodes: chunk.to_vec() })?;
         }

@@ -284,6 +284,17 @@ pub(crate) fn update_operator_files(cluster_map_path: &Path, cluster_map: &Clust
     Ok(())
 }
 
+/// Renames the directory of `node_id` beside `cluster_map_path`, if there is one. Call it before the cluster gets that ID:
+/// the directory is then from a history that a restore has abandoned, and its map could stop the restored cluster.
+pub(crate) fn rename_abandoned_directory(cluster_map_path: &Path, node_id: NodeId) -> Result<()> {
+    let path = cluster_map_path.with_file_name(format_node_directory_name(node_id));
+    if !path.try_exists().context("inspect", &path)? {
+        return Ok(());
+    }
+    let new_path = path.with_file_name(format!("abandoned-node-{node_id}-{:08x}", rand::random::<u32>()));
+    std::fs::rename(&path, new_path).context("rename", &path)
+}
+
 /// Writes the directory of each of `nodes` that has none beside `cluster_map_path`. Each appears complete or not at all.
 pub(crate) fn provision_added_nodes<'a>(
     cluster_map_path: &Path,

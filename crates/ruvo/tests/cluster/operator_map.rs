@@ -65,3 +65,16 @@ fn map_of_an_isolated_node_does_not_count_as_current_because_it_arrives_first() 
     });
     assert!(cluster_map.find_group(child_id).is_some());
 }
+
+#[test]
+fn added_node_gets_no_directory_of_an_abandoned_history() {
+    let mut cluster = TestCluster::start();
+    let directory = cluster.directory().join("node-3");
+    std::fs::create_dir(&directory).unwrap();
+    std::fs::write(directory.join("cluster.toml"), "abandoned").unwrap();
+    cluster.add_nodes(1).unwrap();
+    cluster.wait_until_ready(TIMEOUT).unwrap();
+
+    let paths = std::fs::read_dir(cluster.directory()).unwrap().map(|entry| entry.unwrap().path().join("cluster.toml"));
+    assert_eq!(paths.flat_map(std::fs::read_to_string).filter(|text| text == "abandoned").count(), 1);
+}
