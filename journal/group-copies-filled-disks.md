@@ -14,10 +14,14 @@ checkpoint that did not fit then held the only store-write thread forever. With 
 - Each mailbox counts its copies that are neither stored nor trimmed. The disk level, the catch-up's headroom and the spare bytes that
   the controller sees all subtract them, in every round. A write in progress counts once, although the readings include part of it.
 - A checkpoint that does not fit stays in memory, where trims shrink it. Applying is not paused meanwhile, since it delivers those trims.
-- Sends that are not applied yet count with 16 devices per recipient, for 500 ms. A group send beyond the headroom is deferred.
+- Sends that are not applied yet count with 16 devices per recipient, for 500 ms. Once they reach the headroom, group sends are deferred.
 - A batch that would give fjall more than 64 MiB, or a quarter of the free space, uses the value log under any placement.
 
 Nothing is refused while applying, so replicas with different disks cannot diverge.
+
+The first version refused a send whose own estimate did not fit, unless it was the first of its window. An independent model tester showed that
+ordinary traffic then always came first: 96 KiB to 700 accounts was refused 120 times in 60 s on empty disks of 1 GiB. A send's own size no longer counts,
+and large sends are counted apart from small ones (`send_above_the_headroom_and_small_sends_do_not_displace_each_other`).
 
 ## Tests
 
@@ -27,6 +31,6 @@ and the counts in `ruvo-shard/src/tests/unstored_bytes.rs`. 400 relay simulator 
 ## Costs
 
 - 32 bytes more per cached mailbox. A trim reads at most as many remaining envelopes as it trims, and otherwise keeps an overestimate.
-- A node admits group sends at no more than twice its headroom per second, by the worst case of 16 devices.
+- A node admits group sends of either size at about twice its headroom per second, by the worst case of 16 devices.
 - One send always passes while the disk is normal, and nodes do not count each other's sends in flight. So the copies can still exceed
   the disk. The shard then refuses sends until those devices acknowledge or the disk grows; expiry does not shrink a waiting checkpoint.

@@ -8,6 +8,8 @@ use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 
 /// A send normally reaches its recipients' mailboxes, where it is counted exactly, well within this time.
 const FAN_OUT_WINDOW: Duration = Duration::from_millis(500);
+/// Sends that can add this much are counted apart from smaller ones, so that neither kind displaces the other.
+const MIN_LARGE_FAN_OUT_BYTES: u64 = 1 << 20;
 
 pub struct DiskBudget {
     /// The free space below which the disk is low.
@@ -16,14 +18,20 @@ pub struct DiskBudget {
     projected_bytes: u64,
     /// The envelopes of the checkpoints that are not being written yet.
     pub pending_bytes: u64,
-    /// The most that the group sends since `window_start` can add.
-    admitted_bytes: u64,
+    /// The most that the group sends since `window_start` can add: the small ones, and the large ones.
+    admitted_bytes: [u64; 2],
     window_start: Instant,
 }
 
 impl DiskBudget {
     pub fn new(now: Instant) -> Self {
-        Self { min_free_bytes: 0, projected_bytes: u64::MAX, pending_bytes: 0, admitted_bytes: 0, window_start: now }
+        Self {
+            min_free_bytes: 0,
+            projected_bytes: u64::MAX,
+            pending_bytes: 0,
+            admitted_bytes: [0; 2],
+            window_start: now,
+        }
     }
 
     /// The free space once every applied envelope is stored.
@@ -51,20 +59,25 @@ impl DiskBudget {
         self.projected_bytes = self.projected_bytes.saturating_sub(envelope_bytes);
     }
 
-    /// Returns the delay until the next attempt if the copies of a send may not fit beside those of other recent sends.
-    /// The first send of a window always passes.
+    /// Returns the delay until the next attempt if the copies of recent sends of this kind may have used the headroom.
+    /// The send's own size does not count, or one above the headroom would be refused forever.
     pub fn check_fan_out(&self, body_bytes: usize, recipient_count: usize, now: Instant) -> Result<(), Duration> {
         let copied_bytes = compute_copied_bytes(body_bytes, recipient_count);
         let delay = (self.window_start + FAN_OUT_WINDOW).saturating_duration_since(now);
-        let does_fit = copied_bytes == 0 || self.admitted_bytes + copied_bytes <= self.get_headroom_bytes();
-        if does_fit || self.admitted_bytes == 0 || delay.is_zero() { Ok(()) } else { Err(delay) }
+        let admitted_bytes = self.admitted_bytes[usize::from(copied_bytes >= MIN_LARGE_FAN_OUT_BYTES)];
+        if copied_bytes == 0 || admitted_bytes <= self.get_headroom_bytes() || delay.is_zero() {
+            Ok(())
+        } else {
+            Err(delay)
+        }
     }
 
     pub fn count_fan_out(&mut self, body_bytes: usize, recipient_count: usize, now: Instant) {
-        if self.admitted_bytes == 0 || now >= self.window_start + FAN_OUT_WINDOW {
-            (self.window_start, self.admitted_bytes) = (now, 0);
+        if self.admitted_bytes == [0; 2] || now >= self.window_start + FAN_OUT_WINDOW {
+            (self.window_start, self.admitted_bytes) = (now, [0; 2]);
         }
-        self.admitted_bytes += compute_copied_bytes(body_bytes, recipient_count);
+        let copied_bytes = compute_copied_bytes(body_bytes, recipient_count);
+        self.admitted_bytes[usize::from(copied_bytes >= MIN_LARGE_FAN_OUT_BYTES)] += copied_bytes;
     }
 }
 
@@ -88,15 +101,24 @@ mod tests {
         }
     }
 
-    #[test]
-    fn group_sends_of_one_window_fit_into_the_headroom() {
+    /// Returns whether each send of 100 bytes to `recipient_counts` is admitted, within one window.
+    fn admit_sends<const N: usize>(recipient_counts: [usize; N]) -> [bool; N] {
         let now = Instant::now();
         let mut budget = DiskBudget::new(now);
         budget.record_available_bytes(40_000, 0);
-        let results = [11, 11, 11, 1].map(|recipient_count| {
-            budget.check_fan_out(100, recipient_count, now).map(|()| budget.count_fan_out(100, recipient_count, now))
-        });
-        assert_eq!(results, [Ok(()), Ok(()), Err(FAN_OUT_WINDOW), Ok(())]);
-        assert_eq!(budget.check_fan_out(100, 5_000, now + FAN_OUT_WINDOW), Ok(()));
+        let results = recipient_counts
+            .map(|count| budget.check_fan_out(100, count, now).map(|()| budget.count_fan_out(100, count, now)).is_ok());
+        assert_eq!([2, 5_000].map(|count| budget.check_fan_out(100, count, now + FAN_OUT_WINDOW)), [Ok(()); 2]);
+        results
+    }
+
+    #[test]
+    fn group_sends_wait_once_their_window_has_used_the_headroom() {
+        assert_eq!(admit_sends([11, 11, 11, 11, 1]), [true, true, true, false, true]);
+    }
+
+    #[test]
+    fn send_above_the_headroom_and_small_sends_do_not_displace_each_other() {
+        assert_eq!(admit_sends([2, 5_000, 2, 5_000]), [true, true, true, false]);
     }
 }
