@@ -80,9 +80,8 @@ impl Queue {
         self.insert_entry(Entry { wake_up, submitted_at: now }, key);
     }
 
-    /// Also ends the device's interval, since it has seen the earlier envelopes.
+    /// The device's interval continues: a device that is woken normally connects.
     pub fn cancel(&mut self, device: DeviceAddress) {
-        self.last_sends.remove(&device);
         self.statistics.cancelled_count += u64::from(self.remove_entry(device).is_some());
     }
 

@@ -16,6 +16,8 @@ pub struct WakeUp {
     pub priority: Priority,
     /// Chosen by the sender. A notification replaces an earlier one with the same ID.
     pub collapse_id: Option<NonZeroU64>,
+    /// The epoch of the mailbox. A new one can reuse sequences. It is not sent to the gateway.
+    pub epoch: u64,
     /// The envelope's sequence in the mailbox.
     pub sequence: u64,
 }
@@ -23,7 +25,11 @@ pub struct WakeUp {
 impl WakeUp {
     /// Combines two wake-ups of one device, of which `self` is the later. The result has the latest token, and names
     /// the latest envelope of the highest priority.
-    pub(crate) fn merge(self, earlier: Self) -> Self {
+    pub(crate) fn merge(mut self, earlier: Self) -> Self {
+        // The wake-up of a connected device is submitted only when its acknowledgement is overdue.
+        if (self.priority, self.epoch) == (earlier.priority, earlier.epoch) {
+            self.sequence = self.sequence.max(earlier.sequence);
+        }
         match self.priority.cmp(&earlier.priority) {
             std::cmp::Ordering::Greater => self,
             std::cmp::Ordering::Less => Self { token: self.token, ..earlier },

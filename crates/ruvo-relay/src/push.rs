@@ -24,6 +24,7 @@ pub fn submit_wake_up(dispatcher: &Dispatcher, wake_up: &ruvo_node::WakeUp) {
         token,
         priority: if wake_up.priority == PushPriority::High { Priority::High } else { Priority::Normal },
         collapse_id: NonZeroU64::new(wake_up.collapse_id),
+        epoch: wake_up.epoch,
         sequence: wake_up.sequence,
     });
 }

@@ -203,8 +203,9 @@ impl Shard {
                 }
                 Some(account) => {
                     let is_suspended = account.is_suspended;
-                    let report =
-                        |device: &Device| report_envelope(&mut self.events, trace_id, &recipient, device, is_suspended);
+                    let report = |device: &Device| {
+                        report_envelope(&mut self.events, self.epoch, trace_id, &recipient, device, is_suspended)
+                    };
                     if account.append_operation(&mut self.envelope_log, logged, &recipient, sender_index, report) {
                         self.events.push(ShardEvent::MailboxesExtended { account_id, is_bulk });
                     }
@@ -237,6 +238,7 @@ impl Shard {
 #[inline]
 fn report_envelope(
     events: &mut Vec<ShardEvent>,
+    epoch: u64,
     trace_id: u64,
     recipient: &RecipientView<'_>,
     device: &Device,
@@ -252,7 +254,14 @@ fn report_envelope(
         && let Some(token) = device.push_token.clone()
     {
         let (priority, collapse_id) = (recipient.push_priority, recipient.push_collapse_id);
-        events.push(ShardEvent::WakeUpRequested(WakeUp { device: address, sequence, token, priority, collapse_id }));
+        events.push(ShardEvent::WakeUpRequested(WakeUp {
+            device: address,
+            epoch,
+            sequence,
+            token,
+            priority,
+            collapse_id,
+        }));
     }
 }
 

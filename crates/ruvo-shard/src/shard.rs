@@ -110,6 +110,8 @@ pub enum ShardEvent {
 pub struct WakeUp {
     /// The mailbox.
     pub device: DeviceAddress,
+    /// The shard's epoch.
+    pub epoch: u64,
     /// The envelope's sequence.
     pub sequence: u64,
     /// The device's push token.

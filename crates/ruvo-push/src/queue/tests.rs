@@ -10,7 +10,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 fn build_wake_up(device_index: u32, priority: Priority, sequence: u64) -> WakeUp {
     let device = DeviceAddress { account_id: AccountId([1; 16]), device_index: DeviceIndex(device_index) };
-    WakeUp { device, token: "token".parse().unwrap(), priority, collapse_id: None, sequence }
+    WakeUp { device, token: "token".parse().unwrap(), priority, collapse_id: None, epoch: 1, sequence }
 }
 
 fn take_sequences(queue: &mut Queue, now: Instant) -> Vec<u64> {
@@ -44,7 +44,7 @@ fn collapsed_wake_up_names_the_latest_envelope_of_the_highest_priority() {
 }
 
 #[test]
-fn device_is_woken_once_per_interval_unless_the_priority_rises_or_it_connects() {
+fn device_is_woken_once_per_interval_unless_the_priority_rises() {
     let (mut queue, start) = (Queue::new(PushConfig::default()), Instant::now());
     let mut submit = |priority, now| {
         queue.submit(build_wake_up(1, priority, 1), now);
@@ -60,7 +60,17 @@ fn device_is_woken_once_per_interval_unless_the_priority_rises_or_it_connects() 
     queue.cancel(build_wake_up(1, High, 1).device);
     assert_eq!(queue.find_next_due_time(), None);
     queue.submit(build_wake_up(1, Normal, 2), start + SECOND * 2);
-    assert_eq!(take_sequences(&mut queue, start + SECOND * 2), [2]);
+    assert_eq!(queue.find_next_due_time(), Some(start + SECOND * 2 + Duration::from_mins(20)));
+}
+
+#[test]
+fn late_wake_up_of_an_earlier_envelope_replaces_only_one_of_another_epoch() {
+    let (mut queue, now) = (Queue::new(PushConfig::default()), Instant::now());
+    for (device_index, epoch) in [(1, 1), (2, 2)] {
+        queue.submit(build_wake_up(device_index, High, 3), now);
+        queue.submit(WakeUp { epoch, ..build_wake_up(device_index, High, 1) }, now);
+    }
+    assert_eq!(take_sequences(&mut queue, now), [3, 1]);
 }
 
 #[test]

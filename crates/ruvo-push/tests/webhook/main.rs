@@ -18,6 +18,7 @@ use serde_json::json;
 /// The device index is also the sequence.
 fn build_wake_up(device_index: u32) -> WakeUp {
     WakeUp {
+        epoch: 1,
         device: DeviceAddress { account_id: AccountId([1; 16]), device_index: DeviceIndex(device_index) },
         token: format!("token-{device_index}").parse().unwrap(),
         priority: Priority::High,

@@ -65,7 +65,14 @@ fn forwarded_envelope_requests_one_wake_up_after_both_shards_restart() {
 
     let events = forward_outbox(&mut source, &mut destination);
     let (device, token) = (recipient.device, Arc::new("token".to_owned()));
-    let wake_up = WakeUp { device, sequence: 1, token, priority: PushPriority::High, collapse_id: 9 };
+    let wake_up = WakeUp {
+        device,
+        epoch: destination.shard.epoch(),
+        sequence: 1,
+        token,
+        priority: PushPriority::High,
+        collapse_id: 9,
+    };
     assert!(events.contains(&ShardEvent::WakeUpRequested(wake_up)));
     assert!(events.contains(&ShardEvent::Traced { trace_id: 1, step: TraceStep::Appended { device, sequence: 1 } }));
     assert!(!has_wake_up(&forward_outbox(&mut source, &mut destination)), "a repeated batch wakes nobody");
