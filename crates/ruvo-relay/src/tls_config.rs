@@ -100,11 +100,13 @@ impl TlsIdentity {
     }
 
     pub fn describe_certificate(&self) -> Result<CertificateStatus, TlsConfigError> {
-        let (_, certificate) = x509_parser::parse_x509_certificate(&self.chain[0])
-            .map_err(|_| rustls::Error::from(rustls::CertificateError::BadEncoding))?;
+        let chain = self.chain.iter().map(|der| x509_parser::parse_x509_certificate(der).map(|(_, parsed)| parsed));
+        let chain: Vec<_> =
+            chain.collect::<Result<_, _>>().map_err(|_| rustls::Error::from(rustls::CertificateError::BadEncoding))?;
+        let expiry_times_s = chain.iter().map(|certificate| certificate.validity().not_after.timestamp());
         Ok(CertificateStatus {
-            serial_number: certificate.serial.to_str_radix(16),
-            expires_at_s: certificate.validity().not_after.timestamp().max(0) as u64,
+            serial_number: chain[0].serial.to_str_radix(16),
+            expires_at_s: expiry_times_s.min().unwrap_or(0).max(0) as u64,
             authority_count: self.roots.len(),
         })
     }
@@ -170,4 +172,18 @@ fn read_certificates(key: &'static str, path: &Path) -> Result<Vec<CertificateDe
         .and_then(Iterator::collect::<Result<Vec<_>, _>>)
         .and_then(|chain| if chain.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(chain) })
         .map_err(|source| TlsConfigError::Read { key, path: path.to_owned(), source })
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::testing::TestCluster;
+
+    #[test]
+    fn status_has_the_earliest_expiry_of_the_chain() {
+        let mut identity = super::TlsIdentity::read(&TestCluster::new(1).issue_node_files(0)).unwrap();
+        let mut parameters = rcgen::CertificateParams::default();
+        parameters.not_after = rcgen::date_time_ymd(2001, 1, 1);
+        identity.chain.push(parameters.self_signed(&rcgen::KeyPair::generate().unwrap()).unwrap().der().clone());
+        assert_eq!(identity.describe_certificate().unwrap().expires_at_s, 978_307_200);
+    }
 }

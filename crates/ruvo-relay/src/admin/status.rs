@@ -56,7 +56,7 @@ pub enum DiskStall {
 pub struct CertificateStatus {
     /// Of the node's own certificate, in hexadecimal.
     pub serial_number: String,
-    /// When that expires, in Unix seconds.
+    /// When that or an intermediate certificate expires, in Unix seconds.
     pub expires_at_s: u64,
     /// The authorities that the node trusts: 2 while one replaces the other.
     pub authority_count: usize,
