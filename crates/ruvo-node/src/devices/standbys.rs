@@ -138,11 +138,11 @@ impl DevicesView<'_> {
         Ok(())
     }
 
-    /// Sends `TakeOver` to this tick's share of the devices whose primary connection is on a withdrawn replica.
+    /// Sends `TakeOver` to this tick's share of the devices whose primary connection is on a withdrawn or silent replica.
     pub fn request_takeovers(&mut self) {
         let (mut urgent, mut idle) = (Vec::new(), Vec::new());
         for (shard_id, replica) in self.shards.list_replicas() {
-            let is_withdrawn = |node_id| self.context.replication.is_withdrawn(shard_id, node_id);
+            let is_withdrawn = |node_id| self.context.replication.must_lose_devices(shard_id, node_id);
             if self.state.is_shutting_down || !replica.is_available() || is_withdrawn(self.context.node_id) {
                 continue;
             }

@@ -254,14 +254,18 @@ impl Replica {
             Body::AlreadyCommitted(position) => self.handle_already_committed(from, position, context),
             Body::ReadIndexRequest(batch_id) => self.handle_read_index_request(from, batch_id),
             Body::SnapshotRequest(request) => self.handle_snapshot_request(from, request, context),
+            Body::SnapshotOffer(_) | Body::SnapshotChunk(_) if self.suspension.is_active => {}
+            // It may have delayed the heartbeats beyond the election timeout. Only this term's leader has the transfer.
+            Body::SnapshotChunk(chunk) if self.leader().is_none_or(|leader| leader == from) => {
+                self.handle_snapshot_chunk(*chunk, context);
+            }
+            Body::SnapshotChunk(_) => {}
 
             _ if self.leader() != Some(from) => {}
             Body::CommitNotification(position) => self.raft.commit_if_present(position),
             Body::TimeoutNow(()) => self.handle_timeout_now(context),
             Body::ReadIndexResponse(response) => self.confirm_read_batch(response.batch_id, response.index, context),
-            Body::SnapshotOffer(_) | Body::SnapshotChunk(_) if self.suspension.is_active => {}
             Body::SnapshotOffer(offer) => self.handle_snapshot_offer(offer, context),
-            Body::SnapshotChunk(chunk) => self.handle_snapshot_chunk(*chunk, context),
         }
     }
 

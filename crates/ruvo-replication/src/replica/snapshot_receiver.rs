@@ -16,8 +16,9 @@ use crate::{Configuration, LogPosition};
 
 /// How long to wait for a chunk before requesting it again.
 const RETRY_TICKS: u32 = 10;
-/// A transfer ends after this long without an offer, which the leader repeats every tick.
-const OFFER_TIMEOUT_TICKS: u32 = 30;
+/// A transfer ends after this long without an offer, which the leader repeats every tick. On a slow link, the offers
+/// wait behind the chunks.
+const OFFER_TIMEOUT_TICKS: u32 = 300;
 
 #[derive(Default)]
 pub(super) struct SnapshotReceiver {
@@ -45,7 +46,7 @@ impl IncomingSnapshot {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// Waits for the node's bandwidth budget.
+    /// Waits for the node's bandwidth budget or for a leader, possibly after an earlier request of the chunk.
     Throttled,
     Requested {
         elapsed_ticks: u32,
@@ -128,10 +129,11 @@ impl Replica {
             (transfer.term, transfer.offer.snapshot_id, &transfer.next_key)
                 == (self.raft.term(), request.snapshot_id, &request.start_key)
                 && request.value_offset.unwrap_or(0) == transfer.partial_value.len() as u64
-                && matches!(transfer.phase, Phase::Requested { .. })
+                && matches!(transfer.phase, Phase::Requested { .. } | Phase::Throttled)
         }) else {
             return;
         };
+        transfer.ticks_since_offer = 0;
         // Installing would discard acknowledged entries, which is only right if they continue a lost history.
         if is_covered && transfer.offer.lost_position != Some(committed) {
             self.raft.commit_if_present(checkpoint.position);

@@ -1,5 +1,6 @@
 //! The leader's side of a snapshot: it offers one, and answers each request with a chunk from a store snapshot.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use ruvo_protocol::NodeId;
@@ -15,6 +16,11 @@ use crate::{LogPosition, MAX_ENTRY_BYTES};
 
 /// A store snapshot retains replaced files, so it is dropped after this long without a request.
 pub(super) const IDLE_TIMEOUT_TICKS: u32 = 100;
+/// Replaces that timeout while the follower answers heartbeats. It requests nothing while its store writes a chunk.
+const STALL_TIMEOUT_TICKS: u32 = 3_000;
+/// The time before a repeated request is answered again. It is twice the last chunk's time, and doubles with each
+/// answer: on a slow link the chunk is still on its way, and each copy would delay the next one.
+const RESEND_DELAY_TICKS: RangeInclusive<u32> = 5..=600;
 /// A value above [`MAX_ENTRY_BYTES`] exceeds a peer message, and is sent in parts of this size.
 const VALUE_PART_BYTES: usize = 1 << 20;
 
@@ -30,9 +36,34 @@ pub(super) struct OutgoingSnapshot {
     is_read_running: bool,
     /// The last chunk, if its value is sent in parts. Each part would otherwise read the whole value.
     oversized_chunk: Option<SnapshotChunk>,
+    last_request: Option<AnsweredRequest>,
+}
+
+struct AnsweredRequest {
+    request: SnapshotRequest,
+    /// The time since its first answer.
+    age_ticks: u32,
+    /// The age from which it is answered again.
+    resend_age_ticks: u32,
 }
 
 impl OutgoingSnapshot {
+    /// Returns whether `request` gets an answer now.
+    fn admit_request(&mut self, request: &SnapshotRequest) -> bool {
+        let limit_delay = |ticks: u32| ticks.clamp(*RESEND_DELAY_TICKS.start(), *RESEND_DELAY_TICKS.end());
+        match &mut self.last_request {
+            Some(last) if last.request == *request && last.age_ticks < last.resend_age_ticks => return false,
+            Some(last) if last.request == *request => {
+                last.resend_age_ticks = last.age_ticks + limit_delay(last.age_ticks)
+            }
+            last => {
+                let resend_age_ticks = limit_delay(last.as_ref().map_or(0, |last| 2 * last.age_ticks));
+                *last = Some(AnsweredRequest { request: request.clone(), age_ticks: 0, resend_age_ticks });
+            }
+        }
+        true
+    }
+
     /// Returns `chunk`, or the requested part of its only value if that exceeds a peer message.
     fn select_value_part(&mut self, mut chunk: SnapshotChunk) -> SnapshotChunk {
         let is_oversized = matches!(&chunk.page.pairs[..], [pair] if pair.value.len() > MAX_ENTRY_BYTES);
@@ -52,9 +83,12 @@ impl Replica {
             let (progress, base_index) = (self.raft.get_progress(node), self.log().base().index);
             let (matched_index, needs_compacted_entry) = (progress.matched, progress.next_idx <= base_index);
             let Some(follower) = self.find_follower(node) else { continue };
+            let may_be_writing = follower.silent_ticks < IDLE_TIMEOUT_TICKS && !follower.is_suspended;
+            let timeout_ticks = if may_be_writing { STALL_TIMEOUT_TICKS } else { IDLE_TIMEOUT_TICKS };
             follower.snapshot.take_if(|snapshot| {
                 snapshot.idle_ticks += 1;
-                snapshot.idle_ticks > IDLE_TIMEOUT_TICKS || matched_index > snapshot.initial_matched_index
+                snapshot.last_request.iter_mut().for_each(|last| last.age_ticks += 1);
+                snapshot.idle_ticks > timeout_ticks || matched_index > snapshot.initial_matched_index
             });
             if !follower.is_responsive() || follower.is_suspended {
                 continue;
@@ -103,9 +137,10 @@ impl Replica {
         let (shard, term, max_bytes) = (self.shard, self.raft.term(), context.options.snapshot_chunk_bytes);
         let Some(snapshot) = self.find_outgoing_snapshot(node, request.snapshot_id) else { return };
         snapshot.idle_ticks = 0;
-        if std::mem::replace(&mut snapshot.is_read_running, true) {
+        if snapshot.is_read_running || !snapshot.admit_request(&request) {
             return;
         }
+        snapshot.is_read_running = true;
         if let Some(chunk) = snapshot.oversized_chunk.take().filter(|it| it.request.start_key == request.start_key) {
             return self.handle_read_chunk(node, term, SnapshotChunk { request, ..chunk }, context);
         }
@@ -149,6 +184,7 @@ impl Replica {
             idle_ticks: 0,
             is_read_running: false,
             oversized_chunk: None,
+            last_request: None,
         };
         leadership
             .followers

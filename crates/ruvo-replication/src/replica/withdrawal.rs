@@ -14,6 +14,12 @@ impl Replica {
         !is_fit(node) && !self.lacks_fit_quorum && self.membership.active.is_quorum(is_fit)
     }
 
+    /// Whether the devices of `node` must leave it. A silent node serves nobody, however unfit the others are.
+    pub fn must_lose_devices(&self, node: NodeId, context: &Context) -> bool {
+        let is_responsive = |node: NodeId| !self.unresponsive_nodes.contains(&node.0);
+        self.is_withdrawn(node, context) || (!is_responsive(node) && self.membership.active.is_quorum(is_responsive))
+    }
+
     /// Updates the verdicts in this leader's heartbeats. If they have changed, this tick's heartbeats do not wait.
     pub(super) fn update_withdrawals(&mut self, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };

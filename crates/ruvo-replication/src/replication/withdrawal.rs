@@ -18,6 +18,11 @@ impl Replication {
         self.replicas.get(&shard).is_some_and(|replica| replica.is_withdrawn(node, &self.context))
     }
 
+    /// Whether `node` is withdrawn from `shard`, or is silent while the other voters form a quorum.
+    pub fn must_lose_devices(&self, shard: ShardId, node: NodeId) -> bool {
+        self.replicas.get(&shard).is_some_and(|replica| replica.must_lose_devices(node, &self.context))
+    }
+
     /// Makes this node unfit for a `reason` that the caller has measured, until a call with `None`.
     pub fn set_external_withdrawal_reason(&mut self, reason: Option<WithdrawalReason>) {
         self.context.fitness.external_reason = reason;

@@ -63,6 +63,8 @@ pub struct Network {
     pub max_jitter_ms: u64,
     /// A delayed message arrives up to 5 s late, which may be after a restart.
     pub delay_probability: f64,
+    /// A node with a slow link: the bytes that it receives per millisecond, and when its queue is empty.
+    pub slow_links: BTreeMap<usize, (u64, u64)>,
 }
 
 enum Input {
@@ -410,6 +412,11 @@ impl Cluster {
         }
         if self.network.cut_links.contains(&(from, to)) || self.random.random_bool(self.network.loss_probability) {
             return;
+        }
+        if let Some((bytes_per_ms, queue_end_ms)) = self.network.slow_links.get_mut(&to) {
+            *queue_end_ms = self.time_ms.max(*queue_end_ms) + message.len() as u64 / *bytes_per_ms;
+            let arrival_ms = *queue_end_ms + 1;
+            return self.schedule_input(arrival_ms, to, Input::Message(NodeId(from as u32), message));
         }
         for _ in 0..=u32::from(self.random.random_bool(self.network.duplicate_probability)) {
             let is_delayed = self.random.random_bool(self.network.delay_probability);

@@ -8,7 +8,7 @@ use crate::cluster::Cluster;
 use crate::scenarios::{restart_and_converge, start_cluster, wipe_node, write_checkpoints};
 
 /// Starts a cluster in which the checkpoints of each replica have two large values, and returns that value.
-fn start_cluster_with_large_values() -> (Cluster, Bytes) {
+pub fn start_cluster_with_large_values() -> (Cluster, Bytes) {
     let value = Bytes::from_iter((0..MAX_PEER_MESSAGE_BYTES + 1_000).map(|index| (index % 251) as u8));
     let mut cluster = start_cluster(1, Options::default());
     for node in 0..3 {

@@ -15,6 +15,7 @@ mod moves;
 mod process;
 mod random_faults;
 mod scenarios;
+mod slow_snapshots;
 mod splits;
 mod suspension;
 mod withdrawal;

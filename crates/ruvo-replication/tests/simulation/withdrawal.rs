@@ -67,6 +67,11 @@ fn replica_that_the_quorum_needs_is_not_withdrawn() {
     run_load(&mut cluster, 300);
     assert_eq!([0, 1].map(|observer| get_withdrawal(&cluster, observer, 1)), [(SLOW_DISK, false); 2]);
     assert!(count_committed(&cluster) > committed_count + 100);
+    // The silent node is not withdrawn either, but its devices leave.
+    for observer in [0, 1] {
+        let replication = &cluster.get_process(observer).replication;
+        assert_eq!([0, 1, 2].map(|node| replication.must_lose_devices(SHARD, NodeId(node))), [false, false, true]);
+    }
 }
 
 #[test]
