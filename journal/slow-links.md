@@ -16,7 +16,9 @@ four `sync` commands downloaded 2 MB and stored nothing.
 
 - The socket counts its input. Bytes restart the login, pong and stall timers, and the duration of an incomplete frame counts as a latency, because a
   slow link with a long queue is silent for seconds after a loss. On a fast link that duration is milliseconds, so a silent node is left as before.
-- The SDK subscribes with 64 KiB of credit. That grows fourfold whenever all of it is used within 2 s. It works with every relay version.
+- The SDK subscribes with 64 KiB of credit. That grows fourfold whenever all of it is used within 2 s plus half of the handshake's time.
+  It works with every relay version. My first version had only the 2 s, and an independent model tester showed that a link with a round trip of
+  2.1 s then stayed at 30 kB/s.
 - While a device's frame is incomplete and its bytes arrive, the relay sends an unsolicited WebSocket pong every 200 ms.
 
 For uploads I rejected a timeout in proportion to the unanswered bytes, which delays every failover after a large send, and the socket's

@@ -11,7 +11,8 @@ use crate::SessionOptions;
 use crate::event::{Event, ProtocolViolation};
 use crate::frame::FrameBuilder;
 
-/// The credit of a subscription grows by `CREDIT_GROWTH_FACTOR` if all of it was used within this time.
+/// The credit of a subscription grows by `CREDIT_GROWTH_FACTOR` if all of it was used within this time, plus
+/// half of the handshake. That takes at least three round trips, and a window takes one whatever its size.
 const MAX_FAST_WINDOW_TIME: Duration = Duration::from_secs(2);
 const CREDIT_GROWTH_FACTOR: u64 = 4;
 
@@ -27,6 +28,8 @@ pub(crate) struct Inbox {
     last_check_id: u64,
     answered_check_id: u64,
     subscription: Option<Subscription>,
+    /// The time from the start of the last connection to its `Challenge`.
+    pub handshake_ms: u16,
 }
 
 struct Batch {
@@ -53,6 +56,7 @@ struct CreditWindow {
     /// The credit that was released since `started_at`.
     released_bytes: u64,
     started_at: Instant,
+    max_fast_time: Duration,
 }
 
 impl CreditWindow {
@@ -61,7 +65,7 @@ impl CreditWindow {
         let old_size_bytes = self.size_bytes;
         self.released_bytes += credit_bytes;
         if self.released_bytes >= self.size_bytes {
-            if now <= self.started_at + MAX_FAST_WINDOW_TIME {
+            if now <= self.started_at + self.max_fast_time {
                 self.size_bytes = self.size_bytes.saturating_mul(CREDIT_GROWTH_FACTOR).min(max_size_bytes);
             }
             (self.released_bytes, self.started_at) = (0, now);
@@ -81,6 +85,7 @@ impl Inbox {
             last_check_id: 0,
             answered_check_id: 0,
             subscription: None,
+            handshake_ms: 0,
         }
     }
 
@@ -115,14 +120,16 @@ impl Inbox {
             return None;
         }
         let credit_bytes = options.initial_credit_bytes.unwrap_or(u64::MAX).min(options.credit_bytes);
+        let max_fast_time = MAX_FAST_WINDOW_TIME + Duration::from_millis(self.handshake_ms.into()) / 2;
         self.subscription = Some(Subscription {
             implied_check_id: self.last_check_id,
             transmitted_check_id: self.last_check_id,
             is_caught_up: false,
             freed_credit_bytes: 0,
             ack_at: None,
-            window: (credit_bytes < options.credit_bytes)
-                .then(|| Box::new(CreditWindow { size_bytes: credit_bytes, released_bytes: 0, started_at: now })),
+            window: (credit_bytes < options.credit_bytes).then(|| {
+                Box::new(CreditWindow { size_bytes: credit_bytes, released_bytes: 0, started_at: now, max_fast_time })
+            }),
         });
         Some(Subscribe { cursor: self.received_cursor.clone(), credit_bytes })
     }

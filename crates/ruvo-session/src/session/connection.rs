@@ -340,6 +340,8 @@ impl Session {
             (Kind::Error(error), _) => Err(StopReason::Refused(error).into()),
             (Kind::Challenge(challenge), &State::AwaitingChallenge(timer)) => {
                 self.detector.record_handshake(timer, now);
+                let handshake_ms = now.saturating_duration_since(timer.start).as_millis();
+                self.inbox.handshake_ms = handshake_ms.try_into().unwrap_or(u16::MAX);
                 self.handle_challenge(&challenge, now)
             }
             (Kind::Welcome(welcome), &State::AwaitingWelcome { is_takeover, .. }) => {

@@ -52,8 +52,8 @@ fn node_that_falls_silent_within_a_frame_on_a_fast_link_is_left_as_quickly_as_an
     assert_eq!(fixture.wait_for_connect().1, options.ping_delay + options.pong_timeout);
 }
 
-#[test]
-fn credit_grows_only_while_the_link_delivers_it_quickly() {
+/// Uses the whole credit after each of `delays_s`, and returns the next credit in envelopes.
+fn list_credits<const N: usize>(handshake_time: Duration, delays_s: [u64; N]) -> [u64; N] {
     let (mut fixture, mut config) = (Fixture::new(|_| {}), build_config());
     let options = &mut Arc::make_mut(&mut config).options;
     // Each envelope costs 32 bytes.
@@ -61,7 +61,11 @@ fn credit_grows_only_while_the_link_delivers_it_quickly() {
     let credentials = Credentials::new(TestAccount::new(1).build_identity(FIRST_DEVICE_INDEX), INCARNATION);
     fixture.session = Session::new(config, credentials, fixture.now, 1);
     fixture.session.connect(fixture.now);
-    let (mut credit_bytes, mut sequence) = (fixture.log_in(SendAck::default()).subscribe.unwrap().credit_bytes, 0);
+    fixture.wait_for_connect();
+    fixture.now += handshake_time;
+    let (mut credit_bytes, mut sequence) =
+        (fixture.answer_challenge().subscribe.expect("the login subscribes").credit_bytes, 0);
+    fixture.receive(build_welcome(SendAck::default()));
     let use_credit = |delay_s| {
         fixture.now += Duration::from_secs(delay_s);
         let envelopes = vec![Envelope::default(); credit_bytes as usize / 32];
@@ -72,5 +76,15 @@ fn credit_grows_only_while_the_link_delivers_it_quickly() {
         credit_bytes = ack.credit_bytes;
         credit_bytes / 32
     };
-    assert_eq!([8, 1, 8, 1, 1].map(use_credit), [1, 4, 4, 10, 10]);
+    delays_s.map(use_credit)
+}
+
+#[test]
+fn credit_grows_only_while_the_link_delivers_it_quickly() {
+    assert_eq!(list_credits(Duration::from_secs(1), [8, 1, 8, 1, 1]), [1, 4, 4, 10, 10]);
+}
+
+#[test]
+fn credit_grows_despite_a_long_round_trip() {
+    assert_eq!(list_credits(3 * Duration::from_secs(3), [3, 3]), [4, 10]);
 }
