@@ -83,10 +83,14 @@ impl ShardsView<'_> {
             }
         }
 
+        // A checkpoint that lacks space needs the trims, so applying continues. Its disk is full, so either its shard refuses
+        // sends, or the replica is suspended at the memory limit.
+        let is_at_memory_limit = total_bytes >= limit * 3;
+        if let Some(budget) = &mut self.state.disk_budget {
+            budget.is_memory_exhausted = is_at_memory_limit && lacks_disk_space;
+        }
         self.update_disk_level();
-
-        // A checkpoint that lacks space needs the trims. Its disk is full, so the node's shards get no further envelopes.
-        let is_apply_paused = total_bytes >= limit * 3 && !lacks_disk_space;
+        let is_apply_paused = is_at_memory_limit && !lacks_disk_space;
         if is_apply_paused != std::mem::replace(&mut self.state.is_apply_paused, is_apply_paused) {
             self.context.counters.apply_pause_count += u64::from(is_apply_paused);
             for &shard_id in self.state.replicas.keys() {

@@ -97,17 +97,19 @@ impl ShardsView<'_> {
         let Some(budget) = &mut self.state.disk_budget else { return false };
         budget.pending_bytes = pending_bytes;
         let (remaining_bytes, min_free_bytes) = (budget.get_remaining_bytes(), budget.min_free_bytes);
-        self.context.replication.set_disk_headroom(budget.get_headroom_bytes());
+        // A replica that drops appends misses the trims that cancel `pending_bytes`, so those count only once memory is exhausted.
+        let writable_bytes = if budget.is_memory_exhausted { remaining_bytes } else { budget.projected_bytes };
+        budget.replication_level = compute_disk_level(writable_bytes, min_free_bytes, budget.replication_level);
+        self.context.replication.set_disk_headroom(writable_bytes.saturating_sub(min_free_bytes / 2));
+        self.context.replication.set_disk_full(budget.replication_level == DiskLevel::Full);
         self.state.usable_disk_bytes = remaining_bytes.saturating_sub(min_free_bytes);
         let previous_level = self.state.get_node_disk_level(self.context.node_id);
         let level = compute_disk_level(remaining_bytes, min_free_bytes, previous_level);
         if level != previous_level {
             tracing::warn!(remaining_bytes, pending_bytes, ?level, "the disk level changed");
             self.state.set_disk_level(self.context.node_id, level);
-            let replication = &mut self.context.replication;
-            replication
-                .set_external_withdrawal_reason((level != DiskLevel::Normal).then_some(WithdrawalReason::FullDisk));
-            replication.set_disk_full(level == DiskLevel::Full);
+            let reason = (level != DiskLevel::Normal).then_some(WithdrawalReason::FullDisk);
+            self.context.replication.set_external_withdrawal_reason(reason);
             self.send_disk_level();
         }
         level != previous_level

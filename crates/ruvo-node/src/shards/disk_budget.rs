@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 
+use crate::peer_wire::DiskLevel;
+
 /// A send normally reaches its recipients' mailboxes, where it is counted exactly, well within this time.
 const FAN_OUT_WINDOW: Duration = Duration::from_millis(500);
 /// Sends that can add this much are counted apart from smaller ones, so that neither kind displaces the other.
@@ -15,9 +17,13 @@ pub struct DiskBudget {
     /// The free space below which the disk is low.
     pub min_free_bytes: u64,
     /// The free space once the checkpoints that are being written are complete.
-    projected_bytes: u64,
+    pub projected_bytes: u64,
     /// The envelopes of the checkpoints that are not being written yet.
     pub pending_bytes: u64,
+    /// Whether the checkpoints that wait for space have used all memory for unstored changes.
+    pub is_memory_exhausted: bool,
+    /// The level by which replicas are suspended. It ignores `pending_bytes`, unless `is_memory_exhausted`.
+    pub replication_level: DiskLevel,
     /// The most that the group sends since `window_start` can add: the small ones, and the large ones.
     admitted_bytes: [u64; 2],
     window_start: Instant,
@@ -29,6 +35,8 @@ impl DiskBudget {
             min_free_bytes: 0,
             projected_bytes: u64::MAX,
             pending_bytes: 0,
+            is_memory_exhausted: false,
+            replication_level: DiskLevel::Normal,
             admitted_bytes: [0; 2],
             window_start: now,
         }
@@ -40,7 +48,7 @@ impl DiskBudget {
     }
 
     /// The part of [`Self::get_remaining_bytes`] that can be used before the disk is full.
-    pub fn get_headroom_bytes(&self) -> u64 {
+    fn get_headroom_bytes(&self) -> u64 {
         self.get_remaining_bytes().saturating_sub(self.min_free_bytes / 2)
     }
 

@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use ruvo_cluster::{LocalCluster, LocalNode};
+use ruvo_protocol::ShardId;
 use ruvo_protocol::wire::ErrorCode;
 use ruvo_relay::RelayConfig;
 
@@ -19,11 +20,20 @@ const MOUNT_PATH_VARIABLE: &str = "RUVO_TEST_MOUNT_PATH";
 
 /// Returns a cluster on a small tmpfs. Outside of its mount namespace, runs the calling test inside and returns `None`.
 fn start_cluster_on_tmpfs(size: &str, node_count: usize) -> Option<TestCluster> {
+    start_cluster_with_checkpoints(size, node_count, 4 << 20, Duration::from_secs(1))
+}
+
+fn start_cluster_with_checkpoints(
+    size: &str,
+    node_count: usize,
+    checkpoint_bytes: usize,
+    max_checkpoint_interval: Duration,
+) -> Option<TestCluster> {
     if let Some(mount_path) = std::env::var_os(MOUNT_PATH_VARIABLE) {
         let mut options = create_options();
         options.node_count = node_count;
-        options.spec.node.checkpoint_bytes = 4 << 20;
-        options.spec.node.max_checkpoint_interval = Duration::from_secs(1);
+        options.spec.node.checkpoint_bytes = checkpoint_bytes;
+        options.spec.node.max_checkpoint_interval = max_checkpoint_interval;
         // Other processes see no subdirectory of the tmpfs, and would end the port reservations of a cluster in one.
         return Some(TestCluster::start_cluster(
             LocalCluster::create_or_open(Path::new(&mount_path), options).unwrap(),
@@ -254,12 +264,7 @@ async fn group_messages_whose_copies_exceed_the_disks_are_refused_until_the_trim
     let Some(cluster) = start_cluster_on_tmpfs("500m", 3) else { return };
     cluster.nodes().iter().for_each(|node| separate_disk(&cluster, node));
     let mut sender = cluster.create_device(cluster.list_shard_ids()[0]).await;
-    let mut recipients = Vec::new();
-    for shard_id in cluster.list_shard_ids().into_iter().cycle().take(120) {
-        let mut recipient = cluster.create_device(shard_id).await;
-        recipient.disconnect().await;
-        recipients.push(recipient);
-    }
+    let mut recipients = create_offline_devices(&cluster, &cluster.list_shard_ids(), 120).await;
     // The copies have 360 MB, and each disk has 256 MiB.
     let (account_ids, message_count) = (Vec::from_iter(recipients.iter().map(Device::account_id)), 25);
     sender.body_bytes = 120_000;
@@ -267,10 +272,7 @@ async fn group_messages_whose_copies_exceed_the_disks_are_refused_until_the_trim
     sender.run_until(is_refused_for_disk_space).await;
 
     while sender.session.completed_sequence() < message_count {
-        for recipient in &mut recipients {
-            recipient.catch_up().await;
-            recipient.disconnect().await;
-        }
+        acknowledge_envelopes(&mut recipients).await;
         sender.run_for(Duration::from_secs(5), |device| device.session.completed_sequence() == message_count).await;
     }
     recipients[0].assert_received(sender.account_id(), 0..message_count).await;
@@ -278,6 +280,49 @@ async fn group_messages_whose_copies_exceed_the_disks_are_refused_until_the_trim
         assert!(!std::fs::read_to_string(node.log_path()).unwrap().contains("a write waits for space"));
     }
     check_and_remove_nodes(&cluster);
+}
+
+#[tokio::test]
+async fn copies_that_exceed_one_disk_suspend_no_replica_before_their_trims() {
+    let Some(cluster) = start_cluster_with_checkpoints("3000m", 3, 48 << 20, Duration::from_secs(3_600)) else {
+        return;
+    };
+    let node = separate_first_disk(&cluster);
+    let shard_id = cluster.list_shard_ids()[0];
+    let mut sender = cluster.create_device(shard_id).await;
+    let mut recipients = create_offline_devices(&cluster, &[shard_id], 120).await;
+    // The copies have 288 MB, and the disk has 256 MiB.
+    sender.body_bytes = 120_000;
+    sender.send_messages(&Vec::from_iter(recipients.iter().map(Device::account_id)), 0..20).await;
+    wait_until("the disk level", || cluster.get_node_state(0).is_some_and(|node| node.is_disk_low));
+    // Exceeds the delay of a suspension.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+
+    // The restarted replica is not current, so its catch-up must not be throttled either.
+    node.kill().unwrap();
+    node.start().unwrap();
+    acknowledge_envelopes(&mut recipients).await;
+    wait_until("the trims", || cluster.get_node_state(0).is_some_and(|node| node.ready && !node.is_disk_low));
+    assert!(!std::fs::read_to_string(node.log_path()).unwrap().contains("the replica is suspended"));
+    check_and_remove_nodes(&cluster);
+}
+
+/// Creates `device_count` accounts with one device each, in `shard_ids` in turn.
+async fn create_offline_devices(cluster: &TestCluster, shard_ids: &[ShardId], device_count: usize) -> Vec<Device> {
+    let mut devices = Vec::new();
+    for &shard_id in shard_ids.iter().cycle().take(device_count) {
+        let mut device = cluster.create_device(shard_id).await;
+        device.disconnect().await;
+        devices.push(device);
+    }
+    devices
+}
+
+async fn acknowledge_envelopes(devices: &mut [Device]) {
+    for device in devices {
+        device.catch_up().await;
+        device.disconnect().await;
+    }
 }
 
 async fn assert_first_node_rejoins_quorum(cluster: &TestCluster, conversation: &mut Conversation, description: &str) {
