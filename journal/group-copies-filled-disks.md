@@ -33,4 +33,4 @@ and the counts in `ruvo-shard/src/tests/unstored_bytes.rs`. 400 relay simulator 
 - 32 bytes more per cached mailbox. A trim reads at most as many remaining envelopes as it trims, and otherwise keeps an overestimate.
 - A node admits group sends of either size at about twice its headroom per second, by the worst case of 16 devices.
 - One send always passes while the disk is normal, and nodes do not count each other's sends in flight. So the copies can still exceed
-  the disk. The shard then refuses sends until those devices acknowledge or the disk grows; expiry does not shrink a waiting checkpoint.
+  the disk. The shard then refuses sends until trims, [expiry](waiting-checkpoint-held-deletions.md) or a larger disk make room.

@@ -138,6 +138,11 @@ impl AccountCache {
         self.modified_ids.len() * (CAPTURE_BYTES + if self.has_overflowed { ACCOUNT_BYTES } else { 0 })
     }
 
+    /// The accounts modified since the last checkpoint began.
+    pub fn get_modified_ids(&self) -> &[AccountId] {
+        &self.modified_ids
+    }
+
     /// Ends the generation, and returns the accounts modified in it. Each is copied only when it is modified again or
     /// the checkpoint takes it, so this does not pause the event loop.
     pub fn begin_checkpoint(&mut self) -> Vec<AccountId> {

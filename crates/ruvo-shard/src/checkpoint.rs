@@ -31,7 +31,9 @@ const PENDING_SENDS_PER_ACCOUNT: usize = 256;
 pub struct CheckpointProgress {
     pub captured: Option<CheckpointWrite>,
     /// The modified accounts that the write does not have yet.
-    account_ids: Vec<AccountId>,
+    pub account_ids: Vec<AccountId>,
+    /// The period of the last captured envelope, or a later one.
+    last_period: u64,
     /// The blocks of the envelope log that the checkpoint covers.
     block_count: usize,
     /// The memory that completing the checkpoint frees.
@@ -49,6 +51,8 @@ pub struct CheckpointWrite {
     accounts: Vec<(AccountId, AccountRecord)>,
     chunks: Vec<(DeviceAddress, ChunkChanges)>,
     envelope_log: EnvelopeLog,
+    /// Whether every envelope in `chunks` expired before the write, which then omits their contents.
+    has_expired: bool,
     revoked_devices: Vec<DeviceAddress>,
     records: Arc<RecordChanges>,
     /// The changes of the outbox and, in a split, the child's shard-wide records.
@@ -73,7 +77,12 @@ impl Shard {
 
     /// An upper bound of the disk space for the envelopes that the store lacks. It can be thousands of times their memory.
     pub fn get_unstored_bytes(&self) -> UnstoredBytes {
-        self.envelope_log.unstored_bytes
+        let bytes = self.envelope_log.unstored_bytes;
+        if self.has_capture_expired() { UnstoredBytes { captured: 0, ..bytes } } else { bytes }
+    }
+
+    fn has_capture_expired(&self) -> bool {
+        self.checkpoint.captured.is_some() && self.has_period_expired(self.checkpoint.last_period)
     }
 
     /// Whether another checkpoint would free more of the store.
@@ -90,6 +99,7 @@ impl Shard {
         (envelope_log, self.checkpoint.block_count) = self.envelope_log.seal();
         self.envelope_log.unstored_bytes = UnstoredBytes { captured: self.get_unstored_bytes().recent, recent: 0 };
         self.checkpoint.account_ids = self.accounts.begin_checkpoint();
+        self.checkpoint.last_period = self.retention.period - u64::from(!self.retention.period_has_envelopes);
         let (progress, shard_keys) = self.outbox.begin_checkpoint(self.range);
         let history = self.history_position().map(|_| self.history.clone());
         let (backlogs, last_backlog_id) = self.outbox.backlogs.to_records();
@@ -113,6 +123,7 @@ impl Shard {
             accounts: Vec::with_capacity(self.checkpoint.account_ids.len()),
             chunks: Vec::new(),
             envelope_log,
+            has_expired: false,
             revoked_devices: self.revoked_mailboxes.drain(..).map(|(device, _)| device).collect(),
             records: self.records.begin_checkpoint(),
             shard_keys,
@@ -123,6 +134,7 @@ impl Shard {
     /// Adds up to `max_account_count` accounts to the write, with their captured envelopes that are still not trimmed.
     /// Returns the write once it has them all.
     pub fn prepare_checkpoint_write(&mut self, max_account_count: usize) -> Option<CheckpointWrite> {
+        let has_expired = self.has_capture_expired();
         let write = self.checkpoint.captured.as_mut().expect("begin_checkpoint precedes prepare_checkpoint_write");
         let mut account_count = 0;
         while account_count < max_account_count
@@ -147,6 +159,9 @@ impl Shard {
                 }
             }
             write.accounts.push((account_id, record));
+        }
+        if has_expired && self.checkpoint.account_ids.is_empty() {
+            (write.has_expired, self.envelope_log.unstored_bytes.captured) = (true, 0);
         }
         self.checkpoint.captured.take_if(|_| self.checkpoint.account_ids.is_empty())
     }
@@ -180,7 +195,7 @@ impl CheckpointWrite {
         for (account_id, record) in self.accounts {
             writer.put(&Table::Account.build_account_key(account_id), record.encode_to_vec());
         }
-        write_chunk_changes(state, writer, &Arc::new(self.envelope_log), self.chunks)?;
+        write_chunk_changes(state, writer, &Arc::new(self.envelope_log), self.chunks, self.has_expired)?;
         for device in self.revoked_devices {
             delete_chunks(state, writer, device, 0..=u64::MAX)?;
         }

@@ -9,7 +9,7 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{StorageError, write_value_header};
 
 use crate::chunk_view::ChunkView;
-use crate::envelope_log::{EnvelopeLog, LogAddress};
+use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress};
 use crate::keys::{build_chunk_key, parse_chunk_sequence};
 use crate::sender_set::SenderSet;
 
@@ -19,6 +19,8 @@ pub const CHUNK_BYTES: u64 = 64 << 10;
 const CONCURRENT_WALK_COUNT: usize = 32;
 
 const CHUNK_ENVELOPES_TAG: u32 = 1;
+/// Periods start at 1, so this one has expired under any retention record, also that of an earlier log position.
+const EXPIRED_PERIOD: u64 = 0;
 
 /// What a checkpoint changes in the chunks of one mailbox.
 pub struct ChunkChanges {
@@ -68,12 +70,13 @@ pub fn delete_chunks(
     })
 }
 
-/// Applies the `changes` of each mailbox, whose new envelopes are in `log`.
+/// Applies the `changes` of each mailbox, whose new envelopes are in `log`. If `has_expired`, only their senders are stored.
 pub fn write_chunk_changes(
     state: &StateReader,
     writer: &mut StateWriter,
     log: &Arc<EnvelopeLog>,
     changes: Vec<(DeviceAddress, ChunkChanges)>,
+    has_expired: bool,
 ) -> Result<(), StorageError> {
     let address_lists = changes.chunks(CONCURRENT_WALK_COUNT).flat_map(|group| {
         log.walk_back_together(
@@ -86,7 +89,7 @@ pub fn write_chunk_changes(
         }
         let (mut chunk_addresses, mut chunk_credit_bytes) = (Vec::with_capacity(addresses.len()), 0);
         while let Some(address) = addresses.pop() {
-            let (envelope, _) = log.read_envelope(address);
+            let (envelope, _) = read_stored_envelope(log, address, has_expired);
             chunk_addresses.push(address);
             chunk_credit_bytes += envelope.credit_bytes();
             if chunk_credit_bytes < CHUNK_BYTES && !addresses.is_empty() {
@@ -96,7 +99,7 @@ pub fn write_chunk_changes(
             // Each chunk repeats the bodies that the log shares, so all chunks together can be many times its size.
             let (log, chunk_addresses) = (Arc::clone(log), std::mem::take(&mut chunk_addresses));
             writer.put_deferred(&key, chunk_credit_bytes as usize, move |chunk| {
-                encode_chunk(&log, &chunk_addresses, chunk)
+                encode_chunk(&log, &chunk_addresses, has_expired, chunk)
             });
             chunk_credit_bytes = 0;
         }
@@ -104,14 +107,21 @@ pub fn write_chunk_changes(
     Ok(())
 }
 
-fn encode_chunk(log: &EnvelopeLog, addresses: &[LogAddress], chunk: &mut Vec<u8>) {
+/// Returns the envelope at `address` and its period, as a chunk stores them.
+fn read_stored_envelope(log: &EnvelopeLog, address: LogAddress, has_expired: bool) -> (EnvelopeView<'_>, u64) {
+    let (envelope, period) = log.read_envelope(address);
+    if has_expired { (EnvelopeView { body: &[], header: &[], ..envelope }, EXPIRED_PERIOD) } else { (envelope, period) }
+}
+
+fn encode_chunk(log: &EnvelopeLog, addresses: &[LogAddress], has_expired: bool, chunk: &mut Vec<u8>) {
+    let read_envelope = |address| read_stored_envelope(log, address, has_expired);
     log.prefetch_envelopes(addresses);
     let (mut periods, mut senders) = (Vec::with_capacity(addresses.len()), SenderSet::default());
     for &address in addresses {
-        let (envelope, period) = log.read_envelope(address);
+        let (envelope, period) = read_envelope(address);
         senders.add_sender(envelope.sender_account_id);
         periods.push(period);
     }
     write_value_header(chunk, |output| senders.into_header(periods).encode_raw(output));
-    addresses.iter().for_each(|&address| log.read_envelope(address).0.encode_field(CHUNK_ENVELOPES_TAG, chunk));
+    addresses.iter().for_each(|&address| read_envelope(address).0.encode_field(CHUNK_ENVELOPES_TAG, chunk));
 }

@@ -36,6 +36,7 @@ struct SweepStep<'a> {
 }
 
 /// The chunks of one mailbox so far. Its markers come first, then its expired chunks, and then the retained ones.
+/// A marker that a repair has put after an expired chunk counts as one.
 struct SweptMailbox {
     device: DeviceAddress,
     /// Each with its last sequence.
@@ -121,9 +122,9 @@ impl SweepStep<'_> {
         }
         let header: ChunkHeader = decode_value(header)?;
         match header.periods.last() {
-            None => mailbox.markers.push((last_sequence, header)),
+            None if mailbox.last_expired_sequence.is_none() => mailbox.markers.push((last_sequence, header)),
             Some(&period) if period > self.expired_period => mailbox.has_retained_chunk = true,
-            Some(_) => {
+            _ => {
                 self.cost += WRITE_COST;
                 mailbox.senders.add_header(&header);
                 if let Some(previous_sequence) = mailbox.last_expired_sequence.replace(last_sequence) {

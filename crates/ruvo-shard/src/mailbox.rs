@@ -73,6 +73,11 @@ impl Mailbox {
         if log.contains(self.stored_address) { self.previous_stored_sequence } else { self.stored.last_sequence }
     }
 
+    /// Returns the highest trimmed sequence that the store has, if the last planned checkpoint lacks that trim.
+    pub(crate) fn find_unstored_trim(&self) -> Option<u64> {
+        Some(self.trimmed_sequence().min(self.stored.last_sequence)).filter(|&it| it > self.stored.trimmed_sequence)
+    }
+
     pub(crate) fn created_epoch(&self) -> u64 {
         self.stored.created_epoch
     }

@@ -1,6 +1,6 @@
 //! Decides when each shard writes a checkpoint, so that the node's memory stays bounded and each write fits on its disk.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ruvo_protocol::ShardId;
 use ruvo_replication::CheckpointPosition;
@@ -12,11 +12,32 @@ use super::{Shards, ShardsView};
 const EVICTION_STEP_COUNT: usize = 512;
 /// One step prepares this fraction of the account cache for a checkpoint's write, which takes about 0.2 ms.
 const CHECKPOINT_STEP_COUNT: usize = 512;
+/// While a checkpoint waits for space, the shard's trimmed and expired chunks are deleted this often.
+const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
 
 pub enum CheckpointState {
-    Idle { began_at: Instant },
-    Delayed { began_at: Instant, position: CheckpointPosition },
-    Writing { began_at: Instant },
+    Idle {
+        began_at: Instant,
+    },
+    /// `reclaimed_at` is the end of the last reclamation, or `began_at`.
+    Delayed {
+        began_at: Instant,
+        position: CheckpointPosition,
+        reclaimed_at: Instant,
+    },
+    /// The checkpoint lacks space, and a write deletes chunks from the previous one.
+    Reclaiming {
+        began_at: Instant,
+        position: CheckpointPosition,
+    },
+    /// The disk space is reserved, since trims no longer shrink the accounts that the write has.
+    Preparing {
+        began_at: Instant,
+        position: CheckpointPosition,
+    },
+    Writing {
+        began_at: Instant,
+    },
 }
 
 impl Shards {
@@ -57,24 +78,31 @@ impl ShardsView<'_> {
                 } else {
                     shard.begin_checkpoint();
                 }
-                replica.checkpoint = CheckpointState::Delayed { began_at: now, position };
+                replica.checkpoint = CheckpointState::Delayed { began_at: now, position, reclaimed_at: now };
             }
-            // A write that does not fit would block every later one. Until it starts, trims shrink it.
-            let envelope_bytes = shard.get_unstored_bytes().captured;
-            if matches!(replica.checkpoint, CheckpointState::Delayed { .. })
-                && self.state.disk_budget.as_ref().is_some_and(|budget| !budget.can_write(envelope_bytes))
-            {
-                lacks_disk_space = true;
-                continue;
+            if let CheckpointState::Delayed { began_at, position, reclaimed_at } = replica.checkpoint {
+                // A write that does not fit would block every later one. Until it starts, trims and expiry shrink it.
+                let envelope_bytes = shard.get_unstored_bytes().captured;
+                if self.state.disk_budget.as_ref().is_some_and(|budget| !budget.can_write(envelope_bytes)) {
+                    lacks_disk_space = true;
+                    if now >= reclaimed_at + RECLAMATION_INTERVAL {
+                        let write = shard.prepare_reclamation();
+                        let build = Box::new(|state: &_, writer: &mut _| write.write(state, writer));
+                        self.context.replication.rewrite_previous_checkpoint(shard_id, position, build);
+                        replica.checkpoint = CheckpointState::Reclaiming { began_at, position };
+                    }
+                } else if is_short_of_memory || is_splitting || now >= began_at + self.context.options.checkpoint_delay
+                {
+                    self.state.disk_budget.iter_mut().for_each(|budget| budget.start_write(envelope_bytes));
+                    replica.checkpoint = CheckpointState::Preparing { began_at, position };
+                }
             }
-            if let CheckpointState::Delayed { began_at, .. } = replica.checkpoint
-                && (is_short_of_memory || is_splitting || now >= began_at + self.context.options.checkpoint_delay)
+            lacks_disk_space |= matches!(replica.checkpoint, CheckpointState::Reclaiming { .. });
+            if let CheckpointState::Preparing { began_at, position } = replica.checkpoint
                 && let Some(write) =
                     shard.prepare_checkpoint_write(if is_splitting { usize::MAX } else { step_account_count })
-                && let CheckpointState::Delayed { position, .. } =
-                    std::mem::replace(&mut replica.checkpoint, CheckpointState::Writing { began_at })
             {
-                self.state.disk_budget.iter_mut().for_each(|budget| budget.start_write(envelope_bytes));
+                replica.checkpoint = CheckpointState::Writing { began_at };
                 self.context.replication.write_checkpoint(
                     shard_id,
                     position,
@@ -101,10 +129,15 @@ impl ShardsView<'_> {
 
     pub fn complete_checkpoint(&mut self, shard_id: ShardId) {
         let replica = self.state.get_replica_mut(shard_id);
-        let CheckpointState::Writing { began_at } = replica.checkpoint else {
-            panic!("shard {shard_id} completed a checkpoint that it was not writing");
+        replica.checkpoint = match replica.checkpoint {
+            CheckpointState::Reclaiming { began_at, position } => {
+                CheckpointState::Delayed { began_at, position, reclaimed_at: self.context.now.instant }
+            }
+            CheckpointState::Writing { began_at } => {
+                replica.shard.complete_checkpoint();
+                CheckpointState::Idle { began_at }
+            }
+            _ => panic!("shard {shard_id} completed a checkpoint that it was not writing"),
         };
-        replica.shard.complete_checkpoint();
-        replica.checkpoint = CheckpointState::Idle { began_at };
     }
 }

@@ -71,7 +71,8 @@ impl Shards {
         let (mut writing_bytes, mut pending_bytes) = (0, 0);
         for replica in self.replicas.values() {
             let bytes = replica.shard.get_unstored_bytes();
-            let is_writing = matches!(replica.checkpoint, CheckpointState::Writing { .. });
+            let is_writing =
+                matches!(replica.checkpoint, CheckpointState::Preparing { .. } | CheckpointState::Writing { .. });
             writing_bytes += if is_writing { bytes.captured } else { 0 };
             pending_bytes += bytes.recent + if is_writing { 0 } else { bytes.captured };
         }

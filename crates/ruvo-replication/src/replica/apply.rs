@@ -40,6 +40,11 @@ impl Replica {
         });
     }
 
+    /// Does nothing if a snapshot has replaced the state of `next`.
+    pub fn rewrite_previous_checkpoint(&mut self, next: Checkpoint, build: CheckpointBuilder, context: &mut Context) {
+        self.write_checkpoint(Checkpoint { state_id: next.state_id, ..self.checkpoint }, build, context);
+    }
+
     /// Returns the record for a `checkpoint` of the current state.
     pub(super) fn build_record(&self, checkpoint: Checkpoint) -> ReplicaRecord {
         let configuration = Configuration::clone(self.find_configuration(checkpoint.position.index));

@@ -270,6 +270,16 @@ impl Replication {
         self.update_replica(shard, |replica, context| replica.write_checkpoint(position.0, build, context));
     }
 
+    /// Like [`Self::write_checkpoint`], but `build` must leave the state as of the durable checkpoint that precedes `position`.
+    pub fn rewrite_previous_checkpoint(
+        &mut self,
+        shard: ShardId,
+        position: CheckpointPosition,
+        build: CheckpointBuilder,
+    ) {
+        self.update_replica(shard, |replica, context| replica.rewrite_previous_checkpoint(position.0, build, context));
+    }
+
     /// Restricts the log to the entries that `feature_version` has. It is initially [`FEATURE_VERSION`].
     pub fn set_feature_version(&mut self, feature_version: u32) {
         if std::mem::replace(&mut self.context.feature_version, feature_version) != feature_version {

@@ -7,6 +7,7 @@ mod clocks;
 mod forwarding;
 mod mailboxes;
 mod peeks;
+mod reclamations;
 mod repairs;
 mod requests;
 mod rollbacks;

@@ -307,6 +307,32 @@ async fn copies_that_exceed_one_disk_suspend_no_replica_before_their_trims() {
     check_and_remove_nodes(&cluster);
 }
 
+#[tokio::test]
+async fn checkpoint_that_waits_for_space_gets_it_from_the_trims_of_stored_envelopes() {
+    let Some(cluster) = start_cluster_on_tmpfs("500m", 3) else { return };
+    cluster.nodes().iter().for_each(|node| separate_disk(&cluster, node));
+    let shard_id = cluster.list_shard_ids()[0];
+    let mut sender = cluster.create_device(shard_id).await;
+    let mut recipients = create_offline_devices(&cluster, &[shard_id], 1_000).await;
+    let account_ids = Vec::from_iter(recipients.iter().map(Device::account_id));
+    // Of 256 MiB, these copies take 144 MB, and those of the next send have 118 MB.
+    sender.body_bytes = 120_000;
+    sender.send_messages(&account_ids[..20], 0..60).await;
+    wait_until("the checkpoints", || {
+        let mut spaces = cluster.nodes().iter().map(|node| rustix::fs::statvfs(node.data_directory()).unwrap());
+        spaces.all(|space| space.f_bavail * space.f_frsize < 118_000_000)
+    });
+    sender.send_messages(&account_ids[20..], 60..61).await;
+    wait_until("the disk level", || {
+        (0..3).all(|index| cluster.get_node_state(index).is_some_and(|node| node.is_disk_low))
+    });
+
+    acknowledge_envelopes(&mut recipients[..20]).await;
+    sender.send_messages(&account_ids[..1], 61..62).await;
+    recipients[20].assert_received(sender.account_id(), 60..61).await;
+    check_and_remove_nodes(&cluster);
+}
+
 /// Creates `device_count` accounts with one device each, in `shard_ids` in turn.
 async fn create_offline_devices(cluster: &TestCluster, shard_ids: &[ShardId], device_count: usize) -> Vec<Device> {
     let mut devices = Vec::new();

@@ -1,0 +1,69 @@
+//! Deletes trimmed and expired chunks from the stored checkpoint, while the next one waits for disk space.
+//!
+//! The store keeps its log position, and gets the trims as early ones. Nothing in memory changes, so the next checkpoint
+//! of each account repeats its deletions.
+
+use std::collections::BTreeMap;
+
+use prost::Message;
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
+use ruvo_replication::{StateReader, StateWriter};
+use ruvo_storage::StorageError;
+
+use crate::chunk::delete_chunks;
+use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
+use crate::format::{AccountRecord, RetentionRecord};
+use crate::keys::{Table, decode_value};
+use crate::shard::Shard;
+
+/// The blocking part of a reclamation, which runs outside the event loop.
+pub struct ReclamationWrite {
+    range: HashRange,
+    retention: RetentionRecord,
+    /// The trimmed sequence of each mailbox whose chunks may be obsolete.
+    trims: BTreeMap<AccountId, Vec<(DeviceIndex, u64)>>,
+}
+
+impl Shard {
+    /// Call it between [`Self::begin_checkpoint`] and the first [`Self::prepare_checkpoint_write`], which must follow the
+    /// commit of the result. A checkpoint that was prepared earlier would lack these trims.
+    pub fn prepare_reclamation(&self) -> ReclamationWrite {
+        let account_ids = self.checkpoint.account_ids.iter().chain(self.accounts.get_modified_ids());
+        let trims = account_ids.filter_map(|&account_id| {
+            let devices = self.accounts.find_cached(account_id)?.devices.iter();
+            let trims = Vec::from_iter(devices.filter_map(|it| Some((it.index, it.mailbox.find_unstored_trim()?))));
+            (!trims.is_empty()).then_some((account_id, trims))
+        });
+        ReclamationWrite { range: self.range, retention: self.retention.clone(), trims: trims.collect() }
+    }
+}
+
+impl ReclamationWrite {
+    /// Writes the deletions on top of `state`.
+    pub fn write(self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
+        // A state without a shard record has no chunks, and must stay empty.
+        if state.get(&Table::Shard.build_shard_key(self.range, &[]))?.is_none() {
+            return Ok(());
+        }
+        // The deletions below override the sweep's markers.
+        sweep_chunks(state, writer, self.range, &self.retention, MAX_STEP_COST)?;
+        for (account_id, trims) in self.trims {
+            let key = Table::Account.build_account_key(account_id);
+            let Some(value) = state.get(&key)? else { continue };
+            let (mut record, mut is_changed) = (decode_value::<AccountRecord>(value)?, false);
+            for (device_index, sequence) in trims {
+                let device = record.devices.iter_mut().find(|device| device.device_index == device_index.0);
+                let mailbox = device.and_then(|device| device.mailbox.as_mut());
+                let Some(mailbox) = mailbox.filter(|mailbox| mailbox.trimmed_sequence < sequence) else { continue };
+                let address = DeviceAddress { account_id, device_index };
+                delete_chunks(state, writer, address, mailbox.trimmed_sequence + 1..=sequence)?;
+                mailbox.early_trim_count += sequence - mailbox.trimmed_sequence;
+                (mailbox.trimmed_sequence, is_changed) = (sequence, true);
+            }
+            if is_changed {
+                writer.put(&key, record.encode_to_vec());
+            }
+        }
+        Ok(())
+    }
+}
