@@ -366,9 +366,10 @@ impl DevicesView<'_> {
         let mut list = DeviceList::new(pending.device.account_id);
         list.append(&first_entry).map_err(|error| Error::new(ErrorCode::Malformed, error.to_string()))?;
         // A later device is authenticated once its entry is restored.
-        if later_entries.is_empty() {
-            let other_device = || Error::new(ErrorCode::Malformed, "device_index must be 1 in a sign-up");
-            pending.verify(&list.find_device(pending.device.device_index).ok_or_else(other_device)?.signing_key)?;
+        if let Some(first_device) = list.find_device(pending.device.device_index) {
+            pending.verify(&first_device.signing_key)?;
+        } else if later_entries.is_empty() {
+            return Err(Error::new(ErrorCode::Malformed, "device_index must be 1 in a sign-up"));
         }
 
         let create = CreateAccount { first_entry: Some(first_entry), fallback_key: Some(fallback_key) };

@@ -67,6 +67,22 @@ fn account_creation_needs_the_operators_token() {
 }
 
 #[test]
+fn sign_up_with_later_entries_and_a_wrong_signature_creates_no_account() {
+    let cluster = start_cluster(build_cluster_options());
+    let token = cluster.client_config().sign_up_token.as_ref().unwrap().parse().unwrap();
+    let account = TestAccount::new(VICTIM_SEED);
+    let sign_up = wire::SignUp { later_entries: vec![Default::default()], ..*account.build_sign_up(token) };
+    let wrong_key = Identity { account_id: account.account_id(), ..build_identity(OTHER_SEED) };
+    let mut device = RawDevice::connect(&cluster);
+    device.send(ClientKind::Login(wire::Login { sign_up: Some(sign_up), ..device.build_login(&wrong_key) }));
+    assert_eq!(device.receive_fatal_error(), ErrorCode::Unauthenticated);
+
+    let mut device = RawDevice::connect(&cluster);
+    device.send(ClientKind::Login(device.build_login(&build_identity(VICTIM_SEED))));
+    assert_eq!(device.receive_fatal_error(), ErrorCode::UnknownAccount);
+}
+
+#[test]
 fn device_cannot_read_trim_or_send_as_another() {
     let cluster = start_cluster(build_cluster_options());
     let [mut victim, mut other] = [VICTIM_SEED, OTHER_SEED].map(|seed| RawDevice::sign_up(&cluster, seed));
