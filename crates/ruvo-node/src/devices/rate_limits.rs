@@ -45,8 +45,15 @@ pub struct Usage([u32; 3]);
 impl Usage {
     /// `size` includes the body once, but every offline recipient's mailbox stores a copy of it.
     pub fn build_send(recipient_count: usize, size: usize, body_size: usize) -> Self {
-        let recipient_count = recipient_count.max(1);
-        Self([recipient_count as u32, (size + (recipient_count - 1) * body_size) as u32, 0])
+        let Self([copy_count, copy_bytes, _]) = Self::build_fan_out(recipient_count, body_size);
+        Self([1 + copy_count, size as u32 + copy_bytes, 0])
+    }
+
+    /// Returns the part of a send's usage that pays for its copies. The rest, `size` and one recipient, pays for its
+    /// log entry.
+    pub fn build_fan_out(recipient_count: usize, body_size: usize) -> Self {
+        let copy_count = recipient_count.saturating_sub(1);
+        Self([copy_count as u32, (copy_count * body_size) as u32, 0])
     }
 
     /// An expensive request has a `request_count` above 1.
@@ -79,6 +86,14 @@ impl RateLimiter {
         let result = self.charge(account_id, usage, context.now.instant);
         context.counters.rate_limited_count += u64::from(result.is_err());
         result
+    }
+
+    /// Returns `amounts` to the account's buckets. A bucket never exceeds its burst.
+    pub fn refund_account(&mut self, account_id: AccountId, Usage(amounts): Usage) {
+        let Some(refill_times) = self.refill_times.get_mut(&account_id) else { return };
+        for ((refill_time, bucket), amount) in refill_times.iter_mut().zip(self.limits.list_buckets()).zip(amounts) {
+            *refill_time = refill_time.checked_sub(bucket.compute_refill_time(amount)).unwrap_or(*refill_time);
+        }
     }
 
     /// A bucket that is not overdrawn admits any amount, so that a send above the burst is not refused forever.

@@ -32,8 +32,8 @@ const RESULT_PAGE_BYTES: usize = 256 << 10;
 /// One connection's sends.
 pub struct SendTracker {
     accepted_sequence: u64,
-    /// The sizes of the submitted sends after `accepted_sequence`.
-    unaccepted_sizes: VecDeque<u32>,
+    /// The submitted sends after `accepted_sequence`: the size of each, and what its copies were charged.
+    unaccepted_sends: VecDeque<(u32, Usage)>,
     /// When the oldest of them was submitted or its predecessor was accepted; `None` unless the timer knows of them.
     progressed_at: Option<Instant>,
     /// Sends beyond the next one were in flight when `Retransmit` went out, and are dropped silently.
@@ -54,7 +54,7 @@ impl SendTracker {
     pub fn new(accepted_sequence: u64, uses_partial_acks: bool) -> Self {
         Self {
             accepted_sequence,
-            unaccepted_sizes: VecDeque::new(),
+            unaccepted_sends: VecDeque::new(),
             progressed_at: None,
             awaits_retransmission: false,
             needs_ack: false,
@@ -67,14 +67,14 @@ impl SendTracker {
 
     /// Counts the submitted sends in the load of a replica that takes over the connection.
     pub fn add_to_load(&self, load: &mut SendLoad) {
-        load.unaccepted_bytes += self.unaccepted_sizes.iter().map(|&size| size as usize).sum::<usize>();
-        load.unaccepted_count += self.unaccepted_sizes.len();
+        load.unaccepted_bytes += self.unaccepted_sends.iter().map(|&(size, _)| size as usize).sum::<usize>();
+        load.unaccepted_count += self.unaccepted_sends.len();
     }
 
     /// Stops waiting for the submitted sends through `sequence`.
     pub fn release_through(&mut self, sequence: u64, load: &mut SendLoad) {
-        let count = sequence.saturating_sub(self.accepted_sequence).min(self.unaccepted_sizes.len() as u64) as usize;
-        load.unaccepted_bytes -= self.unaccepted_sizes.drain(..count).map(|size| size as usize).sum::<usize>();
+        let count = sequence.saturating_sub(self.accepted_sequence).min(self.unaccepted_sends.len() as u64) as usize;
+        load.unaccepted_bytes -= self.unaccepted_sends.drain(..count).map(|(size, _)| size as usize).sum::<usize>();
         load.unaccepted_count -= count;
     }
 
@@ -117,7 +117,7 @@ impl SendTracker {
     }
 
     fn next_sequence(&self) -> u64 {
-        self.accepted_sequence + self.unaccepted_sizes.len() as u64 + 1
+        self.accepted_sequence + self.unaccepted_sends.len() as u64 + 1
     }
 
     fn request_retransmission(&mut self, refusal: Option<Error>) -> server_message::Kind {
@@ -148,7 +148,7 @@ impl DevicesView<'_> {
             return Ok(());
         }
 
-        let unaccepted_count = tracker.unaccepted_sizes.len();
+        let unaccepted_count = tracker.unaccepted_sends.len();
         let recipient_count = send.recipients.len();
         if self.context.cluster_map.feature_version < ruvo_shard::ACCOUNT_LOG_FEATURE_VERSION {
             // A replica of version 0.1.0 would read the flags as an unknown push priority.
@@ -188,7 +188,7 @@ impl DevicesView<'_> {
         }
         load.unaccepted_count += 1;
         load.unaccepted_bytes += size;
-        tracker.unaccepted_sizes.push_back(size as u32);
+        tracker.unaccepted_sends.push_back((size as u32, Usage::build_fan_out(recipient_count, command.body.len())));
         tracker.awaits_retransmission = false;
         if unaccepted_count == 0 && tracker.progressed_at.replace(self.context.now.instant).is_none() {
             self.state.sending_connections.push(connection_id);
@@ -224,6 +224,11 @@ impl DevicesView<'_> {
     pub fn handle_send_deferred(&mut self, shard_id: ShardId, device: DeviceAddress, reason: &str) {
         if let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) {
             self.context.counters.refused_send_count += 1;
+            // The shard also drops the later sends. Each stays charged for its log entry, which bounds the retries.
+            let session = self.state.connections.get_session(connection_id);
+            for &(_, fan_out) in session.iter().flat_map(|session| &session.sends.unaccepted_sends) {
+                self.state.rate_limiter.refund_account(device.account_id, fan_out);
+            }
             self.abandon_unaccepted_sends(connection_id, Some(build_overload_error(reason)));
         }
     }
@@ -281,7 +286,7 @@ impl DevicesView<'_> {
     /// Asks the device for its unaccepted sends again, if it has any. The shard drops those that were not lost.
     pub(super) fn abandon_unaccepted_sends(&mut self, connection_id: ConnectionId, refusal: Option<Error>) {
         let Some(session) = self.state.connections.get_session(connection_id) else { return };
-        if !session.sends.unaccepted_sizes.is_empty() {
+        if !session.sends.unaccepted_sends.is_empty() {
             let devices = self.state.registry.get_mut(session.shard_id);
             session.sends.release_through(u64::MAX, &mut devices.send_load);
             let message = session.sends.request_retransmission(refusal);
@@ -296,7 +301,7 @@ impl DevicesView<'_> {
         let mut connection_ids = std::mem::take(&mut self.state.sending_connections);
         connection_ids.retain(|&connection_id| {
             let Some(session) = self.state.connections.get_session(connection_id) else { return false };
-            if session.sends.unaccepted_sizes.is_empty() {
+            if session.sends.unaccepted_sends.is_empty() {
                 session.sends.progressed_at = None;
                 return false;
             }

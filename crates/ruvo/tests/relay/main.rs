@@ -7,6 +7,7 @@ mod bad_input;
 mod held_logins;
 mod listeners;
 mod process;
+mod rate_limits;
 mod raw_device;
 mod request_logins;
 mod requests;

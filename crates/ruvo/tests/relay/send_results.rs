@@ -8,21 +8,31 @@ use ruvo_session::test_identity::{FIRST_DEVICE_INDEX, TestAccount};
 
 use crate::raw_device::{RawDevice, build_cluster_options, start_cluster, wait_until};
 
+impl RawDevice {
+    /// Returns the next send, which confirms nothing and has a result for each of its unknown recipients.
+    pub fn build_send_to_unknown_accounts(&mut self) -> wire::Send {
+        let build_recipient = |index: usize| wire::Recipient {
+            account_id: (index as u128).to_le_bytes().to_vec().into(),
+            ..Default::default()
+        };
+        let recipients = (1..MAX_RECIPIENT_COUNT).map(build_recipient).collect();
+        wire::Send { recipients, confirmed_sequence: 0, ..self.build_send(self.account_id, b"body") }
+    }
+
+    /// Completes five such sends. The shard defers the next one.
+    pub fn fill_result_limit(&mut self) {
+        for _ in 0..5 {
+            let send = self.build_send_to_unknown_accounts();
+            assert_eq!(self.complete_send(&send), None);
+        }
+    }
+}
+
 #[test]
 fn results_beyond_a_page_are_pending_in_welcome_and_follow_once() {
     let cluster = start_cluster(build_cluster_options());
     let mut sender = RawDevice::sign_up(&cluster, 1);
-    let build_recipient = |index: usize| wire::Recipient {
-        account_id: (index as u128).to_le_bytes().to_vec().into(),
-        ..Default::default()
-    };
-    // Each send has a result for each of its unknown recipients.
-    let recipients: Vec<_> = (1..MAX_RECIPIENT_COUNT).map(build_recipient).collect();
-    for _ in 0..5 {
-        let send = sender.build_send(sender.account_id, b"body");
-        let send = wire::Send { recipients: recipients.clone(), confirmed_sequence: 0, ..send };
-        assert_eq!(sender.complete_send(&send), None);
-    }
+    sender.fill_result_limit();
 
     for accepts_partial_acks in [false, true] {
         let (mut device, mut ack) = wait_until(|| {
@@ -39,6 +49,6 @@ fn results_beyond_a_page_are_pending_in_welcome_and_follow_once() {
         assert_eq!((ack.omitted_sequence, ack.pending_sequences), (0, vec![]));
         results.extend(ack.results);
         let counts: Vec<_> = results.iter().map(|result| (result.send_sequence, result.recipients.len())).collect();
-        assert_eq!(counts, [1, 2, 3, 4, 5].map(|sequence| (sequence, recipients.len())));
+        assert_eq!(counts, [1, 2, 3, 4, 5].map(|sequence| (sequence, MAX_RECIPIENT_COUNT - 1)));
     }
 }
