@@ -1,5 +1,7 @@
 //! What a node asks its runtime to do.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use ruvo_protocol::wire::MailboxSenders;
 use ruvo_protocol::{AccountId, DeviceAddress, NodeId, ShardId};
@@ -26,8 +28,10 @@ pub enum Effect {
     UpdatePeers,
     /// Ask the push gateway, if there is one, to wake a device. It may be dropped.
     WakeDevice(WakeUp),
-    /// Discard the device's waiting wake-up, because it is reading its mailbox.
+    /// Discard the device's waiting wake-up, because it is reading its mailbox or must no longer be woken.
     CancelWakeUp { device: DeviceAddress },
+    /// Send the device's waiting wake-up, if it has one, to `token`.
+    ReplacePushToken { device: DeviceAddress, token: Arc<String> },
     /// Run the job on its queue, and pass its result to [`crate::Node::handle_job_result`].
     RunJob(Job<JobResult>),
 }

@@ -61,9 +61,14 @@ impl Dispatcher {
         self.shared.submission.notify_one();
     }
 
-    /// Discards the waiting wake-up of a device that has connected. One in flight may still arrive.
+    /// Discards the waiting wake-up of `device`. One in flight may still arrive.
     pub fn cancel(&self, device: DeviceAddress) {
         self.shared.queue.lock().cancel(device);
+    }
+
+    /// Sends the waiting wake-up of `device`, if it has one, to `token`.
+    pub fn replace_token(&self, device: DeviceAddress, token: Token) {
+        self.shared.queue.lock().replace_token(device, token);
     }
 
     /// Returns the current counts.

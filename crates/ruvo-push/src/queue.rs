@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use ruvo_protocol::DeviceAddress;
 
-use crate::{Priority, PushConfig, WakeUp};
+use crate::{Priority, PushConfig, Token, WakeUp};
 
 /// Counts since the dispatcher started. Each submitted wake-up is waiting, in flight, or in one of the six outcomes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -19,7 +19,7 @@ pub struct Statistics {
     pub delivered_count: u64,
     /// Merged with another wake-up of the same device.
     pub collapsed_count: u64,
-    /// Cancelled because the device connected.
+    /// Cancelled because the device connected, lost its token or was suspended.
     pub cancelled_count: u64,
     /// Dropped because the queue was full.
     pub overflow_count: u64,
@@ -83,6 +83,12 @@ impl Queue {
     /// The device's interval continues: a device that is woken normally connects.
     pub fn cancel(&mut self, device: DeviceAddress) {
         self.statistics.cancelled_count += u64::from(self.remove_entry(device).is_some());
+    }
+
+    pub fn replace_token(&mut self, device: DeviceAddress, token: Token) {
+        if let Some((entry, _)) = self.entries.get_mut(&device) {
+            entry.wake_up.token = token;
+        }
     }
 
     /// Queues the entries of a failed request again, behind those that are already due.

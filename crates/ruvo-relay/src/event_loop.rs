@@ -278,6 +278,11 @@ impl EventLoop {
                 }
                 Effect::WakeDevice(wake_up) => self.push.iter().for_each(|push| submit_wake_up(push, &wake_up)),
                 Effect::CancelWakeUp { device } => self.push.iter().for_each(|push| push.cancel(device)),
+                Effect::ReplacePushToken { device, token } => {
+                    if let (Some(push), Ok(token)) = (&self.push, token.parse()) {
+                        push.replace_token(device, token);
+                    }
+                }
                 Effect::RunJob(job) => self.jobs.submit(job),
             }
         }

@@ -21,7 +21,9 @@ impl Shard {
     ) -> RequestResult<()> {
         let device = self.authorize_change(origin, incarnation)?.find_device_mut(origin.device_index);
         let no_mailbox = || Error::new(ErrorCode::PermissionDenied, "a recovery login has no push token");
-        device.ok_or_else(no_mailbox)?.push_token = (!token.is_empty()).then(|| Arc::new(token));
+        let token = (!token.is_empty()).then(|| Arc::new(token));
+        device.ok_or_else(no_mailbox)?.push_token = token.clone();
+        self.events.push(ShardEvent::PushTokenChanged { device: origin, token });
         Ok(())
     }
 

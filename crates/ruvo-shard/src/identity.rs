@@ -281,12 +281,13 @@ impl Shard {
 
     /// Deletes the keys and mailboxes of `devices`, which were removed from the account, and reports the change.
     pub(crate) fn discard_devices(&mut self, account_id: AccountId, devices: impl IntoIterator<Item = Device>) {
-        for Device { index, mut mailbox, .. } in devices {
+        for Device { index, mut mailbox, push_token, .. } in devices {
             mailbox.discard_recent_envelopes(&mut self.envelope_log);
             let device = DeviceAddress { account_id, device_index: index };
             self.records.delete(Table::Keys.build_device_key(device));
             self.records.delete(Table::OneTimeKeys.build_device_key(device));
             self.revoked_mailboxes.push((device, mailbox));
+            self.events.extend(push_token.map(|_| ShardEvent::PushTokenChanged { device, token: None }));
         }
         self.events.push(ShardEvent::DevicesChanged { account_id });
     }

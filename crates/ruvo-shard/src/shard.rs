@@ -101,6 +101,8 @@ pub enum ShardEvent {
     RequestCompleted { node_id: NodeId, response: Response },
     /// A device with a push token has a new envelope with a push priority.
     WakeUpRequested(WakeUp),
+    /// The device set or removed its push token, or was removed while it had one.
+    PushTokenChanged { device: DeviceAddress, token: Option<Arc<String>> },
     /// A send with a trace ID took a step.
     Traced { trace_id: u64, step: TraceStep },
 }

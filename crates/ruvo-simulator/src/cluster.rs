@@ -372,7 +372,7 @@ impl Cluster {
                     let input = Input::InvalidPushToken(wake_up.device, wake_up.token.to_string());
                     self.get_host(node_id).push_input(input, scheduler);
                 }
-                Effect::WakeDevice(_) | Effect::CancelWakeUp { .. } => {}
+                Effect::WakeDevice(_) | Effect::CancelWakeUp { .. } | Effect::ReplacePushToken { .. } => {}
                 Effect::RunJob(job) => self.get_host(node_id).submit_job(job, scheduler),
             }
             if ends_process {

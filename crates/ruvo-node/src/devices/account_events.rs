@@ -7,6 +7,7 @@ use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
 use super::DevicesView;
+use crate::effect::Effect;
 
 impl DevicesView<'_> {
     /// Makes the account's connections deliver their new envelopes.
@@ -77,11 +78,15 @@ impl DevicesView<'_> {
         self.check_request_logins(shard_id, account_id)
     }
 
-    /// Closes all logins of an account that is no longer active.
+    /// Closes all logins, and cancels the waiting wake-ups, of an account that is no longer active.
     pub fn handle_account_state(&mut self, shard_id: ShardId, account_id: AccountId) -> Result<(), StorageError> {
         let account = self.shards.get_shard_mut(shard_id).load_account(account_id)?.expect("a changed account exists");
         tracing::info!(%account_id, state = ?account.state(), "the operator set an account's state");
         let Err(error) = account.require_active(account_id) else { return Ok(()) };
+        for device in account.devices().iter().filter(|device| device.push_token.is_some()) {
+            let device = DeviceAddress { account_id, device_index: device.index };
+            self.context.output.effects.push_back(Effect::CancelWakeUp { device });
+        }
         let connections = self.state.registry.get(shard_id).by_account.get(&account_id).cloned().unwrap_or_default();
         connections.into_iter().for_each(|(_, connection_id)| self.close_with_error(connection_id, error.clone()));
         self.check_request_logins(shard_id, account_id)

@@ -1,6 +1,7 @@
 //! Decides which devices to wake. A shard's leader does, when it applies an envelope.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::{DeviceAddress, ShardId};
@@ -36,6 +37,13 @@ impl DevicesView<'_> {
         self.shards.submit_command(key, command::Kind::Request(request), self.context.now.instant);
     }
 
+    pub fn handle_push_token_change(&mut self, device: DeviceAddress, token: Option<Arc<String>>) {
+        self.context.output.effects.push_back(match token {
+            Some(token) => Effect::ReplacePushToken { device, token },
+            None => Effect::CancelWakeUp { device },
+        });
+    }
+
     pub fn request_wake_up(&mut self, shard_id: ShardId, wake_up: WakeUp) {
         if self.state.registry.get(shard_id).find_connection(wake_up.device).is_none() {
             self.context.output.effects.push_back(Effect::WakeDevice(wake_up));
@@ -51,6 +59,7 @@ impl DevicesView<'_> {
             let Some(shard_id) = self.shards.find_local_shard(account_id.shard_hash()) else { continue };
             match self.shards.get_shard_mut(shard_id).load_account(account_id) {
                 Ok(account) => {
+                    let account = account.filter(|account| account.require_active(account_id).is_ok());
                     if let Some(device) = account.and_then(|account| account.find_device(device_index))
                         && device.mailbox.trimmed_sequence() < wake_up.sequence
                         && let Some(token) = device.push_token.clone()

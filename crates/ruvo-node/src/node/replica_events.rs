@@ -69,10 +69,17 @@ impl Node {
         // Most followers have no connections, and only the leader answers other nodes.
         let is_leader = self.shards.get_replica(shard_id).is_leader();
         if !is_leader && self.devices.count_connected_accounts(shard_id) == 0 {
-            use ShardEvent::{AccountStateSet, DevicesChanged, Diverged, RollbackProved};
-            // A login that only makes requests is not counted.
+            use ShardEvent::{AccountStateSet, DevicesChanged, Diverged, PushTokenChanged, RollbackProved};
+            // A login that only makes requests is not counted, and a former leader may have waiting wake-ups.
             events.retain(|event| {
-                matches!(event, RollbackProved | Diverged | DevicesChanged { .. } | AccountStateSet { .. })
+                matches!(
+                    event,
+                    RollbackProved
+                        | Diverged
+                        | DevicesChanged { .. }
+                        | AccountStateSet { .. }
+                        | PushTokenChanged { .. }
+                )
             });
         }
         self.devices().prefetch_event_connections(shard_id, &events);
@@ -88,6 +95,9 @@ impl Node {
                     self.devices().handle_account_state(shard_id, account_id)?
                 }
                 ShardEvent::BlocksChanged { account_id } => self.devices().report_changed_blocks(shard_id, account_id),
+                ShardEvent::PushTokenChanged { device, token } => {
+                    self.devices().handle_push_token_change(device, token)
+                }
                 ShardEvent::SendAccepted { device, send_sequence } => {
                     self.devices().handle_send_accepted(shard_id, device, send_sequence);
                 }

@@ -34,6 +34,7 @@ mod merging;
 mod outbox;
 mod privacy;
 mod push;
+mod push_changes;
 mod recipients;
 mod relay_clocks;
 mod relay_rollbacks;
