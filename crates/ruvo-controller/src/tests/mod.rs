@@ -2,6 +2,7 @@
 
 mod eviction;
 mod gossip;
+mod known_issues;
 mod planning;
 mod progress;
 mod upgrade;
@@ -101,6 +102,10 @@ impl Model {
             let Some(leader) = group.replicas.iter().copied().find(is_running) else { continue };
             let report = reports.get_mut(&leader).unwrap();
             report.silent_peers.extend(group.list_nodes().filter(|node_id| !is_running(node_id)));
+            if self.has_large_backlogs && group.is_splitting {
+                // Its leader postpones the split, so it has no new configuration to report.
+                continue;
+            }
             let has_moved = group.target.is_some()
                 && group.get_desired_replicas().iter().all(|id| is_running(id) || group.replicas.contains(id));
             self.moved_replica_count += usize::from(has_moved);

@@ -22,7 +22,7 @@ fn force_recovery(cluster: &mut Cluster, node: usize) -> RecoveryPlan {
 }
 
 /// Commits 5 entries on nodes 0 and 1, reverts node 1 with its sync counter, and lets it elect a leader with node 2.
-fn lose_entries_undetectably() -> Cluster {
+pub fn lose_entries_undetectably() -> Cluster {
     let mut cluster = start_cluster(1, Options::default());
     cluster.checker.permits_epoch_change = true;
     let image = cluster.machines[1].disk.save_machine_image();

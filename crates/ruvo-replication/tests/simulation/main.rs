@@ -10,6 +10,7 @@ mod checker;
 mod cluster;
 mod controller;
 mod invalid_input;
+mod known_issues;
 mod large_values;
 mod moves;
 mod process;

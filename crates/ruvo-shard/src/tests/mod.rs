@@ -5,6 +5,7 @@ mod account_settings;
 mod backlogs;
 mod clocks;
 mod forwarding;
+mod known_issues;
 mod mailboxes;
 mod peeks;
 mod reclamations;

@@ -9,12 +9,12 @@ use crate::format::{CheckPosition, DestinationPosition, command};
 use crate::history::MAX_BRANCH_COUNT;
 
 impl TestShard {
-    fn start_branch(&mut self, id: u64) {
+    pub(super) fn start_branch(&mut self, id: u64) {
         self.apply(command::Kind::StartBranch(id));
     }
 
     /// Returns to the last checkpoint, and elects a leader.
-    fn roll_back(&mut self, branch_id: u64) {
+    pub(super) fn roll_back(&mut self, branch_id: u64) {
         self.restart();
         self.start_branch(branch_id);
     }
@@ -29,19 +29,19 @@ impl TestShard {
 }
 
 impl Fixture {
-    fn with_branches() -> Self {
+    pub(super) fn with_branches() -> Self {
         let mut fixture = Self::new(&[]);
         fixture.source.start_branch(1);
         fixture.destination.start_branch(1);
         fixture
     }
 
-    fn send(&mut self, send_sequence: u64, body: &'static str) {
+    pub(super) fn send(&mut self, send_sequence: u64, body: &'static str) {
         self.source.apply(self.sender.build_send(send_sequence, &[&self.recipient], body));
     }
 
     /// Forwards the first waiting item and logs the answer. Returns the sends that are then pending.
-    fn forward_first_item(&mut self) -> Vec<u64> {
+    pub(super) fn forward_first_item(&mut self) -> Vec<u64> {
         let ack = self.forward(0);
         self.record_progress(ack)
     }

@@ -10,7 +10,7 @@ use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, wait_until};
 use crate::restarts::Conversation;
 
 /// Moves every replica from nodes 0 to 2 to three new nodes, and then sends messages that only those have.
-async fn replace_first_nodes(cluster: &mut TestCluster) -> Conversation {
+pub async fn replace_first_nodes(cluster: &mut TestCluster) -> Conversation {
     cluster.add_nodes(3).unwrap();
     cluster.run_admin(&["drain-node", "0", "1", "2", "--wait", "2m"]);
     wait_until("the map to settle", || {
@@ -21,11 +21,11 @@ async fn replace_first_nodes(cluster: &mut TestCluster) -> Conversation {
     conversation
 }
 
-fn start_nodes(nodes: &[LocalNode]) {
+pub fn start_nodes(nodes: &[LocalNode]) {
     nodes.iter().for_each(|node| node.start().unwrap());
 }
 
-fn kill_nodes(nodes: &[LocalNode]) {
+pub fn kill_nodes(nodes: &[LocalNode]) {
     nodes.iter().for_each(|node| node.kill().unwrap());
 }
 

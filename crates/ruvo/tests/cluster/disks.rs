@@ -84,6 +84,7 @@ async fn disk_of_another_node_is_refused_unchanged_also_without_its_owner_file()
 /// The backlog that each store has. The WALs have `LOGGED_MESSAGE_COUNT` more.
 const STORED_MESSAGE_COUNT: u64 = 200;
 const LOGGED_MESSAGE_COUNT: u64 = 5;
+pub const MESSAGE_COUNT: u64 = STORED_MESSAGE_COUNT + LOGGED_MESSAGE_COUNT;
 
 /// Returns a stopped cluster in which a recipient on shard 0 has a backlog, and its sender. The shard has split.
 async fn create_backlog() -> (TestCluster, Device, Device) {
@@ -169,8 +170,8 @@ async fn salvage_of_disks_with_damaged_wals_loses_no_envelope() {
     assert_eq!(Vec::from_iter(recipient.resyncs.iter().map(|resync| resync.reason())), [ResyncReason::EpochChanged]);
 }
 
-#[tokio::test]
-async fn salvage_of_damaged_envelopes_reports_exactly_those() {
+/// Returns the salvaged cluster, the sender of its backlog, and the recipient, which has caught up.
+pub async fn salvage_differently_damaged_disks() -> (TestCluster, Device, Device) {
     let (cluster, sender, mut recipient) = create_backlog().await;
     for node in cluster.nodes() {
         // Each node loses another chunk, so replicas that kept their own would differ.
@@ -181,8 +182,13 @@ async fn salvage_of_damaged_envelopes_reports_exactly_those() {
     cluster.nodes().iter().for_each(|node| assert_eq!(salvage_node(node, &[]), "damaged"));
     cluster.nodes().iter().for_each(|node| assert_eq!(salvage_node(node, &["--incomplete", "0"]), "incomplete"));
     cluster.start_stopped_nodes();
-
     recipient.catch_up().await;
+    (cluster, sender, recipient)
+}
+
+#[tokio::test]
+async fn salvage_of_damaged_envelopes_reports_exactly_those() {
+    let (cluster, sender, recipient) = salvage_differently_damaged_disks().await;
     let [epoch_change, gap] = &recipient.resyncs[..] else { panic!("{:?}", recipient.resyncs) };
     assert_eq!((epoch_change.reason(), gap.senders_incomplete), (ResyncReason::EpochChanged, true));
     let missing_numbers = gap.first_missing_sequence - 1..gap.resume_cursor.as_ref().unwrap().sequence;

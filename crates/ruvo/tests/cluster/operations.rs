@@ -26,7 +26,7 @@ fn request_path(node: &LocalNode, path: &str) -> (u16, String) {
     (response[9..12].parse().unwrap(), response.split_once("\r\n\r\n").unwrap().1.to_owned())
 }
 
-fn try_admin(cluster: &TestCluster, arguments: &[&str]) -> (i32, Value) {
+pub fn try_admin(cluster: &TestCluster, arguments: &[&str]) -> (i32, Value) {
     run_command(&[&["admin", "--config", cluster.admin_config_path().to_str().unwrap()], arguments].concat())
 }
 

@@ -1,0 +1,109 @@
+//! Open bugs. Each test asserts the promise, and is expected to fail. See `journal/open-relay-bugs.md`.
+
+use ruvo_replication::Options;
+
+use crate::authority::lose_entries_undetectably;
+use crate::cluster::Cluster;
+use crate::scenarios::{SHARD, count_committed, restart_and_converge, run_load, start_cluster};
+
+fn reboot_nodes(cluster: &mut Cluster, nodes: &[usize]) {
+    for &node in nodes {
+        cluster.stop_node(node, true);
+        cluster.machines[node].disk.reboot();
+    }
+}
+
+/// Returns whether any entry is committed in 20 s of proposals.
+fn commits_entries(cluster: &mut Cluster) -> bool {
+    let initial_count = count_committed(cluster);
+    run_load(cluster, 2_000);
+    count_committed(cluster) > initial_count
+}
+
+#[test]
+#[should_panic(expected = "committed entries are lost in the same epoch")]
+fn voter_that_is_reverted_with_its_sync_counter_loses_no_entry_silently() {
+    let mut cluster = lose_entries_undetectably();
+    cluster.run_for(1000);
+    let history = &cluster.get_process(1).shards[&SHARD].history;
+    assert!(history.epoch != 0 || history.values.len() == 25, "committed entries are lost in the same epoch");
+}
+
+#[test]
+#[should_panic(expected = "committed entries are lost in the same epoch")]
+fn voters_that_all_reboot_with_old_disks_start_a_new_epoch() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
+    run_load(&mut cluster, 5);
+    assert_eq!(restart_and_converge(&mut cluster), (0, 25));
+    reboot_nodes(&mut cluster, &[0, 1, 2]);
+    cluster.machines.iter().zip(&images).for_each(|(machine, image)| machine.disk.restore_image(image));
+    assert_ne!(restart_and_converge(&mut cluster), (0, 20), "committed entries are lost in the same epoch");
+}
+
+#[test]
+#[should_panic(expected = "one old disk replaced the log of the majority")]
+fn disk_image_of_a_lost_history_does_not_win_a_recovery() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let first_images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
+    // Each recovery raises the term by up to 4,096, and the second history has only one.
+    let first_term = cluster.get_status(0, SHARD).unwrap().term;
+    while cluster.get_status(0, SHARD).unwrap().term < first_term + 10_000 {
+        reboot_nodes(&mut cluster, &[0, 1, 2]);
+        assert_eq!(restart_and_converge(&mut cluster), (0, 20));
+    }
+    let lost_image = cluster.machines[0].disk.save_image();
+    reboot_nodes(&mut cluster, &[0, 1, 2]);
+    cluster.machines.iter().zip(&first_images).for_each(|(machine, image)| machine.disk.restore_image(image));
+    restart_and_converge(&mut cluster);
+    run_load(&mut cluster, 5);
+    assert_eq!(restart_and_converge(&mut cluster).1, 25);
+
+    reboot_nodes(&mut cluster, &[0, 1, 2]);
+    cluster.machines[0].disk.restore_image(&lost_image);
+    assert_eq!(restart_and_converge(&mut cluster).1, 25, "one old disk replaced the log of the majority");
+}
+
+#[test]
+#[should_panic(expected = "two running replicas with all entries commit nothing")]
+fn shard_serves_with_one_dead_and_one_rebooted_replica() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.stop_node(2, true);
+    assert!(commits_entries(&mut cluster));
+    reboot_nodes(&mut cluster, &[1]);
+    cluster.start_node(1);
+    assert!(commits_entries(&mut cluster), "two running replicas with all entries commit nothing");
+}
+
+#[test]
+#[should_panic(expected = "three running replicas with all entries commit nothing")]
+fn shard_serves_after_a_power_loss_while_the_controller_waits() {
+    let mut cluster = start_cluster(1, Options::default());
+    reboot_nodes(&mut cluster, &[0, 1, 2]);
+    for node in 0..3 {
+        cluster.machines[node].reaches_controller = false;
+        cluster.start_node(node);
+    }
+    assert!(commits_entries(&mut cluster), "three running replicas with all entries commit nothing");
+}
+
+#[test]
+#[should_panic(expected = "the large entry deposed the leader")]
+fn large_entry_on_slow_links_causes_no_election() {
+    const ENTRY_BYTES: usize = 3_800_000;
+    let mut cluster = start_cluster(1, Options::default());
+    // 10 Mbit/s.
+    cluster.network.slow_links.extend([1, 2].map(|node| (node, (1_250, 0))));
+    let term = cluster.get_status(0, SHARD).unwrap().term;
+    let is_leader = |cluster: &Cluster| cluster.get_status(0, SHARD).is_some_and(|it| it.is_leader && it.term == term);
+    for _ in 0..20 {
+        cluster.propose(SHARD, ENTRY_BYTES / 20);
+        cluster.run_for(200);
+    }
+    assert!(is_leader(&cluster) && count_committed(&cluster) == 40);
+    cluster.propose(SHARD, ENTRY_BYTES);
+    cluster.run_for(10_000);
+    assert!(is_leader(&cluster), "the large entry deposed the leader");
+}

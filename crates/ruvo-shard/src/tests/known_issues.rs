@@ -1,0 +1,96 @@
+//! Open bugs. Each test asserts the promise, and is expected to fail. See `journal/open-relay-bugs.md`.
+
+use ruvo_protocol::wire::{ClaimPrekeys, ErrorCode, PublishPrekeys};
+
+use super::forwarding::Fixture;
+use super::requests::get_error_code;
+use super::*;
+use crate::format::shard_request::Kind;
+use crate::format::{AdvanceClock, RedeemToken};
+use crate::history::MAX_BRANCH_COUNT;
+
+const TIME_MS: u64 = 1_800_000_000_000;
+const DAY_MS: u64 = 86_400_000;
+
+#[test]
+#[should_panic(expected = "the cursor skips the new envelope")]
+fn rollback_before_the_upgrade_is_finalized_requires_a_resync() {
+    let [sender, recipient] = [1, 2].map(TestAccount::new);
+    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    shard.write_checkpoint();
+    shard.apply(sender.build_send(1, &[&recipient], "lost"));
+    let cursor = shard.shard.build_cursor(CLUSTER_ID, 1);
+    shard.restart();
+    shard.apply(sender.build_send(1, &[&recipient], "new"));
+    let reader = shard.shard.open_reader(recipient.device, CLUSTER_ID, Some(&cursor)).unwrap();
+    assert!(reader.is_err(), "the cursor skips the new envelope");
+}
+
+#[test]
+#[should_panic(expected = "the token served a second account")]
+fn token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump() {
+    let [first, second] = [1, 2].map(TestAccount::new);
+    let mut shard = TestShard::new(HashRange::FULL, &[]);
+    let redeem = Kind::RedeemToken(RedeemToken { token_id: vec![5; 16].into(), expires_at_ms: TIME_MS + DAY_MS });
+    assert_eq!(shard.request(first.build_origin(), redeem.clone()), None);
+    shard.write_checkpoint();
+    shard.apply(build_time(TIME_MS + 365 * DAY_MS));
+    shard.write_checkpoint();
+    let clock_ms = shard.shard.compute_first_clock_ms(TIME_MS);
+    shard.apply(command::Kind::AdvanceClock(AdvanceClock { clock_ms, retention_ms: RETENTION_MS, map_version: 0 }));
+    let error_code = get_error_code(shard.request(second.build_origin(), redeem));
+    assert_eq!(error_code, Some(ErrorCode::InvalidToken), "the token served a second account");
+}
+
+#[test]
+#[should_panic(expected = "the envelope is in the mailbox twice")]
+fn source_that_returns_to_a_forgotten_branch_repeats_no_forward() {
+    let mut fixture = Fixture::with_branches();
+    fixture.send(1, "first");
+    fixture.source.write_checkpoint();
+    fixture.forward_first_item();
+    for branch_id in 2..=MAX_BRANCH_COUNT as u64 + 2 {
+        fixture.source.start_branch(branch_id);
+        fixture.send(branch_id, "later");
+        fixture.forward_first_item();
+    }
+    fixture.source.roll_back(u64::MAX);
+    fixture.source.shard.apply_epoch(99);
+    (0..3).find(|_| fixture.forward_first_item().is_empty()).expect("the send completes");
+    let copy_count = fixture.read_bodies().iter().filter(|&body| body == "first").count();
+    assert!(copy_count < 2, "the envelope is in the mailbox twice");
+}
+
+#[test]
+#[should_panic(expected = "an envelope outlived the lowered retention")]
+fn lowered_retention_applies_to_the_envelopes_of_the_open_period() {
+    let [sender, recipient] = [1, 2].map(TestAccount::new);
+    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    let build_clock = |elapsed_s: u64, retention_ms, map_version| {
+        command::Kind::AdvanceClock(AdvanceClock { clock_ms: TIME_MS + elapsed_s * 1_000, retention_ms, map_version })
+    };
+    for (send_sequence, elapsed_s) in [(1, 0), (2, 60)] {
+        shard.apply(sender.build_send(send_sequence, &[&recipient], "body"));
+        shard.apply(build_clock(elapsed_s, 30 * DAY_MS, 1));
+    }
+    shard.apply(build_clock(3_600, 60_000, 2));
+    shard.apply(build_clock(3_630, 60_000, 2));
+    assert!(shard.read_bodies(&recipient, 0).is_err());
+    assert!(shard.read_bodies(&recipient, 1).is_err(), "an envelope outlived the lowered retention");
+}
+
+#[test]
+#[should_panic(expected = "one account took every one-time key")]
+fn one_account_cannot_claim_all_one_time_keys_of_another() {
+    let [owner, other] = [1, 2].map(TestAccount::new);
+    let mut shard = TestShard::new(HashRange::FULL, &[&owner, &other]);
+    let one_time_keys = vec![build_prekey("one-time"); 20];
+    let publish = PublishPrekeys { publication_sequence: 1, one_time_keys, fallback_key: None };
+    assert_eq!(shard.request(owner.build_origin(), Kind::PublishPrekeys(publish)), None);
+    let count_keys =
+        |shard: &mut TestShard| shard.shard.read_login_keys(owner.device, INCARNATION).unwrap().one_time_key_count;
+    assert_eq!(count_keys(&mut shard), 20);
+    let claim = Kind::ClaimPrekeys(ClaimPrekeys { account_id: owner.id().to_bytes(), device_indexes: vec![1] });
+    (0..20).for_each(|_| drop(shard.request(other.build_origin(), claim.clone())));
+    assert_ne!(count_keys(&mut shard), 0, "one account took every one-time key");
+}

@@ -1,0 +1,155 @@
+//! Open bugs. Each test asserts the promise, and is expected to fail. See `journal/open-relay-bugs.md`.
+//!
+//! A test repeats its trigger if a stall of the machine can hide the bug once.
+
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use ruvo_cluster::LocalNode;
+use ruvo_protocol::ShardId;
+use ruvo_session::test_identity::TestAccount;
+
+use crate::conflicts::{kill_nodes, replace_first_nodes, restore_backup, start_nodes};
+use crate::device::Device;
+use crate::disks::{MESSAGE_COUNT, salvage_differently_damaged_disks};
+use crate::fixture::{TestCluster, bootstrap_node_again, wait_for_value, wait_until};
+use crate::operations::try_admin;
+
+const SHARD_ID: ShardId = ShardId(0);
+const ATTEMPT_COUNT: usize = 5;
+
+fn restore_all_nodes(cluster: &TestCluster, backup_path: &str) {
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    restore_backup(cluster, cluster.nodes(), backup_path);
+    cluster.start_stopped_nodes();
+}
+
+#[tokio::test]
+#[should_panic(expected = "only the second cluster has the acknowledged send")]
+async fn nodes_that_are_bootstrapped_again_acknowledge_nothing_that_the_cluster_lacks() {
+    let mut cluster = TestCluster::start();
+    replace_first_nodes(&mut cluster).await;
+    let (first_nodes, current_nodes) = cluster.nodes().split_at(3);
+    kill_nodes(current_nodes);
+    first_nodes.iter().for_each(bootstrap_node_again);
+    start_nodes(first_nodes);
+    let (mut sender, recipient) = (cluster.create_device(SHARD_ID).await, cluster.create_device(SHARD_ID).await);
+    sender.send_messages(&[recipient.account_id()], 0..1).await;
+
+    start_nodes(current_nodes);
+    let is_ready = |index| cluster.get_node_state(index).is_some_and(|node| node.ready);
+    wait_until("only the first cluster to serve", || (0..6).all(|index| is_ready(index) == (index >= 3)));
+    kill_nodes(first_nodes);
+    let has_account = wait_for_value("an answer", || {
+        let (exit_code, result) = try_admin(&cluster, &["inspect-mailbox", &recipient.account_id().to_string()]);
+        (exit_code == 0 || result.to_string().contains("does not exist")).then_some(exit_code == 0)
+    });
+    assert!(has_account, "only the second cluster has the acknowledged send");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the backup lacks an acknowledged send")]
+async fn backup_of_a_leaderless_shard_has_every_acknowledged_send() {
+    let cluster = TestCluster::start();
+    let (mut sender, seed) = (cluster.create_device(SHARD_ID).await, cluster.allocate_account_seed(SHARD_ID));
+    let sign_up = || Device::sign_up(cluster.client_config(), TestAccount::new(seed));
+    let account_id = sign_up().await.account_id();
+    cluster.nodes()[2].stop().unwrap();
+    sender.send_messages(&[account_id], 0..1).await;
+    kill_nodes(&cluster.nodes()[..2]);
+    cluster.nodes()[2].start().unwrap();
+    wait_for_value("the node's status", || cluster.get_node_state(2));
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+
+    restore_all_nodes(&cluster, backup_path.to_str().unwrap());
+    assert!(!sign_up().await.received.is_empty(), "the backup lacks an acknowledged send");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the restore reverted the deletion")]
+async fn deletion_of_an_account_outlasts_a_restore() {
+    let cluster = TestCluster::start();
+    let account_id = cluster.create_device(SHARD_ID).await.account_id().to_string();
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    assert_eq!(cluster.run_admin(&["delete-account", &account_id])["state"], "deleted");
+    restore_all_nodes(&cluster, backup_path.to_str().unwrap());
+    let account = wait_for_value("an answer", || {
+        let (exit_code, result) = try_admin(&cluster, &["inspect-mailbox", &account_id]);
+        (exit_code == 0).then_some(result)
+    });
+    assert_eq!(account["state"].as_str().unwrap(), "deleted", "the restore reverted the deletion");
+}
+
+#[tokio::test]
+#[should_panic(expected = "envelopes that two disks have are lost")]
+async fn salvage_keeps_every_envelope_that_any_disk_has() {
+    let (_cluster, sender, recipient) = salvage_differently_damaged_disks().await;
+    let received_count = recipient.received[&sender.account_id()].len() as u64;
+    assert_eq!(received_count, MESSAGE_COUNT, "envelopes that two disks have are lost");
+}
+
+#[test]
+#[should_panic(expected = "two of three nodes may restart at once")]
+fn check_restart_approves_one_of_two_operators() {
+    let cluster = TestCluster::start();
+    let is_approved = |node_id| try_admin(&cluster, &["check-restart", node_id]).0 == 0;
+    for _ in 0..ATTEMPT_COUNT {
+        wait_until("the approval of node 0", || is_approved("0"));
+        assert!(!is_approved("1"), "two of three nodes may restart at once");
+    }
+}
+
+#[test]
+#[should_panic(expected = "idle connections locked the operator out")]
+fn connections_without_a_certificate_do_not_occupy_the_admin_port() {
+    let cluster = TestCluster::start();
+    let address = &cluster.cluster_map().nodes[0].admin_address;
+    for _ in 0..ATTEMPT_COUNT {
+        wait_for_value("the node's status", || cluster.get_node_state(0));
+        let _sockets = [(); 40].map(|()| TcpStream::connect(address).unwrap());
+        assert!(cluster.get_node_state(0).is_some(), "idle connections locked the operator out");
+    }
+}
+
+/// Forwards each connection of `listener` to the address that `node_index` selects at that time.
+fn start_load_balancer(listener: TcpListener, addresses: Vec<String>, node_index: Arc<AtomicUsize>) {
+    listener.set_nonblocking(true).unwrap();
+    let listener = tokio::net::TcpListener::from_std(listener).unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut device_socket, _)) = listener.accept().await {
+            let address = addresses[node_index.load(Ordering::Relaxed)].clone();
+            tokio::spawn(async move {
+                let mut node_socket = tokio::net::TcpStream::connect(address).await?;
+                tokio::io::copy_bidirectional(&mut device_socket, &mut node_socket).await
+            });
+        }
+    });
+}
+
+#[tokio::test]
+#[should_panic(expected = "the device stays behind the silent node")]
+async fn standby_takes_over_from_a_silent_node_that_proxies_the_connection() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = Some(listener.local_addr().unwrap().to_string());
+    let cluster = TestCluster::start_with(|options| options.spec.load_balancer.address = address);
+    let node_index = Arc::new(AtomicUsize::new(0));
+    let addresses = cluster.cluster_map().nodes.iter().map(|node| node.device_address.clone());
+    start_load_balancer(listener, addresses.collect(), node_index.clone());
+    for _ in 0..ATTEMPT_COUNT {
+        let leader_index = cluster.find_leader(SHARD_ID).index();
+        let proxy_node = &cluster.nodes()[(leader_index + 2) % 3];
+        node_index.store(proxy_node.index(), Ordering::Relaxed);
+        let mut recipient = cluster.create_device(SHARD_ID).await;
+        node_index.store(leader_index, Ordering::Relaxed);
+        recipient.run_until(|device| device.session.standby_address().is_some()).await;
+        proxy_node.pause().unwrap();
+        cluster.create_device(SHARD_ID).await.send_messages(&[recipient.account_id()], 0..1).await;
+        let has_message = recipient.run_for(Duration::from_secs(8), |device| !device.received.is_empty()).await;
+        proxy_node.resume().unwrap();
+        assert!(has_message, "the device stays behind the silent node");
+    }
+}

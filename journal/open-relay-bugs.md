@@ -1,0 +1,58 @@
+# Open bugs of the relay
+
+Each test asserts the promise, and `#[should_panic]` names that one assertion, so a failure of its set-up fails the suite. A fix makes
+the test fail too: remove the attribute then. `cargo test --workspace known_issues` runs them.
+
+Models found all of these. "Tester" is an independent model on real processes, "review" a model that read the code, and "seeds" the simulator.
+
+## A recovery lacks the evidence
+
+A disk cannot show that it is old. Each remedy that was considered trades acknowledged data for availability, or the reverse
+([relay-limits.md](relay-limits.md), [recovery-review.md](recovery-review.md)).
+
+| Bug | Found by | Cause | Test |
+|---|---|---|---|
+| A disk that is reverted with its sync counter votes, and entries are lost in the same epoch | Review | The voter that has them is silent for 1 s | `voter_that_is_reverted_with_its_sync_counter_loses_no_entry_silently` |
+| All voters reboot with old disks, and keep the epoch | Review | That looks like a power loss until a witness connects | `voters_that_all_reboot_with_old_disks_start_a_new_epoch` |
+| A disk image of that lost history wins the next recovery | Seeds | Logs of one epoch are ranked by term | `disk_image_of_a_lost_history_does_not_win_a_recovery` |
+| Former or reinstalled nodes serve as a second cluster. If they were removed and exit, `status` shows no conflict | Tester | Their map lacks the current nodes | `nodes_that_are_bootstrapped_again_acknowledge_nothing_that_the_cluster_lacks` |
+| A restore reverts deletions, suspensions and revocations | Review | They are shard state like any other | `deletion_of_an_account_outlasts_a_restore` |
+| A leaderless shard's backup lacks sends | Review | A follower is copied, with a warning | `backup_of_a_leaderless_shard_has_every_acknowledged_send` |
+| One dead and one rebooted replica stop a shard | Tester | The dead one may have the only copy of a send | `shard_serves_with_one_dead_and_one_rebooted_replica` |
+| After a total power loss, one dead node of the controller stops every shard | Review | The same for the controller, which must confirm each rebooted majority | `shard_serves_after_a_power_loss_while_the_controller_waits` |
+
+## Others
+
+| Bug | Found by | Cause | Test |
+|---|---|---|---|
+| A salvage loses envelopes that another damaged disk has | Review | One copy wins, by node ID | `salvage_keeps_every_envelope_that_any_disk_has` |
+| Before `finalize-upgrade`, a rollback makes a cursor skip envelopes | Tester | Feature version 1 has no branches | `rollback_before_the_upgrade_is_finalized_requires_a_resync` |
+| A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | The jump reclaimed its record | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
+| A restore from before the last 1,024 leaders repeats forwards | Review | The destination has forgotten that branch | `source_that_returns_to_a_forgotten_branch_repeats_no_forward` |
+| Lowering the retention leaves envelopes of up to 1% of the old one | Tester | Only periods have ages. Using a period's start would delete early, and changes the log's semantics | `lowered_retention_applies_to_the_envelopes_of_the_open_period` |
+| A 3.8 MB send on links of 10 Mbit/s causes elections without end | Tester | An entry is one frame, and a partial frame is no contact | `large_entry_on_slow_links_causes_no_election` |
+| A silent node that proxies a connection stalls its device for up to 170 s | Tester | The standby knows only the node at the connection's end | `standby_takes_over_from_a_silent_node_that_proxies_the_connection` |
+| A shard whose split a backlog postpones is not moved or repaired | Tester | The planner skips splitting shards, and nothing withdraws a split | `shard_whose_split_a_backlog_postpones_leaves_a_drained_node` |
+| `check-restart` approves two operators at once | Review | It reserves nothing | `check_restart_approves_one_of_two_operators` |
+| 32 idle connections occupy the admin port | Review | They count before their handshake, for 5 s each | `connections_without_a_certificate_do_not_occupy_the_admin_port` |
+| Any account can claim all of a device's one-time keys | Review | Claims have no quota per account | `one_account_cannot_claim_all_one_time_keys_of_another` |
+| A gateway's 400 for one token drops the whole batch | Review | A refused batch is not divided | `token_that_the_gateway_refuses_costs_no_other_wake_up` |
+| A wake-up that is in flight at a revocation is retried | Review | A cancellation reaches only the queue | `wake_up_that_is_cancelled_in_flight_is_not_retried` |
+
+A test on real processes repeats its trigger up to five times if a stall of the machine could hide the bug once.
+
+## Without a test
+
+| Bug | Found by | Why it has none |
+|---|---|---|
+| A forced recovery keeps one side of a [forked split](forced-recovery-after-forked-split.md), and takes a short fork for an ancestor | Review | Not written. An ordinary test covers the refusal |
+| Forked maps are merged case by case | Seeds | No failing seed replays on this code |
+| Reverted disks repeat a term, up to 1 in 4,096 | Seeds | It needs a seed that any change shifts |
+| A [replaced machine](replaced-machine-returns.md) votes if its peers crash before they store the replacement's number | Review | The harness cannot crash them within that commit |
+| A second rollback [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
+| A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
+| With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
+| A replica whose own data fills its disk misses the trims. Snapshots are unthrottled, and a flush without space ends the node | Tester | They need a full file system and minutes. An ordinary test covers the rebuild |
+| An account's unconfirmed [results](large-send-results.md) can grow until a backup fails | Review | It needs 4 GiB |
+| A mailbox record that contradicts its chunks causes endless resyncs | Fuzzing | Not written. The fuzz target stops at 100 |
+| Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |
