@@ -8,9 +8,14 @@ deleted, the store no longer opened.
 **Cause.** Only a short file or a wrong checksum counted as damage, and `EIO` was a failure of the store. An erasure reads a block
 before it overwrites a part of it, and the open failed with a pending erasure.
 
-**Fix.** A range that fails three times with `EIO` is damaged, provided that another block of the file is readable. Without that
+**Fix.** A range that fails three times with `EIO` is damaged, provided that another block of the file is readable after each failure. Without that
 condition, a disk that is away for a moment would make the device discard intact messages, of which it may have the only copy. An
 erasure replaces an unreadable block whole, and also the file's last block, which every append changes. A failed erasure stays pending.
+
+**A regression.** Another model tester found that the first version overwrote an intact file of one block with zeros during an outage. It took
+"no other block" for proof that the disk works, and probed only once, so an outage that ended before the probe discarded items too. A probe
+of another file was rejected, because a fault can affect one file. Holes prove nothing, and on Linux the probe first evicts the file from
+the page cache; no test covers that eviction. A file whose only block is really lost keeps failing its calls.
 
 **Test.** `unreadable_blocks` in the device tests, with a preloaded library that fails reads.
 

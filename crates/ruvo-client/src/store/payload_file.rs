@@ -243,29 +243,33 @@ impl PayloadFile {
         self.background_write.take().map_or(Ok(()), |(_, task)| task.join().map_err(Error::build_io(&self.path)))
     }
 
-    /// Returns `None` if the file ends before `range` does, or if the disk has lost a block of it.
+    /// Returns `None` if the file ends before `range` does, or if the disk has lost a block of it. Each failed read of
+    /// `range` must then be followed by a successful one of another block, so that no outage counts as damage.
     fn read_undamaged_range(&self, range: Range<u64>) -> io::Result<Option<Vec<u8>>> {
-        let mut attempt_count = 0;
-        loop {
-            attempt_count += 1;
+        for _ in 0..READ_ATTEMPT_COUNT {
             match self.read_range(range.clone()) {
-                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
-                Err(error) if is_medium_error(&error) && attempt_count < READ_ATTEMPT_COUNT => {}
-                Err(error) if is_medium_error(&error) && self.is_disk_readable(&range) => return Ok(None),
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
+                Err(error) if is_medium_error(&error) && self.is_disk_readable() => {}
                 result => return result.map(Some),
             }
         }
+        Ok(None)
     }
 
-    /// Whether a block outside `failed_range` is readable, or the file has none. Otherwise the whole disk may be
-    /// unavailable, and discarding the items would lose intact ones.
-    fn is_disk_readable(&self, failed_range: &Range<u64>) -> bool {
-        let block_count = self.committed_length.div_ceil(BLOCK_BYTES);
-        let offsets = (0..PROBED_BLOCK_COUNT).map(|index| index * block_count / PROBED_BLOCK_COUNT * BLOCK_BYTES);
-        let mut offsets = offsets
-            .filter(|&offset| offset + BLOCK_BYTES <= failed_range.start || failed_range.end <= offset)
-            .peekable();
-        offsets.peek().is_none() || offsets.any(|offset| self.read_range(offset..offset + 1).is_ok())
+    /// Whether the disk returns a block of the file. Zeros prove nothing, because a hole is read without the disk.
+    fn is_disk_readable(&self) -> bool {
+        // A cached block stays readable during an outage.
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        if rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed).is_err() {
+            return false;
+        }
+        let last_index = self.committed_length.saturating_sub(1) / BLOCK_BYTES;
+        let mut offsets =
+            (0..PROBED_BLOCK_COUNT).map(|index| index * last_index / (PROBED_BLOCK_COUNT - 1) * BLOCK_BYTES);
+        offsets.any(|offset| {
+            let block = self.read_range(offset..self.committed_length.min(offset + BLOCK_BYTES));
+            block.is_ok_and(|bytes| bytes.iter().any(|&byte| byte != 0))
+        })
     }
 
     fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {

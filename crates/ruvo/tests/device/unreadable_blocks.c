@@ -1,5 +1,6 @@
 /* In a process that loads this library with LD_PRELOAD, a read of a file named `contents` fails like that of a bad sector
- * if the bytes contain UNREADABLE_TEXT. Overwriting them repairs it. With an empty text, every read of the file fails. */
+ * if the bytes contain UNREADABLE_TEXT. Overwriting them repairs it. With an empty text, every read of the file fails.
+ * Reads succeed again after FAILED_READ_COUNT failures. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <limits.h>
@@ -16,9 +17,11 @@ static int is_content_file(int descriptor) {
 }
 
 ssize_t pread64(int descriptor, void *buffer, size_t count, off64_t offset) {
+    static long failure_count;
     const char *text = getenv("UNREADABLE_TEXT");
     ssize_t length = syscall(SYS_pread64, descriptor, buffer, count, offset);
-    if (length > 0 && is_content_file(descriptor) && memmem(buffer, length, text, strlen(text))) {
+    if (length > 0 && is_content_file(descriptor) && memmem(buffer, length, text, strlen(text))
+        && failure_count++ < atol(getenv("FAILED_READ_COUNT"))) {
         errno = EIO;
         return -1;
     }

@@ -24,17 +24,19 @@ fn create_history(cluster: &TestCluster) -> (SdkDevice, SdkDevice, ConversationI
     (phone, friend, conversation_id, texts)
 }
 
-/// Returns the output of `ruvo device history` while the reads of `unreadable_text` fail.
+/// Returns the output of `ruvo device history` while the reads of `unreadable_text` fail, up to `failed_read_count` times.
 fn read_history(
     cluster: &TestCluster,
     phone: SdkDevice,
     id: ConversationId,
     unreadable_text: &str,
+    failed_read_count: u16,
 ) -> (SdkDevice, Value) {
     let directory = phone.close();
     let mut command = Command::new(env!("CARGO_BIN_EXE_ruvo"));
     command.args(["--json", "device", "--offline", "--dir"]).arg(&directory).args(["history", &id.to_string()]);
     command.env("LD_PRELOAD", build_preload_library(cluster.directory(), "device/unreadable_blocks.c"));
+    command.env("FAILED_READ_COUNT", failed_read_count.to_string());
     let output = command.env("UNREADABLE_TEXT", unreadable_text).output().unwrap();
     (SdkDevice::open(directory), serde_json::from_slice(&output.stdout).unwrap())
 }
@@ -43,7 +45,7 @@ fn read_history(
 fn unreadable_content_is_a_gap_until_sync_supplies_it() {
     let cluster = TestCluster::start();
     let (phone, friend, conversation_id, texts) = create_history(&cluster);
-    let (phone, history) = read_history(&cluster, phone, conversation_id, UNREADABLE_TEXT);
+    let (phone, history) = read_history(&cluster, phone, conversation_id, UNREADABLE_TEXT, u16::MAX);
     assert_eq!(history["has_gap"], true);
     assert!(history["messages"][0]["text"] == texts[1], "{:.300}", history.to_string());
     assert!(fs::read(phone.directory.join("contents")).unwrap()[..20_000].iter().all(|&byte| byte == 0));
@@ -55,7 +57,22 @@ fn unreadable_content_is_a_gap_until_sync_supplies_it() {
 fn disk_that_reads_nothing_fails_the_call_and_discards_no_content() {
     let cluster = TestCluster::start();
     let (phone, _friend, conversation_id, texts) = create_history(&cluster);
-    let (phone, history) = read_history(&cluster, phone, conversation_id, "");
+    let (phone, history) = read_history(&cluster, phone, conversation_id, "", u16::MAX);
     assert_eq!(history["error"]["code"], "io_failure");
     assert_converged(&[&phone], conversation_id, &texts);
+}
+
+#[test]
+fn transient_read_errors_discard_no_content_of_a_file_of_any_size() {
+    let cluster = TestCluster::start();
+    for text_bytes in [100, 20_000] {
+        let mut phone = SdkDevice::create_account(&cluster);
+        let conversation_id = phone.open_conversation(&SdkDevice::create_account(&cluster));
+        let texts = ["x", "y"].map(|letter| letter.repeat(text_bytes));
+        texts.iter().for_each(|text| _ = phone.send(conversation_id, text));
+        for failed_read_count in [1, 2, 3, 4, 6, 20, u16::MAX] {
+            (phone, _) = read_history(&cluster, phone, conversation_id, "", failed_read_count);
+            assert!(phone.read_texts(conversation_id) == texts, "{text_bytes} bytes, {failed_read_count} failed reads");
+        }
+    }
 }
