@@ -9,6 +9,11 @@ send, and listed the wrong members.
 is accepted from its author once another member names it. A named hash does not authenticate a third account's copy, since any member
 could then forge an admin's change.
 
+**A regression.** Another model tester found that a new member then refused a creation that a device of the adder's abandoned list had signed,
+because an add comes without those lists. Sending them would not have helped with an adder of version 0.1.0. The author's account is therefore
+trusted as before until the device is a member, and an admin also afterwards for its other devices. An admin, or a member that knows who will be
+added, can thus still plant a bad signature. `admin_supplies_the_control_operations_of_its_abandoned_list` shows it.
+
 **Tests.** `device::tests::admission::control_operation_of_a_group_needs_a_valid_signature_from_its_author_too` and
 `unsigned_change_is_accepted_from_its_author_once_another_member_builds_on_it`. Two other tests had supplied control operations without a listed
 key's signature; they now sign them, and assert the same.

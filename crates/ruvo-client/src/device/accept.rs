@@ -162,6 +162,7 @@ fn judge_signer(
         }
         Ok(_) => OperationError::UnrelatedSupplier { author, supplier: supplier.account_id },
         Err(error) if supplier.account_id != author => return Ok(Err(error)),
+        Err(_) if may_lack_abandoned_list(context, supplier, header)? => return Ok(Ok(())),
         Err(_) if is_named_by_other_member(context, header)? => return Ok(Ok(())),
         Err(error) if supplier == header.device() => return Ok(Err(error)),
         Err(error) => {
@@ -183,6 +184,16 @@ fn may_have_received(context: &mut Context, supplier: DeviceAddress, header: &He
     })?;
     Ok(is_possible_member
         || context.store.gaps().load_all()?.iter().any(|it| it.is_unbounded || it.account_id == author))
+}
+
+/// Whether the control operation with `header`, which `supplier` of its author's account has sent, may be one that an admin
+/// gives a new member. Those come without the abandoned device lists that have the keys of some of their authors.
+fn may_lack_abandoned_list(context: &mut Context, supplier: DeviceAddress, header: &Header) -> Result<bool> {
+    let id = header.payload.conversation_id;
+    let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
+    let is_admin = members.iter().any(|member| member.account_id == supplier.account_id && member.is_admin);
+    let is_joining = members.iter().all(|member| member.account_id != context.account_id());
+    Ok(is_joining || (is_admin && supplier != header.device()))
 }
 
 /// Whether a member other than its author has built on the membership operation with `header`. Versions before 0.2.0

@@ -227,3 +227,21 @@ fn supplier_causes_few_requests_for_authors_that_do_not_exist() {
         assert_eq!(events.iter().any(|event| matches!(event, Event::InvalidEnvelope { .. })), !exist);
     }
 }
+
+#[test]
+fn admin_supplies_the_control_operations_of_its_abandoned_list() {
+    let mut fixture = Fixture::new();
+    let (admin, abandoned_keys) = (get_address(&fixture.author), Identity::generate(0));
+    let entries = fixture.extend_author_list(&Identity::generate(0), false);
+    fixture.scripted.device.store_device_list(admin.account_id, &entries).unwrap();
+    fixture.author.history.local_device.address.device_index = DeviceIndex(2);
+    let members = vec![fixture.scripted.device.context.account_id()];
+    let (id, creation) = fixture.author.history.publish_draft(Draft::CreateGroup { members }, 2);
+    fixture.supply_operations(admin, &[sign_operation(&creation[0], &abandoned_keys)]);
+    assert_eq!(fixture.scripted.device.list_members(id).unwrap().len(), 2);
+
+    let change = Change::SetState { scope: StateScope::Conversation, key: "title".to_owned(), value: "Title".into() };
+    let write = fixture.author.history.publish(id, change, 3).remove(0);
+    fixture.supply_operations(admin, &[sign_operation(&write, &abandoned_keys)]);
+    assert!(fixture.scripted.device.get_state(id, StateScope::Conversation, "title").unwrap().is_some());
+}
