@@ -17,6 +17,10 @@ of them lose those keys, and they end. Their backfills stay, and supply the sess
 | Send the operations again in a new Megolm session | Every recipient gets them twice, with a second notification, and the relay's send counts no longer match the operations |
 | **Supply them over Olm, to the devices without the key** | Chosen. Released devices accept such pages |
 
+**A regression.** Another model tester found that a slow link then never finished: only the session knew that a backfill was queued, so each new one
+queued another copy behind the stored sends. The row now holds the sequence of its last send, until it grows or a new incarnation deletes the
+sends. `new_session_queues_no_second_copy_of_an_incomplete_backfill` shows it.
+
 **Test.** `deletes_in_other_conversations_leave_a_deferred_key` and `delete_discards_the_keys_of_its_text_and_the_other_messages_stay_readable`.
 
 **Cost.** A delete before its message's acknowledgement starts a new Megolm session. A device that is supplied over Olm keeps bodies that it

@@ -210,6 +210,7 @@ impl Device {
         self.context.identity.confirm_publication();
         self.context.identity.save(&self.context.store)?;
         self.context.store.sends().delete_all()?;
+        self.context.store.backfills().clear_queued_sequences()?;
         self.sync.restart_sync_exchanges(&mut self.context)?;
         let superseded_at = self.context.progress.superseded_at.take();
         let time = superseded_at.unwrap_or(self.build_clock_reading(self.context.relay_time_ms));

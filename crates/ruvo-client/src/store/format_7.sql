@@ -21,3 +21,6 @@ CREATE TABLE group_answers (
     coverage INTEGER NOT NULL,
     PRIMARY KEY (conversation_id, account_id, device_index)
 ) WITHOUT ROWID;
+
+-- The last send that was queued for a backfill in its present extent, or NULL.
+ALTER TABLE backfills ADD COLUMN queued_sequence INTEGER;

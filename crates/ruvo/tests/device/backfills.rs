@@ -105,3 +105,23 @@ fn add_of_an_unavailable_account_that_has_one_of_its_keys_delays_no_other_conver
     absent.sync_once();
     assert_eq!(absent.list_members(group_id).unwrap().len(), 3);
 }
+
+#[test]
+fn new_session_queues_no_second_copy_of_an_incomplete_backfill() {
+    let (cluster, failed_nodes, [sender, friend, absent]) = start_cluster();
+    let direct_id = sender.open_conversation(&friend);
+    sender.open_conversation(&absent);
+    kill_nodes(&cluster, &failed_nodes);
+    let absent_id = absent.account_id();
+    let mut sender = sender.corrupt_store(&format!(
+        "INSERT INTO backfills (account_id, session_id, known_version, current_version, send_sequence, megolm_key)
+        VALUES (x'{absent_id}', 1, 0, 1, 1, x'01')"
+    ));
+    for _ in 0..3 {
+        sender.wait_for_acknowledgement(&sender.send_text(direct_id, "text").unwrap(), TIMEOUT).unwrap();
+        sender = SdkDevice::open(sender.close());
+    }
+    let database = rusqlite::Connection::open(sender.directory.join("device.sqlite")).unwrap();
+    let sql = format!("SELECT count(*) FROM sends WHERE instr(send, x'{absent_id}')");
+    assert_eq!(database.query_row(&sql, (), |row| row.get::<_, u32>(0)).unwrap(), 1);
+}

@@ -19,55 +19,14 @@ use crate::device::uplink::{Uplink, build_recipient};
 use crate::store::tables::backfills::Backfill;
 use crate::store::tables::outbox::OutboxEntry;
 
-/// The progress of the stored backfills during one session. The next one sends the incomplete ones again.
+/// The operations that wait for backfills, as far as this session has found them.
 #[derive(Default)]
 pub struct Backfills {
-    /// By account and Megolm session, each backfill as it was sent, and the sequence of its last send.
-    sent_backfills: BTreeMap<(AccountId, i64), (Backfill, u64)>,
     /// By outbox position, one account for whose backfill the entry waits.
     awaited_accounts: BTreeMap<i64, AccountId>,
 }
 
 impl Backfills {
-    /// Sends the backfills whose devices are known, and deletes those that are in their mailboxes.
-    pub fn upload(&mut self, context: &mut Context, uplink: &mut Uplink<'_>) -> Result<()> {
-        for (backfill, key) in context.store.backfills().load_all()? {
-            let Backfill { account_id, session_id, known_version, current_version, .. } = backfill;
-            let send_sequence = match self.sent_backfills.get(&(account_id, session_id)) {
-                Some(&(sent_backfill, send_sequence)) if sent_backfill == backfill => Some(send_sequence),
-                _ => {
-                    let Some(list) = context.directory.resolve_list(&context.store, account_id, current_version)?
-                    else {
-                        continue;
-                    };
-                    let mut peers = context.list_peers(&list);
-                    peers.retain(|peer| peer.device_index.0 > known_version);
-                    if !uplink.has_operation_capacity() || !uplink.prepare_channels(context, &peers)? {
-                        continue;
-                    }
-                    let previous_sequence = uplink.last_sequence();
-                    match key.map(|key| encrypt_key(context, &key, &peers)).transpose()? {
-                        Some(headers) if headers.is_empty() => {}
-                        Some(headers) => {
-                            uplink.queue_send(context, vec![build_recipient(&list, headers, true)], None, None, 0)?;
-                        }
-                        None => supply_operations(context, uplink, session_id, &peers)?,
-                    }
-                    Some(uplink.last_sequence()).filter(|&sequence| sequence > previous_sequence)
-                }
-            };
-            match send_sequence.filter(|&sequence| !uplink.is_send_complete(sequence)) {
-                Some(sequence) => drop(self.sent_backfills.insert((account_id, session_id), (backfill, sequence))),
-                None => {
-                    self.sent_backfills.remove(&(account_id, session_id));
-                    context.store.backfills().delete(account_id, session_id)?;
-                    uplink.require_durability();
-                }
-            }
-        }
-        Ok(())
-    }
-
     /// Returns the entries whose own send is complete, and none of whose recipients has a backfill.
     pub fn list_entries_with_delivered_keys(&mut self, context: &mut Context) -> Result<Vec<OutboxEntry>> {
         let (account_ids, mut entries) = (context.store.backfills().list_accounts()?, Vec::new());
@@ -82,6 +41,40 @@ impl Backfills {
         }
         Ok(entries)
     }
+}
+
+/// Sends the backfills whose devices are known, and deletes those that are in their mailboxes.
+pub fn upload_backfills(context: &mut Context, uplink: &mut Uplink<'_>) -> Result<()> {
+    for (backfill, key) in context.store.backfills().load_all()? {
+        let Backfill { account_id, session_id, known_version, current_version, mut queued_sequence } = backfill;
+        if queued_sequence.is_none() {
+            let Some(list) = context.directory.resolve_list(&context.store, account_id, current_version)? else {
+                continue;
+            };
+            let mut peers = context.list_peers(&list);
+            peers.retain(|peer| peer.device_index.0 > known_version);
+            if !uplink.has_operation_capacity() || !uplink.prepare_channels(context, &peers)? {
+                continue;
+            }
+            let previous_sequence = uplink.last_sequence();
+            match key.map(|key| encrypt_key(context, &key, &peers)).transpose()? {
+                Some(headers) if headers.is_empty() => {}
+                Some(headers) => {
+                    uplink.queue_send(context, vec![build_recipient(&list, headers, true)], None, None, 0)?;
+                }
+                None => supply_operations(context, uplink, session_id, &peers)?,
+            }
+            queued_sequence = Some(uplink.last_sequence()).filter(|&sequence| sequence > previous_sequence);
+            if let Some(sequence) = queued_sequence {
+                context.store.backfills().mark_queued(account_id, session_id, sequence)?;
+            }
+        }
+        if queued_sequence.is_none_or(|sequence| uplink.is_send_complete(sequence)) {
+            context.store.backfills().delete(account_id, session_id)?;
+            uplink.require_durability();
+        }
+    }
+    Ok(())
 }
 
 /// Returns one of `account_ids` that may be a reader of the operation `handle`.

@@ -86,7 +86,7 @@ impl Outbox {
         passed_check_id: Option<u64>,
         now: Instant,
     ) -> Result<()> {
-        self.backfills.upload(context, uplink)?;
+        backfills::upload_backfills(context, uplink)?;
         for entry in self.backfills.list_entries_with_delivered_keys(context)? {
             completion::remove_entry(context, &entry)?;
         }
