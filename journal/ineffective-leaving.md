@@ -10,3 +10,9 @@
 | Cost | The account stays a member until that device gets the add. The second leaving is an ordinary operation, which a gap can hold |
 
 Holding a leaving during a block was rejected: users block an admin and leave at once, and may have no other member to ask.
+
+Another model tester found two regressions of the first version, which the merge tests in `ineffective_leavings` show:
+
+- An account that had chosen to stay left when it edited a message, because only a message as the stream's last operation counted. Now any later
+  operation of the message lane counts, and so does a last one that the device lacks or has pruned.
+- A deliberate add between the two steps of a leaving was undone, because the second step dated the leaving. Now the first does.

@@ -9,8 +9,8 @@ use super::{History, Member};
 use crate::membership::{Membership, list_new_roles};
 use crate::merge::Subject;
 use crate::{
-    Action, ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationError, OperationHandle, Position,
-    Record, Role, Status, StoreError, Stream, VersionVector,
+    ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationError, OperationHandle, Position, Record,
+    Role, Status, StoreError, Stream, VersionVector,
 };
 
 /// The records that one page examines, which bounds its duration when most are not for the requester.
@@ -271,7 +271,7 @@ impl History<'_> {
     }
 
     /// Whether this device has left the group `id` without knowing an earlier add, through which the account is still a
-    /// member. It is false once the account has sent a message since.
+    /// member. It is false once the account may have sent, edited or deleted a message since.
     pub fn must_repeat_leaving(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
         let leaving = self.load_membership(id)?.find_ineffective_leaving(self.local_device.address);
         let Some(timestamp) = leaving else { return Ok(false) };
@@ -279,8 +279,7 @@ impl History<'_> {
         for (stream, state) in streams.into_iter().filter(|entry| entry.0.lane == Lane::Message) {
             let counter = state.last_known_counter();
             let records = self.store.list_by_dot(id, stream, counter..=counter, OperationHandle::default(), 1)?;
-            let is_message = |header: &Header| matches!(header.payload.action, Action::Message);
-            if records.iter().any(|it| is_message(&it.header) && it.header.placement.timestamp > timestamp) {
+            if counter > 0 && records.iter().all(|record| record.header.placement.timestamp > timestamp) {
                 return Ok(false);
             }
         }

@@ -27,12 +27,15 @@ pub(super) struct UnconfirmedGrant {
 
 impl Membership {
     /// Returns the timestamp of the last leaving by `device`, if its account is still a member, and only through earlier
-    /// adds that the leaving did not know.
+    /// adds that the leaving did not know. The first step dates a leaving, because a deliberate add may precede the second.
     pub fn find_ineffective_leaving(&self, device: DeviceAddress) -> Option<u64> {
         let find_timestamp =
             |index: usize| self.nodes[index].list_published_copies().map(|copy| copy.placement.timestamp).min();
         let removal_indexes = self.list_grants(device.account_id, Role::Member).flat_map(|it| &it.removal_indexes);
-        let is_leaving = |&&index: &&usize| self.nodes[index].list_published_copies().any(|it| it.device() == device);
+        let is_leaving = |&&index: &&usize| {
+            let mut copies = self.nodes[index].list_published_copies();
+            copies.any(|copy| copy.device() == device && copy.payload.action.is_provisional())
+        };
         let leavings = removal_indexes.filter(is_leaving).filter_map(|&index| Some((find_timestamp(index)?, index)));
         let (timestamp, index) = leavings.max()?;
         let mut adds = self.list_live_grants(device.account_id, Role::Member, &self.current).peekable();

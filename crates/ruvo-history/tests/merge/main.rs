@@ -6,6 +6,7 @@ mod deletions;
 mod forgery;
 mod former_members;
 mod groups;
+mod ineffective_leavings;
 mod messages;
 mod outbox;
 mod pruning;
