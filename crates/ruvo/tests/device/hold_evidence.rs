@@ -199,3 +199,21 @@ fn linked_device_deletes_its_account_only_once_it_knows_the_groups() {
         assert!(!is_member(&member, group_id, &phone));
     }
 }
+
+#[test]
+fn member_that_blocks_the_writer_after_its_write_ends_the_hold_of_an_add() {
+    let cluster = TestCluster::start();
+    let [admin, writer, blocker, witness] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = create_group(&admin, &[&writer, &blocker, &witness], 0);
+    admin.publish(group_id, build_write("old title"));
+    [&admin, &blocker].into_iter().for_each(|device| set_blocked(device, &writer, true));
+    // This session's count of withheld writes becomes outdated.
+    blocker.sync_once();
+    blocker.connect().unwrap();
+    blocker.list_blocked_accounts(TIMEOUT).unwrap();
+    writer.publish(group_id, build_write("new title"));
+    witness.sync_once();
+    set_blocked(&witness, &writer, true);
+    admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
+    assert_add_waits_for_new_title(&cluster, &admin, &[&blocker], &witness, group_id);
+}

@@ -195,10 +195,14 @@ fn has_current_state(context: &mut Context, id: ConversationId, gaps: &[GapRow],
     for &gap in gaps.iter().filter(|gap| gap.cause == GapCause::Block || gap.opened_at > complete_at) {
         let suspect = Suspect::from_state_gap(gap);
         if context.history.run(&context.store, |history| history.is_shared(id, gap.account_id))?
-            && (gap.cause == GapCause::Block
-                || !(is_private(context, gap)
+            && if gap.cause == GapCause::Block {
+                // A relay that logs no unblocks has no counts either.
+                !context.progress.are_unblocks_logged || find_withheld_state(context, gap)?.is_some()
+            } else {
+                !(is_private(context, gap)
                     || suspect.is_denied_by_author(peers, context.account_id())
-                    || is_resolved(context, id, &members, peers, suspect)?))
+                    || is_resolved(context, id, &members, peers, suspect)?)
+            }
         {
             return Ok(false);
         }
@@ -268,6 +272,13 @@ fn is_private(context: &Context, gap: GapRow) -> bool {
         && context.progress.own_gap.has_shared_operations
 }
 
+/// Returns when the device last learned that `block` may have withheld a write of a group's state. The relay counts a write
+/// as a change of members if it or the writer has version 0.1.0.
+fn find_withheld_state(context: &Context, block: GapRow) -> Result<Option<u64>> {
+    let table = context.store.gaps();
+    Ok(table.find_withheld_write(block.account_id)?.max(table.find_withheld_change(block.account_id)?))
+}
+
 /// Returns the gaps that may hide a write of the state of the group `id`, also by a former member. An add would give the
 /// new member the overwritten value.
 fn list_state_suspects(
@@ -279,11 +290,7 @@ fn list_state_suspects(
     let mut suspects = Vec::new();
     for &gap in gaps {
         let opened_at = match gap.cause {
-            // The relay counts a write as a change of members if it or the writer has version 0.1.0.
-            GapCause::Block => {
-                let table = context.store.gaps();
-                table.find_withheld_write(gap.account_id)?.max(table.find_withheld_change(gap.account_id)?)
-            }
+            GapCause::Block => find_withheld_state(context, gap)?,
             GapCause::EndedBlock | GapCause::Expiry | GapCause::Undecryptable | GapCause::UnknownFormat => {
                 Some(gap.opened_at).filter(|&opened_at| opened_at > check.complete_at)
             }
