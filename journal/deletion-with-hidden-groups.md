@@ -11,3 +11,7 @@
 
 The wait has a limit because one absent correspondent would otherwise prevent the deletion forever. A group that nobody reveals within it keeps the account.
 The first attempt asked the correspondents only if own operations were missing, and so did not wait for an account that had written nothing.
+
+Another model tester found that the daily retry restarted the hour, so attempts that were a day apart never succeeded. The device now stores when a deletion
+first waited, and only a later gap resets that (`daily_retry_does_not_restart_the_search_for_hidden_groups`). The gap's age would not do: a linked device asks the
+correspondents only for the deletion.

@@ -22,3 +22,7 @@ does not outrank the grant gets `senior_admin`. An account that an earlier versi
 **Tests.** `resignations.rs`.
 
 **Cost.** Such an account can be added again only after one of its devices has synced, with this version or a later one.
+
+Another model tester found that an account which had learned of the promotion before its upgrade never resigned, and so could not be added again: only a
+change of the group started the review, and a former member gets none. The periodic review now looks for due resignations
+(`periodic_review_finds_a_resignation_that_was_due_before_the_session`). It loads the members of each group for that; the time was not measured.

@@ -81,6 +81,9 @@ pub struct Progress {
     pub relay_time_ms: u64,
     /// The sync clock at the last comparison of digests with the account's other devices.
     pub audited_at: Option<u64>,
+    /// The sync clock when a deletion of the account first waited for answers about the present gaps, or 0.
+    #[serde(default)]
+    pub group_search_started_at: u64,
     pub own_gap: OwnGap,
     /// For the own gap, by device index and incarnation: the last send IDs whose counted changes of members no
     /// comparison has found.

@@ -55,6 +55,11 @@ impl History<'_> {
         Ok(is_due.then_some(Draft::MergeMembership { conversation_id, removals }))
     }
 
+    /// Whether [`Self::plan_maintenance`] would give up an admin grant of the local account.
+    pub fn must_resign(&mut self, conversation_id: ConversationId) -> Result<bool, HistoryError> {
+        Ok(self.load_membership(conversation_id)?.plan_resignation(self.local_account_id()).is_some())
+    }
+
     /// Remembers the view of an own control operation that is being sealed, if it writes state or leaves the group.
     pub(super) fn record_state_view(&mut self, payload: &Payload) -> Result<(), StoreError> {
         if payload.lane == Lane::Control {

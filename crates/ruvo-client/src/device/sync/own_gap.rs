@@ -20,7 +20,8 @@ use crate::store::tables::sync_peers::Peers;
 
 impl Device {
     /// Whether a gap may hide one of the account's groups, and a device that was asked about it within
-    /// `ANSWER_TIMEOUT_MS` has yet to answer. A newly linked device then also asks the correspondents.
+    /// `ANSWER_TIMEOUT_MS` has yet to answer. A newly linked device then also asks the correspondents. Requests are
+    /// repeated daily, so the result is also false once it has been true for that timeout without a new gap.
     pub fn search_hidden_groups(&mut self) -> Result<bool> {
         self.run_transaction(|Device { context, sync, .. }| {
             let account_ids = GapView::load(context)?.list_gap_accounts();
@@ -37,7 +38,11 @@ impl Device {
                     && !context.store.sync_peers().is_deleted(device.account_id)?
                     && resolve_peers(context, device.account_id)?.is_none_or(|devices| devices.contains(&device))
                 {
-                    return Ok(true);
+                    let started_at = context.progress.group_search_started_at;
+                    if started_at == 0 || context.store.gaps().load_all()?.iter().any(|it| it.opened_at > started_at) {
+                        context.progress.group_search_started_at = advance_sync_clock(context);
+                    }
+                    return Ok(context.progress.group_search_started_at > timeout_at);
                 }
             }
             Ok(false)

@@ -36,7 +36,12 @@ impl HistorySync {
         let incomplete_summaries = summaries.iter().filter(|summary| summary.has_gap || summary.has_private_gap);
         self.changed_conversations.extend(incomplete_summaries.map(|summary| summary.id));
         for id in summaries.iter().map(|summary| summary.id) {
-            self.changed_conversations.extend((!list_replaceable_admins(context, id)?.is_empty()).then_some(id));
+            // A former member gets no operation that would start the review of what an earlier version has stored.
+            let must_resign =
+                id.is_group() && context.history.run(&context.store, |history| history.must_resign(id))?;
+            if must_resign || !list_replaceable_admins(context, id)?.is_empty() {
+                self.changed_conversations.insert(id);
+            }
         }
         Ok(())
     }

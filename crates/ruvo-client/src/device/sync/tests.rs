@@ -133,3 +133,35 @@ fn restored_device_reports_its_gap_to_a_member_that_has_only_offered_their_group
         assert_eq!(report.includes(context.account_id()), is_offered);
     }
 }
+
+#[test]
+fn daily_retry_does_not_restart_the_search_for_hidden_groups() {
+    let Fixture { mut scripted, mut sync, member, .. } = Fixture::new();
+    let mut is_searching_next_day = |opens_gap: bool| {
+        let context = &mut scripted.device.context;
+        context.relay_time_ms += RETRY_INTERVAL_MS;
+        if opens_gap {
+            sync.open_gap(context, GapRow::new(member.account_id, GapCause::Expiry, context.relay_time_ms)).unwrap();
+        }
+        sync.schedule_request(context, member, RequestState::Sent).unwrap();
+        scripted.device.search_hidden_groups().unwrap()
+    };
+    assert_eq!([true, false, true].map(&mut is_searching_next_day), [true, false, true]);
+}
+
+#[test]
+fn periodic_review_finds_a_resignation_that_was_due_before_the_session() {
+    let Fixture { mut scripted, mut sync, mut admin, group_id, .. } = Fixture::new();
+    let context = &mut scripted.device.context;
+    let own_account_id = context.account_id();
+    let leaving = Draft::Change { conversation_id: group_id, change: Change::RemoveMembers(vec![own_account_id]) };
+    crate::device::outbox::add_draft(context, leaving, 20).unwrap();
+    sync.run_periodic_tasks(context, false).unwrap();
+    assert!(!sync.changed_conversations.contains(&group_id));
+
+    let promotion = admin.publish(group_id, Change::AddAdmins(vec![own_account_id]), 20).remove(0);
+    let promotion = promotion.authenticate(own_account_id, admin.account_id(), |_| None).unwrap();
+    crate::device::accept::apply_operations(context, vec![promotion]).unwrap();
+    sync.run_periodic_tasks(context, false).unwrap();
+    assert!(sync.changed_conversations.contains(&group_id));
+}
