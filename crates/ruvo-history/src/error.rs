@@ -95,7 +95,8 @@ pub enum HistoryError {
     #[error("account {account_id} is not an admin of conversation {conversation_id}")]
     NotAdmin { conversation_id: ConversationId, account_id: AccountId },
     #[error(
-        "only an admin that was promoted before account {account_id} can remove it from conversation {conversation_id}"
+        "account {account_id} was promoted in conversation {conversation_id}, and only that account or an admin that was \
+         promoted before it can end that role"
     )]
     SeniorAdmin { conversation_id: ConversationId, account_id: AccountId },
     #[error("conversation {conversation_id} is a direct conversation, whose members cannot change")]
