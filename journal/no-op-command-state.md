@@ -5,7 +5,9 @@
 **Cause.** The command took the success of `flush`, which means only that the relay has accepted what can be sent, for an
 acknowledgement.
 
-**Fix.** If operations are pending after `flush`, it waits for an empty outbox.
+**Fix.** If operations are pending after `flush`, it waits for those that are not held, and reports a hold as `pending`.
+The first fix waited for held operations too. One held group then made `mark-read` of any conversation time out, which
+another model tester and both convergence tests showed.
 
 **Test.** `command_without_a_new_operation_reports_a_held_one`.
 

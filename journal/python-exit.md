@@ -12,5 +12,9 @@ would miss calls without one, such as `open_device`, and break later exit handle
 
 **Test.** `test_interpreter_exits_while_events_arrive`.
 
-**Cost and limits.** Each asynchronous call has a wrapper in Python, whose time was not measured. Once the handler has run,
-calls on other threads than the exiting one never complete or are cancelled.
+**Cost and limits.** Each asynchronous call has a wrapper in Python, whose time was not measured. Calls that are still running
+after the last exit handler never complete.
+
+**Regression.** The first fix cancelled the futures in the handler itself. Another model tester registered a handler before
+importing `ruvo`, and its `flush` on the app's loop thread was cancelled. The futures are now cancelled when `atexit` releases
+the handler, which CPython does after calling all of them.

@@ -13,3 +13,6 @@ the directory, and the deletion may still fail. Blocking the send instead would 
 
 **Cost and limits.** Sends fail for as long as such a call runs. A deletion is remembered only until the client is closed.
 Afterwards a send gets a receipt whose wait fails with `account_deleted`, as on the account's other devices.
+
+**Regression.** Another model tester sent directly after cancelling a deletion, and got `Retiring` for up to 24 ms, until
+the call's thread noticed. A cancelled call no longer counts. The same tests now send at that moment.

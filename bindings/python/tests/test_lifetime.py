@@ -12,7 +12,7 @@ import ruvo
 from ruvo import Client, Content, Direction, RuvoError
 
 TIMEOUT = 120
-# Its own exit handler makes a call after the SDK's, and its finalization lasts while more events arrive.
+# Its own exit handler makes a call on another thread after the SDK's, and its finalization lasts while more events arrive.
 APP_SOURCE = """
 import asyncio, atexit, sys, threading, time
 
@@ -20,8 +20,14 @@ class SlowFinalizer:
     def __del__(self, sleep=time.sleep):
         sleep(1)
 
-atexit.register(lambda: print(asyncio.run(client.list_blocked_accounts(120)), flush=True))
+@atexit.register
+def list_accounts():
+    print(asyncio.run_coroutine_threadsafe(client.list_blocked_accounts(120), loop).result(), flush=True)
+
 import ruvo
+
+loop = asyncio.new_event_loop()
+threading.Thread(target=loop.run_forever, daemon=True).start()
 
 async def follow_events():
     async for event in client.subscribe():

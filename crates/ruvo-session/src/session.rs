@@ -49,6 +49,8 @@ pub struct Session {
     has_waiting_work: bool,
     /// How many further failures to reach a node are reported as [`crate::DisconnectReason::NoLeader`].
     leaderless_attempt_count: u8,
+    /// The attempts that probes have replaced since one last used its whole timeout, or `None` before an outage's first.
+    replaced_attempt_count: Option<u8>,
     backoff: Backoff,
     detector: FailureDetector,
     /// The relay's wall clock in Unix milliseconds, and when it was received.
@@ -154,6 +156,7 @@ impl Session {
             has_waiting_work: false,
             leaderless_attempt_count: 0,
             backoff: Backoff { rng, max_delay: config.options.max_backoff },
+            replaced_attempt_count: None,
             detector: FailureDetector::new(now),
             relay_time: None,
             challenge_time_ms: 0,
@@ -180,8 +183,11 @@ impl Session {
 
     /// Pings on both connections at once, and replaces them if the primary one does not answer within `pong_timeout`.
     /// While the session reconnects, this ends the longer backoff of an idle device, and replaces an attempt that has been
-    /// silent for that long. It does nothing while the session is offline.
+    /// silent for that long. That time doubles with each replacement, so that frequent probes let a slow link connect.
+    /// It does nothing while the session is offline.
     pub fn probe_connection(&mut self, now: Instant) {
+        let replaced_count = self.replaced_attempt_count.unwrap_or(0);
+        let max_silence = self.config.options.pong_timeout * (1 << replaced_count.min(16));
         match self.state {
             State::Offline => {}
             State::Established { .. } => {
@@ -189,11 +195,13 @@ impl Session {
                 self.standby.request_probe(now);
             }
             State::AwaitingChallenge(timer) | State::AwaitingWelcome { timer, .. }
-                if now >= timer.start + self.config.options.pong_timeout =>
+                if now >= timer.start + max_silence =>
             {
                 // The timeouts have grown during the outage, and the kernel's own retries are as far apart.
                 self.leave_connection(State::Offline);
-                (self.detector, self.failure_count) = (FailureDetector::new(now), 0);
+                if self.replaced_attempt_count.replace(replaced_count.saturating_add(1)).is_none() {
+                    (self.detector, self.failure_count) = (FailureDetector::new(now), 0);
+                }
                 self.connect(now);
             }
             _ => self.connect(now),

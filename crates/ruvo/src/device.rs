@@ -23,8 +23,8 @@ use command_lock::CommandLock;
 use lists::{ConversationRow, DeviceRow, MemberRow, OperationRow, Row};
 use progress::{print_notice, show_progress};
 use ruvo_client::{
-    AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, FailureReason, Gap, Receipt,
-    StoreOptions, fetch_notification,
+    AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, FailureReason, Gap, HoldReason,
+    Receipt, StoreOptions, fetch_notification,
 };
 use ruvo_protocol::{Now, format_time};
 use serde_json::{Value, json};
@@ -302,7 +302,10 @@ impl Invocation {
     fn finish_change(&self, client: &Client, receipt: Option<Receipt>, mut result: Value) -> Result<ExitCode, Failure> {
         client.set_listener(print_warning);
         let outcome = (!self.is_offline).then(|| show_progress(client, || self.upload_outbox(client, receipt)));
-        result["state"] = if matches!(outcome, Some(Ok(()))) { "acknowledged" } else { "pending" }.into();
+        result["state"] = if matches!(outcome, Some(Ok(None))) { "acknowledged" } else { "pending" }.into();
+        if let Some(Ok(Some(reason))) = outcome {
+            result["hold_reason"] = reason.code().into();
+        }
         let Some(Err(error)) = outcome else { return self.print_fields(&result).map(|()| ExitCode::SUCCESS) };
         let (code, cause) = (error.code(), format!("{:#}", anyhow!(error.clone())));
         let pending_message = format!("{cause}; a later command uploads what is pending");
@@ -333,21 +336,22 @@ impl Invocation {
         }
     }
 
-    fn upload_outbox(&self, client: &Client, receipt: Option<Receipt>) -> Result<(), Error> {
+    /// Without a new operation, it returns why others are held. It does not wait for those, since a hold can last for days.
+    fn upload_outbox(&self, client: &Client, receipt: Option<Receipt>) -> Result<Option<HoldReason>, Error> {
         if let Some(receipt) = &receipt {
             client.wait_for_acknowledgement(receipt, self.compute_remaining_time())?;
         }
         // Without a new operation, nothing has shown yet that the relay accepts this device.
         if receipt.is_none_or(|receipt| receipt.is_empty()) {
             client.flush(self.compute_remaining_time())?;
-            return match client.get_sync_report()?.pending_count {
-                0 => Ok(()),
-                _ => client.wait_for_empty_outbox(self.compute_remaining_time()),
-            };
+            if client.get_sync_report()?.pending_count > 0 {
+                client.wait_for_unheld_operations(self.compute_remaining_time())?;
+            }
+            return Ok(client.list_held_operations(None)?.first().map(|operation| operation.reason));
         }
         // The command's own operations are saved, and the next command repeats whatever this leaves undone.
         let _ = client.flush(FLUSH_TIMEOUT.min(self.compute_remaining_time()));
-        Ok(())
+        Ok(None)
     }
 
     /// It closes the device before it prints, because the reader of a long output may wait for another command.

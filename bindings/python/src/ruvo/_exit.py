@@ -1,7 +1,7 @@
 """Stops the SDK's callbacks before the interpreter finalizes.
 
 A finalizing CPython ends any other thread that enters it, and the process aborts if that thread has Rust frames. The
-SDK's only callback wakes a polled future, so the exit handler cancels those futures and waits for running callbacks.
+SDK's only callback wakes a polled future, so those futures are cancelled after the last exit handler has returned.
 """
 
 import asyncio
@@ -32,7 +32,7 @@ class _Call:
     def poll_future(self, rust_future: int, callback: Callback, handle: int) -> None:
         with self.lock:
             _rust_futures[self] = rust_future
-            # A later exit handler may still make calls, which end before the finalization.
+            # A destructor on the exiting thread may still make calls.
             if self.is_cancelled or _exiting_thread_id not in (None, threading.get_ident()):
                 raise asyncio.CancelledError("the interpreter is exiting")
             _callbacks[handle] = (self, callback)
@@ -87,7 +87,6 @@ def track_calls(call_async: AsyncFunction, library: ctypes.CDLL) -> AsyncFunctio
     return run_call
 
 
-@atexit.register
 def _stop_callbacks() -> None:
     global _exiting_thread_id
     _exiting_thread_id = threading.get_ident()
@@ -98,10 +97,28 @@ def _stop_callbacks() -> None:
         time.sleep(0.001)
 
 
+class _ExitHandler:
+    """`atexit` releases its handlers after it has called all of them, and before the interpreter finalizes.
+
+    So the app's handlers can use the SDK on any thread, in whichever order they were registered.
+    """
+
+    is_called = False
+
+    def __call__(self) -> None:
+        self.is_called = True
+
+    def __del__(self) -> None:
+        # `multiprocessing` releases the handlers of a child without calling them.
+        if self.is_called:
+            _stop_callbacks()
+
+
 def _forget_parent_calls() -> None:
     """The threads that would wake them, or that hold their locks, do not exist in the child of a `fork`."""
     _rust_futures.clear()
     _callbacks.clear()
 
 
+atexit.register(_ExitHandler())
 os.register_at_fork(after_in_child=_forget_parent_calls)

@@ -53,7 +53,7 @@ impl Client {
     /// to an hour across calls. After an error, the account may have left its groups.
     pub fn delete_account(&self, timeout: impl Into<Deadline>) -> Result<()> {
         let (request, deadline) = (request::Kind::DeleteAccount(DeleteAccount {}), &timeout.into());
-        self.retire_device(Error::AccountDeleted, || {
+        self.retire_device(deadline, Error::AccountDeleted, || {
             match self.leave_all_groups(deadline).and_then(|()| self.send_request(request, deadline)) {
                 Ok(_) | Err(Error::AccountDeleted) => Ok(()),
                 Err(error) => Err(error),

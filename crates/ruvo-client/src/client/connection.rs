@@ -32,6 +32,8 @@ pub enum Call {
     UploadIdle,
     /// Every own operation is acknowledged or has failed, and every send is complete.
     EmptyOutbox,
+    /// The same, apart from held operations.
+    UnheldOperations,
     Sync,
 }
 
@@ -391,6 +393,7 @@ impl Worker {
                 Call::Acknowledgement(receipt) => device.is_acknowledged(receipt),
                 Call::UploadIdle => Ok(device.is_upload_idle(&self.session)),
                 Call::EmptyOutbox => device.is_outbox_empty(&self.session),
+                Call::UnheldOperations => device.are_unheld_operations_complete(&self.session),
                 Call::Sync => Ok(device.is_synced(&self.session, pending.session_id)),
             };
             if matches!(is_complete, Ok(false)) {
@@ -408,6 +411,6 @@ fn start_call(session: &mut Session, call: &Call) -> u64 {
     match call {
         Call::Request(kind) => session.send_request(kind.clone()),
         Call::Sync => session.check_mailbox(),
-        Call::Login | Call::Acknowledgement(_) | Call::UploadIdle | Call::EmptyOutbox => 0,
+        Call::Login | Call::Acknowledgement(_) | Call::UploadIdle | Call::EmptyOutbox | Call::UnheldOperations => 0,
     }
 }

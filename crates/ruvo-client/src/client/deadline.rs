@@ -53,7 +53,7 @@ impl Deadline {
         if self.is_cancelled() { Error::Cancelled } else { Error::Timeout { timeout: self.timeout, source } }
     }
 
-    fn is_cancelled(&self) -> bool {
+    pub(crate) fn is_cancelled(&self) -> bool {
         self.is_cancelled.as_ref().is_some_and(|is_cancelled| is_cancelled.load(Ordering::Relaxed))
     }
 }

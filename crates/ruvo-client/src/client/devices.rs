@@ -69,8 +69,8 @@ impl Client {
         if device_id != self.device_id() {
             return self.append_revocation(device_id, deadline);
         }
-        self.retire_device(Error::DeviceRevoked, || {
-            self.wait_for_empty_outbox(deadline)?;
+        self.retire_device(deadline, Error::DeviceRevoked, || {
+            self.wait_for_operations(super::Call::EmptyOutbox, None, deadline)?;
             self.append_revocation(device_id, deadline)
         })
     }

@@ -170,9 +170,9 @@ impl Client {
         self.wait_for_call(Call::UploadIdle, timeout)
     }
 
-    /// Like [`Self::flush`], and also waits until every own operation, even a held one, is acknowledged or has failed.
-    pub fn wait_for_empty_outbox(&self, timeout: impl Into<Deadline>) -> Result<()> {
-        self.wait_for_operations(Call::EmptyOutbox, None, timeout)
+    /// Like [`Self::flush`], and also waits until every own operation is acknowledged, has failed or is held.
+    pub fn wait_for_unheld_operations(&self, timeout: impl Into<Deadline>) -> Result<()> {
+        self.wait_for_call(Call::UnheldOperations, timeout)
     }
 
     /// After [`Error::DeviceSuperseded`], makes this copy of the device replace the

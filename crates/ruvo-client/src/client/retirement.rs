@@ -1,12 +1,14 @@
 //! Refuses new operations while the device revokes itself or deletes its account, because it could not upload them.
 
-use super::Client;
+use std::sync::Arc;
+
+use super::{Client, Deadline};
 use crate::{Error, Result};
 
 #[derive(Default)]
 pub struct Retirement {
-    /// The running calls of [`Client::retire_device`].
-    call_count: usize,
+    /// Those of the running calls of [`Client::retire_device`]. A call's thread notices its cancellation only later.
+    deadlines: Vec<Arc<Deadline>>,
     /// Why the relay refuses the device, after one of them has succeeded.
     final_error: Option<Error>,
 }
@@ -16,7 +18,7 @@ impl Retirement {
     pub fn require_active(&self) -> Result<()> {
         match &self.final_error {
             Some(error) => Err(error.clone()),
-            None if self.call_count > 0 => Err(Error::Retiring),
+            None if self.deadlines.iter().any(|deadline| !deadline.is_cancelled()) => Err(Error::Retiring),
             None => Ok(()),
         }
     }
@@ -25,12 +27,18 @@ impl Retirement {
 impl Client {
     /// Runs `retire`, which empties the outbox and then ends the device's access to the relay. New operations fail with
     /// [`Error::Retiring`] meanwhile, and with `final_error` after its success.
-    pub(super) fn retire_device(&self, final_error: Error, retire: impl FnOnce() -> Result<()>) -> Result<()> {
+    pub(super) fn retire_device(
+        &self,
+        deadline: &Deadline,
+        final_error: Error,
+        retire: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         self.shared.process_id.require_current()?;
-        self.retirement.lock().call_count += 1;
+        let deadline = Arc::new(deadline.clone());
+        self.retirement.lock().deadlines.push(Arc::clone(&deadline));
         let result = retire();
         let mut retirement = self.retirement.lock();
-        retirement.call_count -= 1;
+        retirement.deadlines.retain(|other| !Arc::ptr_eq(other, &deadline));
         result.inspect(|()| retirement.final_error = Some(final_error))
     }
 }

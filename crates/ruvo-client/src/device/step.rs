@@ -128,6 +128,11 @@ impl Device {
         Ok(self.is_upload_complete(session) && !self.has_unacknowledged_operations()?)
     }
 
+    /// Like [`Self::is_outbox_empty`], apart from held operations.
+    pub fn are_unheld_operations_complete(&self, session: &Session) -> Result<bool> {
+        Ok(self.is_upload_complete(session) && self.count_pending_operations()? == self.count_held_operations()?)
+    }
+
     /// Whether every send is complete, and the mailbox was processed through the `CaughtUp` for `check_id`.
     pub fn is_synced(&self, session: &Session, check_id: u64) -> bool {
         self.inbox.has_passed_check(check_id) && self.is_upload_complete(session)

@@ -70,6 +70,7 @@ impl Session {
                 State::AwaitingWelcome { leader_wait, .. } => self.detector.record_timeout(timeout - leader_wait),
                 _ => self.detector.record_timeout(timeout),
             }
+            self.replaced_attempt_count = self.replaced_attempt_count.and(Some(0));
             // After a change of network both connections are dead, and a takeover would cost another timeout.
             if self.standby.is_pong_overdue(pong_timeout / 2, now) {
                 self.standby.handle_failure(&mut self.backoff, now);
@@ -482,6 +483,7 @@ impl Session {
 
     fn enter_established_state(&mut self, epoch: u64, now: Instant) {
         (self.redirect_count, self.is_failing_over, self.leaderless_attempt_count) = (0, false, 0);
+        self.replaced_attempt_count = None;
         self.detector.reset_connection(now);
         self.state = State::Established { since: now, epoch };
     }

@@ -71,6 +71,29 @@ fn probe_replaces_an_attempt_that_an_outage_has_left_silent() {
 }
 
 #[test]
+fn frequent_probes_let_an_attempt_last_as_long_as_a_slow_handshake() {
+    let mut fixture = Fixture::start_logged_in(false);
+    fixture.send_operation();
+    fixture.wait_for_connect();
+    let (handshake_time, mut started_at) = (Duration::from_secs(5), fixture.now);
+    for step in 0..600 {
+        fixture.now += Duration::from_millis(100);
+        if step % 10 == 0 {
+            fixture.session.probe_connection(fixture.now);
+        }
+        fixture.session.handle_timeout(fixture.now);
+        while fixture.session.poll_action(fixture.now).is_some() {
+            started_at = fixture.now;
+        }
+        if fixture.now >= started_at + handshake_time {
+            fixture.answer_challenge();
+            return;
+        }
+    }
+    panic!("no attempt lasted {handshake_time:?} within 60 s");
+}
+
+#[test]
 fn adaptive_keepalive_doubles_and_restarts_after_a_message() {
     let (mut config, now) = (build_config(), Instant::now());
     Arc::make_mut(&mut config).options.min_keepalive_interval = Some(Duration::from_secs(4));

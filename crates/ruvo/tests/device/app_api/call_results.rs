@@ -23,9 +23,11 @@ fn check_retirement(final_code: &str, retire: impl Fn(&SdkDevice, Deadline) -> R
 
     cluster.apply_to_nodes(LocalNode::kill).unwrap();
     std::thread::scope(|scope| {
-        let (deadline, _guard) = Deadline::start_cancellable(TIMEOUT);
+        let (deadline, guard) = Deadline::start_cancellable(TIMEOUT);
         scope.spawn(|| retire(&laptop, deadline).unwrap_err());
         wait_until("a refused send", || send_text() == Err("retiring"));
+        drop(guard);
+        send_text().unwrap();
     });
     send_text().unwrap();
     cluster.start_stopped_nodes();

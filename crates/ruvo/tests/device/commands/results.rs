@@ -94,8 +94,8 @@ fn command_without_a_new_operation_reports_a_held_one() {
     let laptop = laptop.lose_mailbox(&cluster, group_id);
     laptop.send_text(group_id, "held").unwrap();
     assert_eq!(laptop.sync_once().held_count, 1);
-    let arguments = ["--timeout", "3s", "send", &group_id.to_string(), "-"];
-    assert_eq!(convert_device(laptop, &cluster).expect_exit_code(&arguments, b"", 3)["state"], "pending");
+    let result = convert_device(laptop, &cluster).expect_exit_code(&["send", &group_id.to_string(), "-"], b"", 0);
+    assert_eq!((&result["state"], &result["hold_reason"]), (&json!("pending"), &json!("membership_gap")));
 }
 
 #[test]
