@@ -2,7 +2,11 @@
 
 use super::*;
 
-fn report_deletion(device: &mut TestDevice, conversation_id: ConversationId, account_number: u32) -> Vec<Operation> {
+pub fn report_deletion(
+    device: &mut TestDevice,
+    conversation_id: ConversationId,
+    account_number: u32,
+) -> Vec<Operation> {
     let account_id = TestDevice::derive_account_id(account_number);
     device.publish_draft(Draft::ReportDeletion { conversation_id, account_id }, 50).1
 }
@@ -13,7 +17,7 @@ fn list_admins(device: &mut TestDevice, conversation_id: ConversationId) -> Vec<
 }
 
 /// Returns the admin, the earliest member, two later ones, and their group.
-fn create_ordered_group() -> ([TestDevice; 4], ConversationId) {
+pub fn create_ordered_group() -> ([TestDevice; 4], ConversationId) {
     let (mut devices, id) = create_group::<4>(2);
     devices[0].publish(id, Change::AddMembers(derive_account_ids([2, 3])), 2);
     deliver(&export_operations(&mut devices[0], id), &mut devices);

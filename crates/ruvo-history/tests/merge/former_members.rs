@@ -70,7 +70,7 @@ fn repeated_confirmation_reveals_no_later_removal() {
 
 /// A removed admin that has not synced removes a member, which concurrently sends a message and leaves. Returns the creator
 /// and that member, which has the first `received_step_count` steps of the admin's removal.
-fn leave_during_stale_removal(received_step_count: usize) -> ([TestDevice; 2], ConversationId) {
+pub fn leave_during_stale_removal(received_step_count: usize) -> ([TestDevice; 2], ConversationId) {
     let ([mut creator, mut laptop, mut member], id) = create_group(3);
     let promotion = creator.publish(id, Change::AddAdmins(derive_account_ids([1])), 5);
     laptop.receive(&promotion);

@@ -7,6 +7,7 @@ mod forgery;
 mod former_members;
 mod groups;
 mod ineffective_leavings;
+mod known_issues;
 mod messages;
 mod outbox;
 mod pruning;

@@ -4,7 +4,7 @@ use ruvo_history::StateScope;
 
 use super::*;
 
-fn create_messages<const N: usize>(
+pub fn create_messages<const N: usize>(
     device: &mut TestDevice,
     id: ConversationId,
     texts: [&str; N],

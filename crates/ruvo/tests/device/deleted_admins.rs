@@ -7,7 +7,7 @@ use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, assert_converged, count_envelopes, run_sync_rounds};
 
 /// Returns an admin, the members in the order of their adds, and their group.
-fn create_ordered_group<const N: usize>(cluster: &TestCluster) -> ([SdkDevice; N], ConversationId) {
+pub fn create_ordered_group<const N: usize>(cluster: &TestCluster) -> ([SdkDevice; N], ConversationId) {
     let devices = [(); N].map(|()| SdkDevice::create_account(cluster));
     let group_id = devices[0].upload(devices[0].create_group(&[])).conversation_id;
     devices[0].publish_all(group_id, devices[1..].iter().map(|device| Change::AddMembers(vec![device.account_id()])));
@@ -15,7 +15,7 @@ fn create_ordered_group<const N: usize>(cluster: &TestCluster) -> ([SdkDevice; N
     (devices, group_id)
 }
 
-fn delete_account(cluster: &TestCluster, device: &SdkDevice) {
+pub fn delete_account(cluster: &TestCluster, device: &SdkDevice) {
     cluster.run_admin(&["delete-account", &device.account_id().to_string()]);
 }
 

@@ -8,7 +8,7 @@ use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
-    SdkDevice, assert_converged, create_directory_path, list_files, run_sync_rounds,
+    DirectorySnapshot, SdkDevice, assert_converged, create_directory_path, run_sync_rounds,
     start_cluster_with_short_retention, start_unfinalized_cluster, wait_for_expiry, wait_for_trim,
 };
 
@@ -541,15 +541,12 @@ fn check_restore_in_place(relay_restore_count: usize) {
     laptop.upload(laptop.create_group(&[]));
     laptop.sync_once();
     let directory = laptop.close();
-    let snapshot: Vec<_> =
-        list_files(&directory).into_iter().map(|path| (std::fs::read(&path).unwrap(), path)).collect();
+    let snapshot = DirectorySnapshot::capture(&directory);
     for _ in 0..relay_restore_count {
         restore_relay(&cluster);
         SdkDevice::open(directory.clone()).sync_once();
     }
-    for (bytes, path) in snapshot.iter().filter(|(bytes, path)| std::fs::read(path).ok().as_ref() != Some(bytes)) {
-        std::fs::write(path, bytes).unwrap();
-    }
+    snapshot.restore_in_place();
 
     let restored = SdkDevice::open(directory);
     let events = restored.subscribe();

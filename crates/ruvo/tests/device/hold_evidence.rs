@@ -22,11 +22,11 @@ fn build_unregistered_ids(count: u8) -> Vec<AccountId> {
     (1..=count).map(|seed| AccountId([seed; 16])).collect()
 }
 
-fn is_member(device: &SdkDevice, group_id: ConversationId, member: &SdkDevice) -> bool {
+pub fn is_member(device: &SdkDevice, group_id: ConversationId, member: &SdkDevice) -> bool {
     device.list_members(group_id).unwrap().iter().any(|it| it.account_id == member.account_id())
 }
 
-fn set_blocked(device: &SdkDevice, blocked: &SdkDevice, is_blocked: bool) {
+pub fn set_blocked(device: &SdkDevice, blocked: &SdkDevice, is_blocked: bool) {
     device.set_blocked(blocked.account_id(), is_blocked, TIMEOUT).unwrap();
     device.disconnect();
 }

@@ -23,7 +23,7 @@ fn assert_held_until_release(sender: &SdkDevice, devices: &[&SdkDevice], group_i
 }
 
 /// Makes each of `devices` send, so that its backup detects the restore, and empties its mailbox.
-fn trim_mailboxes(cluster: &TestCluster, devices: &[SdkDevice], group_id: ConversationId) {
+pub fn trim_mailboxes(cluster: &TestCluster, devices: &[SdkDevice], group_id: ConversationId) {
     for device in devices {
         device
             .publish(group_id, Change::SetState { scope: StateScope::Account, key: "muted".into(), value: "1".into() });

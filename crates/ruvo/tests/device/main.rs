@@ -28,6 +28,7 @@ mod groups;
 mod hold_evidence;
 mod interrupted_handshakes;
 mod interruptions;
+mod known_issues;
 mod linking;
 mod lost_removals;
 mod merging;

@@ -7,13 +7,13 @@ use crate::fixture::{TIMEOUT, TestCluster};
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, assert_converged, count_envelopes, run_sync_rounds, wait_for_trim};
 
-fn save_disks(cluster: &TestCluster) {
+pub fn save_disks(cluster: &TestCluster) {
     cluster.apply_to_nodes(LocalNode::stop).unwrap();
     cluster.apply_to_nodes(LocalNode::save_disk_copy).unwrap();
     cluster.start_stopped_nodes();
 }
 
-fn roll_back_disks(cluster: &TestCluster) {
+pub fn roll_back_disks(cluster: &TestCluster) {
     cluster.apply_to_nodes(LocalNode::simulate_reboot).unwrap();
     cluster.apply_to_nodes(LocalNode::restore_disk_copy).unwrap();
     cluster.start_stopped_nodes();

@@ -15,7 +15,7 @@ fn assert_members(device: &SdkDevice, group_id: ConversationId, expected_members
     assert!(members.iter().any(|member| member.is_admin));
 }
 
-fn stores_text(device: &SdkDevice, text: &str) -> bool {
+pub fn stores_text(device: &SdkDevice, text: &str) -> bool {
     let mut contents = list_files(&device.directory).into_iter().map(|path| std::fs::read(path).unwrap());
     contents.any(|bytes| String::from_utf8_lossy(&bytes).contains(text))
 }

@@ -305,16 +305,21 @@ fn check_lost_links(is_caught_up: bool) {
     assert!(matches!(laptop.sync(TIMEOUT), Err(Error::DeviceRevoked)));
 }
 
+/// Returns a laptop and the phone that it has revoked, after a restore of the relay has lost the revocation.
+pub fn lose_revocation(cluster: &TestCluster) -> [SdkDevice; 2] {
+    let laptop = SdkDevice::create_account(cluster);
+    let stolen_phone = laptop.link_device(cluster);
+    back_up_relay(cluster);
+    laptop.revoke_device(stolen_phone.device_id(), TIMEOUT).unwrap();
+    laptop.disconnect();
+    restore_relay(cluster);
+    [laptop, stolen_phone]
+}
+
 #[test]
 fn listed_device_restores_a_revocation_that_a_restored_relay_lost() {
     let cluster = TestCluster::start();
-    let laptop = SdkDevice::create_account(&cluster);
-    let stolen_phone = laptop.link_device(&cluster);
-    back_up_relay(&cluster);
-    laptop.revoke_device(stolen_phone.device_id(), TIMEOUT).unwrap();
-    laptop.disconnect();
-
-    restore_relay(&cluster);
+    let [laptop, stolen_phone] = lose_revocation(&cluster);
     laptop.sync_once();
     assert!(matches!(stolen_phone.sync(TIMEOUT), Err(Error::DeviceRevoked)));
 }

@@ -235,3 +235,19 @@ pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect()
 }
+
+/// The files of a closed store, as a snapshot of the whole file system keeps them.
+pub struct DirectorySnapshot(Vec<(PathBuf, Vec<u8>)>);
+
+impl DirectorySnapshot {
+    pub fn capture(directory: &Path) -> Self {
+        Self(list_files(directory).into_iter().map(|path| (path.clone(), fs::read(path).unwrap())).collect())
+    }
+
+    /// Overwrites the changed files, which keep their identity.
+    pub fn restore_in_place(&self) {
+        for (path, bytes) in self.0.iter().filter(|(path, bytes)| fs::read(path).ok().as_ref() != Some(bytes)) {
+            fs::write(path, bytes).unwrap();
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! A sync answer overtakes operations that wait in their sender's shard.
+
+use ruvo_client::ConversationId;
+
+use super::{build_add, shows_text_or_gap};
+use crate::fixture::{TIMEOUT, TestCluster, wait_until};
+use crate::hold_evidence::set_blocked;
+use crate::outbox::create_account_by_availability;
+use crate::sdk_device::{SdkDevice, run_sync_rounds};
+
+/// A group of accounts on three shards that can fail independently.
+struct Fixture {
+    sender: SdkDevice,
+    /// Their shard gets the delayed operations at once. Only the first is a member.
+    early: [SdkDevice; 2],
+    /// Their shard gets them only when that of `sender` returns.
+    late: [SdkDevice; 2],
+    group_id: ConversationId,
+    cluster: TestCluster,
+}
+
+/// Returns the indexes of the nodes that store the account of `device`.
+fn list_nodes(cluster: &TestCluster, device: &SdkDevice) -> Vec<usize> {
+    cluster.list_replicas(cluster.cluster_map().find_shard(device.account_id().shard_hash()).shard_id)
+}
+
+/// Returns the nodes of three shards, of which no two share more than one.
+fn select_independent_shards(cluster: &TestCluster) -> [Vec<usize>; 3] {
+    let mut selected: Vec<Vec<usize>> = Vec::new();
+    for nodes in cluster.list_shard_ids().into_iter().map(|shard_id| cluster.list_replicas(shard_id)) {
+        if selected.len() < 3 && selected.iter().all(|it| it.iter().filter(|node| nodes.contains(node)).count() < 2) {
+            selected.push(nodes);
+        }
+    }
+    selected.try_into().unwrap()
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let cluster = TestCluster::start_with(|options| options.node_count = 9);
+        let [sender_nodes, early_nodes, late_nodes] = select_independent_shards(&cluster);
+        let create_account = |nodes: &[usize]| create_account_by_availability(&cluster, nodes, true);
+        let sender = create_account(&sender_nodes);
+        let [early, late] = [early_nodes, late_nodes].map(|nodes| [(); 2].map(|()| create_account(&nodes)));
+        let member_ids = [&early[0], &late[0], &late[1]].map(|device| device.account_id());
+        let group_id = sender.upload(sender.create_group(&member_ids)).conversation_id;
+        run_sync_rounds(&[&early[0], &late[0], &late[1], &sender]);
+        Self { sender, early, late, group_id, cluster }
+    }
+
+    /// Uploads the outbox of `sender` while the shard of `late` is down, until `has_arrived`. Then the shard of `sender`
+    /// is down instead.
+    fn delay_forwards(&self, has_arrived: impl Fn() -> bool) {
+        let [sender_nodes, late_nodes] = [&self.sender, &self.late[0]].map(|device| list_nodes(&self.cluster, device));
+        let nodes = self.cluster.nodes();
+        late_nodes.iter().for_each(|&index| nodes[index].kill().unwrap());
+        self.sender.connect().unwrap();
+        wait_until("the operations to reach the available shard", has_arrived);
+        self.sender.disconnect();
+        sender_nodes.iter().filter(|it| !late_nodes.contains(it)).for_each(|&index| nodes[index].kill().unwrap());
+        late_nodes.iter().filter(|it| !sender_nodes.contains(it)).for_each(|&index| nodes[index].start().unwrap());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the later message has arrived first, without a gap")]
+fn sync_answer_keeps_the_order_of_a_third_device_across_conversations() {
+    let fixture = Fixture::new();
+    let Fixture { sender, early: [member, _], late: [recipient, _], group_id, .. } = &fixture;
+    let direct_id = sender.open_conversation(recipient);
+    run_sync_rounds(&[recipient, sender]);
+    sender.send_text(direct_id, "first").unwrap();
+    sender.send_text(*group_id, "second").unwrap();
+    member.connect().unwrap();
+    fixture.delay_forwards(|| member.read_texts(*group_id) == ["second"]);
+
+    // An unblock starts an exchange. A call of `sync` would wait for the shard of `sender`.
+    [true, false].into_iter().for_each(|is_blocked| set_blocked(member, recipient, is_blocked));
+    [member, recipient].into_iter().for_each(|device| device.connect().unwrap());
+    wait_until("the answer of the member", || recipient.read_texts(*group_id) == ["second"]);
+    let is_ordered = shows_text_or_gap(recipient, direct_id, "first");
+    assert!(is_ordered, "the later message has arrived first, without a gap");
+}
+
+#[test]
+#[should_panic(expected = "the added member lacks a later message without a gap")]
+fn answers_that_have_overtaken_an_add_end_no_hold() {
+    let fixture = Fixture::new();
+    let Fixture { sender: admin, early: [blocker, added], late: [first, second], group_id, cluster } = &fixture;
+    set_blocked(blocker, admin, true);
+    let receipt = admin.submit(*group_id, build_add(added)).unwrap();
+    added.connect().unwrap();
+    fixture.delay_forwards(|| added.get_conversation(*group_id).is_ok());
+    added.disconnect();
+    blocker.send_text(*group_id, "earlier").unwrap();
+    let connected_devices = [blocker, first, second];
+    connected_devices.into_iter().for_each(|device| device.connect().unwrap());
+    wait_until("the answers to end the hold", || first.read_texts(*group_id) == ["earlier"]);
+    connected_devices.into_iter().for_each(|device| device.disconnect());
+
+    cluster.start_stopped_nodes();
+    admin.wait_for_acknowledgement(&receipt, TIMEOUT).unwrap();
+    admin.disconnect();
+    blocker.send_text(*group_id, "later").unwrap();
+    blocker.sync_once();
+    run_sync_rounds(&[admin, blocker, first, second, added]);
+    assert!(first.read_texts(*group_id).contains(&"later".to_owned()));
+    assert!(shows_text_or_gap(added, *group_id, "later"), "the added member lacks a later message without a gap");
+}

@@ -1,0 +1,106 @@
+//! Acknowledged operations that are lost or hidden without a gap.
+
+use ruvo_client::{Change, Content};
+
+use super::{build_add, build_removal, shows_text_or_gap};
+use crate::fixture::TestCluster;
+use crate::hold_evidence::{is_member, set_blocked};
+use crate::outbox::create_group;
+use crate::relay_rollbacks::{roll_back_disks, save_disks};
+use crate::restores::{back_up_relay, restore_relay};
+use crate::sdk_device::{DirectorySnapshot, SdkDevice, run_sync_rounds, start_unfinalized_cluster};
+use crate::withheld_state::build_write;
+
+#[test]
+#[should_panic(expected = "the acknowledged note is missing without a gap")]
+fn restore_in_place_during_a_new_epoch_shows_a_gap() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    let notes_id = laptop.open_conversation(&laptop);
+    laptop.sync_once();
+    back_up_relay(&cluster);
+    let directory = laptop.close();
+    let snapshot = DirectorySnapshot::capture(&directory);
+    SdkDevice::open(directory.clone()).send(notes_id, "note");
+    snapshot.restore_in_place();
+    restore_relay(&cluster);
+
+    let restored = SdkDevice::open(directory);
+    run_sync_rounds(&[&restored]);
+    assert!(shows_text_or_gap(&restored, notes_id, "note"), "the acknowledged note is missing without a gap");
+}
+
+#[test]
+#[should_panic(expected = "the added member lacks the released message without a gap")]
+fn released_message_reaches_a_member_that_its_sender_did_not_know() {
+    let cluster = TestCluster::start();
+    let ([admin, sender, member], group_id) = create_group(&cluster);
+    let added = SdkDevice::create_account(&cluster);
+    set_blocked(&sender, &admin, true);
+    admin.publish(group_id, build_add(&added));
+    sender.publish_despite_hold(group_id, Change::Send(Content::from_text("released")));
+    set_blocked(&sender, &admin, false);
+
+    run_sync_rounds(&[&admin, &sender, &member, &added]);
+    assert_eq!(member.read_texts(group_id), ["released"]);
+    assert!(
+        shows_text_or_gap(&added, group_id, "released"),
+        "the added member lacks the released message without a gap"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the acknowledged add was voided")]
+fn add_survives_a_later_removal_of_its_author_by_devices_that_lack_it() {
+    let cluster = TestCluster::start();
+    let ([creator, admin, witness], group_id) = create_group(&cluster);
+    let added = SdkDevice::create_account(&cluster);
+    creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
+    run_sync_rounds(&[&creator, &admin, &witness]);
+    [&creator, &witness].into_iter().for_each(|device| set_blocked(device, &admin, true));
+    admin.publish(group_id, build_add(&added));
+    added.sync_once();
+    assert!(is_member(&added, group_id, &added));
+    creator.publish(group_id, build_removal(&admin));
+    run_sync_rounds(&[&creator, &witness]);
+
+    [&creator, &witness].into_iter().for_each(|device| set_blocked(device, &admin, false));
+    run_sync_rounds(&[&creator, &admin, &witness, &added]);
+    assert!(is_member(&creator, group_id, &added), "the acknowledged add was voided");
+}
+
+#[test]
+#[should_panic(expected = "the message is missing without a gap")]
+fn damage_to_an_unencrypted_database_is_detected() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&phone);
+    friend.send(conversation_id, "text");
+    phone.sync_once();
+    assert_eq!(phone.read_texts(conversation_id), ["text"]);
+
+    // Clears one bit of the message's status.
+    let phone =
+        phone.corrupt_store("UPDATE history_operations SET resolution = resolution - 64 WHERE resolution >= 80");
+    run_sync_rounds(&[&phone, &friend]);
+    assert!(shows_text_or_gap(&phone, conversation_id, "text"), "the message is missing without a gap");
+}
+
+#[test]
+#[should_panic(expected = "the message with a reused sequence was skipped without a gap")]
+fn rollback_before_the_upgrade_is_finalized_skips_no_message() {
+    let (cluster, _owner) = start_unfinalized_cluster();
+    let [laptop, friend, colleague] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let [conversation_id, other_id] = [&friend, &colleague].map(|device| device.open_conversation(&laptop));
+    run_sync_rounds(&[&laptop, &friend, &colleague]);
+    save_disks(&cluster);
+    // A write of state causes no receipt, whose loss would prove the rollback.
+    friend.publish(conversation_id, build_write("lost by the relay"));
+    laptop.sync_once();
+    roll_back_disks(&cluster);
+    colleague.send(other_id, "reused sequence");
+
+    laptop.sync_once();
+    let is_correct = shows_text_or_gap(&laptop, other_id, "reused sequence");
+    assert!(is_correct, "the message with a reused sequence was skipped without a gap");
+}

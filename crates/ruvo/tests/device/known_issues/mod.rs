@@ -1,0 +1,25 @@
+//! Open bugs, which `journal/open-device-bugs.md` lists. Each test asserts the promised behavior in its last assertion,
+//! and expects only that one to fail. When a bug is fixed, move its test to the module of its subject.
+
+mod delayed_forwards;
+mod holds;
+mod leaks;
+mod lost_data;
+mod wrong_answers;
+
+use ruvo_client::{Change, ConversationId};
+
+use crate::sdk_device::SdkDevice;
+
+fn build_removal(device: &SdkDevice) -> Change {
+    Change::RemoveMembers(vec![device.account_id()])
+}
+
+fn build_add(device: &SdkDevice) -> Change {
+    Change::AddMembers(vec![device.account_id()])
+}
+
+/// Returns whether `device` displays `text`, or reports that the conversation may lack it.
+fn shows_text_or_gap(device: &SdkDevice, conversation_id: ConversationId, text: &str) -> bool {
+    device.read_texts(conversation_id).iter().any(|it| it == text) || device.has_gap(conversation_id)
+}

@@ -1,0 +1,140 @@
+//! Results, members, gaps and messages that differ from what happened.
+
+use ruvo_client::{AccountId, FailureReason};
+
+use super::{build_add, build_removal};
+use crate::deleted_admins::{create_ordered_group, delete_account};
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::hold_evidence::{is_member, set_blocked};
+use crate::lost_removals::trim_mailboxes;
+use crate::outbox::create_group;
+use crate::restores::{back_up_relay, restore_relay};
+use crate::sdk_device::{SdkDevice, run_sync_rounds};
+
+#[test]
+#[should_panic(expected = "the backup has sent the cancelled message")]
+fn backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody() {
+    let cluster = TestCluster::start();
+    let ([admin, author, member], group_id) = create_group(&cluster);
+    let author = author.lose_mailbox(&cluster, group_id);
+    author.send_text(group_id, "cancelled").unwrap();
+    assert_eq!(author.sync_once().held_count, 1);
+    let restored = author.copy(&cluster);
+    author.cancel_held_operations(group_id, None).unwrap();
+
+    (0..2).for_each(|_| run_sync_rounds(&[&restored, &admin, &member]));
+    assert!(member.read_texts(group_id).is_empty(), "the backup has sent the cancelled message");
+}
+
+#[test]
+#[should_panic(expected = "the backup reports another reason")]
+fn backup_reports_the_reason_for_which_its_message_failed() {
+    let cluster = TestCluster::start();
+    let ([admin, author, member], group_id) = create_group(&cluster);
+    let list_reasons = |device: &SdkDevice| -> Vec<_> {
+        device.list_failed_operations(group_id).unwrap().iter().map(|failure| failure.reason).collect()
+    };
+    author.send_text(group_id, "failed").unwrap();
+    let restored = author.copy(&cluster);
+    admin.publish(group_id, build_removal(&author));
+    author.sync_once();
+    assert_eq!(list_reasons(&author), [FailureReason::NotMember]);
+    admin.publish(group_id, build_add(&author));
+
+    run_sync_rounds(&[&restored, &admin, &member]);
+    assert_eq!(list_reasons(&restored).len(), 1);
+    assert_eq!(list_reasons(&restored), [FailureReason::NotMember], "the backup reports another reason");
+}
+
+#[test]
+#[should_panic(expected = "the complete conversation has a gap")]
+fn two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation() {
+    let cluster = TestCluster::start();
+    let devices = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = devices[0].open_conversation(&devices[1]);
+    run_sync_rounds(&devices.each_ref());
+    let restored = devices.each_ref().map(|device| device.copy(&cluster));
+    devices[0].send(devices[0].open_conversation(&devices[0]), "note");
+    trim_mailboxes(&cluster, &devices, conversation_id);
+
+    (0..2).for_each(|_| run_sync_rounds(&restored.each_ref()));
+    assert!(restored.iter().all(|device| !device.has_gap(conversation_id)), "the complete conversation has a gap");
+}
+
+#[test]
+#[should_panic(expected = "the former admin and its successor list different members")]
+fn members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin() {
+    let cluster = TestCluster::start();
+    let ([admin, successor, member], group_id) = create_ordered_group(&cluster);
+    back_up_relay(&cluster);
+    delete_account(&cluster, &admin);
+    successor.send(group_id, "reveals the deletion");
+    run_sync_rounds(&[&successor, &member]);
+    assert!(!is_member(&successor, group_id, &admin));
+    restore_relay(&cluster);
+
+    (0..2).for_each(|_| run_sync_rounds(&[&admin, &successor, &member]));
+    let [first, second] = [&admin, &successor].map(|device| device.list_members(group_id).unwrap());
+    assert_eq!(first, second, "the former admin and its successor list different members");
+}
+
+#[test]
+#[should_panic(expected = "the unblocked account is blocked again")]
+fn unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop]);
+    back_up_relay(&cluster);
+    set_blocked(&laptop, &friend, true);
+    phone.sync_once();
+    set_blocked(&laptop, &friend, false);
+    restore_relay(&cluster);
+
+    run_sync_rounds(&[&phone, &laptop]);
+    assert!(laptop.list_blocked_accounts(TIMEOUT).unwrap().is_empty(), "the unblocked account is blocked again");
+}
+
+#[test]
+#[should_panic(expected = "the account is a member after its acknowledged leaving")]
+fn leaving_ends_an_earlier_add_while_the_block_lasts() {
+    let cluster = TestCluster::start();
+    let ([admin, leaver, member], group_id) = create_group(&cluster);
+    set_blocked(&leaver, &admin, true);
+    admin.publish(group_id, build_add(&leaver));
+    leaver.publish(group_id, build_removal(&leaver));
+
+    member.sync_once();
+    assert!(!is_member(&member, group_id, &leaver), "the account is a member after its acknowledged leaving");
+}
+
+#[test]
+#[should_panic(expected = "the direct message has overtaken the held one")]
+fn direct_message_follows_an_earlier_held_message_to_the_same_recipient() {
+    let cluster = TestCluster::start();
+    let ([admin, sender, recipient], group_id) = create_group(&cluster);
+    let direct_id = sender.open_conversation(&recipient);
+    [true, false].into_iter().for_each(|is_blocked| set_blocked(&sender, &admin, is_blocked));
+    sender.sync_once();
+    sender.send_text(group_id, "first").unwrap();
+    sender.send_text(direct_id, "second").unwrap();
+    sender.sync_once();
+    recipient.sync_once();
+    let texts = [group_id, direct_id].map(|id| recipient.read_texts(id)).concat();
+    assert_ne!(texts, ["second"], "the direct message has overtaken the held one");
+}
+
+#[test]
+#[should_panic(expected = "the only existing member is no admin")]
+fn account_that_never_existed_does_not_succeed_an_admin_that_leaves_offline() {
+    let cluster = TestCluster::start();
+    let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.create_group(&[AccountId([1; 16])]).unwrap().conversation_id;
+    admin.publish_all(group_id, [build_add(&member), build_removal(&admin)]);
+
+    run_sync_rounds(&[&admin, &member]);
+    assert!(is_member(&member, group_id, &member) && !is_member(&member, group_id, &admin));
+    let is_admin =
+        member.list_members(group_id).unwrap().iter().any(|it| it.is_admin && it.account_id == member.account_id());
+    assert!(is_admin, "the only existing member is no admin");
+}

@@ -1,0 +1,62 @@
+# Open bugs of the devices
+
+Each test asserts the promised behavior and is expected to fail in its last assertion. `D` is the module `known_issues` of
+`cargo test -p ruvo --test device`, which runs real clusters. `M` is that of `cargo test -p ruvo-history --test merge`, which applies operations
+without a relay. Every finder is a model, or the device simulator. Unless a row links to an attempt, none was made when these tests were written.
+
+## Lost data and security
+
+| Bug | Found by | Cause | Test |
+|---|---|---|---|
+| A revoked key forges operations through a member | A tester | Nothing records what it had signed: [attempts](revoked-key-with-a-member.md) | Two in `device::tests::admission` of `ruvo-client` |
+| An answer overtakes an add, and the new member misses messages | Testers | No barrier across shards. [A late forward](overtaken-answers.md) needs a responder online | D `answers_that_have_overtaken_an_add_end_no_hold` |
+| A release omits a member, or gives it overwritten state | Reading; the simulator | An operation's recipients are final, and nobody tells a later-known member | D `released_message_reaches_a_member_that_its_sender_did_not_know`, `released_add_gives_no_overwritten_state` |
+| A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
+| A rollback before `finalize-upgrade` skips messages | Reading | That log has no branches | D `rollback_before_the_upgrade_is_finalized_skips_no_message` |
+| A later removal of its author voids an add | A review | A confirmation spares only its ancestors | D `add_survives_a_later_removal_of_its_author_by_devices_that_lack_it` |
+| A former member hides its own message | A review | It cannot verify a buffered confirmation: [options](membership-races.md#a-buffered-confirmation-of-a-removed-admin) | M `former_member_ignores_the_confirmation_of_a_removed_admin` |
+| A new member lacks a value that is current again | A tester | The add's list of overwritten state is final: [partial fix](omitted-state.md) | M `new_member_shows_a_gap_for_an_omitted_value_that_becomes_current_again` |
+| Damage to a plain database hides a message | The simulator | Its pages have no checksum | D `damage_to_an_unencrypted_database_is_detected` |
+| A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
+| The relay loses a leaving | The simulator | One device answers for its whole account | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
+| A leaving during a block misses an add | The simulator; a tester | A block [does not hold it](ineffective-leaving.md) | D `account_that_leaves_while_it_blocks_an_admin_gets_no_message_of_an_added_member`, `leaving_ends_an_earlier_add_while_the_block_lasts` |
+| An add races with a leaving | The simulator | [Neither knows the other](membership-races.md#an-add-and-its-authors-leaving), and the relay knows no groups | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
+| A relay restore reverts a revocation | Reading | Only devices have the later entry | D `revoked_device_stays_revoked_after_a_relay_restore` |
+| A modified client backdates operations | Reading | Its author chooses an operation's time and view, so it looks concurrent | M `creator_that_left_cannot_backdate_a_removal`, `removed_member_cannot_insert_a_backdated_message_before_the_cutoff_is_complete`, `deleted_admin_cannot_undo_the_changes_of_its_successor` |
+
+## Wrong answers, holds and hangs
+
+| Bug | Found by | Cause | Test |
+|---|---|---|---|
+| A later message overtakes a held one | A tester | A hold delays no other conversation, which contradicts the promised order | D `direct_message_follows_an_earlier_held_message_to_the_same_recipient` |
+| An answer overtakes a third device's earlier message | A tester | Only the mailbox orders operations across conversations | D `sync_answer_keeps_the_order_of_a_third_device_across_conversations` |
+| A backup that is restored twice misorders messages | The simulator | Each restore estimates their times anew | M `messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost` |
+| A backup sends a cancelled message, or reports another reason | The simulator; a review | Only a no-op records the failure, without its reason | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody`, `backup_reports_the_reason_for_which_its_message_failed` |
+| A former member keeps a voided message | The simulator | It [may not read](membership-faults.md#what-stays) the later confirmation | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
+| Members diverge after a reverted deletion | A review | A device accepts a deletion notice only while the relay confirms it | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
+| A lost unblock is undone | Reading | A device repeats the blocks that the relay lacks | D `unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block` |
+| An account that never existed becomes the admin | A tester | The admin learns that [only from a completed send](unknown-recipient.md) | D `account_that_never_existed_does_not_succeed_an_admin_that_leaves_offline` |
+| Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
+| An outsider opens a lasting gap | A tester | It [looks like a new member](outsider-holes.md) whose add is missing | M `outsider_that_names_an_unknown_add_opens_no_gap` |
+| A restored outbox stays held | The simulator | [No device can exclude a first copy](restored-outbox-holds.md) | D `restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy` |
+| Only a release ends a `membership_gap` hold | The simulator | Only a member knows of its lost leaving, and the relay's counts name no group | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline`, `change_of_members_by_a_blocked_admin_does_not_hold_another_group_of_two`, `lost_change_of_members_does_not_hold_another_group` |
+| A large restored outbox blocks the device | A tester | Each page of first copies moves every later restored copy | M `first_copies_of_a_restored_outbox_are_applied_with_linear_work`, which counts updates |
+
+## Without a test
+
+| Bug | Found by | Cause | Why it has no test |
+|---|---|---|---|
+| Devices of earlier versions ignore a successor, hide or misorder messages, evict sessions, and leave no evidence of a removal | Reviews; testers | Their released rules | The suites build no earlier version, and only an upgrade helps |
+| An earlier version's backup over a killed app mixes two states; its header damage is undetected | A tester; the simulator | It has no log file and no checksums | The same |
+| A preview shows a message that a later confirmation voids | A review | The confirmation is not in the mailbox yet | In my attempt the confirmation spared the message, which an answer had supplied. It takes a race with the confirming device |
+| A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and its header is signed | The message precedes the removal, so no promise is there to assert |
+| A blocked admin delays the confirmation of its removal | Reading | [Confirming at once voided an add](membership-faults.md#what-stays) | It matters only with a modified client, whose backdating has tests above |
+| A message stays withheld for a removal that never takes effect | Reading | [Its recipients are final](cancelled-removal.md) | It needs a fault between two uploads of one step |
+| A restored third member confirms that an account has not left | Reading | It accepts the denial of any device of that account | Not reproduced |
+| A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |
+| A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
+| A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
+| `sync` and `flush` time out while another account's shard is down | A tester; the tests of overtaken answers | They wait for requests to that shard | The documents allow it for `flush`, and nothing is lost |
+| A thief's 16 forks of a device list displace a genuine one; thousands of invalid claims slow a device | Reading; a tester | A limit without a supplier; [one evaluation per claim](membership-claims-cost.md) | Not written |
+| Kotlin's `withTimeout` discards a recovery key | Reading | [It cancels after the SDK has returned](kotlin-flow-cancellation.md) | Not written; it needs the Kotlin suite and a race |
+| Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
