@@ -52,7 +52,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and its header is signed | The message precedes the removal, so no promise is there to assert |
 | A blocked admin delays the confirmation of its removal | Reading | [Confirming at once voided an add](membership-faults.md#what-stays) | It matters only with a modified client, whose backdating has tests above |
 | A message stays withheld for a removal that never takes effect | Reading | [Its recipients are final](cancelled-removal.md) | It needs a fault between two uploads of one step |
-| A restored third member confirms that an account has not left | Reading | It accepts the denial of any device of that account | Not reproduced |
+| A restored third member confirms that an account has not left | Reading | [It accepts the denial of any device of that account](new-device-denied-leaving.md) | Not reproduced |
 | A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |

@@ -3,6 +3,7 @@
 use ruvo_client::{Change, ConversationId, Error, HoldReason, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
+use crate::hold_evidence::set_blocked;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, run_sync_rounds, start_unfinalized_cluster, wait_for_trim};
@@ -196,4 +197,26 @@ fn message_that_names_a_lost_removal_holds_the_group_for_other_members_too() {
     for sender in [observer, &restored[1], &restored[0]] {
         assert_held_until_release(sender, &devices, group_id);
     }
+}
+
+#[test]
+fn new_device_does_not_deny_the_leaving_of_its_account() {
+    let cluster = TestCluster::start();
+    let [admin, phone] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[phone.account_id()])).conversation_id;
+    run_sync_rounds(&[&phone, &admin]);
+    set_blocked(&admin, &phone, true);
+    phone.publish(group_id, Change::RemoveMembers(vec![phone.account_id()]));
+    let tablet = phone.link_device(&cluster);
+    set_blocked(&admin, &phone, false);
+    run_sync_rounds(&[&admin, &tablet]);
+    // The tablet now knows the group, and answers a second request.
+    [true, false].into_iter().for_each(|is_blocked| set_blocked(&admin, &phone, is_blocked));
+
+    admin.send_text(group_id, "secret").unwrap();
+    run_sync_rounds(&[&admin, &tablet]);
+    assert_eq!(admin.sync_once().held_count, 1);
+    run_sync_rounds(&[&phone, &admin, &tablet]);
+    assert_eq!(admin.sync_once().pending_count, 0);
+    assert!(tablet.read_texts(group_id).is_empty());
 }

@@ -40,9 +40,14 @@ impl ReportedGaps {
         match find_index(&self.current_group_ids) {
             Some(index) if index < self.current_state_count as usize => Coverage::State,
             Some(_) => Coverage::Members,
-            None if find_index(&self.complete_group_ids).is_some() => Coverage::MAX,
+            None if self.is_complete(id) => Coverage::MAX,
             None => Coverage::Unconfirmed,
         }
+    }
+
+    /// Whether none of the responder's gaps affects the group `id`.
+    pub(super) fn is_complete(&self, id: ConversationId) -> bool {
+        self.complete_group_ids.iter().any(|reported_id| *reported_id == id.0[..])
     }
 }
 

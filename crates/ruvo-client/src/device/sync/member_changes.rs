@@ -42,7 +42,12 @@ impl Suspect {
 
     /// Whether a device of `account_id` has answered, since the gap opened, that it lacks nothing of this kind in the group `id`.
     fn has_witness(self, peers: &Peers, id: ConversationId, account_id: AccountId) -> bool {
-        self.gap.list_answers(peers, account_id).any(|peer| peer.reported_gaps.get_coverage(id) >= self.coverage)
+        // A device that lacks operations of its own account assumes that none concerns the group: see `is_denied_by_author`.
+        let needs_own_operations = account_id == self.gap.account_id && self.has_sent() && !self.may_concern_others;
+        self.gap.list_answers(peers, account_id).map(|peer| &peer.reported_gaps).any(|report| {
+            report.get_coverage(id) >= self.coverage
+                && (!needs_own_operations || !report.includes(account_id) || report.is_complete(id))
+        })
     }
 
     /// Whether an ordinary member that is not known to have sent anything has answered from any device. One unused device
