@@ -23,5 +23,8 @@ sends. `new_session_queues_no_second_copy_of_an_incomplete_backfill` shows it.
 
 **Test.** `deletes_in_other_conversations_leave_a_deferred_key` and `delete_discards_the_keys_of_its_text_and_the_other_messages_stay_readable`.
 
-**Cost.** A delete before its message's acknowledgement starts a new Megolm session. A device that is supplied over Olm keeps bodies that it
-cannot decrypt, so it shows a gap beside the messages until it has synced with the sender.
+**Cost.** A delete before its message's acknowledgement starts a new Megolm session. A new field of `OperationBatch` costs one more send per supplied device.
+
+**A false gap.** At first, a device that was supplied over Olm kept the bodies that it could not decrypt. A model tester showed that their gap held its replies
+until the sender returned. The sender now names the session and the number of supplied operations, and the device discards those bodies unless it has more of them,
+or a key of the session. The second test above checks the gap.

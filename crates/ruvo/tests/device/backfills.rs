@@ -84,6 +84,7 @@ fn delete_discards_the_keys_of_its_text_and_the_other_messages_stay_readable() {
     absent.sync_once();
     texts[1] = DELETED.to_owned();
     assert!(absent.read_texts(group_id) == texts);
+    assert!(!absent.has_gap(group_id));
 }
 
 #[test]

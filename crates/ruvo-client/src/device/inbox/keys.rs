@@ -14,7 +14,7 @@ use crate::device::context::Context;
 use crate::device::decryption::{DecryptedMessage, DecryptionTask, read_message_index};
 use crate::device::sync::{HistorySync, Source};
 use crate::store::Store;
-use crate::wire::{MegolmCiphertext, MegolmKey};
+use crate::wire::{MegolmCiphertext, MegolmKey, ReplacedSession};
 use crate::{GapCause, Result};
 
 /// The sessions that are in use since the pipeline was last empty.
@@ -117,6 +117,25 @@ impl Inbox {
             self.apply_decrypted_messages(context, sync, task.iter().map(DecryptionTask::run).collect())?;
         }
         if next_index > i64::from(first_index) && !self.deferred_senders.load(&context.store)?.contains(&sender) {
+            sync.review_undecryptable_gap(context, sender)?;
+        }
+        Ok(())
+    }
+
+    /// Discards the undecryptable messages whose operations `sender` has supplied instead of their key. They stay if this
+    /// device has more of them, or a key for some, because it may then have lost the key of others.
+    pub(super) fn discard_replaced_messages(
+        &mut self,
+        context: &mut Context,
+        sync: &mut HistorySync,
+        sender: DeviceAddress,
+        session: ReplacedSession,
+    ) -> Result<()> {
+        let id = InboundSessionId { sender, session_id: session.session_id };
+        if self.keys.load_session(&context.store, id)?.is_none()
+            && context.store.undecryptable().delete_session(id, session.message_count)?
+            && !self.deferred_senders.load(&context.store)?.contains(&sender)
+        {
             sync.review_undecryptable_gap(context, sender)?;
         }
         Ok(())

@@ -37,7 +37,7 @@ use crate::crypto::olm::{OlmChannel, read_identity_key};
 use crate::directory::forks::keep_supplied_list;
 use crate::profile::StoredCursor;
 use crate::store::Durability;
-use crate::wire::{Body, CipherSuite, DeviceMessage, OlmCiphertext, body, device_message};
+use crate::wire::{Body, CipherSuite, DeviceMessage, OlmCiphertext, OperationBatch, body, device_message};
 use crate::{GapCause, Result};
 
 /// With [`MAX_BATCH_BYTES`], the size of a decryption job: about 8 ms on one core.
@@ -414,6 +414,9 @@ impl Inbox {
         match message {
             Some(device_message::Kind::SyncRequestFragment(fragment)) => {
                 sync.handle_request_fragment(context, peer, sequence, &fragment)
+            }
+            Some(device_message::Kind::Operations(OperationBatch { replaced_session: Some(session), .. })) => {
+                self.discard_replaced_messages(context, sync, peer, session)
             }
             Some(device_message::Kind::Operations(batch)) => match batch.abandoned_device_list.clone() {
                 Some(encoded_list) => keep_supplied_list(&context.store, encoded_list),

@@ -18,6 +18,7 @@ use crate::device::context::Context;
 use crate::device::uplink::{Uplink, build_recipient};
 use crate::store::tables::backfills::Backfill;
 use crate::store::tables::outbox::OutboxEntry;
+use crate::wire::{OperationBatch, ReplacedSession, device_message};
 
 /// The operations that wait for backfills, as far as this session has found them.
 #[derive(Default)]
@@ -111,7 +112,14 @@ fn supply_operations(
             }
         }
     }
-    peers.iter().try_for_each(|&peer| pages.iter().try_for_each(|page| uplink.supply_operations(context, peer, page)))
+    let message_count = pages.iter().map(|page| page.len() as u64).sum();
+    let replaced_session = Some(ReplacedSession { session_id, message_count });
+    for &peer in peers.iter().filter(|_| message_count > 0) {
+        pages.iter().try_for_each(|page| uplink.supply_operations(context, peer, page))?;
+        let batch = OperationBatch { replaced_session, ..OperationBatch::default() };
+        uplink.send_olm_message(context, peer, device_message::Kind::Operations(batch))?;
+    }
+    Ok(())
 }
 
 /// Records which devices did not get the key of a completed send: those that the sender did not know, or all that

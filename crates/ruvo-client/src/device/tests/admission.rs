@@ -110,7 +110,7 @@ fn only_a_member_supplies_the_group_operations_of_an_abandoned_list() {
     let mut fixture = Fixture::new();
     let (id, keys) = (fixture.group_id, Identity::generate(0));
     let abandoned_device_list = Some(encode_entries(&fixture.extend_author_list(&keys, false)).into());
-    let list = device_message::Kind::Operations(OperationBatch { abandoned_device_list, operations: Vec::new() });
+    let list = device_message::Kind::Operations(OperationBatch { abandoned_device_list, ..Default::default() });
     fixture.revoke_author();
     fixture.author.history.local_device.address.device_index = DeviceIndex(2);
     let message = sign_operation(&fixture.author.history.send_text(id, "text", 1), &keys);

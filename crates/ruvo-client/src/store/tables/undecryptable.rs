@@ -47,6 +47,16 @@ impl UndecryptableTable<'_> {
         self.0.execute(sql, bind_address(sender)).map(drop)
     }
 
+    /// Deletes the messages of `session` unless it has more than `max_count`, and returns whether it deleted any.
+    pub fn delete_session(&self, session: InboundSessionId, max_count: u64) -> Result<bool> {
+        let (account_id, device_index, session_id) = session.bind();
+        let sql = "WITH messages AS (
+                SELECT rowid AS id FROM undecryptable_messages WHERE account_id = ? AND device_index = ? AND session_id = ?)
+            DELETE FROM undecryptable_messages WHERE rowid IN messages AND (SELECT count(*) FROM messages) <= ?";
+        let max_count = max_count.min(MAX_MESSAGE_COUNT.into());
+        Ok(self.0.execute(sql, (account_id, device_index, session_id, max_count))? > 0)
+    }
+
     /// Deletes the first message of `session` from `min_index` on, and returns its index and its ciphertext.
     pub fn take_first(&self, session: InboundSessionId, min_index: i64) -> Result<Option<(i64, Vec<u8>)>> {
         let (account_id, device_index, session_id) = session.bind();
