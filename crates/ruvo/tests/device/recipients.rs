@@ -75,3 +75,20 @@ fn account_that_never_existed_does_not_succeed_the_last_admin() {
         [(member.account_id(), true)]
     );
 }
+
+#[test]
+fn account_that_never_existed_does_not_succeed_an_admin_whose_device_has_not_sent_to_it() {
+    let cluster = TestCluster::start();
+    let [phone, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop]);
+    let account_ids = [member.account_id(), AccountId([0; 16]), AccountId((1_u128).to_be_bytes())];
+    let group_id = phone.upload(phone.create_group(&account_ids)).conversation_id;
+    let laptop = SdkDevice::open(laptop.close());
+    laptop.sync_once();
+    laptop.publish(group_id, Change::RemoveMembers(vec![laptop.account_id()]));
+    member.sync_once();
+    assert!(
+        member.list_members(group_id).unwrap().iter().any(|it| it.account_id == member.account_id() && it.is_admin)
+    );
+}
