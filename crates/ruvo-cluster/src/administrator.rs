@@ -132,10 +132,10 @@ impl Administrator {
         let refuse = |reasons| Err(ClusterError::RecoveryRefused { shard_id, reasons });
         let nodes = if node_ids.is_empty() {
             // A replica that cannot reach one of the others waits, although those serve.
-            if cluster_map.find_group(shard_id).is_some_and(|group| survey.describe_outage(group, &advisor).is_none()) {
+            let group = cluster_map.find_group(shard_id).ok_or(ClusterError::UnknownShard { shard_id })?;
+            if survey.has_committing_leader(group) || survey.describe_outage(group, &advisor).is_none() {
                 return refuse("it has a leader and a majority, so it does not wait".to_owned());
             }
-            let group = cluster_map.find_group(shard_id).ok_or(ClusterError::UnknownShard { shard_id })?;
             self.select_members(&Vec::from_iter(advisor.list_recovery_nodes(group)))?
         } else {
             self.select_members(node_ids)?

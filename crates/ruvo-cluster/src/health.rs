@@ -216,6 +216,11 @@ impl ClusterSurvey {
         replicas.filter(|replica| replica.is_leader && replica.is_current).max_by_key(|replica| replica.term)
     }
 
+    /// Whether a leader proves a majority, which the survey may not reach: it would resign without one.
+    pub(crate) fn has_committing_leader(&self, shard: &ShardInfo) -> bool {
+        self.find_leader(shard).is_some_and(|leader| !leader.is_commit_stalled)
+    }
+
     fn list_unready_replicas(&self, shard: &ShardInfo) -> Vec<NodeId> {
         let commit_index = self.find_leader(shard).map_or(0, |leader| leader.commit_index);
         let is_ready = |&node_id: &NodeId| {

@@ -1,6 +1,12 @@
 //! `recover-shard` starts no epoch that is needless or cannot serve.
 
+use std::fs;
+use std::net::TcpListener;
+use std::time::Duration;
+
+use ruvo_cluster::Administrator;
 use ruvo_protocol::{NodeId, ShardId};
+use ruvo_relay::admin::AdminConfig;
 
 use crate::fixture::{TestCluster, wait_until};
 
@@ -19,6 +25,28 @@ fn recovery_of_a_serving_shard_is_refused_although_one_replica_waits() {
     wait_until_replica_awaits(&cluster, 2, NodeId(1));
     wait_until("every shard to serve", || cluster.run_admin(&["status"])["health"]["state"] == "degraded");
     let error = cluster.administrator().recover_shard(ShardId(0), &[], true).unwrap_err();
+    assert!(error.to_string().contains("it has a leader and a majority"), "{error}");
+}
+
+#[test]
+fn recovery_of_a_serving_shard_is_refused_although_the_operator_reaches_no_majority() {
+    let cluster = TestCluster::start_with(|options| options.has_partition_proxies = true);
+    cluster.block_links(|source, destination| source + destination == 3);
+    cluster.nodes()[2].simulate_reboot().and_then(|()| cluster.nodes()[2].start()).unwrap();
+    wait_until_replica_awaits(&cluster, 2, NodeId(1));
+    wait_until("node 0 to lead shard 0", || {
+        let shard = cluster.get_node_state(0).and_then(|node| node.shards.into_iter().next());
+        shard.is_some_and(|shard| shard.replica.is_leader && shard.replica.is_current)
+    });
+    let (config_path, silent_listener) = (cluster.admin_config_path(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let map_path = AdminConfig::read(&config_path).unwrap().cluster_map;
+    let [address, silent_address] =
+        [cluster.cluster_map().nodes[1].admin_address.clone(), silent_listener.local_addr().unwrap().to_string()];
+    let text = fs::read_to_string(&map_path).unwrap().replace(&address, &silent_address);
+    // The nodes' files are hard links to it.
+    fs::remove_file(&map_path).and_then(|()| fs::write(&map_path, text)).unwrap();
+    let administrator = Administrator::open(&config_path, Duration::from_secs(5)).unwrap();
+    let error = administrator.recover_shard(ShardId(0), &[], true).unwrap_err();
     assert!(error.to_string().contains("it has a leader and a majority"), "{error}");
 }
 
