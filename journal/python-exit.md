@@ -18,3 +18,6 @@ after the last exit handler never complete.
 **Regression.** The first fix cancelled the futures in the handler itself. Another model tester registered a handler before
 importing `ruvo`, and its `flush` on the app's loop thread was cancelled. The futures are now cancelled when `atexit` releases
 the handler, which CPython does after calling all of them.
+
+That tester also saw 7 of 540 exits abort. A daemon thread's call raised `CancelledError`, and the thread was ended while it
+printed the traceback. Such a call now waits forever: `test_call_of_a_daemon_thread_prints_nothing_at_exit`.

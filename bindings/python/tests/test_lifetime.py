@@ -40,6 +40,28 @@ for _ in range(8):
 client.connect()
 has_event.wait()
 """
+# Its daemon thread starts calls after the last exit handler.
+LATE_CALL_SOURCE = """
+import asyncio, atexit, sys, threading, time
+import ruvo
+
+class LateHandler:
+    def __call__(self):
+        pass
+
+    def __del__(self):
+        is_exiting.set()
+        time.sleep(1)
+
+def sync_late():
+    is_exiting.wait()
+    while True:
+        asyncio.run(client.sync())
+
+client, is_exiting = asyncio.run(ruvo.open_device(sys.argv[1])), threading.Event()
+threading.Thread(target=sync_late, daemon=True).start()
+atexit.register(LateHandler())
+"""
 
 
 async def test_close_ends_starting_calls_and_releases_the_directory(
@@ -68,6 +90,13 @@ async def test_interpreter_exits_while_events_arrive(
             laptop.send_text(conversation_id, "text")
             await asyncio.sleep(0.02)
         assert (app.result().returncode, app.result().stdout) == (0, b"[]\n"), app.result().stderr
+
+
+async def test_call_of_a_daemon_thread_prints_nothing_at_exit(laptop: Client, tmp_path: Path) -> None:
+    laptop.close()
+    command = [sys.executable, "-c", LATE_CALL_SOURCE, str(tmp_path / "laptop")]
+    app = await asyncio.to_thread(subprocess.run, command, capture_output=True, timeout=TIMEOUT)
+    assert (app.returncode, app.stderr) == (0, b"")
 
 
 async def test_relative_directory_outlives_the_working_directory(

@@ -32,8 +32,10 @@ class _Call:
     def poll_future(self, rust_future: int, callback: Callback, handle: int) -> None:
         with self.lock:
             _rust_futures[self] = rust_future
-            # A destructor on the exiting thread may still make calls.
-            if self.is_cancelled or _exiting_thread_id not in (None, threading.get_ident()):
+            # Another thread waits forever. With an exception, it could be ended while it holds the lock of `sys.stderr`.
+            if _exiting_thread_id not in (None, threading.get_ident()):
+                return
+            if self.is_cancelled:
                 raise asyncio.CancelledError("the interpreter is exiting")
             _callbacks[handle] = (self, callback)
             self.ffi_poll(rust_future, _native_callback, handle)
