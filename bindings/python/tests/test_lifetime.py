@@ -12,7 +12,7 @@ import ruvo
 from ruvo import Client, Content, Direction, RuvoError
 
 TIMEOUT = 120
-# Its own exit handler makes a call on another thread after the SDK's, and its finalization lasts while more events arrive.
+# Its exit handler makes a call on another thread after the SDK's, and its finalization lasts while more events arrive.
 APP_SOURCE = """
 import asyncio, atexit, sys, threading, time
 

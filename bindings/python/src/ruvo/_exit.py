@@ -32,7 +32,7 @@ class _Call:
     def poll_future(self, rust_future: int, callback: Callback, handle: int) -> None:
         with self.lock:
             _rust_futures[self] = rust_future
-            # Another thread waits forever. With an exception, it could be ended while it holds the lock of `sys.stderr`.
+            # Another thread waits forever. With an exception, it could be ended while it has `sys.stderr` locked.
             if _exiting_thread_id not in (None, threading.get_ident()):
                 return
             if self.is_cancelled:
