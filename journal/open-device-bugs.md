@@ -35,7 +35,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A former member keeps a voided message | The simulator | It [may not read](membership-faults.md#what-stays) the later confirmation | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | Members diverge after a reverted deletion | A review | A device accepts a deletion notice only while the relay confirms it | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | A lost unblock is undone | Reading | A device repeats the blocks that the relay lacks | D `unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block` |
-| An account that never existed becomes the admin | A tester | The admin learns that [only from a completed send](unknown-recipient.md) | D `account_that_never_existed_does_not_succeed_an_admin_that_leaves_offline` |
+| An account that never existed becomes the admin | A tester | The admin learns that [only from the relay](unknown-recipient.md) | D `account_that_never_existed_does_not_succeed_an_admin_that_leaves_offline` |
 | Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a lasting gap | A tester | It [looks like a new member](outsider-holes.md) whose add is missing | M `outsider_that_names_an_unknown_add_opens_no_gap` |
 | A restored outbox stays held | The simulator | [No device can exclude a first copy](restored-outbox-holds.md) | D `restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy` |
@@ -57,6 +57,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
 | `sync` and `flush` time out while another account's shard is down | A tester; the tests of overtaken answers | They wait for requests to that shard | The documents allow it for `flush`, and nothing is lost |
+| An admin's modified client plants a bad signature, after which later members cannot send | A tester | [Its other devices are trusted](unsigned-control-operations.md) | An ordinary test, `admin_supplies_the_control_operations_of_its_abandoned_list`, shows that trust |
 | A thief's 16 forks of a device list displace a genuine one; thousands of invalid claims slow a device | Reading; a tester | A limit without a supplier; [one evaluation per claim](membership-claims-cost.md) | Not written |
 | Kotlin's `withTimeout` discards a recovery key | Reading | [It cancels after the SDK has returned](kotlin-flow-cancellation.md) | Not written; it needs the Kotlin suite and a race |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |

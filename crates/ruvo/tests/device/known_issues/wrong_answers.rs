@@ -129,6 +129,7 @@ fn direct_message_follows_an_earlier_held_message_to_the_same_recipient() {
 fn account_that_never_existed_does_not_succeed_an_admin_that_leaves_offline() {
     let cluster = TestCluster::start();
     let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    admin.disconnect();
     let group_id = admin.create_group(&[AccountId([1; 16])]).unwrap().conversation_id;
     admin.publish_all(group_id, [build_add(&member), build_removal(&admin)]);
 
