@@ -42,11 +42,16 @@ impl MapStore {
         if delta.as_ref().is_some_and(|delta| cluster_map.is_other_history(delta)) {
             return Err(NodeError::OtherBootstrap);
         }
+        let has_lost_id = delta.as_ref().is_some_and(|delta| delta.bootstrap_id.is_none());
         delta.map(|delta| cluster_map.apply_delta(delta));
         let (is_confirmed, is_restored) = (store.get(CONFIRMED_KEY)?.is_some(), store.get(RESTORED_KEY)?.is_some());
         let stored_id = store.get(BOOTSTRAP_ID_KEY)?.map(|value| decode_json(&value)).transpose();
         let stored_id = stored_id
             .map_err(|error| StorageError::corrupt(format!("the stored bootstrap_id cannot be decoded: {error}")))?;
+        // Version 0.1.0 drops the ID from the map, and keeps its key.
+        if has_lost_id && !is_restored && cluster_map.find_bootstrap_id() == Some(0) {
+            cluster_map.bootstrap_id = stored_id.unwrap_or(0);
+        }
         let durable_bootstrap_id = cluster_map.find_bootstrap_id().or(stored_id);
         Ok(Self { is_confirmed, is_restored, durable_bootstrap_id, store, stored_version, next_write_at: now })
     }
@@ -202,6 +207,11 @@ mod tests {
             }
         }
         drop(receiver);
+        assert_eq!(open_node(3, &receiver_disk).status().history_id, Some(7));
+
+        // Version 0.1.0 stores a later map without the ID.
+        let delta = MapDelta { version: 5, bootstrap_id: None, ..map.build_delta(0) };
+        write_map(&*receiver_disk.open().unwrap().store, &delta).unwrap();
         assert_eq!(open_node(3, &receiver_disk).status().history_id, Some(7));
     }
 }
