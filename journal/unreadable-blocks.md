@@ -15,7 +15,8 @@ erasure replaces an unreadable block whole, and also the file's last block, whic
 **A regression.** Another model tester found that the first version overwrote an intact file of one block with zeros during an outage. It took
 "no other block" for proof that the disk works, and probed only once, so an outage that ended before the probe discarded items too. A probe
 of another file was rejected, because a fault can affect one file. Holes prove nothing, and on Linux the probe first evicts the file from
-the page cache; no test covers that eviction. A file whose only block is really lost keeps failing its calls.
+the page cache; no test covers that eviction. Evenly spaced probes alone found only holes in a pruned file, as the tester then showed, so a scan from the end follows them.
+A file whose only block is really lost keeps failing its calls.
 
 **Test.** `unreadable_blocks` in the device tests, with a preloaded library that fails reads.
 

@@ -264,12 +264,12 @@ impl PayloadFile {
             return false;
         }
         let last_index = self.committed_length.saturating_sub(1) / BLOCK_BYTES;
-        let mut offsets =
-            (0..PROBED_BLOCK_COUNT).map(|index| index * last_index / (PROBED_BLOCK_COUNT - 1) * BLOCK_BYTES);
-        offsets.any(|offset| {
-            let block = self.read_range(offset..self.committed_length.min(offset + BLOCK_BYTES));
-            block.is_ok_and(|bytes| bytes.iter().any(|&byte| byte != 0))
-        })
+        let spread_indexes = (0..PROBED_BLOCK_COUNT).map(|index| index * last_index / PROBED_BLOCK_COUNT);
+        // After pruning, those may all be holes, and the remaining items are mostly at the end.
+        let offsets = spread_indexes.chain((0..=last_index).rev()).map(|index| index * BLOCK_BYTES);
+        let blocks = offsets.map(|offset| self.read_range(offset..self.committed_length.min(offset + BLOCK_BYTES)));
+        let data_blocks = blocks.filter(|block| !block.as_ref().is_ok_and(|bytes| bytes.iter().all(|&byte| byte == 0)));
+        data_blocks.take(2 * PROBED_BLOCK_COUNT as usize).any(|block| block.is_ok())
     }
 
     fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {

@@ -76,3 +76,18 @@ fn transient_read_errors_discard_no_content_of_a_file_of_any_size() {
         }
     }
 }
+
+#[test]
+fn unreadable_last_block_is_a_gap_also_in_a_file_that_is_mostly_erased() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = phone.open_conversation(&friend);
+    let message_ids = [(); 5].map(|()| phone.send(conversation_id, &"x".repeat(60_000)));
+    phone.send(conversation_id, &"y".repeat(8_000));
+    phone.send(conversation_id, UNREADABLE_TEXT);
+    for message_id in message_ids {
+        phone.upload(phone.delete_message(conversation_id, message_id));
+    }
+    let (_, history) = read_history(&cluster, phone, conversation_id, UNREADABLE_TEXT, u16::MAX);
+    assert_eq!(history["has_gap"], true, "{history}");
+}
