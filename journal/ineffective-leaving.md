@@ -14,5 +14,6 @@ Holding a leaving during a block was rejected: users block an admin and leave at
 Another model tester found two regressions of the first version, which the merge tests in `ineffective_leavings` show:
 
 - An account that had chosen to stay left when it edited a message, because only a message as the stream's last operation counted. Now any later
-  operation of the message lane counts, and so does a last one that the device lacks or has pruned.
+  operation of the message lane counts, and so does a last one that the device lacks or has pruned. No-ops are skipped: counting them, as I did at first,
+  let a cancelled message keep the account in the group.
 - A deliberate add between the two steps of a leaving was undone, because the second step dated the leaving. Now the first does.

@@ -9,8 +9,8 @@ use super::{History, Member};
 use crate::membership::{Membership, list_new_roles};
 use crate::merge::Subject;
 use crate::{
-    ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationError, OperationHandle, Position, Record,
-    Role, Status, StoreError, Stream, VersionVector,
+    Action, ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationError, OperationHandle, Position,
+    Record, Role, Status, StoreError, Stream, VersionVector,
 };
 
 /// The records that one page examines, which bounds its duration when most are not for the requester.
@@ -277,10 +277,14 @@ impl History<'_> {
         let Some(timestamp) = leaving else { return Ok(false) };
         let streams = self.list_streams(id, Some(self.local_account_id()))?;
         for (stream, state) in streams.into_iter().filter(|entry| entry.0.lane == Lane::Message) {
-            let counter = state.last_known_counter();
-            let records = self.store.list_by_dot(id, stream, counter..=counter, OperationHandle::default(), 1)?;
-            if counter > 0 && records.iter().all(|record| record.header.placement.timestamp > timestamp) {
-                return Ok(false);
+            for counter in (1..=state.last_known_counter()).rev() {
+                let records = self.store.list_by_dot(id, stream, counter..=counter, OperationHandle::default(), 1)?;
+                match records.first().map(|record| &record.header) {
+                    Some(header) if header.placement.timestamp <= timestamp => break,
+                    // It replaces a cancelled or failed operation.
+                    Some(header) if header.payload.action == Action::NoOp => {}
+                    _ => return Ok(false),
+                }
             }
         }
         Ok(true)

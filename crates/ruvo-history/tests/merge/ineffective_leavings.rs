@@ -29,3 +29,17 @@ fn leaving_is_not_repeated_after_an_add_between_its_two_steps() {
     assert_eq!(list_members(&mut leaver, id), [0, 1]);
     assert!(!leaver.open_history().must_repeat_leaving(id).unwrap());
 }
+
+#[test]
+fn leaving_is_repeated_after_a_cancelled_message() {
+    let ([mut admin, mut leaver], id) = create_group(2);
+    let add = admin.publish(id, Change::AddMembers(vec![leaver.account_id()]), 10);
+    leaver.send_text(id, "before the leaving", 15);
+    leaver.publish(id, Change::RemoveMembers(vec![leaver.account_id()]), 20);
+    leaver.receive(&add);
+    let change = Change::Send(Content::from_text("cancelled"));
+    let handle = leaver.create(Draft::Change { conversation_id: id, change }, 30).unwrap().handles[0];
+    assert!(leaver.open_history().replace_with_no_op(handle).unwrap());
+    leaver.seal(handle, 40);
+    assert!(leaver.open_history().must_repeat_leaving(id).unwrap());
+}
