@@ -187,7 +187,7 @@ fn may_have_received(context: &mut Context, supplier: DeviceAddress, header: &He
 }
 
 /// Whether the control operation with `header`, which `supplier` of its author's account has sent, may be one that an admin
-/// gives a new member. Those come without the abandoned device lists that have the keys of some of their authors.
+/// gives a new member. Earlier versions send those without the abandoned device lists that have their keys.
 fn may_lack_abandoned_list(context: &mut Context, supplier: DeviceAddress, header: &Header) -> Result<bool> {
     let id = header.payload.conversation_id;
     let members = context.history.run(&context.store, |history| history.list_known_members(id))?;

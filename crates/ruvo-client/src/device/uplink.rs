@@ -272,22 +272,30 @@ impl<'a> Uplink<'a> {
         peer: DeviceAddress,
         operations: &[Operation],
     ) -> Result<()> {
+        self.supply_abandoned_lists(context, &[peer], operations)?;
+        let batch = OperationBatch::from_operations(operations);
+        self.send_olm_message(context, peer, device_message::Kind::Operations(batch))
+    }
+
+    /// Sends `peers` the abandoned device lists of the authors of `operations`.
+    pub fn supply_abandoned_lists(
+        &mut self,
+        context: &mut Context,
+        peers: &[DeviceAddress],
+        operations: &[Operation],
+    ) -> Result<()> {
         let authors: BTreeSet<_> = operations.iter().map(|operation| operation.header.device().account_id).collect();
-        let mut batches = Vec::new();
         for account_id in authors {
             let lists = context.store.device_lists().load_abandoned(account_id)?;
             let lists = lists.iter().map(|list| encode_entries(&list.entries));
-            batches.extend(
-                lists.filter(|list| list.len() <= MAX_OPERATION_BYTES).map(|list| OperationBatch {
-                    abandoned_device_list: Some(list.into()),
-                    ..OperationBatch::default()
-                }),
-            );
+            for list in lists.filter(|list| list.len() <= MAX_OPERATION_BYTES) {
+                let batch = OperationBatch { abandoned_device_list: Some(list.into()), ..OperationBatch::default() };
+                for &peer in peers {
+                    self.send_olm_message(context, peer, device_message::Kind::Operations(batch.clone()))?;
+                }
+            }
         }
-        batches.push(OperationBatch::from_operations(operations));
-        batches
-            .into_iter()
-            .try_for_each(|batch| self.send_olm_message(context, peer, device_message::Kind::Operations(batch)))
+        Ok(())
     }
 
     /// Lets the device claim prekeys of the account again, after its list has changed.

@@ -4,6 +4,7 @@ use ruvo_client::{AccountId, Change, ConversationId, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
+use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
 
 fn write_title(device: &SdkDevice, group_id: ConversationId, value: &'static str) {
@@ -91,4 +92,25 @@ fn account_that_never_existed_does_not_succeed_an_admin_whose_device_has_not_sen
     assert!(
         member.list_members(group_id).unwrap().iter().any(|it| it.account_id == member.account_id() && it.is_admin)
     );
+}
+
+#[test]
+fn new_member_gets_the_abandoned_list_of_the_groups_creator() {
+    let cluster = TestCluster::start();
+    let (phone, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    let [admin, new_member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    back_up_relay(&cluster);
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop]);
+    let group_id = laptop.upload(laptop.create_group(&[admin.account_id()])).conversation_id;
+    laptop.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
+    run_sync_rounds(&[&phone, &laptop, &admin]);
+    restore_relay(&cluster);
+    let tablet = SdkDevice::recover_account(&cluster, &recovery_key);
+    (0..2).for_each(|_| run_sync_rounds(&[&phone, &tablet, &admin, &new_member]));
+
+    admin.publish(group_id, Change::AddMembers(vec![new_member.account_id()]));
+    admin.send(group_id, "welcome");
+    new_member.sync_once();
+    assert_eq!(new_member.read_texts(group_id), ["welcome"]);
 }

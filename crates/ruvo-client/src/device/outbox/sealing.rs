@@ -106,7 +106,11 @@ fn send_control_operations(
 ) -> Result<()> {
     let (known, account_id) = (VersionVector::default(), account_ids[0]);
     let request = SyncRequest { conversation_id, account_id, known: &known, filter: SyncFilter::Control };
-    let mut cursor = None;
+    let (mut cursor, mut peers) = (None, Vec::new());
+    for &account_id in account_ids {
+        let list = context.directory.load_list(&context.store, account_id)?;
+        peers.extend(context.list_peers(&list));
+    }
     loop {
         let page = context.history.run(&context.store, |history| {
             let mut page = history.read_missing_operations(&request, cursor, MAX_OPERATION_BYTES)?;
@@ -119,6 +123,7 @@ fn send_control_operations(
             Ok(page)
         })?;
         if !page.operations.is_empty() {
+            uplink.supply_abandoned_lists(context, &peers, &page.operations)?;
             audience.send_operations(context, uplink, &page.operations)?;
         }
         cursor = page.next_cursor;
