@@ -21,13 +21,29 @@ Peers knew a node only by its ID, and the original's sync counter vouched for it
 The number starts from the wall time, since an empty disk has no earlier one. A wrong clock costs only time: the peers name the higher
 number, and the node recovers and exceeds it. No log entry changes, so it needs no new feature version.
 
+## A reboot overtook the replacement
+
+A second independent model tester broke the first version in five ways, on real processes.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| An original that booted stopped its running replacement. Shards stayed down, and one more lost disk lost acknowledged sends. The release before the fence did neither | A reboot took the wall time, like a new disk | A new disk takes the wall time times 2^20, and a reboot adds at most 4,096 |
+| After one boot with a clock ahead, both machines got the same number, and sends were lost | A correction and a reboot each added 1 | A correction adds 2^20, and each step has a part that depends on the time |
+| An original passed the fence at its first start after an upgrade, and sends were lost | A disk without a number counted as new | It counts as new only if none of its replicas has voted |
+| A replacement that never joined makes the original's disk count as lost | A peer cannot tell whether it reached the third voter | Open: assuming that it did not would risk acknowledged sends |
+
+A reboot that keeps the number was rejected on paper: a replacement from a copy of the disk would then equal its original.
+An old disk image now waits about 4 s for its correction if the node has had another disk since, and its replicas count as lost.
+So does a node that ran this version, was emptied, ran an earlier one, and is upgraded again. Before, that needed a clock ahead.
+
 ## Tests
 
-`replaced_machine_catches_up_before_it_votes` and `process_stops_if_its_frames_alternate_with_those_of_a_later_incarnation`.
+`replaced_machine_catches_up_before_it_votes`, `original_does_not_overtake_its_replacement_by_rebooting`,
+`original_of_a_version_without_incarnations_is_fenced` and `process_stops_if_its_frames_alternate_with_those_of_a_later_incarnation`.
 
 ## Cost
 
-7 bytes in each peer frame, and one store commit on each peer when an incarnation changes. A peer does not wait for that commit, so it
+10 bytes in each peer frame, and one store commit on each peer when an incarnation changes. A peer does not wait for that commit, so it
 forgets the replacement if it crashes first. An emptied node whose clock is behind its last reboot joins about 4 s later.
 
 The first version also counted frames without a `bootstrap_id`. A simulator test then failed: a second bootstrap's number fenced a

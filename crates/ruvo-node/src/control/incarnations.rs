@@ -4,13 +4,17 @@
 //! A node takes a higher incarnation at each start from a disk that may lack its writes. Its replicas then survey all of
 //! their voters, so each of those stores the number, and from then on ignores a lower one. The replaced process stops if
 //! its replacement runs. Otherwise it recovers as from an old disk, and takes a higher incarnation itself.
+//!
+//! A new disk takes the wall time, in units of [`DISK_STEP`]. A reboot adds far less than one, so an original does not
+//! overtake its replacement by rebooting.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ruvo_controller::{decode_json, encode_json};
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, Now};
+use ruvo_replication::ReplicaCondition;
 use ruvo_storage::{DiskCondition, Job, JobQueue, StorageError, Store, WriteBatch};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +26,10 @@ use crate::peer_wire::{PeerFrame, Replacement};
 
 /// The keys of replication start with other bytes.
 const INCARNATIONS_KEY: &[u8] = b"map-incarnations";
+/// A new disk, or a recovery that replaces one, raises the incarnation by at least this.
+const DISK_STEP: u64 = 1 << 20;
+/// A reboot raises it by at most this.
+const MAX_REBOOT_STEP: u64 = 1 << 12;
 /// Two incarnations both run if their frames alternate for this long.
 const OVERLAP_DURATION: Duration = Duration::from_secs(1);
 /// A replication peer that is silent for this long does not run.
@@ -85,11 +93,18 @@ impl Incarnations {
         let mut incarnations = Self { store, own_incarnation: own, next_incarnation: None, peers, written };
         if condition == DiskCondition::Current && own > 0 {
             context.output.incarnation = own;
-        } else {
-            // An empty disk has no earlier number. If the clock is behind that, the peers correct it.
-            incarnations.own_incarnation = now.wall_time_ms.max(own + 1);
-            incarnations.store_changes(context);
+            return Ok(incarnations);
         }
+        // A disk of an earlier version has no number. Unlike a bootstrapped or restored one, its replicas have voted.
+        let has_voted = |shard_id| {
+            let condition = context.replication.replica_status(shard_id).condition;
+            matches!(condition, ReplicaCondition::Intact | ReplicaCondition::Recovering)
+        };
+        let is_new_disk = condition.is_data_lost() || (own == 0 && !context.replication.list_shards().any(has_voted));
+        // An empty disk has no earlier number. If the clock is behind that, the peers correct it.
+        let base = if is_new_disk { now.wall_time_ms.saturating_mul(DISK_STEP).max(own + DISK_STEP) } else { own };
+        incarnations.own_incarnation = add_reboot_step(base, now);
+        incarnations.store_changes(context);
         Ok(incarnations)
     }
 
@@ -107,6 +122,11 @@ impl Incarnations {
             store.commit(batch).map(|()| JobResult(JobOutput::IncarnationStored(stored.own)))
         })));
     }
+}
+
+/// The step depends on the time, so that two machines that start from one number get different ones.
+fn add_reboot_step(incarnation: u64, now: Now) -> u64 {
+    incarnation.saturating_add(1 + now.wall_time_ms % MAX_REBOOT_STEP)
 }
 
 impl ControlView<'_> {
@@ -149,7 +169,8 @@ impl ControlView<'_> {
         } else {
             tracing::error!("this node has run with another disk, so its replicas recover");
             self.context.replication.recover_all_replicas();
-            state.next_incarnation = Some((replacement.incarnation + 1, self.context.now.instant + TAKEOVER_DELAY));
+            let incarnation = add_reboot_step(replacement.incarnation.saturating_add(DISK_STEP), self.context.now);
+            state.next_incarnation = Some((incarnation, self.context.now.instant + TAKEOVER_DELAY));
         }
     }
 
@@ -168,7 +189,7 @@ impl ControlView<'_> {
 mod tests {
     use prost::Message;
     use ruvo_controller::{ClusterMap, Policy};
-    use ruvo_protocol::{ClusterId, Now};
+    use ruvo_protocol::ClusterId;
     use ruvo_storage::SimulatedDisk;
 
     use super::*;
@@ -189,7 +210,7 @@ mod tests {
         });
         for (delay, is_replaced) in [(Duration::ZERO, false), (OVERLAP_DURATION, true)] {
             let now = Now { instant: start.instant + delay, ..start };
-            for incarnation in [9, 5] {
+            for incarnation in [9 * DISK_STEP, 5 * DISK_STEP] {
                 let frame = PeerFrame { incarnation, bootstrap_id: Some(1), ..PeerFrame::default() };
                 peer.handle_peer_frame(NodeId(0), frame.encode_to_vec().into(), now);
             }
