@@ -20,6 +20,7 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 | A leaderless shard's backup lacks sends | Review | A follower is copied, with a warning | `backup_of_a_leaderless_shard_has_every_acknowledged_send` |
 | One dead and one rebooted replica stop a shard | Tester | The dead one may have the only copy of a send | `shard_serves_with_one_dead_and_one_rebooted_replica` |
 | After a total power loss, one dead node of the controller stops every shard | Review | The same for the controller, which must confirm each rebooted majority | `shard_serves_after_a_power_loss_while_the_controller_waits` |
+| A replacement that never joined makes its original's disk count as lost, so a shard with a dead replica stops | Tester | No peer knows whether it reached the dead one | `original_serves_after_a_replacement_that_never_joined` |
 
 ## Others
 
@@ -33,6 +34,7 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 | A 3.8 MB send on links of 10 Mbit/s causes elections without end | Tester | An entry is one frame, and a partial frame is no contact | `large_entry_on_slow_links_causes_no_election` |
 | A silent node that proxies a connection stalls its device for up to 170 s | Tester | The standby knows only the node at the connection's end | `standby_takes_over_from_a_silent_node_that_proxies_the_connection` |
 | A shard whose split a backlog postpones is not moved or repaired | Tester | The planner skips splitting shards, and nothing withdraws a split | `shard_whose_split_a_backlog_postpones_leaves_a_drained_node` |
+| `restore` omits the shards that a node got after the backup, unless it has the map from `get-map` | Tester | It runs offline, and knows only outdated maps. The documents and `status` now ask for that map, which is no fix | `restore_loads_the_shards_that_a_node_got_after_the_backup` |
 | `check-restart` approves two operators at once | Review | It reserves nothing | `check_restart_approves_one_of_two_operators` |
 | 32 idle connections occupy the admin port | Review | They count before their handshake, for 5 s each | `connections_without_a_certificate_do_not_occupy_the_admin_port` |
 | Any account can claim all of a device's one-time keys | Review | Claims have no quota per account | `one_account_cannot_claim_all_one_time_keys_of_another` |
@@ -48,7 +50,10 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A forced recovery keeps one side of a [forked split](forced-recovery-after-forked-split.md), and takes a short fork for an ancestor | Review | Not written. An ordinary test covers the refusal |
 | Forked maps are merged case by case | Seeds | No failing seed replays on this code |
 | Reverted disks repeat a term, up to 1 in 4,096 | Seeds | It needs a seed that any change shifts |
-| A [replaced machine](replaced-machine-returns.md) votes if its peers crash before they store the replacement's number | Review | The harness cannot crash them within that commit |
+| A [replaced machine](replaced-machine-returns.md) votes if its peers crash before they store the replacement's number. It can stop a replacement that started from a copy of its disk | Review | The harness cannot crash them within that commit, or run two processes as one node |
+| A node that was emptied while it was downgraded counts as lost at its next upgrade | Tester | It needs an earlier release's executable. Its peers still have its old incarnation |
+| A downgrade to 0.1.0 and back causes a false conflict, if this version first started that cluster | Tester | It needs that executable too. Version 0.1.0 stores the map without its `bootstrap_id` |
+| `recover-shard` resets a serving shard if the workstation cannot reach one voter, or with `--nodes` | Tester | Not written. The refusal needs a majority that the workstation reaches |
 | A second rollback [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |

@@ -36,8 +36,8 @@ pub enum ClusterError {
     MovedNode { node_id: NodeId, backup_address: String },
     #[error(
         "node {node_id} was added after the backup, and its cluster.toml lists no replica on it, so nothing was restored. \
-         Give every node the latest cluster.toml, such as the workstation's, and restore each into an empty data directory. \
-         If this node had no replica, just start it"
+         Give it the output of `ruvo admin get-map` as its cluster.toml, and repeat the restore. If no node has survived, \
+         restore the backup's nodes with the backup's cluster.toml. If this node had no replica, just start it"
     )]
     AddedNode { node_id: NodeId },
     #[error("cannot use the backup {}", path.display())]

@@ -10,7 +10,7 @@ use super::ClusterSurvey;
 
 const EMPTY_REPLICAS_ADVICE: &str = "every replica is empty. Mount the disks, run `ruvo admin salvage --from data/quarantine-N` on \
     its nodes, with the directory of any node that had its range or its parent's, or restore a backup, with the \
-    cluster.toml from `ruvo admin get-map` if the shard has split off since; \
+    cluster.toml from `ruvo admin get-map` if any node has survived; \
     if the cluster is new, its nodes were started before `ruvo relay --bootstrap`";
 
 impl ClusterSurvey {
