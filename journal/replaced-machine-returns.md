@@ -32,6 +32,9 @@ A second independent model tester broke the first version in five ways, on real 
 | An original passed the fence at its first start after an upgrade, and sends were lost | A disk without a number counted as new | It counts as new only if none of its replicas has voted |
 | A replacement that never joined makes the original's disk count as lost | A peer cannot tell whether it reached the third voter | Open: assuming that it did not would risk acknowledged sends |
 
+The upgrade's test then failed in 3 of 21 runs. Until the new number was stored, the original's frames had none, and passed the fence for some
+milliseconds. They now have the previous number, or 1.
+
 A reboot that keeps the number was rejected on paper: a replacement from a copy of the disk would then equal its original.
 An old disk image now waits about 4 s for its correction if the node has had another disk since, and its replicas count as lost.
 So does a node that ran this version, was emptied, ran an earlier one, and is upgraded again. Before, that needed a clock ahead.

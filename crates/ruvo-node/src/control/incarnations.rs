@@ -104,6 +104,8 @@ impl Incarnations {
         // An empty disk has no earlier number. If the clock is behind that, the peers correct it.
         let base = if is_new_disk { now.wall_time_ms.saturating_mul(DISK_STEP).max(own + DISK_STEP) } else { own };
         incarnations.own_incarnation = add_reboot_step(base, now);
+        // Frames without a number pass the fence, so these replicas must send none while the new one is stored.
+        context.output.incarnation = if is_new_disk { 0 } else { own.max(1) };
         incarnations.store_changes(context);
         Ok(incarnations)
     }
