@@ -35,6 +35,9 @@ A second independent model tester broke the first version in five ways, on real 
 The upgrade's test then failed in 3 of 21 runs. Until the new number was stored, the original's frames had none, and passed the fence for some
 milliseconds. They now have the previous number, or 1.
 
+One of 1,000 simulator seeds then stopped a node that had rebooted with an old disk. It now had a lower number, and its peer took the late frames
+of its predecessor for a running process. The later incarnation's own frames must now span 1 s of the overlap.
+
 A reboot that keeps the number was rejected on paper: a replacement from a copy of the disk would then equal its original.
 An old disk image now waits about 4 s for its correction if the node has had another disk since, and its replicas count as lost.
 So does a node that ran this version, was emptied, ran an earlier one, and is upgraded again. Before, that needed a clock ahead.

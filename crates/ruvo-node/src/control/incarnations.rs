@@ -61,11 +61,13 @@ struct PeerIncarnation {
     last_frame_at: Instant,
     /// The arrival of the first and the last frame with a lower one, without a silence between them.
     fenced_frames_at: Option<(Instant, Instant)>,
+    /// The arrival of a frame of this one that followed the first of those.
+    overlap_started_at: Option<Instant>,
 }
 
 impl PeerIncarnation {
     fn new(incarnation: u64, now: Instant) -> Self {
-        Self { incarnation, last_frame_at: now, fenced_frames_at: None }
+        Self { incarnation, last_frame_at: now, fenced_frames_at: None, overlap_started_at: None }
     }
 
     /// Records a frame with a lower incarnation, and returns the answer once it is known whether this one runs.
@@ -73,7 +75,10 @@ impl PeerIncarnation {
         let frames_at = self.fenced_frames_at.filter(|&(_, last_at)| now < last_at + SILENCE_TIMEOUT);
         let first_at = frames_at.map_or(now, |(first_at, _)| first_at);
         self.fenced_frames_at = Some((first_at, now));
-        let is_running = self.last_frame_at >= first_at + OVERLAP_DURATION;
+        // One burst of late frames may be from a process that has ended, whose node has since started from an old disk.
+        let mut arrivals = self.overlap_started_at.into_iter().chain([self.last_frame_at]);
+        self.overlap_started_at = arrivals.find(|&arrived_at| arrived_at >= first_at);
+        let is_running = self.overlap_started_at.is_some_and(|it| self.last_frame_at >= it + OVERLAP_DURATION);
         // Counted from `first_at`, since this node may itself have been paused or cut off before.
         let is_silent = now >= self.last_frame_at.max(first_at) + SILENCE_TIMEOUT;
         (is_running || is_silent).then_some(Replacement { incarnation: self.incarnation, is_running: !is_silent })
@@ -197,6 +202,18 @@ mod tests {
     use super::*;
     use crate::routing::build_nodes;
     use crate::{Node, NodeConfig};
+
+    #[test]
+    fn one_burst_of_late_frames_does_not_show_that_their_process_runs() {
+        let start = Instant::now();
+        let mut peer = PeerIncarnation::new(9, start);
+        assert_eq!(peer.handle_fenced_frame(start + Duration::from_millis(100)), None);
+        peer.last_frame_at = start + 2 * OVERLAP_DURATION;
+        assert_eq!(peer.handle_fenced_frame(peer.last_frame_at), None);
+        assert_eq!(peer.handle_fenced_frame(peer.last_frame_at + OVERLAP_DURATION), None);
+        let answer = peer.handle_fenced_frame(peer.last_frame_at + SILENCE_TIMEOUT);
+        assert_eq!(answer, Some(Replacement { incarnation: 9, is_running: false }));
+    }
 
     #[test]
     fn process_stops_if_its_frames_alternate_with_those_of_a_later_incarnation() {
