@@ -51,7 +51,7 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | Forked maps are merged case by case | Seeds | No failing seed replays on this code |
 | Reverted disks repeat a term, up to 1 in 4,096 | Seeds | It needs a seed that any change shifts |
 | A [replaced machine](replaced-machine-returns.md) votes if its peers crash before they store the replacement's number. It can stop a replacement that started from a copy of its disk | Tester, review | The harness cannot stall only a peer's store, or run two processes as one node |
-| A node that was emptied while it was downgraded counts as lost at its next upgrade | Tester | It needs an earlier release's executable. Its peers still have its old incarnation |
+| A node that was emptied while it was downgraded can count as lost at its next upgrade | Tester | It needs an earlier release's executable. Its peers still have its old incarnation |
 | A downgrade to 0.1.0 and back causes a false conflict, if this version first started that cluster | Tester | It needs that executable too. Version 0.1.0 stores the map without its `bootstrap_id` |
 | `recover-shard` resets a serving shard if the workstation cannot reach one voter, or with `--nodes` | Tester | Not written. The refusal needs a majority that the workstation reaches |
 | A second rollback [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |

@@ -40,7 +40,7 @@ of its predecessor for a running process. The later incarnation's own frames mus
 
 A reboot that keeps the number was rejected on paper: a replacement from a copy of the disk would then equal its original.
 An old disk image now waits about 4 s for its correction if the node has had another disk since, and its replicas count as lost.
-So does a node that ran this version, was emptied, ran an earlier one, and is upgraded again. Before, that needed a clock ahead.
+By reading, so can a node that ran this version, was emptied, ran an earlier one, and is upgraded again. Before, that needed a clock ahead.
 
 ## Tests
 
