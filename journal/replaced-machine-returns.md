@@ -23,13 +23,14 @@ number, and the node recovers and exceeds it. No log entry changes, so it needs 
 
 ## A reboot overtook the replacement
 
-A second independent model tester broke the first version in five ways, on real processes.
+A second independent model tester broke the first version in six ways, on real processes.
 
 | Fault | Cause | Fix |
 |---|---|---|
 | An original that booted stopped its running replacement. Shards stayed down, and one more lost disk lost acknowledged sends. The release before the fence did neither | A reboot took the wall time, like a new disk | A new disk takes the wall time times 2^20, and a reboot adds at most 4,096 |
 | After one boot with a clock ahead, both machines got the same number, and sends were lost | A correction and a reboot each added 1 | A correction adds 2^20, and each step has a part that depends on the time |
 | An original passed the fence at its first start after an upgrade, and sends were lost | A disk without a number counted as new | It counts as new only if none of its replicas has voted |
+| A peer whose store stalled answered the replacement, crashed and forgot it, and sends were lost | The answer waited only for the WAL | A peer ignores the replication messages of a new disk until it has stored its number |
 | A replacement that never joined makes the original's disk count as lost | A peer cannot tell whether it reached the third voter | Open: assuming that it did not would risk acknowledged sends |
 
 The upgrade's test then failed in 3 of 21 runs. Until the new number was stored, the original's frames had none, and passed the fence for some
@@ -45,12 +46,12 @@ By reading, so can a node that ran this version, was emptied, ran an earlier one
 ## Tests
 
 `replaced_machine_catches_up_before_it_votes`, `original_does_not_overtake_its_replacement_by_rebooting`,
-`original_of_a_version_without_incarnations_is_fenced` and `process_stops_if_its_frames_alternate_with_those_of_a_later_incarnation`.
+`replacement_is_answered_only_once_its_incarnation_is_stored`, `original_of_a_version_without_incarnations_is_fenced` and `process_stops_if_its_frames_alternate_with_those_of_a_later_incarnation`.
 
 ## Cost
 
-10 bytes in each peer frame, and one store commit on each peer when an incarnation changes. A peer does not wait for that commit, so it
-forgets the replacement if it crashes first. An emptied node whose clock is behind its last reboot joins about 4 s later.
+10 bytes in each peer frame, and one store commit on each peer when an incarnation changes. A new disk waits for that commit, so it
+cannot join beside a peer whose store stalls. By reading, a replacement whose own store stalls still surveys without a number. An emptied node whose clock is behind its last reboot joins about 4 s later.
 
 The first version also counted frames without a `bootstrap_id`. A simulator test then failed: a second bootstrap's number fenced a
 machine of the first. Such a node has acknowledged nothing in this cluster, so those frames now count for nothing.

@@ -18,7 +18,7 @@ use ruvo_replication::ReplicaCondition;
 use ruvo_storage::{DiskCondition, Job, JobQueue, StorageError, Store, WriteBatch};
 use serde::{Deserialize, Serialize};
 
-use super::ControlView;
+use super::{Control, ControlView};
 use crate::context::Context;
 use crate::effect::{Effect, JobOutput, JobResult};
 use crate::peer_wire::peer_message::Kind;
@@ -46,6 +46,8 @@ pub struct Incarnations {
     peers: BTreeMap<NodeId, PeerIncarnation>,
     /// What the last write has.
     written: StoredIncarnations,
+    /// The peers' numbers in the last write that has completed.
+    durable_peers: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -95,7 +97,9 @@ impl Incarnations {
         let (now, own) = (context.now, written.own);
         let peers =
             written.peers.iter().map(|(&id, &number)| (id, PeerIncarnation::new(number, now.instant))).collect();
-        let mut incarnations = Self { store, own_incarnation: own, next_incarnation: None, peers, written };
+        let durable_peers = written.peers.clone();
+        let mut incarnations =
+            Self { store, own_incarnation: own, next_incarnation: None, peers, written, durable_peers };
         if condition == DiskCondition::Current && own > 0 {
             context.output.incarnation = own;
             return Ok(incarnations);
@@ -126,7 +130,9 @@ impl Incarnations {
         context.output.effects.push_back(Effect::RunJob(Job::new(JobQueue::StoreWrite, move || {
             let mut batch = WriteBatch::new();
             batch.put(INCARNATIONS_KEY, encode_json(&stored));
-            store.commit(batch).map(|()| JobResult(JobOutput::IncarnationStored(stored.own)))
+            store
+                .commit(batch)
+                .map(|()| JobResult(JobOutput::IncarnationsStored { own: stored.own, peers: stored.peers }))
         })));
     }
 }
@@ -136,7 +142,21 @@ fn add_reboot_step(incarnation: u64, now: Now) -> u64 {
     incarnation.saturating_add(1 + now.wall_time_ms % MAX_REBOOT_STEP)
 }
 
+impl Control {
+    /// Whether `node_id` has a new disk that this node would forget in a crash. Its survey must wait, or the original
+    /// could pass the fence afterwards. A reboot needs no fence, so it does not wait for a full or stalled store.
+    pub fn is_storing_replacement(&self, node_id: NodeId) -> bool {
+        let Incarnations { written, durable_peers, .. } = &self.incarnations;
+        let durable = durable_peers.get(&node_id).copied().unwrap_or(0);
+        written.peers.get(&node_id).is_some_and(|number| number.saturating_sub(durable) >= DISK_STEP / 2)
+    }
+}
+
 impl ControlView<'_> {
+    pub fn handle_incarnations_stored(&mut self, own: u64, peers: BTreeMap<NodeId, u64>) {
+        (self.context.output.incarnation, self.state.incarnations.durable_peers) = (own, peers);
+    }
+
     /// Returns whether the messages of `frame` may be handled.
     pub fn check_incarnation(&mut self, source: NodeId, frame: &PeerFrame) -> bool {
         let incarnation = frame.incarnation;
@@ -201,7 +221,7 @@ mod tests {
 
     use super::*;
     use crate::routing::build_nodes;
-    use crate::{Node, NodeConfig};
+    use crate::{Node, NodeConfig, NodeOptions};
 
     #[test]
     fn one_burst_of_late_frames_does_not_show_that_their_process_runs() {
@@ -213,6 +233,45 @@ mod tests {
         assert_eq!(peer.handle_fenced_frame(peer.last_frame_at + OVERLAP_DURATION), None);
         let answer = peer.handle_fenced_frame(peer.last_frame_at + SILENCE_TIMEOUT);
         assert_eq!(answer, Some(Replacement { incarnation: 9, is_running: false }));
+    }
+
+    #[test]
+    fn replacement_is_answered_only_once_its_incarnation_is_stored() {
+        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(1));
+        let cluster_map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
+        let now = Now { instant: Instant::now(), wall_time_ms: 5 };
+        let [mut replacement, mut peer] = [0, 1].map(|id| {
+            let options = NodeOptions { peer_batch_delay: Duration::ZERO, ..NodeOptions::default() };
+            let config = NodeConfig { node_id: NodeId(id), cluster_map: cluster_map.clone(), options };
+            let disk = SimulatedDisk::new(id.into());
+            Node::bootstrap(&config, &disk.open().unwrap()).unwrap();
+            Node::open(config, disk.open().unwrap(), now, [0; 32]).unwrap()
+        });
+        let run_jobs = |node: &mut Node| {
+            node.flush(now).unwrap();
+            let mut frames = Vec::new();
+            while let Some(effect) = node.poll_effect() {
+                match effect {
+                    Effect::RunJob(job) => node.handle_job_result(job.run(), now),
+                    Effect::SendToPeer { node_id: NodeId(1), frame } => frames.push(frame),
+                    _ => {}
+                }
+            }
+            frames
+        };
+        replacement.control().adopt_bootstrap_id(Some(1));
+        peer.control().adopt_bootstrap_id(Some(1));
+        run_jobs(&mut peer);
+        replacement.handle_peer_connected(NodeId(1), now);
+        let frames = run_jobs(&mut replacement);
+        for is_stored in [false, true] {
+            for frame in &frames {
+                let frame = PeerFrame { incarnation: 9 * DISK_STEP, ..PeerFrame::decode(frame.clone()).unwrap() };
+                peer.handle_peer_frame(NodeId(0), frame.encode_to_vec().into(), now);
+            }
+            run_jobs(&mut peer);
+            assert_eq!(peer.status().replication.peer_message_count > 0, is_stored);
+        }
     }
 
     #[test]

@@ -75,6 +75,7 @@ impl Node {
         match kind {
             // After a restart without the ID, the node could carry these entries into another bootstrap.
             Kind::Replication(_) if self.control.durable_bootstrap_id() != self.context.output.bootstrap_id => {}
+            Kind::Replication(_) if self.control.is_storing_replacement(source) => {}
             Kind::Replication(message) => {
                 if let Err(error) = self.context.replication.handle_peer_message(source, message, self.context.now) {
                     tracing::warn!(%source, %error, "ignoring an invalid replication message");
