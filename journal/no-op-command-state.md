@@ -12,3 +12,7 @@ another model tester and both convergence tests showed.
 **Test.** `command_without_a_new_operation_reports_a_held_one`.
 
 **Cost and limits.** Such a command now takes its whole timeout, like a `send` in the same state.
+
+A third model tester found two faults in the second fix. A cancelled message behind a hold did not count as held, so the command
+timed out again; the test now has one. And a hold that ended between the wait and the query gave `acknowledged`. The answer now
+comes from one state of the device; only the tester's script shows that race.

@@ -344,10 +344,10 @@ impl Invocation {
         // Without a new operation, nothing has shown yet that the relay accepts this device.
         if receipt.is_none_or(|receipt| receipt.is_empty()) {
             client.flush(self.compute_remaining_time())?;
-            if client.get_sync_report()?.pending_count > 0 {
-                client.wait_for_unheld_operations(self.compute_remaining_time())?;
-            }
-            return Ok(client.list_held_operations(None)?.first().map(|operation| operation.reason));
+            return match client.get_sync_report()?.pending_count {
+                0 => Ok(None),
+                _ => client.wait_for_unheld_operations(self.compute_remaining_time()),
+            };
         }
         // The command's own operations are saved, and the next command repeats whatever this leaves undone.
         let _ = client.flush(FLUSH_TIMEOUT.min(self.compute_remaining_time()));

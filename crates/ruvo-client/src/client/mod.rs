@@ -32,7 +32,7 @@ pub use subscription::Subscription;
 use crate::device::Device;
 use crate::process::{ProcessId, reseed_after_fork};
 use crate::profile::Membership;
-use crate::{ConversationId, Error, Event, Receipt, Result, SyncProgress, TimeoutCause};
+use crate::{ConversationId, Error, Event, HoldReason, Receipt, Result, SyncProgress, TimeoutCause};
 
 /// One device of an account. Any number of threads may share it.
 ///
@@ -170,9 +170,20 @@ impl Client {
         self.wait_for_call(Call::UploadIdle, timeout)
     }
 
-    /// Like [`Self::flush`], and also waits until every own operation is acknowledged, has failed or is held.
-    pub fn wait_for_unheld_operations(&self, timeout: impl Into<Deadline>) -> Result<()> {
-        self.wait_for_call(Call::UnheldOperations, timeout)
+    /// Like [`Self::flush`], and also waits until every own operation is acknowledged, has failed or is held. Returns the
+    /// reason of a hold, or `None` if the outbox is empty.
+    pub fn wait_for_unheld_operations(&self, timeout: impl Into<Deadline>) -> Result<Option<HoldReason>> {
+        let deadline = &timeout.into();
+        // A hold may end between the wait and the query.
+        loop {
+            self.wait_for_call(Call::UnheldOperations, deadline)?;
+            let device = self.shared.lock_device()?;
+            if !device.has_unacknowledged_operations()? {
+                return Ok(None);
+            } else if let Some(reason) = device.find_hold_reason(None)? {
+                return Ok(Some(reason));
+            }
+        }
     }
 
     /// After [`Error::DeviceSuperseded`], makes this copy of the device replace the

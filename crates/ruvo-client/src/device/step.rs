@@ -130,7 +130,8 @@ impl Device {
 
     /// Like [`Self::is_outbox_empty`], apart from held operations.
     pub fn are_unheld_operations_complete(&self, session: &Session) -> Result<bool> {
-        Ok(self.is_upload_complete(session) && self.count_pending_operations()? == self.count_held_operations()?)
+        Ok(self.is_upload_complete(session)
+            && self.count_pending_operations()? == self.context.store.holds().count_waiting_entries()?)
     }
 
     /// Whether every send is complete, and the mailbox was processed through the `CaughtUp` for `check_id`.

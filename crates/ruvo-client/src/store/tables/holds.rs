@@ -55,6 +55,13 @@ impl HoldTable<'_> {
         self.0.query_value(&format!("SELECT count(*) {HELD_ENTRIES}"), ())
     }
 
+    /// Counts the unsent entries from each hold on. Unlike [`Self::count_operations`], it includes no-ops and automatic ones.
+    pub fn count_waiting_entries(&self) -> Result<u64> {
+        let sql = "SELECT count(*) FROM held_groups JOIN outbox USING (conversation_id)
+            WHERE outbox.position >= held_groups.position AND send_sequence IS NULL";
+        self.0.query_value(sql, ())
+    }
+
     /// Exempts the group's current entries from holds.
     pub fn release_entries(&self, conversation_id: ConversationId) -> Result<()> {
         let sql = "UPDATE outbox SET prerequisite = min(prerequisite, ?) WHERE conversation_id = ?";

@@ -93,6 +93,9 @@ fn command_without_a_new_operation_reports_a_held_one() {
     friend.send(group_id, "lost");
     let laptop = laptop.lose_mailbox(&cluster, group_id);
     laptop.send_text(group_id, "held").unwrap();
+    let cancelled_id = laptop.send_text(group_id, "cancelled").unwrap().operation_id;
+    laptop.sync_once();
+    laptop.cancel_held_operations(group_id, cancelled_id).unwrap();
     assert_eq!(laptop.sync_once().held_count, 1);
     let result = convert_device(laptop, &cluster).expect_exit_code(&["send", &group_id.to_string(), "-"], b"", 0);
     assert_eq!((&result["state"], &result["hold_reason"]), (&json!("pending"), &json!("membership_gap")));
