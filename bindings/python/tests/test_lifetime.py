@@ -12,7 +12,7 @@ import ruvo
 from ruvo import Client, Content, Direction, RuvoError
 
 TIMEOUT = 120
-# Its exit handler makes a call on another thread after the SDK's, and its finalization lasts while more events arrive.
+# Its exit handler makes calls on two threads after the SDK's, and its finalization lasts while more events arrive.
 APP_SOURCE = """
 import asyncio, atexit, sys, threading, time
 
@@ -22,6 +22,7 @@ class SlowFinalizer:
 
 @atexit.register
 def list_accounts():
+    print(asyncio.run(client.list_blocked_accounts(120)), flush=True)
     print(asyncio.run_coroutine_threadsafe(client.list_blocked_accounts(120), loop).result(), flush=True)
 
 import ruvo
@@ -89,7 +90,7 @@ async def test_interpreter_exits_while_events_arrive(
         while not app.done():
             laptop.send_text(conversation_id, "text")
             await asyncio.sleep(0.02)
-        assert (app.result().returncode, app.result().stdout) == (0, b"[]\n"), app.result().stderr
+        assert (app.result().returncode, app.result().stdout) == (0, b"[]\n" * 2), app.result().stderr
 
 
 async def test_call_of_a_daemon_thread_prints_nothing_at_exit(laptop: Client, tmp_path: Path) -> None:

@@ -265,12 +265,13 @@ mod tests {
         replacement.handle_peer_connected(NodeId(1), now);
         let frames = run_jobs(&mut replacement);
         for is_stored in [false, true] {
+            let sent_count = peer.status().replication.peer_message_count;
             for frame in &frames {
                 let frame = PeerFrame { incarnation: 9 * DISK_STEP, ..PeerFrame::decode(frame.clone()).unwrap() };
                 peer.handle_peer_frame(NodeId(0), frame.encode_to_vec().into(), now);
             }
             run_jobs(&mut peer);
-            assert_eq!(peer.status().replication.peer_message_count > 0, is_stored);
+            assert_eq!(peer.status().replication.peer_message_count > sent_count, is_stored);
         }
     }
 
