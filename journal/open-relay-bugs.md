@@ -50,14 +50,17 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A forced recovery keeps one side of a [forked split](forced-recovery-after-forked-split.md), and takes a short fork for an ancestor | Review | Not written. An ordinary test covers the refusal |
 | Forked maps are merged case by case | Seeds | No failing seed replays on this code |
 | Reverted disks repeat a term, up to 1 in 4,096 | Seeds | It needs a seed that any change shifts |
-| A [replaced machine](replaced-machine-returns.md) votes if its peers crash before they store the replacement's number. It can stop a replacement that started from a copy of its disk | Tester, review | The harness cannot stall only a peer's store, or run two processes as one node |
+| A [replaced machine](replaced-machine-returns.md) votes if its replacement's own store stalled while it joined. It can stop a replacement that started from a copy of its disk | Review | The harness cannot stall only a store, or run two machines as one node |
 | A node that was emptied while it was downgraded can count as lost at its next upgrade | Tester | It needs an earlier release's executable. Its peers still have its old incarnation |
-| A downgrade to 0.1.0 and back causes a false conflict, if this version first started that cluster | Tester | It needs that executable too. Version 0.1.0 stores the map without its `bootstrap_id` |
-| `recover-shard` resets a serving shard if the workstation cannot reach one voter, or with `--nodes` | Tester | Not written. The refusal needs a majority that the workstation reaches |
+| A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if this version first started that cluster | Review | It needs that executable too |
+| `recover-shard --nodes` resets a serving shard | Tester | That option also selects one of two serving histories, so it skips the refusal |
 | A second rollback [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
 | A replica whose own data fills its disk misses the trims. Snapshots are unthrottled, a split's checkpoint waits without trims, and a flush without space ends the node | Tester | They need a full file system and minutes. An ordinary test covers the rebuild |
+| A checkpoint waits for space, and a split pauses the trims that would free it. Only the planner checks the disks before a split | Tester | Not written; found after the last fixes |
+| Such a checkpoint starts at a quarter of the minimum free space, and replicas are suspended below half. Live traffic also suspends them, at the memory limit. They then miss the trims | Tester | The same |
+| Such a checkpoint blocks `backup`, and deleted accounts' copies still count toward it | Tester | The same |
 | An account's unconfirmed [results](large-send-results.md) can grow until a backup fails | Review | It needs 4 GiB |
 | A mailbox record that contradicts its chunks causes endless resyncs | Fuzzing | Not written. The fuzz target stops at 100 |
 | Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |
