@@ -6,6 +6,7 @@ use ruvo_protocol::{HashRange, ShardId};
 
 use super::ShardsView;
 use super::replica::Availability;
+use crate::peer_wire::DiskLevel;
 
 /// Added to `checkpoint_delay` before a split. Meanwhile the new row reaches every node, and a checkpoint completes, so
 /// that the split's own checkpoint, during which the shard applies nothing, is small.
@@ -48,6 +49,8 @@ impl SplitState {
 impl ShardsView<'_> {
     pub fn propose_splits(&mut self) {
         let now = self.context.now.instant;
+        // A committed split pauses the trims, for which its checkpoint would then wait.
+        let has_disk_space = self.state.get_node_disk_level(self.context.node_id) == DiskLevel::Normal;
         for (&shard_id, replica) in self.state.replicas.iter_mut().filter(|(_, it)| !it.split.is_applying_paused()) {
             let configuration = self.context.replication.configuration(shard_id);
             let (range, version) = (configuration.range().expect("a shard has a range"), configuration.version());
@@ -57,7 +60,7 @@ impl ShardsView<'_> {
                     replica.split = SplitState::None;
                 }
                 SplitState::Scheduled { propose_at }
-                    if propose_at <= now && replica.is_leader && !replica.has_large_backlog() =>
+                    if propose_at <= now && replica.is_leader && has_disk_space && !replica.has_large_backlog() =>
                 {
                     // A refusal is temporary, or is followed by a new row.
                     _ = self.context.replication.propose_split(shard_id, version, child.shard_id, child.first_hash);

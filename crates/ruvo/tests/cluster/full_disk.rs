@@ -13,6 +13,7 @@ use ruvo_relay::RelayConfig;
 use crate::device::Device;
 use crate::fixture::{TestCluster, create_options, wait_until};
 use crate::membership::{count_replicas, send_until};
+use crate::operations::try_admin;
 use crate::restarts::Conversation;
 
 /// Names the tmpfs, in the process that runs in the mount namespace.
@@ -310,10 +311,35 @@ async fn copies_that_exceed_one_disk_suspend_no_replica_before_their_trims() {
 #[tokio::test]
 async fn checkpoint_that_waits_for_space_gets_it_from_the_trims_of_stored_envelopes() {
     let Some(cluster) = start_cluster_on_tmpfs("500m", 3) else { return };
-    cluster.nodes().iter().for_each(|node| separate_disk(&cluster, node));
+    let (mut sender, mut recipients) = block_checkpoints(&cluster).await;
+    let account_ids = Vec::from_iter(recipients.iter().map(Device::account_id));
+    acknowledge_envelopes(&mut recipients[..20]).await;
+    sender.send_messages(&account_ids[..1], 61..62).await;
+    recipients[20].assert_received(sender.account_id(), 60..61).await;
+    check_and_remove_nodes(&cluster);
+}
+
+#[tokio::test]
+async fn split_waits_for_the_trims_that_its_checkpoint_needs() {
+    let Some(cluster) = start_cluster_on_tmpfs("500m", 3) else { return };
+    let (sender, mut recipients) = block_checkpoints(&cluster).await;
+    let (shard_ids, replica_count) = (cluster.list_shard_ids(), cluster.get_node_state(0).unwrap().shards.len());
+    // The wait times out, and exceeds the delay of a split's proposal.
+    try_admin(&cluster, &["split-shard", &shard_ids[0].to_string(), "--wait", "5s"]);
+
+    recipients[20].assert_received(sender.account_id(), 60..61).await;
+    acknowledge_envelopes(&mut recipients[..20]).await;
+    wait_until("the split", || cluster.get_node_state(0).is_some_and(|node| node.shards.len() > replica_count));
+    check_and_remove_nodes(&cluster);
+}
+
+/// Makes the first shard's checkpoint wait for space on every node. Returns the sender and its recipients, of which the first 20
+/// have the stored envelopes.
+async fn block_checkpoints(cluster: &TestCluster) -> (Device, Vec<Device>) {
+    cluster.nodes().iter().for_each(|node| separate_disk(cluster, node));
     let shard_id = cluster.list_shard_ids()[0];
     let mut sender = cluster.create_device(shard_id).await;
-    let mut recipients = create_offline_devices(&cluster, &[shard_id], 1_000).await;
+    let recipients = create_offline_devices(cluster, &[shard_id], 1_000).await;
     let account_ids = Vec::from_iter(recipients.iter().map(Device::account_id));
     // Of 256 MiB, these copies take 144 MB, and those of the next send have 118 MB.
     sender.body_bytes = 120_000;
@@ -326,11 +352,7 @@ async fn checkpoint_that_waits_for_space_gets_it_from_the_trims_of_stored_envelo
     wait_until("the disk level", || {
         (0..3).all(|index| cluster.get_node_state(index).is_some_and(|node| node.is_disk_low))
     });
-
-    acknowledge_envelopes(&mut recipients[..20]).await;
-    sender.send_messages(&account_ids[..1], 61..62).await;
-    recipients[20].assert_received(sender.account_id(), 60..61).await;
-    check_and_remove_nodes(&cluster);
+    (sender, recipients)
 }
 
 /// Creates `device_count` accounts with one device each, in `shard_ids` in turn.
