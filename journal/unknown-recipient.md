@@ -10,11 +10,11 @@ looks the same, and recovers the operation when it registers again.
 conversation fails with `unknown_account`, as it does for a deleted account. A group continues without such a member, and an
 admin that has learned of one removes it before giving up its role, as it removes deleted accounts.
 
-Another model tester then left on a second device, which had never sent to the group. Each device of a group's only admin therefore looks up the successor
-after its first catch-up and every 10 minutes, and goes on to the next, up to 8, while they do not exist. Fetching all members would cost a request for each.
-
 **Test.** `message_to_an_account_that_never_existed_fails` and `account_that_never_existed_does_not_succeed_the_last_admin`.
 
 **Cost.** A first message to an account that a restored relay has lost is reported as failed, although sync may supply it later. An admin
-that leaves before any of its sends to the unknown member has completed, and before that lookup, can still promote it. A device that
-leaves while a restored relay lacks the successor removes it, if it has never had its list.
+that leaves before any of its sends to the unknown member has completed can still promote it.
+
+**A failed attempt.** Another model tester left on a second device, which had never sent to the group. Each device of an only admin then
+looked up its successor periodically. A third tester showed that this blocked `sync` while the successor's shard was down, and removed a
+real member whom a restored relay lacked for a while. Both are worse than the bug, so I reverted it. Its test is expected to fail.

@@ -1,7 +1,5 @@
 //! Finds the operations that a device must create by itself, so that a group's members agree and removals are final.
 
-use ruvo_protocol::AccountId;
-
 use super::History;
 use crate::codec::{decode_membership_ids, encode_membership_ids};
 use crate::merge::Subject;
@@ -60,15 +58,6 @@ impl History<'_> {
     /// Whether [`Self::plan_maintenance`] would give up an admin grant of the local account.
     pub fn must_resign(&mut self, conversation_id: ConversationId) -> Result<bool, HistoryError> {
         Ok(self.load_membership(conversation_id)?.plan_resignation(self.local_account_id()).is_some())
-    }
-
-    /// If the local account is the only admin of a group, returns the member that would succeed it, apart from `excluded_ids`.
-    pub fn find_next_admin(
-        &mut self,
-        conversation_id: ConversationId,
-        excluded_ids: &[AccountId],
-    ) -> Result<Option<AccountId>, HistoryError> {
-        Ok(self.load_membership(conversation_id)?.find_next_admin(self.local_account_id(), excluded_ids))
     }
 
     /// Remembers the view of an own control operation that is being sealed, if it writes state or leaves the group.

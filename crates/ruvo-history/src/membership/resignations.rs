@@ -19,15 +19,6 @@ impl Membership {
         self.is_successor(author) || grants.any(|grant| !self.outranks(&author_grants, grant.node_index))
     }
 
-    /// If `admin_id` is the only admin, returns the member that would succeed it, apart from `excluded_ids`.
-    pub fn find_next_admin(&self, admin_id: AccountId, excluded_ids: &[AccountId]) -> Option<AccountId> {
-        let other_ids = self.members.iter().copied().filter(|&id| id != admin_id);
-        if !self.is_admin(admin_id) || other_ids.clone().any(|id| self.is_admin(id)) {
-            return None;
-        }
-        self.find_earliest_member(other_ids.filter(|id| !excluded_ids.contains(id)), &self.current)
-    }
-
     /// Returns the removal of the admin grants that `account_id` must give up: all while it is no member, and otherwise
     /// those that its add lists without ending them.
     pub fn plan_resignation(&self, account_id: AccountId) -> Option<Removal> {

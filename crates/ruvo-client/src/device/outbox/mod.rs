@@ -33,7 +33,6 @@ use mailbox_checks::MailboxChecks;
 pub use receipt::Receipt;
 use ruvo_history::{Change, ConversationId, Created, Draft, Header, HistoryError, OperationHandle, StateScope};
 use ruvo_protocol::AccountId;
-pub use unknown_accounts::check_successors;
 use upload::UploadPass;
 
 use super::context::Context;

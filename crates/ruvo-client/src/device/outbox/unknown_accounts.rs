@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::ConversationId;
 use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::SendResult;
 
@@ -12,39 +11,16 @@ use crate::device::context::Context;
 use crate::device::parse_ids;
 
 const STATE_NAME: &str = "unknown_accounts";
-/// The lookups of one group's successors per session, each of which takes a round trip.
-const MAX_UNKNOWN_SUCCESSOR_COUNT: usize = 8;
 
 /// Records the recipients in `result` that do not exist, and returns whether there are any.
 pub fn record_unknown_accounts(context: &mut Context, result: &SendResult) -> Result<bool> {
     let recipients = result.recipients.iter().filter(|recipient| recipient.device_list_version == 0);
     let reported_ids = filter_unlisted_accounts(context, parse_ids(recipients.map(|recipient| &recipient.account_id)))?;
-    add_unknown_accounts(context, &reported_ids).map(|()| !reported_ids.is_empty())
-}
-
-/// If the own account is the only admin of the group `id`, records the members that would succeed it but do not exist.
-/// This device may leave without having sent to them. Returns false while a device list is being fetched.
-pub fn check_successors(context: &mut Context, id: ConversationId) -> Result<bool> {
-    let mut unknown_ids = Vec::new();
-    while unknown_ids.len() < MAX_UNKNOWN_SUCCESSOR_COUNT
-        && let Some(account_id) =
-            context.history.run(&context.store, |history| history.find_next_admin(id, &unknown_ids))?
-    {
-        match context.directory.resolve_list(&context.store, account_id, 1)? {
-            None => return Ok(false),
-            Some(list) if list.version() == 0 => unknown_ids.push(account_id),
-            Some(_) => break,
-        }
+    if !reported_ids.is_empty() {
+        let account_ids = &list_unknown_accounts(context)? | &reported_ids;
+        context.store.save_state(STATE_NAME, &account_ids.iter().map(|id| id.0).collect::<Vec<_>>())?;
     }
-    add_unknown_accounts(context, &unknown_ids.into_iter().collect()).map(|()| true)
-}
-
-fn add_unknown_accounts(context: &mut Context, account_ids: &BTreeSet<AccountId>) -> Result<()> {
-    if account_ids.is_empty() {
-        return Ok(());
-    }
-    let account_ids = &list_unknown_accounts(context)? | account_ids;
-    context.store.save_state(STATE_NAME, &account_ids.iter().map(|id| id.0).collect::<Vec<_>>())
+    Ok(!reported_ids.is_empty())
 }
 
 pub fn list_unknown_accounts(context: &mut Context) -> Result<BTreeSet<AccountId>> {

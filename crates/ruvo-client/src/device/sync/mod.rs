@@ -53,7 +53,6 @@ pub(super) use send_counts::{check_replacement_delay, record_replaced_copy};
 
 use super::context::Context;
 use super::decryption::DecryptedMessage;
-use super::outbox::check_successors;
 use super::uplink::Uplink;
 use crate::Result;
 
@@ -73,8 +72,6 @@ pub struct HistorySync {
     changed_conversations: BTreeSet<ConversationId>,
     /// The groups whose maintenance a gap may have postponed.
     postponed_groups: BTreeSet<ConversationId>,
-    /// The groups in which the admin's successor may not exist.
-    unchecked_successor_groups: Vec<ConversationId>,
     /// False once the store is known to have no unsent request, except to blocked accounts.
     has_due_requests: bool,
     /// False once the store is known to have no transfer.
@@ -119,9 +116,6 @@ impl HistorySync {
             self.changed_conversations.extend(context.store.group_checks().list_confirmed_groups()?);
         }
         deleted_accounts::refresh_admin_states(context)?;
-        for id in std::mem::take(&mut self.unchecked_successor_groups) {
-            self.unchecked_successor_groups.extend((!check_successors(context, id)?).then_some(id));
-        }
         self.review_holes(context)?;
         if self.must_review {
             self.review_gaps(context, uplink)?;

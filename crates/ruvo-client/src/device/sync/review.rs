@@ -33,7 +33,6 @@ impl HistorySync {
             self.schedule_exchange(context, device)?;
         }
         let summaries = context.history.run(&context.store, |history| history.list_conversations())?;
-        self.unchecked_successor_groups = summaries.iter().map(|it| it.id).filter(|id| id.is_group()).collect();
         let incomplete_summaries = summaries.iter().filter(|summary| summary.has_gap || summary.has_private_gap);
         self.changed_conversations.extend(incomplete_summaries.map(|summary| summary.id));
         for id in summaries.iter().map(|summary| summary.id) {
