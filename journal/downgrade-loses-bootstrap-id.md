@@ -10,4 +10,5 @@ and upgraded the node again. `status` reported two histories, and under load no 
 
 **Test.** `node_answers_replicas_only_once_their_bootstrap_id_survives_a_restart`.
 
-**Limits.** By reading, a node that ran only 0.1.0 since such a first start has no stored ID, and still reports the conflict.
+**Limits.** A node that ran only 0.1.0 since such a first start has no stored ID. A second tester showed that one which is added or
+emptied while all nodes are downgraded now reports the conflict, since the others regain their ID. I kept the fix, whose bug needed less.

@@ -52,8 +52,9 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | Reverted disks repeat a term, up to 1 in 4,096 | Seeds | It needs a seed that any change shifts |
 | A [replaced machine](replaced-machine-returns.md) votes if its replacement's own store stalled while it joined. It can stop a replacement that started from a copy of its disk | Review | The harness cannot stall only a store, or run two machines as one node |
 | A node that was emptied while it was downgraded can count as lost at its next upgrade | Tester | It needs an earlier release's executable. Its peers still have its old incarnation |
-| A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if this version first started that cluster | Review | It needs that executable too |
+| A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if this version first started that cluster | Tester | It needs that executable too |
 | `recover-shard --nodes` resets a serving shard | Tester | That option also selects one of two serving histories, so it skips the refusal |
+| A node without a free block cannot answer a peer's new disk, so their shards stop | Tester | Not written. It is the cost of [storing the fence first](replaced-machine-returns.md) |
 | A second rollback [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |

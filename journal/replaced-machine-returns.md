@@ -51,7 +51,8 @@ By reading, so can a node that ran this version, was emptied, ran an earlier one
 ## Cost
 
 10 bytes in each peer frame, and one store commit on each peer when an incarnation changes. A new disk waits for that commit, so it
-cannot join beside a peer whose store stalls. By reading, a replacement whose own store stalls still surveys without a number. An emptied node whose clock is behind its last reboot joins about 4 s later.
+cannot join beside a peer whose store stalls or has no space. A third tester showed that outage, also for the reboot of a node that was
+added after the disk filled. I kept the wait, since the bug lost acknowledged sends. Storing the number in the WAL should avoid both. By reading, a replacement whose own store stalls still surveys without a number. An emptied node whose clock is behind its last reboot joins about 4 s later.
 
 The first version also counted frames without a `bootstrap_id`. A simulator test then failed: a second bootstrap's number fenced a
 machine of the first. Such a node has acknowledged nothing in this cluster, so those frames now count for nothing.
