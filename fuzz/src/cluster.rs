@@ -132,7 +132,10 @@ impl Cluster {
                         self.peer_frames.push((source, node_id, frame));
                     }
                 }
-                Effect::UpdatePeers | Effect::WakeDevice(_) | Effect::CancelWakeUp { .. } | Effect::ReplacePushToken { .. } => {}
+                Effect::UpdatePeers
+                | Effect::WakeDevice(_)
+                | Effect::CancelWakeUp { .. }
+                | Effect::ReplacePushToken { .. } => {}
                 Effect::RunJob(job) => self.nodes[index].handle_job_result(job.run(), self.now),
                 _ => {}
             }
