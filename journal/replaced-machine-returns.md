@@ -39,6 +39,9 @@ milliseconds. They now have the previous number, or 1.
 One of 1,000 simulator seeds then stopped a node that had rebooted with an old disk. It now had a lower number, and its peer took the late frames
 of its predecessor for a running process. The later incarnation's own frames must now span 1 s of the overlap.
 
+One of 1,500 later seeds emptied two nodes and then reverted both. Each ignored the other's frames, including the notice of its own
+fence, so their shards never recovered. That notice now counts in a fenced frame too: `node_hears_its_own_fence_from_a_peer_that_it_fences`.
+
 A reboot that keeps the number was rejected on paper: a replacement from a copy of the disk would then equal its original.
 An old disk image now waits about 4 s for its correction if the node has had another disk since, and its replicas count as lost.
 By reading, so can a node that ran this version, was emptied, ran an earlier one, and is upgraded again. Before, that needed a clock ahead.

@@ -178,6 +178,12 @@ impl ControlView<'_> {
             if let Some(replacement) = peer.handle_fenced_frame(now) {
                 self.context.output.send_to_peer(source, Kind::Replacement(replacement));
             }
+            // Two nodes with old disks can fence each other, and neither would otherwise hear that it must recover.
+            for message in &frame.messages {
+                if let Some(Kind::Replacement(replacement)) = message.kind {
+                    self.handle_replacement(replacement);
+                }
+            }
             return false;
         }
         true
@@ -273,6 +279,23 @@ mod tests {
             run_jobs(&mut peer);
             assert_eq!(peer.status().replication.peer_message_count > sent_count, is_stored);
         }
+    }
+
+    #[test]
+    fn node_hears_its_own_fence_from_a_peer_that_it_fences() {
+        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(1));
+        let cluster_map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
+        let (now, disk) = (Now { instant: Instant::now(), wall_time_ms: 5 }, SimulatedDisk::new(0));
+        let config = NodeConfig { node_id: NodeId(0), cluster_map, options: Default::default() };
+        Node::bootstrap(&config, &disk.open().unwrap()).unwrap();
+        let mut node = Node::open(config, disk.open().unwrap(), now, [0; 32]).unwrap();
+        let mut frame = PeerFrame { incarnation: 9 * DISK_STEP, bootstrap_id: Some(1), ..PeerFrame::default() };
+        node.handle_peer_frame(NodeId(1), frame.encode_to_vec().into(), now);
+
+        let kind = Some(Kind::Replacement(Replacement { incarnation: 9 * DISK_STEP, is_running: false }));
+        (frame.incarnation, frame.messages) = (5 * DISK_STEP, vec![crate::peer_wire::PeerMessage { kind }]);
+        node.handle_peer_frame(NodeId(1), frame.encode_to_vec().into(), now);
+        assert!(node.control().state.incarnations.next_incarnation.is_some_and(|(next, _)| next > 9 * DISK_STEP));
     }
 
     #[test]
