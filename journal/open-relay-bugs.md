@@ -55,6 +55,7 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if this version first started that cluster | Tester | It needs that executable too |
 | `recover-shard --nodes` resets a serving shard | Tester | That option also selects one of two serving histories, so it skips the refusal |
 | A node without a free block cannot answer a peer's new disk, so their shards stop | Tester | Not written. It is the cost of [storing the fence first](replaced-machine-returns.md) |
+| A node stops as replaced although only one process runs | Seed 71006153 | Not diagnosed. It needs a seed that any change shifts |
 | A second rollback [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |

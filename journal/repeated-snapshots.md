@@ -11,5 +11,9 @@ The backoff alone did not pass its test, in which one chunk takes 1.3 s. The hea
 dropped every copy. It now accepts a chunk of its transfer without a known leader, also if it could not repeat its request meanwhile, and waits 30 s instead
 of 3 s for the next offer.
 
+That wait failed 2 of 5,000 simulator seeds: a transfer that its leader had ended kept the replica from being current, and kept the node's other
+shards from receiving. A tick with a heartbeat now counts ten times, which restores the 3 s on a link that is not slow
+(`transfer_that_the_leader_no_longer_offers_ends_soon`). No tester has seen this change.
+
 **Cost.** A chunk that is really lost after a slow one is repeated later, after at most 60 s. A leader keeps replaced store files for up to 5 minutes
 for a follower whose store is blocked.

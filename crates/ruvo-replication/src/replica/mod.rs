@@ -237,6 +237,7 @@ impl Replica {
                     // Old disks may have elected a leader that was removed, or that lacks a committed configuration.
                     self.send_configuration(from, context);
                 }
+                self.snapshot_receiver.has_heartbeat = true;
                 self.handle_heartbeat(from, term, heartbeat, context);
             }
 

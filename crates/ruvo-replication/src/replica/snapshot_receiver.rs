@@ -19,12 +19,16 @@ const RETRY_TICKS: u32 = 10;
 /// A transfer ends after this long without an offer, which the leader repeats every tick. On a slow link, the offers
 /// wait behind the chunks.
 const OFFER_TIMEOUT_TICKS: u32 = 300;
+/// A tick with a heartbeat counts as this many, since an offer would have arrived with it.
+const HEARTBEAT_TICK_WEIGHT: u32 = 10;
 
 #[derive(Default)]
 pub(super) struct SnapshotReceiver {
     transfer: Option<IncomingSnapshot>,
     /// The term and the ID of the latest offer that was accepted.
     latest_offer: (u64, u64),
+    /// Whether a heartbeat has arrived since the last tick.
+    pub has_heartbeat: bool,
 }
 
 struct IncomingSnapshot {
@@ -104,8 +108,9 @@ impl Replica {
     }
 
     pub(super) fn tick_snapshot_receiver(&mut self, context: &mut Context) {
+        let has_heartbeat = std::mem::take(&mut self.snapshot_receiver.has_heartbeat);
         let Some(transfer) = &mut self.snapshot_receiver.transfer else { return };
-        transfer.ticks_since_offer += 1;
+        transfer.ticks_since_offer += if has_heartbeat { HEARTBEAT_TICK_WEIGHT } else { 1 };
         match &mut transfer.phase {
             Phase::Installing => {}
             _ if transfer.term != self.raft.term() || transfer.ticks_since_offer > OFFER_TIMEOUT_TICKS => {

@@ -47,3 +47,15 @@ fn stall_of_the_receivers_store_does_not_restart_the_snapshot() {
     assert_eq!(count_sent_chunks(&mut cluster), expected_count);
     assert!(cluster.time_ms > stall_end_ms);
 }
+
+#[test]
+fn transfer_that_the_leader_no_longer_offers_ends_soon() {
+    let mut cluster = start_rebuild();
+    cluster.run_until(10_000, |cluster| {
+        cluster.recorded_messages.iter().flatten().filter(|it| it.2.len() >= CHUNK_BYTES).count() > 3
+    });
+    // The leader offers nothing to a silent follower, which still gets its heartbeats.
+    cluster.network.cut_links.extend([(2, 0), (2, 1)]);
+    assert!(cluster.get_status(2, SHARD).unwrap().is_receiving_snapshot);
+    cluster.run_until(10_000, |cluster| !cluster.get_status(2, SHARD).unwrap().is_receiving_snapshot);
+}
