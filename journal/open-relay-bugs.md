@@ -38,8 +38,6 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 | `check-restart` approves two operators at once | Review | It reserves nothing | `check_restart_approves_one_of_two_operators` |
 | 32 idle connections occupy the admin port | Review | They count before their handshake, for 5 s each | `connections_without_a_certificate_do_not_occupy_the_admin_port` |
 | Any account can claim all of a device's one-time keys | Review | Claims have no quota per account | `one_account_cannot_claim_all_one_time_keys_of_another` |
-| A gateway's 400 for one token drops the whole batch | Review | A refused batch is not divided | `token_that_the_gateway_refuses_costs_no_other_wake_up` |
-| A wake-up that is in flight at a revocation is retried | Review | A cancellation reaches only the queue | `wake_up_that_is_cancelled_in_flight_is_not_retried` |
 
 A test on real processes repeats its trigger up to five times if a stall of the machine could hide the bug once.
 

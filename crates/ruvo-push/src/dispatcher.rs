@@ -61,12 +61,12 @@ impl Dispatcher {
         self.shared.submission.notify_one();
     }
 
-    /// Discards the waiting wake-up of `device`. One in flight may still arrive.
+    /// Discards the waiting wake-up of `device`. One in flight may still arrive, but is not retried.
     pub fn cancel(&self, device: DeviceAddress) {
         self.shared.queue.lock().cancel(device);
     }
 
-    /// Sends the waiting wake-up of `device`, if it has one, to `token`.
+    /// Sends the waiting wake-up of `device`, and any retry of one in flight, to `token`.
     pub fn replace_token(&self, device: DeviceAddress, token: Token) {
         self.shared.queue.lock().replace_token(device, token);
     }
@@ -89,6 +89,8 @@ impl Drop for Dispatcher {
 
 struct CompletedRequest {
     batch: Vec<Entry>,
+    /// Whether `batch` is a part of a refused one.
+    is_part: bool,
     started_at: Instant,
     outcome: Outcome,
 }
@@ -111,7 +113,7 @@ impl Worker {
             let now = Instant::now();
             self.start_requests(now);
             tokio::time::sleep(ROUND_INTERVAL).await;
-            let due_at = self.shared.queue.lock().find_next_due_time().filter(|_| self.has_free_slot());
+            let due_at = self.shared.queue.lock().find_next_due_time(now).filter(|_| self.has_free_slot());
             let start_at = due_at.unwrap_or(now).max(self.backoff.resume_at());
             tokio::select! {
                 Some(request) = self.requests.join_next() => {
@@ -130,34 +132,42 @@ impl Worker {
 
     fn start_requests(&mut self, now: Instant) {
         while self.has_free_slot() && self.backoff.resume_at() <= now {
-            let batch = self.shared.queue.lock().take_batch(now);
+            let part = self.shared.queue.lock().take_batch_part();
+            let is_part = part.is_some();
+            let batch = part.unwrap_or_else(|| self.shared.queue.lock().take_batch(now));
             if batch.is_empty() {
                 return;
             }
             let webhook = Arc::clone(&self.webhook);
             self.requests.spawn(async move {
-                CompletedRequest { outcome: webhook.post_batch(&batch).await, batch, started_at: now }
+                CompletedRequest { outcome: webhook.post_batch(&batch).await, batch, is_part, started_at: now }
             });
         }
     }
 
-    fn complete_request(&mut self, CompletedRequest { batch, started_at, outcome }: CompletedRequest) {
+    fn complete_request(&mut self, CompletedRequest { batch, is_part, started_at, outcome }: CompletedRequest) {
         let batch_size = batch.len() as u64;
         let rejected_count = match outcome {
             Outcome::Accepted { invalid_tokens } => {
                 let mut invalid_count = 0;
-                for Entry { wake_up, .. } in batch {
+                for Entry { wake_up, .. } in &batch {
                     if invalid_tokens.contains(wake_up.token.as_str()) {
                         invalid_count += 1;
-                        (self.on_invalid_token)(wake_up.device, wake_up.token);
+                        (self.on_invalid_token)(wake_up.device, wake_up.token.clone());
                     }
                 }
                 self.backoff.record_success(started_at);
                 invalid_count
             }
             Outcome::Rejected(status) => {
-                tracing::warn!(%status, batch_size, "the push gateway refused a batch, which is dropped");
-                self.backoff.record_failure(started_at, None, Instant::now());
+                // A pause for each part would let a few bad tokens delay every wake-up.
+                if !is_part {
+                    tracing::warn!(%status, batch_size, "the push gateway refused a batch; a wake-up that it refuses alone is dropped");
+                    self.backoff.record_failure(started_at, None, Instant::now());
+                }
+                if batch_size > 1 {
+                    return self.shared.queue.lock().divide_batch(batch);
+                }
                 batch_size
             }
             Outcome::Failed { reason, retry_after } => {
@@ -166,8 +176,9 @@ impl Worker {
                 return self.shared.queue.lock().requeue_batch(batch, Instant::now());
             }
         };
-        let statistics = &mut self.shared.queue.lock().statistics;
-        statistics.rejected_count += rejected_count;
-        statistics.delivered_count += batch_size - rejected_count;
+        let mut queue = self.shared.queue.lock();
+        queue.complete_batch(&batch);
+        queue.statistics.rejected_count += rejected_count;
+        queue.statistics.delivered_count += batch_size - rejected_count;
     }
 }

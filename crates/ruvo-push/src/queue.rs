@@ -25,7 +25,7 @@ pub struct Statistics {
     pub overflow_count: u64,
     /// Dropped at `max_age`.
     pub expired_count: u64,
-    /// Dropped because the gateway refused the request's body or named the token as invalid.
+    /// Dropped because the gateway refused a request with only this wake-up, or named the token as invalid.
     pub rejected_count: u64,
     /// The requests whose wake-ups were queued again.
     pub failed_request_count: u64,
@@ -36,6 +36,14 @@ pub struct Entry {
     pub wake_up: WakeUp,
     /// When the latest of the merged wake-ups was submitted.
     submitted_at: Instant,
+    /// Identifies it in [`Queue::in_flight_tokens`].
+    serial_number: u64,
+}
+
+impl Entry {
+    fn get_key(&self) -> (DeviceAddress, u64) {
+        (self.wake_up.device, self.serial_number)
+    }
 }
 
 /// A due time, and a serial number that makes it unique.
@@ -47,6 +55,10 @@ pub struct Queue {
     /// Indexed by priority.
     schedules: [BTreeMap<ScheduleKey, DeviceAddress>; 2],
     next_serial_number: u64,
+    /// The current token of each entry that was taken, and is neither completed nor cancelled.
+    in_flight_tokens: BTreeMap<(DeviceAddress, u64), Token>,
+    /// The halves of refused batches. They precede new batches, which bounds their number.
+    batch_parts: Vec<Vec<Entry>>,
     /// The latest send of each device in `send_log`.
     last_sends: HashMap<DeviceAddress, (Instant, Priority)>,
     /// The last `queue_capacity` sends. A device that is no longer in it may be woken before its interval ends.
@@ -61,6 +73,8 @@ impl Queue {
             entries: HashMap::default(),
             schedules: Default::default(),
             next_serial_number: 0,
+            in_flight_tokens: BTreeMap::new(),
+            batch_parts: Vec::new(),
             last_sends: HashMap::default(),
             send_log: VecDeque::new(),
             statistics: Statistics::default(),
@@ -77,15 +91,19 @@ impl Queue {
             wake_up = wake_up.merge(earlier.wake_up);
         }
         let key = key.unwrap_or_else(|| self.allocate_key(self.compute_due_time(&wake_up, now)));
-        self.insert_entry(Entry { wake_up, submitted_at: now }, key);
+        self.insert_entry(Entry { wake_up, submitted_at: now, serial_number: key.1 }, key);
     }
 
     /// The device's interval continues: a device that is woken normally connects.
     pub fn cancel(&mut self, device: DeviceAddress) {
         self.statistics.cancelled_count += u64::from(self.remove_entry(device).is_some());
+        self.in_flight_tokens.extract_if((device, 0)..=(device, u64::MAX), |_, _| true).for_each(drop);
     }
 
     pub fn replace_token(&mut self, device: DeviceAddress, token: Token) {
+        for (_, in_flight_token) in self.in_flight_tokens.range_mut((device, 0)..=(device, u64::MAX)) {
+            in_flight_token.clone_from(&token);
+        }
         if let Some((entry, _)) = self.entries.get_mut(&device) {
             entry.wake_up.token = token;
         }
@@ -94,6 +112,8 @@ impl Queue {
     /// Queues the entries of a failed request again, behind those that are already due.
     pub fn requeue_batch(&mut self, batch: Vec<Entry>, now: Instant) {
         self.statistics.failed_request_count += 1;
+        let batch = self.update_batch(batch);
+        self.complete_batch(&batch);
         for mut entry in batch {
             if let Some((later, _)) = self.remove_entry(entry.wake_up.device) {
                 self.statistics.collapsed_count += 1;
@@ -102,6 +122,38 @@ impl Queue {
             let key = self.allocate_key(now);
             self.insert_entry(entry, key);
         }
+    }
+
+    /// Ends the tracking of a batch that is not sent again.
+    pub fn complete_batch(&mut self, batch: &[Entry]) {
+        batch.iter().for_each(|entry| drop(self.in_flight_tokens.remove(&entry.get_key())));
+    }
+
+    /// Queues the halves of a refused batch, so that only the wake-ups that the gateway refuses alone are dropped.
+    pub fn divide_batch(&mut self, mut batch: Vec<Entry>) {
+        let second_half = batch.split_off(batch.len() / 2);
+        self.batch_parts.extend([second_half, batch]);
+    }
+
+    /// Removes the next part of a refused batch.
+    pub fn take_batch_part(&mut self) -> Option<Vec<Entry>> {
+        loop {
+            let part = self.batch_parts.pop()?;
+            let part = self.update_batch(part);
+            if !part.is_empty() {
+                return Some(part);
+            }
+        }
+    }
+
+    /// Applies the cancellations and token replacements since `batch` was taken.
+    fn update_batch(&mut self, mut batch: Vec<Entry>) -> Vec<Entry> {
+        batch.retain_mut(|entry| {
+            let token = self.in_flight_tokens.get(&entry.get_key());
+            self.statistics.cancelled_count += u64::from(token.is_none());
+            token.map(|token| entry.wake_up.token.clone_from(token)).is_some()
+        });
+        batch
     }
 
     /// Removes up to `max_batch_size` due entries, those of high priority first.
@@ -117,6 +169,7 @@ impl Queue {
                     self.statistics.expired_count += 1;
                 } else {
                     self.record_send(device, priority, now);
+                    self.in_flight_tokens.insert(entry.get_key(), entry.wake_up.token.clone());
                     batch.push(entry);
                 }
             }
@@ -124,8 +177,9 @@ impl Queue {
         batch
     }
 
-    pub fn find_next_due_time(&self) -> Option<Instant> {
-        self.schedules.iter().filter_map(|schedule| schedule.keys().next()).map(|&(due_at, _)| due_at).min()
+    pub fn find_next_due_time(&self, now: Instant) -> Option<Instant> {
+        let due_times = self.schedules.iter().filter_map(|schedule| schedule.keys().next()).map(|&(due_at, _)| due_at);
+        due_times.chain(self.batch_parts.last().map(|_| now)).min()
     }
 
     fn compute_due_time(&self, wake_up: &WakeUp, now: Instant) -> Instant {

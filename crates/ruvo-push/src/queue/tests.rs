@@ -48,7 +48,7 @@ fn device_is_woken_once_per_interval_unless_the_priority_rises() {
     let (mut queue, start) = (Queue::new(PushConfig::default()), Instant::now());
     let mut submit = |priority, now| {
         queue.submit(build_wake_up(1, priority, 1), now);
-        let due_at = queue.find_next_due_time().unwrap();
+        let due_at = queue.find_next_due_time(now).unwrap();
         assert_eq!(queue.take_batch(now).len(), usize::from(due_at == now));
         due_at - start
     };
@@ -58,9 +58,9 @@ fn device_is_woken_once_per_interval_unless_the_priority_rises() {
     assert_eq!(submit(High, start + SECOND * 2), SECOND * 3);
 
     queue.cancel(build_wake_up(1, High, 1).device);
-    assert_eq!(queue.find_next_due_time(), None);
+    assert_eq!(queue.find_next_due_time(start), None);
     queue.submit(build_wake_up(1, Normal, 2), start + SECOND * 2);
-    assert_eq!(queue.find_next_due_time(), Some(start + SECOND * 2 + Duration::from_mins(20)));
+    assert_eq!(queue.find_next_due_time(start), Some(start + SECOND * 2 + Duration::from_mins(20)));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod gateway;
-mod known_issues;
+mod retries;
 
 use std::num::NonZeroU64;
 use std::time::{Duration, Instant};
