@@ -31,7 +31,6 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 | A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | The jump reclaimed its record | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
 | A restore from before the last 1,024 leaders repeats forwards | Review | The destination has forgotten that branch | `source_that_returns_to_a_forgotten_branch_repeats_no_forward` |
 | Lowering the retention leaves envelopes of up to 1% of the old one | Tester | Only periods have ages. Using a period's start would delete early, and changes the log's semantics | `lowered_retention_applies_to_the_envelopes_of_the_open_period` |
-| A 3.8 MB send on links of 10 Mbit/s causes elections without end | Tester | An entry is one frame, and a partial frame is no contact | `large_entry_on_slow_links_causes_no_election` |
 | A silent node that proxies a connection stalls its device for up to 170 s | Tester | The standby knows only the node at the connection's end | `standby_takes_over_from_a_silent_node_that_proxies_the_connection` |
 | A shard whose split a backlog postpones is not moved or repaired | Tester | The planner skips splitting shards, and nothing withdraws a split | `shard_whose_split_a_backlog_postpones_leaves_a_drained_node` |
 | `restore` omits the shards that a node got after the backup, unless it has the map from `get-map` | Tester | It runs offline, and knows only outdated maps. The documents and `status` now ask for that map, which is no fix | `restore_loads_the_shards_that_a_node_got_after_the_backup` |
@@ -54,6 +53,7 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | `recover-shard --nodes` resets a serving shard | Tester | That option also selects one of two serving histories, so it skips the refusal |
 | A node without a free block cannot answer a peer's new disk, so their shards stop | Tester | Not written. It is the cost of [storing the fence first](replaced-machine-returns.md) |
 | A node stops as replaced although only one process runs | Seed 71006153 | Not diagnosed. It needs a seed that any change shifts |
+| Forwards of several MB are [repeated on slow links](large-entry-on-slow-links.md) | The check of a fix | It only costs time, and no promise bounds that |
 | A second rollback [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |

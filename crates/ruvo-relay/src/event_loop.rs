@@ -136,6 +136,11 @@ impl EventLoop {
                 PeerEvent::Disconnected => self.node.handle_peer_disconnected(node_id, now),
             }
         }
+        self.transport
+            .peers
+            .take_progressing_peers()
+            .into_iter()
+            .for_each(|node_id| self.node.handle_peer_progress(node_id));
         self.node.prefetch_connections(events.devices.iter().map(|&(connection_id, _)| connection_id));
         for (connection_id, event) in events.devices.drain(..) {
             match event {

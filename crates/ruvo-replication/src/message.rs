@@ -44,7 +44,7 @@ pub(crate) struct ShardMessage {
     /// `None` if a later release added the kind of message.
     #[prost(
         oneof = "Body",
-        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28"
+        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29"
     )]
     pub body: Option<Body>,
 }
@@ -116,6 +116,9 @@ pub(crate) enum Body {
     /// From a recovering voter: the learner has the best log, and must lead until the voters have it.
     #[prost(message, tag = "28")]
     Nomination(()),
+    /// From a follower: it is receiving a large message from the leader's node, behind which the heartbeats wait.
+    #[prost(message, tag = "29")]
+    HeartbeatDelayed(()),
 }
 
 #[derive(Clone, PartialEq, Message)]

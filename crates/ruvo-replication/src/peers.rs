@@ -40,6 +40,8 @@ struct Peer {
     unanswered_ticks: u32,
     /// When the last message arrived.
     last_contact: Option<Instant>,
+    /// Its wall time in that message.
+    sent_at_ms: u64,
     clock: PeerClock,
     /// From its last message, and the ticks since that.
     fitness: Option<FitnessReport>,
@@ -200,9 +202,14 @@ impl Peers {
 
     pub fn record_contact(&mut self, node: NodeId, wall_time_ms: u64, now: Now) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.last_contact = Some(now.instant);
+            (peer.last_contact, peer.sent_at_ms) = (Some(now.instant), wall_time_ms);
             peer.clock.record_reading(wall_time_ms, now.instant);
         }
+    }
+
+    /// Returns the wall time of `node` in its last message.
+    pub fn get_send_time_ms(&self, node: NodeId) -> u64 {
+        self.peers.get(&node).map_or(0, |peer| peer.sent_at_ms)
     }
 
     pub fn record_disconnection(&mut self, node: NodeId, now: Now) {

@@ -25,6 +25,11 @@ impl Node {
         }
     }
 
+    /// Reports that a large frame from a peer is incomplete, and has made progress.
+    pub fn handle_peer_progress(&mut self, node_id: NodeId) {
+        self.context.replication.handle_peer_progress(node_id);
+    }
+
     /// Reports that a connection to a peer broke or failed, or that a frame for it was dropped.
     pub fn handle_peer_disconnected(&mut self, node_id: NodeId, now: Now) {
         self.context.now = now;

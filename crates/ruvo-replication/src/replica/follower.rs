@@ -111,6 +111,7 @@ impl Replica {
             self.run_transition(Transition::BecomeFollower { term, leader: Some(leader) }, context);
         }
         self.raft.reset_election_ticks();
+        self.leader_sent_at_ms = context.peers.get_send_time_ms(leader);
         true
     }
 }

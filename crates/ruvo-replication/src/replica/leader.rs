@@ -52,6 +52,8 @@ pub(super) struct Follower {
     /// How often the log was compacted past its snapshot during this rebuild.
     pub snapshot_restart_count: u32,
     pub silent_ticks: u32,
+    /// The follower's wall time in its last response.
+    pub response_sent_at_ms: u64,
     /// Whether the messages of the last proposal or read waited for other traffic.
     pub is_deferred: bool,
     /// How often a quorum was late without its answer.
@@ -249,7 +251,7 @@ impl Replica {
         if term == self.raft.term() {
             let is_valid = response.index <= self.log().last_index() && hint.index <= response.index;
             let Some(follower) = self.find_follower(from).filter(|_| is_valid) else { return };
-            follower.silent_ticks = 0;
+            (follower.silent_ticks, follower.response_sent_at_ms) = (0, context.peers.get_send_time_ms(from));
         }
         let message = Message {
             index: response.index,
@@ -268,7 +270,7 @@ impl Replica {
         context: &mut Context,
     ) {
         let Some(follower) = self.find_follower(from) else { return };
-        follower.silent_ticks = 0;
+        (follower.silent_ticks, follower.response_sent_at_ms) = (0, context.peers.get_send_time_ms(from));
         follower.can_lead = response.can_lead;
         follower.is_suspended = response.is_suspended;
         follower.is_node_catching_up = response.is_node_catching_up;

@@ -15,6 +15,7 @@ mod read_index;
 mod recovery;
 mod removal;
 mod restart_check;
+mod slow_links;
 mod snapshot_receiver;
 mod snapshot_sender;
 mod split;
@@ -88,6 +89,8 @@ pub(crate) struct Replica {
     commit_wait: (u64, u32),
 
     election_timer: ElectionTimer,
+    /// The leader's wall time in its last append or heartbeat.
+    leader_sent_at_ms: u64,
     leadership: Option<Leadership>,
     /// According to the last leader, the current voters on fit nodes are no quorum.
     lacks_fit_quorum: bool,
@@ -138,6 +141,7 @@ impl Replica {
             replicated_index: 0,
             accounted_cache_bytes: 0,
             commit_wait: (0, 0),
+            leader_sent_at_ms: 0,
             election_timer: ElectionTimer::default(),
             leadership: None,
             lacks_fit_quorum: false,
@@ -251,6 +255,7 @@ impl Replica {
             // The remaining messages never change the term: a heartbeat does that.
             _ if !is_current_term => {}
             Body::HeartbeatResponse(response) => self.handle_heartbeat_response(from, response, context),
+            Body::HeartbeatDelayed(()) => self.handle_delayed_heartbeat(from, context),
             Body::ReplicaMissing(()) => self.handle_missing_replica(from, context),
             Body::AlreadyCommitted(position) => self.handle_already_committed(from, position, context),
             Body::ReadIndexRequest(batch_id) => self.handle_read_index_request(from, batch_id),

@@ -188,6 +188,11 @@ impl RaftCore {
         self.raft.lead_transferee.take().map(to_node_id)
     }
 
+    /// Counts the member `node` in the leader's next check of its quorum.
+    pub fn mark_active(&mut self, node: NodeId) {
+        self.raft.mut_prs().get_mut(to_raft_id(node)).into_iter().for_each(|progress| progress.recent_active = true);
+    }
+
     pub fn increment_election_ticks(&mut self) {
         self.raft.election_elapsed += 1;
     }

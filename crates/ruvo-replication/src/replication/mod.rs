@@ -157,6 +157,12 @@ impl Replication {
         Ok(())
     }
 
+    /// Reports that another part of a large message from `node` has arrived. Timeouts then wait for the messages behind it.
+    pub fn handle_peer_progress(&mut self, node: NodeId) {
+        self.context.peers.record_answer(node);
+        self.update_shared_replicas(node, |replica, context| replica.handle_peer_progress(node, context));
+    }
+
     /// Repeats at once what `node` may have missed, instead of at the next timeout.
     pub fn handle_peer_connected(&mut self, node: NodeId, _now: Now) {
         self.context.peers.mark_due(node);

@@ -69,6 +69,7 @@ pub struct Network {
 
 enum Input {
     Message(NodeId, Bytes),
+    Progress(NodeId),
     Connection { peer: NodeId, is_connected: bool },
     Job { start_count: u64, job: Job<JobResult> },
     JobResult { start_count: u64, result: JobResult },
@@ -369,6 +370,7 @@ impl Cluster {
         let replication = &mut process.replication;
         match input {
             Input::Message(from, message) => replication.handle_peer_message(from, message, now).unwrap(),
+            Input::Progress(from) => replication.handle_peer_progress(from),
             Input::Connection { peer, is_connected: true } => replication.handle_peer_connected(peer, now),
             Input::Connection { peer, is_connected: false } => replication.handle_peer_disconnected(peer, now),
             Input::Job { start_count, .. } | Input::JobResult { start_count, .. }
@@ -414,8 +416,13 @@ impl Cluster {
             return;
         }
         if let Some((bytes_per_ms, queue_end_ms)) = self.network.slow_links.get_mut(&to) {
-            *queue_end_ms = self.time_ms.max(*queue_end_ms) + message.len() as u64 / *bytes_per_ms;
-            let arrival_ms = *queue_end_ms + 1;
+            let start_ms = self.time_ms.max(*queue_end_ms);
+            *queue_end_ms = start_ms + message.len() as u64 / *bytes_per_ms;
+            // The transport reports each 64 KiB, at most every 200 ms.
+            let (arrival_ms, interval_ms) = (*queue_end_ms + 1, ((64 << 10) / *bytes_per_ms).max(200));
+            for time_ms in (start_ms + interval_ms..arrival_ms).step_by(interval_ms as usize) {
+                self.schedule_input(time_ms, to, Input::Progress(NodeId(from as u32)));
+            }
             return self.schedule_input(arrival_ms, to, Input::Message(NodeId(from as u32), message));
         }
         for _ in 0..=u32::from(self.random.random_bool(self.network.duplicate_probability)) {

@@ -88,22 +88,3 @@ fn shard_serves_after_a_power_loss_while_the_controller_waits() {
     }
     assert!(commits_entries(&mut cluster), "three running replicas with all entries commit nothing");
 }
-
-#[test]
-#[should_panic(expected = "the large entry deposed the leader")]
-fn large_entry_on_slow_links_causes_no_election() {
-    const ENTRY_BYTES: usize = 3_800_000;
-    let mut cluster = start_cluster(1, Options::default());
-    // 10 Mbit/s.
-    cluster.network.slow_links.extend([1, 2].map(|node| (node, (1_250, 0))));
-    let term = cluster.get_status(0, SHARD).unwrap().term;
-    let is_leader = |cluster: &Cluster| cluster.get_status(0, SHARD).is_some_and(|it| it.is_leader && it.term == term);
-    for _ in 0..20 {
-        cluster.propose(SHARD, ENTRY_BYTES / 20);
-        cluster.run_for(200);
-    }
-    assert!(is_leader(&cluster) && count_committed(&cluster) == 40);
-    cluster.propose(SHARD, ENTRY_BYTES);
-    cluster.run_for(10_000);
-    assert!(is_leader(&cluster), "the large entry deposed the leader");
-}

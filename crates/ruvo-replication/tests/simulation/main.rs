@@ -16,6 +16,7 @@ mod moves;
 mod process;
 mod random_faults;
 mod scenarios;
+mod slow_links;
 mod slow_snapshots;
 mod splits;
 mod suspension;

@@ -22,9 +22,9 @@ pub struct OversizedFrame {
 }
 
 impl FrameDecoder {
-    /// Whether a payload has started and not ended.
-    pub fn has_partial_payload(&self) -> bool {
-        !self.payload.is_empty()
+    /// The size of the payload that has started and not ended.
+    pub fn count_partial_bytes(&self) -> usize {
+        self.payload.len()
     }
 
     /// Consumes `input` through the end of the next frame, or all of it if no frame ends in it.

@@ -30,6 +30,10 @@ pub const MAX_QUEUED_BYTES: usize = 4 * MAX_PEER_FRAME_BYTES;
 const WRITE_CHUNK_BYTES: usize = 256 << 10;
 /// The writes that one link makes per round, so that a snapshot does not delay the other sockets.
 const MAX_ROUND_WRITE_COUNT: usize = 8;
+/// An incomplete frame has made progress once this time has passed, and this much of it has arrived. So a link below about
+/// 700 kbit/s counts as silent, and another node takes over.
+const MIN_PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_PROGRESS_BYTES: usize = 64 << 10;
 
 pub struct Link {
     pub stream: TlsStream,
@@ -42,6 +46,8 @@ pub struct Link {
     /// It was reported as disconnected for its silence, but is still open.
     pub is_suspended: bool,
     decoder: FrameDecoder,
+    /// When the incomplete frame started or last made progress, and its size then.
+    last_progress: Option<(Instant, usize)>,
     /// The end of the handshake, or of the wait for an answer to sent data.
     pub receive_deadline: Option<Instant>,
     /// When received data must be answered.
@@ -101,6 +107,7 @@ impl Link {
             is_active: false,
             is_suspended: false,
             decoder: FrameDecoder::default(),
+            last_progress: None,
             receive_deadline: Some(receive_deadline),
             keepalive_deadline: None,
             last_use_time: now,
@@ -134,14 +141,30 @@ impl Link {
                 frame => break frame,
             }
         };
+        self.last_progress = self.last_progress.filter(|_| frame.is_none());
         if self.is_established() {
             self.receive_deadline = None;
-            if frame.is_some() || self.decoder.has_partial_payload() {
+            if frame.is_some() || self.decoder.count_partial_bytes() > 0 {
                 self.keepalive_deadline.get_or_insert(now + peer_timeout / 4);
                 self.last_use_time = now;
             }
         }
         Ok(frame)
+    }
+
+    /// Returns whether the incomplete frame has made progress since this last returned true.
+    pub fn take_progress(&mut self, now: Instant) -> bool {
+        let partial_bytes = self.decoder.count_partial_bytes();
+        if partial_bytes == 0 {
+            return false;
+        }
+        let (progress_time, progress_bytes) = *self.last_progress.get_or_insert((now, 0));
+        let has_progress =
+            now >= progress_time + MIN_PROGRESS_INTERVAL && partial_bytes >= progress_bytes + MIN_PROGRESS_BYTES;
+        if has_progress {
+            self.last_progress = Some((now, partial_bytes));
+        }
+        has_progress
     }
 
     /// If neither side owes an answer, sends any pending TCP acknowledgement, and makes the kernel delay the next one.

@@ -94,6 +94,7 @@ pub struct Peers {
     buffers: ReadBuffers,
     write_buffers: WriteBuffers,
     events: PeerEvents,
+    progressing_peers: BTreeSet<NodeId>,
 }
 
 #[derive(Default)]
@@ -129,6 +130,7 @@ impl Peers {
             buffers: ReadBuffers::default(),
             write_buffers: WriteBuffers::default(),
             events: Vec::new(),
+            progressing_peers: BTreeSet::new(),
         })
     }
 
@@ -189,6 +191,11 @@ impl Peers {
         events.append(&mut self.events);
     }
 
+    /// Returns the peers from which a large frame is arriving slowly, and has made progress since the last call.
+    pub fn take_progressing_peers(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.progressing_peers)
+    }
+
     fn read_link(&mut self, link_index: usize) -> Result<(), LinkError> {
         let max_read_count = if self.links[link_index].is_established() { MAX_ROUND_READ_COUNT } else { 1 };
         for _ in 0..max_read_count {
@@ -231,6 +238,10 @@ impl Peers {
                 Link { phase: Phase::AwaitingHello, .. } if is_stream_usable => self.handle_hello(link_index, frame)?,
                 _ => {}
             }
+        }
+        let link = &mut self.links[link_index];
+        if link.take_progress(self.now) {
+            self.progressing_peers.extend(link.node_id);
         }
         Ok(())
     }

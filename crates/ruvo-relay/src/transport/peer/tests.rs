@@ -80,6 +80,21 @@ fn frames_arrive_in_order_over_one_connection_on_demand() {
 }
 
 #[test]
+fn large_frame_that_arrives_slowly_is_reported_as_progress() {
+    let cluster = TestCluster::new(2);
+    let mut nodes = start_pair(&cluster, |settings| settings.peer_timeout = TEST_TIMEOUT);
+    nodes[0].send(1, "small");
+    run_until(&mut nodes, |nodes| nodes[1].has_frame("small"));
+    assert!(nodes[1].transport.peers.take_progressing_peers().is_empty());
+    nodes[0].send(1, vec![1; MAX_QUEUED_BYTES / 2]);
+    run_until(&mut nodes, |nodes| {
+        std::thread::sleep(Duration::from_millis(100));
+        nodes[1].transport.peers.take_progressing_peers().contains(&NodeId(0))
+    });
+    assert_eq!(nodes[1].take_events(), [PeerEvent::Connected, PeerEvent::Frame("small".into())]);
+}
+
+#[test]
 fn simultaneous_dials_agree_on_one_connection_and_lose_no_frame() {
     let cluster = TestCluster::new(2);
     for seed in 0..100u64 {

@@ -1,0 +1,23 @@
+# A large entry on slow links caused elections without end
+
+**Found by** an independent model tester. With 10 Mbit/s per node, one send of 3.8 MB caused 52 to 63 elections in a minute, and was never answered.
+
+**Cause.** An entry is one frame, in one queue with the heartbeats of all shards, and an incomplete frame was no sign of life. The followers
+campaigned and the leader stepped down. The retransmission then deposed the next leader.
+
+**Fix.** The transport reports each 64 KiB of an incomplete frame, at most every 200 ms. That resets the timers for that node, and a follower
+tells its leader with a new message, which earlier versions ignore.
+
+| Option | Verdict |
+|---|---|
+| Any arriving byte resets every timer | On paper: a node that sends snapshots would conceal that it has stopped leading a shard. So a replica counts only if it was active in its node's last complete message |
+| An unsolicited heartbeat response | On paper: raft-rs then repeats the large append to a follower that it probes |
+| Progress at any rate | On paper: a leader whose own link has collapsed would keep its shards for minutes |
+
+**Tests.** `large_entry_on_slow_links_causes_no_election`, formerly an expected failure, whose simulated link now reports progress as the transport does;
+`large_messages_of_a_node_do_not_conceal_that_it_no_longer_leads`; `large_frame_that_arrives_slowly_is_reported_as_progress`. The tester's script
+ends after 42 s without an election.
+
+**Cost.** If only a leader's link is slow, but above about 700 kbit/s, its shards now wait for a large frame instead of electing another leader.
+
+**Open.** That run exchanged 77 MiB, against 16 MiB for the same bytes in 20 sends. By reading, the forwards are repeated after at most 4 s without an answer.
