@@ -35,7 +35,6 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 | A shard whose split a backlog postpones is not moved or repaired | Tester | The planner skips splitting shards, and nothing withdraws a split | `shard_whose_split_a_backlog_postpones_leaves_a_drained_node` |
 | `restore` omits the shards that a node got after the backup, unless it has the map from `get-map` | Tester | It runs offline, and knows only outdated maps. The documents and `status` now ask for that map, which is no fix | `restore_loads_the_shards_that_a_node_got_after_the_backup` |
 | `check-restart` approves two operators at once | Review | It reserves nothing | `check_restart_approves_one_of_two_operators` |
-| 32 idle connections occupy the admin port | Review | They count before their handshake, for 5 s each | `connections_without_a_certificate_do_not_occupy_the_admin_port` |
 | Any account can claim all of a device's one-time keys | Review | Claims have no quota per account | `one_account_cannot_claim_all_one_time_keys_of_another` |
 
 A test on real processes repeats its trigger up to five times if a stall of the machine could hide the bug once.

@@ -1,9 +1,10 @@
 //! The admin listener: blocking sockets on threads of their own, so that they never delay the event loop.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, BufReader, BufWriter, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
@@ -16,8 +17,10 @@ use crate::certificates::build_admin_name;
 use crate::reloadable::Reloadable;
 use crate::tls_config::verify_peer_name;
 
-/// The connections that are served at a time. Further ones are closed at once.
+/// The requests that are served at a time. Further connections are closed.
 const MAX_ADMIN_CONNECTION_COUNT: usize = 32;
+/// The connections that have not sent a request with the operator's certificate yet. A further one closes the oldest.
+const MAX_UNAUTHENTICATED_CONNECTION_COUNT: usize = 64;
 const MAX_REQUEST_BYTES: u64 = 64 << 10;
 /// The time that a client has for its handshake and its request together, and for each write of the answer.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -36,6 +39,10 @@ pub(crate) struct AdminServer<F> {
     /// The shards whose last backup from this node found corruption.
     pub damaged_shards: Arc<Mutex<BTreeSet<ShardId>>>,
     handle_request: F,
+    /// Oldest first, each with its thread.
+    unauthenticated_connections: Mutex<VecDeque<(Arc<TcpStream>, JoinHandle<()>)>>,
+    /// Each request that is being served holds a reference.
+    request_permit: Arc<()>,
 }
 
 impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F> {
@@ -51,6 +58,8 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
             store,
             damaged_shards: Arc::default(),
             handle_request,
+            unauthenticated_connections: Mutex::default(),
+            request_permit: Arc::default(),
         }
     }
 
@@ -66,31 +75,56 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
     }
 
     fn spawn_connection_thread(self: &Arc<Self>, socket: TcpStream) -> io::Result<()> {
-        // Each connection's thread holds one reference, and the listener's thread holds another.
-        if Arc::strong_count(self) > MAX_ADMIN_CONNECTION_COUNT {
-            return Err(io::Error::other(format!("{MAX_ADMIN_CONNECTION_COUNT} connections are already open")));
-        }
-        let server = self.clone();
-        std::thread::Builder::new().name("admin".to_owned()).spawn(move || {
-            if let Err(error) = server.serve_connection(socket) {
+        let (server, socket) = (self.clone(), Arc::new(socket));
+        let thread_socket = socket.clone();
+        let mut connections = self.unauthenticated_connections.lock().expect("no holder of the lock panics");
+        let thread = std::thread::Builder::new().name("admin".to_owned()).spawn(move || {
+            if let Err(error) = server.serve_connection(&thread_socket) {
                 tracing::info!(%error, "admin connection failed");
             }
+            server.remove_unauthenticated_connection(&thread_socket);
         })?;
+        connections.push_back((socket, thread));
+        let is_full = connections.len() > MAX_UNAUTHENTICATED_CONNECTION_COUNT;
+        if let Some((oldest_socket, oldest_thread)) = connections.pop_front_if(|_| is_full) {
+            drop(connections);
+            // It fails only for a socket that has already ended. Joining bounds the number of threads.
+            let _ = oldest_socket.shutdown(Shutdown::Both);
+            let _ = oldest_thread.join();
+        }
         Ok(())
     }
 
-    fn serve_connection(&self, socket: TcpStream) -> io::Result<()> {
+    /// Returns false if the connection of `socket` was already removed.
+    fn remove_unauthenticated_connection(&self, socket: &Arc<TcpStream>) -> bool {
+        let mut connections = self.unauthenticated_connections.lock().expect("no holder of the lock panics");
+        let index = connections.iter().position(|(other_socket, _)| Arc::ptr_eq(socket, other_socket));
+        index.and_then(|index| connections.remove(index)).is_some()
+    }
+
+    fn serve_connection(&self, socket: &Arc<TcpStream>) -> io::Result<()> {
         socket.set_nodelay(true)?;
         socket.set_write_timeout(Some(REQUEST_TIMEOUT))?;
         let connection = ServerConnection::new(self.tls_config.load()).map_err(io::Error::other)?;
-        let socket = DeadlineSocket { socket, read_deadline: Instant::now() + REQUEST_TIMEOUT };
-        let mut stream = StreamOwned::new(connection, socket);
+        let read_deadline = Instant::now() + REQUEST_TIMEOUT;
+        let mut stream = StreamOwned::new(connection, DeadlineSocket { socket, read_deadline });
         stream.conn.complete_io(&mut stream.sock)?;
         let request = read_line::<AdminRequest>(&mut BufReader::new(&mut stream), MAX_REQUEST_BYTES);
-        let response = match (verify_peer_name(Some(&stream.conn), &self.admin_name), &request) {
-            (Err(error), _) => Err(format!("permission denied: {error}")),
-            (Ok(()), Err(error)) => Err(format!("invalid request: {error}")),
-            (Ok(()), Ok(request)) => (self.handle_request)(request.clone()),
+        if let Err(error) = verify_peer_name(Some(&stream.conn), &self.admin_name) {
+            return write_line(&mut stream, &AdminResponse::Err(format!("permission denied: {error}")));
+        }
+        if !self.remove_unauthenticated_connection(socket) {
+            return Err(io::Error::other("a newer connection has closed this one"));
+        }
+        let permit = self.request_permit.clone();
+        let response = match &request {
+            _ if Arc::strong_count(&permit) > MAX_ADMIN_CONNECTION_COUNT + 1 => {
+                return Err(io::Error::other(format!(
+                    "{MAX_ADMIN_CONNECTION_COUNT} requests are already being served"
+                )));
+            }
+            Err(error) => Err(format!("invalid request: {error}")),
+            Ok(request) => (self.handle_request)(request.clone()),
         };
         write_line(&mut stream, &response)?;
         if let (Ok(AdminRequest::Backup { shard_id }), Ok(_)) = (request, response) {
@@ -116,12 +150,12 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
 }
 
 /// A socket whose reads share one deadline, so that a client cannot hold a thread by sending a byte at a time.
-struct DeadlineSocket {
-    socket: TcpStream,
+struct DeadlineSocket<'a> {
+    socket: &'a TcpStream,
     read_deadline: Instant,
 }
 
-impl io::Read for DeadlineSocket {
+impl io::Read for DeadlineSocket<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let timeout = self.read_deadline.saturating_duration_since(Instant::now());
         if timeout.is_zero() {
@@ -132,7 +166,7 @@ impl io::Read for DeadlineSocket {
     }
 }
 
-impl io::Write for DeadlineSocket {
+impl io::Write for DeadlineSocket<'_> {
     fn write(&mut self, buffer: &[u8]) -> io::Result<usize> {
         self.socket.write(buffer)
     }

@@ -71,3 +71,13 @@ fn invalid_request_gets_its_cause() {
         assert!(message.contains(expected_text), "{message}");
     }
 }
+
+#[test]
+fn connections_without_a_certificate_do_not_occupy_the_admin_port() {
+    let cluster = TestCluster::new(1);
+    let address = start_server(&cluster);
+    let files = cluster.write_tls_files(&cluster.authority.issue_admin_credential(SERVER_NAME).unwrap());
+    let _sockets = [(); 100].map(|()| std::net::TcpStream::connect(address).unwrap());
+    let error = request_status(address, NodeId(0), files);
+    assert!(error.to_string().ends_with("handled"), "idle connections locked the operator out: {error:?}");
+}

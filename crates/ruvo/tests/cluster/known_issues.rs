@@ -2,7 +2,7 @@
 //!
 //! A test repeats its trigger if a stall of the machine can hide the bug once.
 
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -102,18 +102,6 @@ fn check_restart_approves_one_of_two_operators() {
     for _ in 0..ATTEMPT_COUNT {
         wait_until("the approval of node 0", || is_approved("0"));
         assert!(!is_approved("1"), "two of three nodes may restart at once");
-    }
-}
-
-#[test]
-#[should_panic(expected = "idle connections locked the operator out")]
-fn connections_without_a_certificate_do_not_occupy_the_admin_port() {
-    let cluster = TestCluster::start();
-    let address = &cluster.cluster_map().nodes[0].admin_address;
-    for _ in 0..ATTEMPT_COUNT {
-        wait_for_value("the node's status", || cluster.get_node_state(0));
-        let _sockets = [(); 40].map(|()| TcpStream::connect(address).unwrap());
-        assert!(cluster.get_node_state(0).is_some(), "idle connections locked the operator out");
     }
 }
 
