@@ -28,35 +28,33 @@ def format_message(message: ruvo.Message) -> str:
     return f"{message.author[:8]}: {text}{' (edited)' if message.is_edited else ''}"
 
 
-def read_latest_messages(client: ruvo.Client, conversation_id: ruvo.ConversationId) -> list[ruvo.Message]:
-    """Returns the last 100 messages, and as many more as it takes to include every unread one, oldest first."""
-    unread_count = client.get_conversation(conversation_id).unread_count
-    messages: list[ruvo.Message] = []
-    for message in client.iter_messages(conversation_id, ruvo.Direction.BACKWARD):
-        if len(messages) >= 100 and unread_count <= 0:
-            break
-        messages.append(message)
-        unread_count -= message.is_unread
-    return messages[::-1]
-
-
 async def print_changes(client: ruvo.Client, conversation_id: ruvo.ConversationId) -> None:
     printed_lines: dict[tuple[ruvo.AccountId, ruvo.MessageId], str] = {}
 
-    def print_latest_messages() -> None:
-        for message in read_latest_messages(client, conversation_id):
+    def print_latest_messages(is_connected: bool) -> None:
+        """Considers the last 100 messages, and as many more as it takes to include every new one."""
+        unread_count = client.get_conversation(conversation_id).unread_count
+        messages: list[ruvo.Message] = []
+        for message in client.iter_messages(conversation_id, ruvo.Direction.BACKWARD):
+            messages.append(message)
+            unread_count -= message.is_unread
+            # The last `mark_read` also covered the messages that had arrived while the app was printing.
+            may_follow_new_message = is_connected and (message.author, message.id) not in printed_lines
+            if len(messages) >= 100 and unread_count <= 0 and not may_follow_new_message:
+                break
+        for message in reversed(messages):
             if printed_lines.get((message.author, message.id)) != (line := format_message(message)):
                 printed_lines[message.author, message.id] = line
                 print(line, flush=True)
         client.mark_read(conversation_id)
 
     events = client.subscribe()
-    print_latest_messages()
+    print_latest_messages(is_connected=False)
     client.connect()
     async for event in events:
         match event:
             case ruvo.Event.ConversationChanged() | ruvo.Event.Lagged():
-                print_latest_messages()
+                print_latest_messages(is_connected=True)
             case ruvo.Event.Disconnected(reason) | ruvo.Event.Stopped(_, reason):
                 print(f"Offline: {reason}", file=sys.stderr)
 

@@ -65,3 +65,28 @@ async def test_app_prints_every_unread_message(
     command = [*program, str(config_path), str(tmp_path / "friend"), laptop.account_id()]
     output = await asyncio.to_thread(subprocess.check_output, command, input=b"", timeout=TIMEOUT)
     assert len(output.splitlines()) == 150
+
+
+@pytest.mark.parametrize("program", [PYTHON_CHAT, ["ruvo-chat"]], ids=["python", "rust"])
+async def test_app_prints_the_messages_that_arrive_while_it_prints(
+    program: list[str], config_path: Path, tmp_path: Path, laptop: Client, friend: Client, conversation_id: str
+) -> None:
+    friend.close()
+    command = [*program, str(config_path), str(tmp_path / "friend"), laptop.account_id()]
+    process = await asyncio.create_subprocess_exec(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert process.stdout
+    # The first batch exceeds the buffers of the pipe and its reader, so the app blocks before it calls `mark_read`.
+    batches = [[b"x" * 60_000] * 8, [b"%d" % index for index in range(300)]]
+    try:
+        async with asyncio.timeout(TIMEOUT):
+            for texts in batches:
+                laptop.send_batch(conversation_id, [Content("text/plain", text) for text in texts])
+                await laptop.sync(TIMEOUT)
+                await asyncio.sleep(2)
+            printed_texts: list[bytes] = []
+            while printed_texts[-1:] != [b"299"]:
+                printed_texts.append((await process.stdout.readline()).split()[1])
+        assert printed_texts == batches[0] + batches[1]
+    finally:
+        process.kill()
+        await process.communicate()

@@ -52,7 +52,7 @@ fn run_chat(client: &Client, conversation_id: ConversationId) -> Result<()> {
         std::io::stdin().lines().map(Input::Line).chain([Input::EndOfFile]).all(|input| sender.send(input).is_ok())
     });
     let mut printed_lines = HashMap::new();
-    print_latest_messages(client, conversation_id, &mut printed_lines)?;
+    print_latest_messages(client, conversation_id, &mut printed_lines, false)?;
     client.connect()?;
 
     for input in inputs {
@@ -63,7 +63,7 @@ fn run_chat(client: &Client, conversation_id: ConversationId) -> Result<()> {
             },
             Input::EndOfFile => break,
             Input::Event(Event::ConversationChanged(_)) => {
-                print_latest_messages(client, conversation_id, &mut printed_lines)?;
+                print_latest_messages(client, conversation_id, &mut printed_lines, true)?;
             }
             Input::Event(Event::Disconnected(reason)) => eprintln!("Offline: {reason}"),
             Input::Event(Event::Stopped(error)) => return Err(error.into()),
@@ -77,18 +77,29 @@ fn print_latest_messages(
     client: &Client,
     conversation_id: ConversationId,
     printed_lines: &mut HashMap<Identity, String>,
+    is_connected: bool,
 ) -> Result<()> {
-    // The read marker covers every message, so the list extends to the oldest unread one.
-    let (unread_count, mut limit) = (client.get_conversation(conversation_id)?.unread_count, 100);
-    let messages = loop {
-        let messages = client.read_messages(conversation_id, Direction::Backward, None, limit)?;
-        if messages.len() < limit || messages.iter().filter(|it| it.is_unread).count() as u64 >= unread_count {
-            break messages;
+    let get_identity = |message: &Message| Identity { author: message.author, id: message.id };
+    let (mut unread_count, mut messages) = (client.get_conversation(conversation_id)?.unread_count, Vec::new());
+    // It considers the last 100 messages, and as many more as it takes to include every new one.
+    'pages: loop {
+        let position = messages.last().map(|message: &Message| message.position);
+        let page = client.read_messages(conversation_id, Direction::Backward, position, 100)?;
+        if page.is_empty() {
+            break;
         }
-        limit *= 2;
-    };
+        for message in page {
+            unread_count = unread_count.saturating_sub(message.is_unread.into());
+            // The last read marker also covered the messages that had arrived while the app was printing.
+            let may_follow_new_message = is_connected && !printed_lines.contains_key(&get_identity(&message));
+            messages.push(message);
+            if messages.len() >= 100 && unread_count == 0 && !may_follow_new_message {
+                break 'pages;
+            }
+        }
+    }
     for message in messages.iter().rev() {
-        let (identity, line) = (Identity { author: message.author, id: message.id }, format_message(message));
+        let (identity, line) = (get_identity(message), format_message(message));
         if printed_lines.get(&identity) != Some(&line) {
             println!("{line}");
             printed_lines.insert(identity, line);

@@ -93,7 +93,8 @@ impl Client {
         self.submit(conversation_id, Change::Delete { message_id })
     }
 
-    /// Marks the messages that this device shows as read, on all devices of the account.
+    /// Marks the messages that this device shows as read, on all devices of the account. While the client is connected,
+    /// those include any that have arrived since the app last read the conversation.
     pub fn mark_read(&self, conversation_id: ConversationId) -> Result<Receipt> {
         self.submit(conversation_id, Change::MarkRead)
     }
