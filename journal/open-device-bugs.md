@@ -66,4 +66,3 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A send after a cancelled deletion fails with `account_deleted` | A tester | The relay may already have the request, as after a timeout | The failure is reported |
 | Python aborts at exit if it imports `ruvo` in an exit handler, or retains every object | A tester | [The handler](python-exit.md) is then never called, or never released | Not written; found after the last fixes |
 | A new member's omitted device gets no abandoned device lists | A tester | A backfill sends only the key | Not written; found after the last fixes |
-| A second `mark-read` of a held group waits for the hold | A tester | An empty receipt covers the conversation's earlier operations | The same |

@@ -115,7 +115,7 @@ impl Outbox {
         sync.accept_members(context, conversation_id)?;
         let operation_id = load_header(context, first_entry.handle)?.payload.identity.id;
         let positions = first_entry.position..context.store.outbox().find_last_position()? + 1;
-        Ok(Receipt { conversation_id, operation_id, positions, is_one_conversation: true })
+        Ok(Receipt { conversation_id, operation_id, positions, is_one_conversation: true, is_private: false })
     }
 }
 
@@ -163,7 +163,8 @@ fn append_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resul
     let end_position = context.store.outbox().find_last_position()? + 1;
     let positions = end_position - created.handles.len() as i64..end_position;
     let Created { conversation_id, operation_id, .. } = created;
-    Ok((Receipt { conversation_id, operation_id, positions, is_one_conversation: false }, refusal))
+    let is_private = prerequisite == Prerequisite::None;
+    Ok((Receipt { conversation_id, operation_id, positions, is_one_conversation: false, is_private }, refusal))
 }
 
 /// Before an admin gives up its role, removes the deleted and unknown accounts besides `named_ids`, which could otherwise succeed it.

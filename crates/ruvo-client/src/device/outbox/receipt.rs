@@ -19,6 +19,9 @@ pub struct Receipt {
     /// Whether it covers only the operations of its conversation that were not cancelled, among `positions`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_one_conversation: bool,
+    /// Whether the call concerns only the private lane, which no hold delays.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_private: bool,
 }
 
 impl Receipt {
@@ -36,7 +39,7 @@ impl Receipt {
             (_, true) => self.positions,
             _ => self.positions.start.min(other.positions.start)..self.positions.end.max(other.positions.end),
         };
-        Self { positions, is_one_conversation: false, ..self }
+        Self { positions, is_one_conversation: false, is_private: self.is_private && other.is_private, ..self }
     }
 
     /// Whether the relay has acknowledged all of its operations. Fails if one of them has failed.
@@ -56,7 +59,7 @@ impl Receipt {
             return Err(Error::OperationFailed(failure));
         }
         let is_pending = if self.is_empty() || self.is_one_conversation {
-            outbox.has_entry_before(self.positions.end, self.conversation_id)?
+            outbox.has_entry_before(self.positions.end, self.conversation_id, self.is_private)?
         } else {
             outbox.has_entry_in(&self.positions)?
         };

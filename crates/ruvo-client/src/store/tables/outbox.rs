@@ -92,9 +92,11 @@ impl OutboxTable<'_> {
         self.0.query_value(sql, [positions.start, positions.end])
     }
 
-    pub fn has_entry_before(&self, position: i64, conversation_id: ConversationId) -> Result<bool> {
-        let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE position < ? AND conversation_id = ?)";
-        self.0.query_value(sql, (position, conversation_id.0))
+    /// With `is_private`, only the entries of the private lane count.
+    pub fn has_entry_before(&self, position: i64, conversation_id: ConversationId, is_private: bool) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox
+            WHERE position < ? AND conversation_id = ? AND (NOT ? OR prerequisite = ?))";
+        self.0.query_value(sql, (position, conversation_id.0, is_private, Prerequisite::None as u8))
     }
 
     /// Whether an operation of the conversation is in a send after `send_sequence`.

@@ -97,8 +97,12 @@ fn command_without_a_new_operation_reports_a_held_one() {
     laptop.sync_once();
     laptop.cancel_held_operations(group_id, cancelled_id).unwrap();
     assert_eq!(laptop.sync_once().held_count, 1);
-    let result = convert_device(laptop, &cluster).expect_exit_code(&["send", &group_id.to_string(), "-"], b"", 0);
-    assert_eq!((&result["state"], &result["hold_reason"]), (&json!("pending"), &json!("membership_gap")));
+    let (laptop, group_id) = (convert_device(laptop, &cluster), &group_id.to_string());
+    laptop.run(&["mark-read", group_id]);
+    for arguments in [&["send", group_id, "-"][..], &["mark-read", group_id]] {
+        let result = laptop.expect_exit_code(arguments, b"", 0);
+        assert_eq!((&result["state"], &result["hold_reason"]), (&json!("pending"), &json!("membership_gap")));
+    }
 }
 
 #[test]
