@@ -11,4 +11,5 @@ splitting, and the controller replaces no full node of a splitting shard.
 
 **Test.** `split_waits_for_the_trims_that_its_checkpoint_needs`.
 
-**Limits.** By reading, a follower with a smaller disk, or a burst just before the proposal, still ends that way.
+**Limits.** A follower with a smaller disk, or a burst just before the proposal, still ended that way, until
+[compact checkpoints](compact-checkpoints.md).

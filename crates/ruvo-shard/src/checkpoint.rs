@@ -15,13 +15,14 @@ use crate::account::AccountCapture;
 use crate::backlog::split_backlogs;
 use crate::chunk::{ChunkChanges, delete_chunks, write_chunk_changes};
 use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
+use crate::compact_checkpoint::EnvelopeRun;
 use crate::envelope_log::{EnvelopeLog, UnstoredBytes};
-use crate::format::{AccountRecord, ShardRecord};
+use crate::format::{AccountRecord, EnvelopeLogRecord, ShardRecord};
 use crate::keys::Table;
 use crate::record_expiry::reclaim_records;
 use crate::record_overlay::RecordChanges;
 use crate::shard::Shard;
-use crate::{FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
+use crate::{CHUNKED_FORMAT_VERSION, FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
 
 /// In a step of a checkpoint, this many pending sends count as one more account.
 const PENDING_SENDS_PER_ACCOUNT: usize = 256;
@@ -38,6 +39,12 @@ pub struct CheckpointProgress {
     block_count: usize,
     /// The memory that completing the checkpoint frees.
     bytes: usize,
+    /// The memory of the envelopes and accounts that the last checkpoint kept; 0 only if it was not compact.
+    pub retained_bytes: usize,
+    /// The size of the envelopes in the checkpoint in progress, if it is compact.
+    compact_bytes: Option<u64>,
+    /// The accounts whose envelopes that checkpoint keeps in the log.
+    retained_account_ids: Vec<AccountId>,
     /// Set by the write if it left expired data in the store.
     has_reclamation_backlog: Arc<AtomicBool>,
 }
@@ -50,6 +57,9 @@ pub struct CheckpointWrite {
     shard: ShardRecord,
     accounts: Vec<(AccountId, AccountRecord)>,
     chunks: Vec<(DeviceAddress, ChunkChanges)>,
+    /// The new envelopes if the checkpoint is compact. `chunks` then has only deletions.
+    logged_runs: Option<Vec<(DeviceAddress, EnvelopeRun)>>,
+    is_previous_compact: bool,
     envelope_log: EnvelopeLog,
     /// Whether every envelope in `chunks` expired before the write, which then omits their contents.
     has_expired: bool,
@@ -63,11 +73,17 @@ pub struct CheckpointWrite {
 impl Shard {
     /// An estimate of the memory that the next checkpoint would free; 0 only if there is nothing to write.
     pub fn modified_bytes(&self) -> usize {
+        let bytes = self.envelope_log.count_bytes(self.checkpoint.block_count) + self.accounts.modified_bytes();
+        let is_idle = self.checkpoint.bytes == 0;
         usize::from(self.is_modified)
-            + self.envelope_log.count_bytes(self.checkpoint.block_count)
+            + bytes.saturating_sub(if is_idle { self.checkpoint.retained_bytes } else { 0 })
             + self.records.written_bytes()
             + self.edited_account_logs.bytes()
-            + self.accounts.modified_bytes()
+    }
+
+    /// An estimate of the memory that only a checkpoint which is not compact frees. The other two estimates exclude it.
+    pub fn get_retained_bytes(&self) -> usize {
+        self.checkpoint.retained_bytes
     }
 
     /// An estimate of the memory that the checkpoint in progress will free.
@@ -78,7 +94,11 @@ impl Shard {
     /// An upper bound of the disk space for the envelopes that the store lacks. It can be thousands of times their memory.
     pub fn get_unstored_bytes(&self) -> UnstoredBytes {
         let bytes = self.envelope_log.unstored_bytes;
-        if self.has_capture_expired() { UnstoredBytes { captured: 0, ..bytes } } else { bytes }
+        match self.checkpoint.compact_bytes {
+            Some(compact_bytes) => UnstoredBytes { captured: compact_bytes, recent: bytes.captured + bytes.recent },
+            None if self.has_capture_expired() => UnstoredBytes { captured: 0, ..bytes },
+            None => bytes,
+        }
     }
 
     fn has_capture_expired(&self) -> bool {
@@ -104,7 +124,7 @@ impl Shard {
         let history = self.history_position().map(|_| self.history.clone());
         let (backlogs, last_backlog_id) = self.outbox.backlogs.to_records();
         let shard = ShardRecord {
-            format_version: if history.is_some() { FORMAT_VERSION } else { UNBRANCHED_FORMAT_VERSION },
+            format_version: if history.is_some() { CHUNKED_FORMAT_VERSION } else { UNBRANCHED_FORMAT_VERSION },
             epoch: self.epoch,
             replaced_epoch: self.replaced_epoch,
             history,
@@ -122,6 +142,8 @@ impl Shard {
             shard,
             accounts: Vec::with_capacity(self.checkpoint.account_ids.len()),
             chunks: Vec::new(),
+            logged_runs: None,
+            is_previous_compact: self.checkpoint.retained_bytes > 0,
             envelope_log,
             has_expired: false,
             revoked_devices: self.revoked_mailboxes.drain(..).map(|(device, _)| device).collect(),
@@ -131,10 +153,20 @@ impl Shard {
         });
     }
 
+    /// Makes the checkpoint that has begun compact. Call it before [`Self::prepare_checkpoint_write`], with the result of
+    /// [`Self::measure_compact_checkpoint`].
+    pub fn make_checkpoint_compact(&mut self, compact_bytes: u64) {
+        let write = self.checkpoint.captured.as_mut().expect("begin_checkpoint precedes make_checkpoint_compact");
+        assert!(write.accounts.is_empty(), "the write already has {} accounts", write.accounts.len());
+        (write.logged_runs, write.shard.format_version) = (Some(Vec::new()), FORMAT_VERSION);
+        self.checkpoint.compact_bytes = Some(compact_bytes);
+    }
+
     /// Adds up to `max_account_count` accounts to the write, with their captured envelopes that are still not trimmed.
     /// Returns the write once it has them all.
     pub fn prepare_checkpoint_write(&mut self, max_account_count: usize) -> Option<CheckpointWrite> {
-        let has_expired = self.has_capture_expired();
+        let is_compact = self.checkpoint.compact_bytes.is_some();
+        let has_expired = self.has_capture_expired() && !is_compact;
         let write = self.checkpoint.captured.as_mut().expect("begin_checkpoint precedes prepare_checkpoint_write");
         let mut account_count = 0;
         while account_count < max_account_count
@@ -152,9 +184,14 @@ impl Shard {
                         &mut revoked.expect("a captured device is active or was revoked since").1
                     }
                 };
-                let (mailbox_record, changes) = mailbox.plan_checkpoint(tail);
+                let (mailbox_record, mut changes) = mailbox.plan_checkpoint(tail, is_compact);
                 device_record.mailbox = Some(mailbox_record);
-                if changes.trimmed_ends.is_some() || changes.envelope_count > 0 {
+                if let Some(runs) = write.logged_runs.as_mut().filter(|_| changes.new_envelopes.envelope_count > 0) {
+                    runs.push((address, changes.new_envelopes));
+                    self.checkpoint.retained_account_ids.push(account_id);
+                    changes.new_envelopes.envelope_count = 0;
+                }
+                if changes.trimmed_ends.is_some() || changes.new_envelopes.envelope_count > 0 {
                     write.chunks.push((address, changes));
                 }
             }
@@ -168,8 +205,14 @@ impl Shard {
 
     /// Frees what the store now holds. Call it once the write is durable.
     pub fn complete_checkpoint(&mut self) {
-        self.envelope_log.release_blocks(std::mem::take(&mut self.checkpoint.block_count));
-        (self.checkpoint.bytes, self.envelope_log.unstored_bytes.captured) = (0, 0);
+        let block_count = std::mem::take(&mut self.checkpoint.block_count);
+        (self.checkpoint.bytes, self.checkpoint.retained_bytes, self.envelope_log.unstored_bytes.captured) = (0, 0, 0);
+        if self.checkpoint.compact_bytes.take().is_some() {
+            let account_ids = std::mem::take(&mut self.checkpoint.retained_account_ids);
+            self.compact_envelope_log(account_ids);
+        } else {
+            self.envelope_log.release_blocks(block_count);
+        }
         self.accounts.complete_checkpoint();
         self.records.complete_checkpoint();
     }
@@ -192,6 +235,7 @@ impl CheckpointWrite {
             writer.put(&Table::Shard.build_shard_key(child_range, &[]), child.encode_to_vec());
         }
         writer.put(&Table::Shard.build_shard_key(self.range, &[]), self.shard.encode_to_vec());
+        self.write_envelope_log(writer);
         for (account_id, record) in self.accounts {
             writer.put(&Table::Account.build_account_key(account_id), record.encode_to_vec());
         }
@@ -206,5 +250,22 @@ impl CheckpointWrite {
             }
         }
         Ok(())
+    }
+
+    fn write_envelope_log(&self, writer: &mut StateWriter) {
+        let build_key = |range| Table::EnvelopeLog.build_shard_key(range, &[]);
+        let Some(runs) = &self.logged_runs else {
+            if self.is_previous_compact {
+                writer.delete(&build_key(self.range));
+            }
+            return;
+        };
+        let expired_period = self.shard.retention.as_ref().map_or(0, |retention| retention.expired_period);
+        let last = self.child_range.map_or(self.range.last, |child_range| child_range.first - 1);
+        for range in [HashRange { last, ..self.range }].into_iter().chain(self.child_range) {
+            let runs = runs.iter().copied().filter(|(device, _)| range.contains(device.account_id.shard_hash()));
+            let record = EnvelopeLogRecord::build(&self.envelope_log, expired_period, runs);
+            writer.put(&build_key(range), record.encode_to_vec());
+        }
     }
 }

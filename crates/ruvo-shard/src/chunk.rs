@@ -9,6 +9,7 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{StorageError, write_value_header};
 
 use crate::chunk_view::ChunkView;
+use crate::compact_checkpoint::EnvelopeRun;
 use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress};
 use crate::keys::{build_chunk_key, parse_chunk_sequence};
 use crate::sender_set::SenderSet;
@@ -26,10 +27,7 @@ const EXPIRED_PERIOD: u64 = 0;
 pub struct ChunkChanges {
     /// The chunks that end in this range are trimmed.
     pub trimmed_ends: Option<RangeInclusive<u64>>,
-    /// The new envelopes, which end at `last_address` and `last_sequence`.
-    pub envelope_count: u64,
-    pub last_address: LogAddress,
-    pub last_sequence: u64,
+    pub new_envelopes: EnvelopeRun,
 }
 
 /// Visits each chunk of `device` that ends at or after `first_end`, with its last sequence.
@@ -80,7 +78,11 @@ pub fn write_chunk_changes(
 ) -> Result<(), StorageError> {
     let address_lists = changes.chunks(CONCURRENT_WALK_COUNT).flat_map(|group| {
         log.walk_back_together(
-            group.iter().map(|(_, changes)| (changes.last_address, changes.envelope_count)).collect(),
+            group
+                .iter()
+                .map(|(_, changes)| changes.new_envelopes)
+                .map(|run| (run.last_address, run.envelope_count))
+                .collect(),
         )
     });
     for (&(device, ref changes), mut addresses) in changes.iter().zip(address_lists) {
@@ -95,7 +97,7 @@ pub fn write_chunk_changes(
             if chunk_credit_bytes < CHUNK_BYTES && !addresses.is_empty() {
                 continue;
             }
-            let key = build_chunk_key(device, changes.last_sequence - addresses.len() as u64);
+            let key = build_chunk_key(device, changes.new_envelopes.last_sequence - addresses.len() as u64);
             // Each chunk repeats the bodies that the log shares, so all chunks together can be many times its size.
             let (log, chunk_addresses) = (Arc::clone(log), std::mem::take(&mut chunk_addresses));
             writer.put_deferred(&key, chunk_credit_bytes as usize, move |chunk| {
@@ -110,7 +112,7 @@ pub fn write_chunk_changes(
 /// Returns the envelope at `address` and its period, as a chunk stores them.
 fn read_stored_envelope(log: &EnvelopeLog, address: LogAddress, has_expired: bool) -> (EnvelopeView<'_>, u64) {
     let (envelope, period) = log.read_envelope(address);
-    if has_expired { (EnvelopeView { body: &[], header: &[], ..envelope }, EXPIRED_PERIOD) } else { (envelope, period) }
+    if has_expired { (envelope.without_contents(), EXPIRED_PERIOD) } else { (envelope, period) }
 }
 
 fn encode_chunk(log: &EnvelopeLog, addresses: &[LogAddress], has_expired: bool, chunk: &mut Vec<u8>) {

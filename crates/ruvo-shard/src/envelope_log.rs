@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, key_len};
 use ruvo_protocol::limits::compute_credit_bytes;
 use ruvo_protocol::wire::Envelope;
@@ -38,7 +38,7 @@ pub struct UnstoredBytes {
 }
 
 /// A record's block number in the high half, and its offset in the low half.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct LogAddress(u64);
 
 /// A borrowed [`Envelope`].
@@ -79,6 +79,11 @@ impl EnvelopeLog {
         (EnvelopeView { sender_account_id, sender_device_index, body, header: get_slice(&mut envelope) }, period)
     }
 
+    /// Returns the address of the operation of the envelope at `address`.
+    pub fn locate_operation(&self, address: LogAddress) -> LogAddress {
+        LogAddress((&self.locate(address)[8..]).get_u64_le())
+    }
+
     /// Returns the addresses of the `count` envelopes of one mailbox that end at `last`, newest first.
     pub fn walk_back(&self, last: LogAddress, count: u64) -> impl Iterator<Item = LogAddress> {
         (0..count).scan(last, |address, _| {
@@ -114,7 +119,7 @@ impl EnvelopeLog {
         };
         addresses.iter().for_each(|&address| prefetch_record(address, ENVELOPE_PREFIX_BYTES + 48));
         for &address in addresses {
-            prefetch_record(LogAddress((&self.locate(address)[8..]).get_u64_le()), 256);
+            prefetch_record(self.locate_operation(address), 256);
         }
     }
 
@@ -148,6 +153,13 @@ impl EnvelopeLog {
     pub fn release_blocks(&mut self, block_count: usize) {
         self.sealed_blocks.drain(..block_count);
         self.first_block_number = self.first_block_number.wrapping_add(block_count as u32);
+    }
+
+    /// Frees all records. No later record gets one of their addresses.
+    pub fn clear(&mut self) {
+        self.seal_open_block();
+        self.release_blocks(self.sealed_blocks.len());
+        self.unstored_bytes = UnstoredBytes::default();
     }
 
     fn reserve(&mut self, record_bytes: usize) -> LogAddress {
@@ -192,6 +204,11 @@ impl EnvelopeView<'_> {
         compute_credit_bytes(self.body, self.header)
     }
 
+    /// Returns what remains of it after its expiry.
+    pub(crate) fn without_contents(self) -> Self {
+        Self { body: &[], header: &[], ..self }
+    }
+
     /// Appends the envelope as the field `tag` of a Protobuf message, without building an [`Envelope`].
     pub fn encode_field(&self, tag: u32, buffer: &mut Vec<u8>) {
         let slices = [(1, self.sender_account_id), (3, self.body), (4, self.header)];
@@ -208,6 +225,17 @@ impl EnvelopeView<'_> {
             encode_key(tag, WireType::LengthDelimited, buffer);
             encode_varint(bytes.len() as u64, buffer);
             buffer.extend_from_slice(bytes);
+        }
+    }
+}
+
+impl From<EnvelopeView<'_>> for Envelope {
+    fn from(envelope: EnvelopeView<'_>) -> Self {
+        Self {
+            sender_account_id: Bytes::copy_from_slice(envelope.sender_account_id),
+            sender_device_index: envelope.sender_device_index,
+            body: Bytes::copy_from_slice(envelope.body),
+            header: Bytes::copy_from_slice(envelope.header),
         }
     }
 }

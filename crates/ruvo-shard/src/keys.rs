@@ -40,6 +40,8 @@ pub enum Table {
     AccountLog = 14,
     /// Shard, backlog ID, page number: `BacklogPage`.
     Backlog = 15,
+    /// Shard: `EnvelopeLogRecord`.
+    EnvelopeLog = 16,
 }
 
 impl Table {

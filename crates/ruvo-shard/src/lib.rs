@@ -15,6 +15,7 @@ mod checkpoint;
 mod chunk;
 mod chunk_sweep;
 mod chunk_view;
+mod compact_checkpoint;
 mod destination_parts;
 mod destination_positions;
 mod envelope_log;
@@ -50,6 +51,7 @@ pub use authorization::{
 };
 pub use backlog::{Backlog, BacklogPages, BacklogRead, Backlogs};
 pub use checkpoint::CheckpointWrite;
+pub use compact_checkpoint::COMPACT_CHECKPOINT_FEATURE_VERSION;
 pub use envelope_log::{EnvelopeView, UnstoredBytes};
 pub use history::PositionStatus;
 pub use identity::LoginKeys;
@@ -74,7 +76,9 @@ pub mod format {
 }
 
 /// The version of the keys and values in the store.
-pub const FORMAT_VERSION: u32 = 5;
+pub const FORMAT_VERSION: u32 = 6;
+/// The version of a checkpoint that is not compact, which a build of feature version 2 can read.
+const CHUNKED_FORMAT_VERSION: u32 = 5;
 /// The version of a shard that has no branch yet, which a build of feature version 1 can read.
 const UNBRANCHED_FORMAT_VERSION: u32 = 4;
 

@@ -1,6 +1,7 @@
 //! One device's queue of envelopes.
 
 use crate::chunk::{CHUNK_BYTES, ChunkChanges};
+use crate::compact_checkpoint::EnvelopeRun;
 use crate::envelope_log::{EnvelopeLog, LogAddress, UnstoredBytes};
 use crate::format::MailboxRecord;
 
@@ -78,6 +79,25 @@ impl Mailbox {
         Some(self.trimmed_sequence().min(self.stored.last_sequence)).filter(|&it| it > self.stored.trimmed_sequence)
     }
 
+    /// Returns the untrimmed envelopes that no planned checkpoint has put into chunks.
+    pub(crate) fn find_unstored_run(&self) -> EnvelopeRun {
+        let envelope_count = self.tail.sequence - self.trimmed_sequence().max(self.stored.last_sequence);
+        EnvelopeRun { envelope_count, last_address: self.tail.address, last_sequence: self.tail.sequence }
+    }
+
+    /// Removes the envelopes after `sequence`, which no chunk has, so that they can be appended to an emptied log.
+    pub(crate) fn rewind(&mut self, sequence: u64) {
+        self.exclude_from_chunks(sequence);
+        self.tail = Tail { sequence, recent_bytes: 0, ..self.tail };
+        (self.captured_end.0, self.unstored_bytes) = (sequence, UnstoredBytes::default());
+    }
+
+    /// Records that the envelopes after `sequence` are read from the log, whatever the store has.
+    fn exclude_from_chunks(&mut self, sequence: u64) {
+        self.stored.last_sequence = self.stored.last_sequence.min(sequence);
+        self.previous_stored_sequence = self.stored.last_sequence;
+    }
+
     pub(crate) fn created_epoch(&self) -> u64 {
         self.stored.created_epoch
     }
@@ -142,7 +162,7 @@ impl Mailbox {
 
     /// Plans a checkpoint of the mailbox as it was at `tail`, but with all trims up to now, and returns its record.
     /// The record counts the trims after `tail` separately, because a recovery may lose their entries.
-    pub(crate) fn plan_checkpoint(&mut self, tail: Tail) -> (MailboxRecord, ChunkChanges) {
+    pub(crate) fn plan_checkpoint(&mut self, tail: Tail, is_compact: bool) -> (MailboxRecord, ChunkChanges) {
         // Later trims no longer shrink the write.
         self.unstored_bytes.captured = 0;
         let previous = self.stored;
@@ -161,11 +181,14 @@ impl Mailbox {
         let early_trim_count = trimmed_sequence - tail.applied_trim_sequence;
         self.stored = MailboxRecord { trimmed_sequence, early_trim_count, last_sequence: tail.sequence, ..previous };
         (self.stored_address, self.previous_stored_sequence) = (tail.address, previous.last_sequence);
-        if envelope_count > 0 {
+        if envelope_count > 0 && !is_compact {
             self.stored.has_single_chunk = !keeps_chunks && tail.recent_bytes < CHUNK_BYTES;
         }
-        let changes =
-            ChunkChanges { trimmed_ends, envelope_count, last_address: tail.address, last_sequence: tail.sequence };
-        (self.stored, changes)
+        let record = self.stored;
+        if is_compact {
+            self.exclude_from_chunks(tail.sequence - envelope_count);
+        }
+        let new_envelopes = EnvelopeRun { envelope_count, last_address: tail.address, last_sequence: tail.sequence };
+        (record, ChunkChanges { trimmed_ends, new_envelopes })
     }
 }

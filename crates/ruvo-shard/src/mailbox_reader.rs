@@ -258,7 +258,10 @@ impl MailboxReader {
     ) -> ControlFlow<()> {
         while self.next_sequence() <= mailbox.last_sequence() {
             let sequence = self.next_sequence();
-            if sequence > self.newest_listed_sequence {
+            // A compact checkpoint moves the envelopes.
+            if sequence > self.newest_listed_sequence
+                || self.listed_addresses.first().is_none_or(|&it| !log.contains(it))
+            {
                 self.listed_addresses = mailbox.walk_back(log, sequence - 1).collect();
                 self.newest_listed_sequence = mailbox.last_sequence();
             }

@@ -1,6 +1,5 @@
 //! Reads one envelope for a notification, with the earlier headers that may hold its key, or the whole earlier envelopes.
 
-use bytes::Bytes;
 use ruvo_protocol::wire::{Envelope, Error, ErrorCode, PeekEnvelope, PeekedEnvelopes};
 use ruvo_protocol::{ClusterId, DeviceAddress};
 use ruvo_storage::StorageError;
@@ -92,12 +91,12 @@ impl Shard {
             let status = self.read_mailbox(&mut peek.reader, page.take(), |envelope| {
                 sequence += 1;
                 if sequence == peek.sequence {
-                    requested_envelope = Some(copy_envelope(envelope));
+                    requested_envelope = Some(Envelope::from(envelope));
                 } else if peek.preceding_count > 0 {
                     peek.preceding_bytes += envelope.header.len() + envelope.body.len();
-                    peek.earlier_envelopes.push(copy_envelope(envelope));
+                    peek.earlier_envelopes.push(Envelope::from(envelope));
                 } else if !envelope.header.is_empty() {
-                    peek.earlier_envelopes.push(copy_envelope(EnvelopeView { body: &[], ..envelope }));
+                    peek.earlier_envelopes.push(Envelope::from(EnvelopeView { body: &[], ..envelope }));
                 }
                 sequence < peek.sequence && peek.preceding_bytes <= MAX_PRECEDING_BYTES
             })?;
@@ -132,15 +131,6 @@ impl Shard {
 /// No cursor of the reader leaves this module, so it needs no cluster ID.
 fn open_reader(device: DeviceAddress, after_sequence: u64) -> MailboxReader {
     MailboxReader::new(device, ClusterId([0; 16]), after_sequence)
-}
-
-fn copy_envelope(envelope: EnvelopeView<'_>) -> Envelope {
-    Envelope {
-        sender_account_id: Bytes::copy_from_slice(envelope.sender_account_id),
-        sender_device_index: envelope.sender_device_index,
-        body: Bytes::copy_from_slice(envelope.body),
-        header: Bytes::copy_from_slice(envelope.header),
-    }
 }
 
 fn build_limit_error(message: String) -> PeekStatus {

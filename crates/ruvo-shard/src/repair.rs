@@ -10,7 +10,9 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{StorageError, write_value_header};
 
 use crate::backlog::repair_backlogs;
-use crate::format::{AccountRecord, ChunkHeader, DeviceListRecord, MailboxRecord, OutboxRecord, ShardRecord};
+use crate::format::{
+    AccountRecord, ChunkHeader, DeviceListRecord, EnvelopeLogRecord, MailboxRecord, OutboxRecord, ShardRecord,
+};
 use crate::forwards::parse_sender;
 use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
 use crate::outbox::Outbox;
@@ -55,6 +57,9 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
         writer.put(&shard_key, shard.encode_to_vec());
     }
     let (mut account_ids, mut devices) = (BTreeSet::new(), BTreeSet::new());
+    let mut stored_log = EnvelopeLogRecord::read(state, range)?;
+    let logged_mailboxes = stored_log.iter_mut().flat_map(|log| std::mem::take(&mut log.mailboxes));
+    let mut logged_mailboxes = BTreeMap::from_iter(logged_mailboxes.filter_map(|it| Some((it.parse_device()?, it))));
     scan_table(state, Table::Account, |key, value| {
         let (account_id, mut account) = (parse_account_id(key), decode_value::<AccountRecord>(value)?);
         if !has_identity(state, account_id, &account)? {
@@ -65,7 +70,15 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
         (account.outbox_bytes, account.backlog_bytes) = (pending.outbox_bytes, pending.backlog_bytes);
         for device in &mut account.devices {
             let address = DeviceAddress { account_id, device_index: DeviceIndex(device.device_index) };
-            repair_mailbox(state, writer, address, device.mailbox.get_or_insert_default())?;
+            let mailbox = device.mailbox.get_or_insert_default();
+            let mut last_chunk_sequence = mailbox.last_sequence;
+            if let Some((log, logged)) = stored_log.as_mut().zip(logged_mailboxes.remove(&address))
+                && let Some(sequence) = logged.find_preceding_sequence(mailbox.trimmed_sequence, mailbox.last_sequence)
+            {
+                last_chunk_sequence = sequence;
+                log.mailboxes.push(logged);
+            }
+            repair_mailbox(state, writer, address, mailbox, last_chunk_sequence)?;
             // A lost operation would stay pending forever. Its device sends it again in the new epoch.
             let sends = device.sends.get_or_insert_default();
             let parts = pending.parts.iter().filter(|&&(device_index, incarnation, sequence)| {
@@ -78,6 +91,9 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
         account_ids.insert(account_id);
         Ok(())
     })?;
+    if let Some(log) = stored_log {
+        writer.put(&Table::EnvelopeLog.build_shard_key(range, &[]), log.encode_to_vec());
+    }
     for table in ACCOUNT_TABLES {
         delete_keys(state, writer, table, |key| !account_ids.contains(&parse_account_id(key)))?;
     }
@@ -119,12 +135,13 @@ fn has_identity(state: &StateReader, account_id: AccountId, account: &AccountRec
     Ok(is_complete || account.devices.is_empty())
 }
 
-/// Makes the chunks of `device` cover exactly the sequences of `mailbox`.
+/// Makes the chunks of `device` cover exactly the sequences of `mailbox` through `last_chunk_sequence`.
 fn repair_mailbox(
     state: &StateReader,
     writer: &mut StateWriter,
     device: DeviceAddress,
     mailbox: &mut MailboxRecord,
+    last_chunk_sequence: u64,
 ) -> Result<(), StorageError> {
     let mut headers = Vec::new();
     state.scan_headers(&build_chunk_key(device, 0), &build_chunk_key(device, u64::MAX), &mut |key, header| {
@@ -137,7 +154,7 @@ fn repair_mailbox(
     });
     let mut covered_sequence = mailbox.trimmed_sequence;
     for (last_sequence, header) in headers {
-        if last_sequence <= mailbox.trimmed_sequence || last_sequence > mailbox.last_sequence {
+        if last_sequence <= mailbox.trimmed_sequence || last_sequence > last_chunk_sequence {
             writer.delete(&build_chunk_key(device, last_sequence));
             continue;
         }
@@ -148,8 +165,8 @@ fn repair_mailbox(
         }
         covered_sequence = last_sequence;
     }
-    if covered_sequence < mailbox.last_sequence {
-        writer.put(&build_chunk_key(device, mailbox.last_sequence), marker);
+    if covered_sequence < last_chunk_sequence {
+        writer.put(&build_chunk_key(device, last_chunk_sequence), marker);
     }
     mailbox.has_single_chunk = false;
     Ok(())

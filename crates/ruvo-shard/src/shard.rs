@@ -20,7 +20,9 @@ use crate::checkpoint::CheckpointProgress;
 use crate::destination_parts::DestinationParts;
 use crate::envelope_log::EnvelopeLog;
 use crate::format::command::Kind;
-use crate::format::{AnsweredRange, ForwardAck, HistoryRecord, LogEntry, Origin, RetentionRecord, ShardRecord};
+use crate::format::{
+    AnsweredRange, EnvelopeLogRecord, ForwardAck, HistoryRecord, LogEntry, Origin, RetentionRecord, ShardRecord,
+};
 use crate::keys::{Table, decode_value};
 use crate::mailbox::Mailbox;
 use crate::outbox::Outbox;
@@ -161,7 +163,8 @@ impl Shard {
         let outbox_records = outbox_values.into_iter().map(decode_value).collect::<Result<_, _>>()?;
         let mut outbox = Outbox::load(record.last_position, &record.progress, outbox_records)?;
         outbox.backlogs = Backlogs::load(&record.backlogs, record.last_backlog_id)?;
-        Ok(Self {
+        let stored_log = EnvelopeLogRecord::read(&state, range)?;
+        let mut shard = Self {
             range,
             epoch: record.epoch,
             replaced_epoch: record.replaced_epoch,
@@ -181,7 +184,9 @@ impl Shard {
             has_diverged: false,
             checkpoint: CheckpointProgress::default(),
             state,
-        })
+        };
+        stored_log.iter().try_for_each(|record| shard.restore_envelope_log(record))?;
+        Ok(shard)
     }
 
     /// Applies a committed entry. Every replica ignores a malformed entry or command alike.

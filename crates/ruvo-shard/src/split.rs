@@ -27,6 +27,9 @@ pub fn split_state(
         shard.events.clear();
     }
     shard.begin_split_checkpoint(child_range);
+    if shard.get_retained_bytes() > 0 {
+        shard.make_checkpoint_compact(shard.measure_compact_checkpoint());
+    }
     shard.prepare_checkpoint_write(usize::MAX).expect("the write has every account").write(state, writer)
 }
 

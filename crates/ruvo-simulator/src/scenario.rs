@@ -9,7 +9,7 @@ use ruvo_controller::{ClusterMap, NodeInfo, Policy};
 use ruvo_node::{NodeConfig, NodeOptions, Routing};
 use ruvo_protocol::limits::MAX_BODY_BYTES;
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
-use ruvo_protocol::{ClusterId, FEATURE_VERSION, NodeId};
+use ruvo_protocol::{ClusterId, NodeId};
 use ruvo_session::{SessionConfig, SessionOptions};
 
 use crate::availability::Outage;
@@ -235,7 +235,7 @@ impl Scenario {
         }
         // An old disk would take the cluster back to a version that does not promise to notice that.
         if severity < Severity::DataLoss && random.draw_bool(0.15) {
-            cluster_map.feature_version = FEATURE_VERSION - 1;
+            cluster_map.feature_version = 1;
             change_weights.push((Change::FinalizeUpgrade, 6));
         }
         let mut activity_weights = draw_weights(&ACTIVITY_WEIGHTS, 0.2, random);

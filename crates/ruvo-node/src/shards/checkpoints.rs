@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use ruvo_protocol::ShardId;
 use ruvo_replication::CheckpointPosition;
+use ruvo_shard::COMPACT_CHECKPOINT_FEATURE_VERSION;
 
 use super::splits::SplitState;
 use super::{Shards, ShardsView};
@@ -14,16 +15,19 @@ const EVICTION_STEP_COUNT: usize = 512;
 const CHECKPOINT_STEP_COUNT: usize = 512;
 /// While a checkpoint waits for space, the shard's trimmed and expired chunks are deleted this often.
 const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
+/// A checkpoint is compact only if that divides the size of its envelopes by this much, since the next one repeats them.
+const MIN_COMPACTION_RATIO: u64 = 2;
 
 pub enum CheckpointState {
     Idle {
         began_at: Instant,
     },
-    /// `reclaimed_at` is the end of the last reclamation, or `began_at`.
+    /// `reclaimed_at` is the end of the last reclamation, or `began_at`. `compact_bytes` was measured after it.
     Delayed {
         began_at: Instant,
         position: CheckpointPosition,
         reclaimed_at: Instant,
+        compact_bytes: Option<u64>,
     },
     /// The checkpoint lacks space, and a write deletes chunks from the previous one.
     Reclaiming {
@@ -53,6 +57,8 @@ impl ShardsView<'_> {
         let shards = || self.state.replicas.values().map(|replica| &replica.shard);
         let modified_bytes: usize = shards().map(|shard| shard.modified_bytes()).sum();
         let total_bytes = modified_bytes + shards().map(|shard| shard.checkpoint_bytes()).sum::<usize>();
+        let retained_bytes: usize = shards().map(|shard| shard.get_retained_bytes()).sum();
+        let is_compaction_enabled = self.context.cluster_map.feature_version >= COMPACT_CHECKPOINT_FEATURE_VERSION;
         // Taking only the largest shard staggers the checkpoints and makes their chunks large.
         let largest_shard = self.state.replicas.iter().filter(|_| modified_bytes >= limit);
         let largest_shard = largest_shard.max_by_key(|(_, replica)| replica.shard.modified_bytes()).map(|(&id, _)| id);
@@ -78,12 +84,21 @@ impl ShardsView<'_> {
                 } else {
                     shard.begin_checkpoint();
                 }
-                replica.checkpoint = CheckpointState::Delayed { began_at: now, position, reclaimed_at: now };
+                replica.checkpoint =
+                    CheckpointState::Delayed { began_at: now, position, reclaimed_at: now, compact_bytes: None };
             }
-            if let CheckpointState::Delayed { began_at, position, reclaimed_at } = replica.checkpoint {
+            if let CheckpointState::Delayed { began_at, position, reclaimed_at, ref mut compact_bytes } =
+                replica.checkpoint
+                && (is_short_of_memory || is_splitting || now >= began_at + self.context.options.checkpoint_delay)
+            {
+                let (budget, copied_bytes) = (self.state.disk_budget.as_ref(), shard.get_unstored_bytes().captured);
+                let lacks_space_for_copies = budget.is_some_and(|budget| !budget.can_write_copies(copied_bytes));
+                let compact_bytes = (is_compaction_enabled && lacks_space_for_copies)
+                    .then(|| *compact_bytes.get_or_insert_with(|| shard.measure_compact_checkpoint()))
+                    .filter(|&bytes| bytes * MIN_COMPACTION_RATIO < copied_bytes);
+                let envelope_bytes = compact_bytes.unwrap_or(copied_bytes);
                 // A write that does not fit would block every later one. Until it starts, trims and expiry shrink it.
-                let envelope_bytes = shard.get_unstored_bytes().captured;
-                if self.state.disk_budget.as_ref().is_some_and(|budget| !budget.can_write(envelope_bytes)) {
+                if budget.is_some_and(|budget| !budget.can_write(envelope_bytes)) {
                     lacks_disk_space = true;
                     if now >= reclaimed_at + RECLAMATION_INTERVAL {
                         let write = shard.prepare_reclamation();
@@ -91,8 +106,8 @@ impl ShardsView<'_> {
                         self.context.replication.rewrite_previous_checkpoint(shard_id, position, build);
                         replica.checkpoint = CheckpointState::Reclaiming { began_at, position };
                     }
-                } else if is_short_of_memory || is_splitting || now >= began_at + self.context.options.checkpoint_delay
-                {
+                } else {
+                    compact_bytes.into_iter().for_each(|bytes| shard.make_checkpoint_compact(bytes));
                     self.state.disk_budget.iter_mut().for_each(|budget| budget.start_write(envelope_bytes));
                     replica.checkpoint = CheckpointState::Preparing { began_at, position };
                 }
@@ -115,7 +130,7 @@ impl ShardsView<'_> {
         // sends, or the replica is suspended at the memory limit.
         let is_at_memory_limit = total_bytes >= limit * 3;
         if let Some(budget) = &mut self.state.disk_budget {
-            budget.is_memory_exhausted = is_at_memory_limit && lacks_disk_space;
+            budget.is_memory_exhausted = retained_bytes + if lacks_disk_space { total_bytes } else { 0 } >= limit * 3;
         }
         self.update_disk_level();
         let is_apply_paused = is_at_memory_limit && !lacks_disk_space;
@@ -130,9 +145,12 @@ impl ShardsView<'_> {
     pub fn complete_checkpoint(&mut self, shard_id: ShardId) {
         let replica = self.state.get_replica_mut(shard_id);
         replica.checkpoint = match replica.checkpoint {
-            CheckpointState::Reclaiming { began_at, position } => {
-                CheckpointState::Delayed { began_at, position, reclaimed_at: self.context.now.instant }
-            }
+            CheckpointState::Reclaiming { began_at, position } => CheckpointState::Delayed {
+                began_at,
+                position,
+                reclaimed_at: self.context.now.instant,
+                compact_bytes: None,
+            },
             CheckpointState::Writing { began_at } => {
                 replica.shard.complete_checkpoint();
                 CheckpointState::Idle { began_at }

@@ -20,7 +20,7 @@ pub struct DiskBudget {
     pub projected_bytes: u64,
     /// The envelopes of the checkpoints that are not being written yet.
     pub pending_bytes: u64,
-    /// Whether the checkpoints that wait for space have used all memory for unstored changes.
+    /// Whether the checkpoints that are compact or wait for space have used all memory for unstored changes.
     pub is_memory_exhausted: bool,
     /// The level by which replicas are suspended. It ignores `pending_bytes`, unless `is_memory_exhausted`.
     pub replication_level: DiskLevel,
@@ -61,6 +61,13 @@ impl DiskBudget {
     /// Whether a checkpoint with `envelope_bytes` leaves the space for the WAL and for the checkpoints that delete them.
     pub fn can_write(&self, envelope_bytes: u64) -> bool {
         envelope_bytes <= self.projected_bytes - (self.min_free_bytes / 4).min(self.projected_bytes / 2)
+    }
+
+    /// Whether `copied_bytes` of chunks leave the disk normal, or not full if they free exhausted memory. A full disk
+    /// suspends its replicas, which then miss the trims of those chunks.
+    pub fn can_write_copies(&self, copied_bytes: u64) -> bool {
+        let required_bytes = if self.is_memory_exhausted { self.min_free_bytes / 8 * 5 } else { self.min_free_bytes };
+        copied_bytes <= self.projected_bytes.saturating_sub(required_bytes)
     }
 
     pub fn start_write(&mut self, envelope_bytes: u64) {

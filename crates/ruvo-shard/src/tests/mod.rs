@@ -4,6 +4,7 @@ mod account_log;
 mod account_settings;
 mod backlogs;
 mod clocks;
+mod compact_checkpoints;
 mod forwarding;
 mod known_issues;
 mod mailboxes;

@@ -12,19 +12,19 @@ use super::*;
 const BODY_BYTES: usize = 70_000;
 
 impl TestShard {
-    fn reclaim_chunks(&self) {
+    pub(super) fn reclaim_chunks(&self) {
         let write = self.shard.prepare_reclamation();
         let batch = self.shard.state.build_batch(Box::new(|state, writer| write.write(state, writer))).unwrap();
         self.store.commit(batch).unwrap();
     }
 
-    fn finish_checkpoint(&mut self) {
+    pub(super) fn finish_checkpoint(&mut self) {
         let write = self.shard.prepare_checkpoint_write(usize::MAX).unwrap();
         self.commit(write);
         self.shard.complete_checkpoint();
     }
 
-    fn count_stored_bodies(&self) -> usize {
+    pub(super) fn count_stored_bodies(&self) -> usize {
         let mut stored_bytes = 0;
         let mut add_value = |_: &[u8], value: Bytes| {
             stored_bytes += value.len();
@@ -35,7 +35,7 @@ impl TestShard {
     }
 }
 
-fn build_body(sequence: u64) -> Bytes {
+pub(super) fn build_body(sequence: u64) -> Bytes {
     vec![sequence as u8; BODY_BYTES].into()
 }
 

@@ -289,13 +289,7 @@ async fn copies_that_exceed_one_disk_suspend_no_replica_before_their_trims() {
         return;
     };
     let node = separate_first_disk(&cluster);
-    let shard_id = cluster.list_shard_ids()[0];
-    let mut sender = cluster.create_device(shard_id).await;
-    let mut recipients = create_offline_devices(&cluster, &[shard_id], 120).await;
-    // The copies have 288 MB, and the disk has 256 MiB.
-    sender.body_bytes = 120_000;
-    sender.send_messages(&Vec::from_iter(recipients.iter().map(Device::account_id)), 0..20).await;
-    wait_until("the disk level", || cluster.get_node_state(0).is_some_and(|node| node.is_disk_low));
+    let (_sender, mut recipients) = send_excess_copies(&cluster).await;
     // Exceeds the delay of a suspension.
     tokio::time::sleep(Duration::from_secs(4)).await;
 
@@ -331,6 +325,54 @@ async fn split_waits_for_the_trims_that_its_checkpoint_needs() {
     acknowledge_envelopes(&mut recipients[..20]).await;
     wait_until("the split", || cluster.get_node_state(0).is_some_and(|node| node.shards.len() > replica_count));
     check_and_remove_nodes(&cluster);
+}
+
+#[tokio::test]
+async fn copies_that_exceed_the_disks_prevent_no_backup_and_outlast_a_restart() {
+    let Some(cluster) = start_cluster_on_tmpfs("500m", 3) else { return };
+    let (sender, mut recipients) = block_checkpoints(&cluster).await;
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    cluster.run_admin(&["backup", "--output", directory.path().to_str().unwrap()]);
+
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    cluster.apply_to_nodes(LocalNode::start).unwrap();
+    recipients[999].assert_received(sender.account_id(), 60..61).await;
+    check_and_remove_nodes(&cluster);
+}
+
+#[tokio::test]
+async fn follower_whose_copies_exceed_its_disk_applies_traffic_a_split_and_gradual_trims() {
+    let Some(cluster) = start_cluster_on_tmpfs("3000m", 3) else { return };
+    let node = separate_first_disk(&cluster);
+    let (mut sender, mut recipients) = send_excess_copies(&cluster).await;
+    let (shard_id, replica_count) = (cluster.list_shard_ids()[0], cluster.get_node_state(0).unwrap().shards.len());
+    // These acknowledged envelopes exceed the memory limit of 12 MiB.
+    let mut online_recipient = cluster.create_device(shard_id).await;
+    for first_number in (20..170).step_by(10) {
+        sender.send_messages(&[online_recipient.account_id()], first_number..first_number + 10).await;
+        online_recipient.catch_up().await;
+    }
+    cluster.run_admin(&["split-shard", &shard_id.to_string()]);
+    wait_until("the split", || cluster.get_node_state(0).is_some_and(|node| node.shards.len() > replica_count));
+
+    for recipients in recipients.chunks_mut(12) {
+        acknowledge_envelopes(recipients).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    wait_until("the trims", || cluster.get_node_state(0).is_some_and(|node| node.ready && !node.is_disk_low));
+    assert!(!std::fs::read_to_string(node.log_path()).unwrap().contains("the replica is suspended"));
+    check_and_remove_nodes(&cluster);
+}
+
+/// Returns the sender and the offline recipients of 288 MB of copies in the first shard. The disk of node 0 has 256 MiB.
+async fn send_excess_copies(cluster: &TestCluster) -> (Device, Vec<Device>) {
+    let shard_id = cluster.list_shard_ids()[0];
+    let mut sender = cluster.create_device(shard_id).await;
+    let recipients = create_offline_devices(cluster, &[shard_id], 120).await;
+    sender.body_bytes = 120_000;
+    sender.send_messages(&Vec::from_iter(recipients.iter().map(Device::account_id)), 0..20).await;
+    wait_until("the disk level", || cluster.get_node_state(0).is_some_and(|node| node.is_disk_low));
+    (sender, recipients)
 }
 
 /// Makes the first shard's checkpoint wait for space on every node. Returns the sender and its recipients, of which the first 20

@@ -1,0 +1,148 @@
+//! Compact checkpoints, for a disk that lacks the space for a copy of each body in each mailbox.
+//!
+//! Such a checkpoint stores the untrimmed envelopes of the envelope log as one record, with each body once, and writes no
+//! chunk. They also stay in memory, so every later checkpoint has them again, until one writes them as chunks.
+
+use std::collections::hash_map::Entry;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use prost::Message;
+use ruvo_protocol::wire::Envelope;
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
+use ruvo_replication::StateReader;
+use ruvo_storage::StorageError;
+
+use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress};
+use crate::format::{EnvelopeLogRecord, LoggedMailboxRecord, LoggedOperationRecord};
+use crate::keys::{Table, decode_value};
+use crate::mailbox::LoggedOperation;
+use crate::shard::Shard;
+
+/// The feature version from which a node may write a compact checkpoint, which snapshots carry to its peers.
+pub const COMPACT_CHECKPOINT_FEATURE_VERSION: u32 = 3;
+
+/// The last envelopes of one mailbox in the envelope log.
+#[derive(Clone, Copy)]
+pub struct EnvelopeRun {
+    pub envelope_count: u64,
+    pub last_address: LogAddress,
+    pub last_sequence: u64,
+}
+
+impl Shard {
+    /// Returns about the size of the envelopes in the checkpoint that has begun, if it were compact. It reads all of them.
+    pub fn measure_compact_checkpoint(&self) -> u64 {
+        let mut account_ids = [&self.checkpoint.account_ids, self.accounts.get_modified_ids()].concat();
+        account_ids.sort_unstable();
+        account_ids.dedup();
+        // A device that was revoked after the capture is still in the checkpoint.
+        let revoked_runs =
+            self.revoked_mailboxes.iter().map(|(device, mailbox)| (*device, mailbox.find_unstored_run()));
+        let runs = self.list_unstored_runs(&account_ids).chain(revoked_runs);
+        EnvelopeLogRecord::build(&self.envelope_log, self.retention.expired_period, runs).encoded_len() as u64
+    }
+
+    /// Keeps only the untrimmed envelopes that no chunk has, and the bodies of those that have not expired. Each belongs
+    /// to a modified account or to `account_ids`, and no checkpoint is in progress.
+    pub(crate) fn compact_envelope_log(&mut self, account_ids: Vec<AccountId>) {
+        for account_id in account_ids {
+            self.accounts.modify(account_id).expect("an account stays cached until its checkpoint completes");
+        }
+        let runs = self.list_unstored_runs(self.accounts.get_modified_ids());
+        let record = EnvelopeLogRecord::build(&self.envelope_log, self.retention.expired_period, runs);
+        self.envelope_log.clear();
+        self.restore_envelope_log(&record).expect("the record was built from these cached mailboxes");
+    }
+
+    /// Appends the envelopes of `record` to the empty log, as the last ones of their mailboxes.
+    pub(crate) fn restore_envelope_log(&mut self, record: &EnvelopeLogRecord) -> Result<(), StorageError> {
+        let log = &mut self.envelope_log;
+        let operations = Vec::from_iter(record.operations.iter().map(|operation| {
+            let envelope = operation.envelope.clone().unwrap_or_default();
+            let view = EnvelopeView::from(&envelope);
+            LoggedOperation { address: log.append_operation(view, operation.period), credit_bytes: view.credit_bytes() }
+        }));
+        let build_error = || StorageError::corrupt("the stored envelope log contradicts itself or a mailbox");
+        for logged in &record.mailboxes {
+            let device = logged.parse_device().ok_or_else(build_error)?;
+            let account = self.accounts.modify(device.account_id)?;
+            let mailbox =
+                &mut account.and_then(|it| it.find_device_mut(device.device_index)).ok_or_else(build_error)?.mailbox;
+            let sequence = logged.find_preceding_sequence(mailbox.trimmed_sequence(), mailbox.last_sequence());
+            mailbox.rewind(sequence.ok_or_else(build_error)?);
+            let mut headers = &logged.headers[..];
+            for (&index, &header_length) in logged.operation_indexes.iter().zip(&logged.header_lengths) {
+                let operation = *operations.get(index as usize).ok_or_else(build_error)?;
+                mailbox.append(log, operation, headers.split_off(..header_length as usize).ok_or_else(build_error)?);
+            }
+        }
+        self.checkpoint.retained_bytes = 1 + log.count_bytes(0) + self.accounts.modified_bytes();
+        self.is_modified = true;
+        Ok(())
+    }
+
+    fn list_unstored_runs(&self, account_ids: &[AccountId]) -> impl Iterator<Item = (DeviceAddress, EnvelopeRun)> {
+        account_ids.iter().flat_map(|&account_id| {
+            let account = self.accounts.find_cached(account_id).expect("a modified account is cached");
+            account.devices.iter().map(move |device| {
+                (DeviceAddress { account_id, device_index: device.index }, device.mailbox.find_unstored_run())
+            })
+        })
+    }
+}
+
+impl EnvelopeLogRecord {
+    /// Returns the record of the shard with `range`, if its checkpoint is compact.
+    pub(crate) fn read(state: &StateReader, range: HashRange) -> Result<Option<Self>, StorageError> {
+        state.get(&Table::EnvelopeLog.build_shard_key(range, &[]))?.map(decode_value).transpose()
+    }
+
+    /// Copies `runs` from `log`. An envelope whose period is at most `expired_period` keeps only its sender.
+    pub(crate) fn build(
+        log: &EnvelopeLog,
+        expired_period: u64,
+        runs: impl Iterator<Item = (DeviceAddress, EnvelopeRun)>,
+    ) -> Self {
+        let (mut record, mut operation_indexes) = (Self::default(), HashMap::default());
+        for (device, run) in runs.filter(|(_, run)| run.envelope_count > 0) {
+            let mut mailbox = LoggedMailboxRecord {
+                account_id: device.account_id.to_bytes(),
+                device_index: device.device_index.0,
+                last_sequence: run.last_sequence,
+                ..LoggedMailboxRecord::default()
+            };
+            let mut headers = Vec::new();
+            for address in Vec::from_iter(log.walk_back(run.last_address, run.envelope_count)).into_iter().rev() {
+                let (envelope, period) = log.read_envelope(address);
+                let envelope = if period <= expired_period { envelope.without_contents() } else { envelope };
+                mailbox.operation_indexes.push(match operation_indexes.entry(log.locate_operation(address)) {
+                    Entry::Occupied(entry) => *entry.get(),
+                    Entry::Vacant(entry) => {
+                        let envelope = Some(Envelope::from(EnvelopeView { header: &[], ..envelope }));
+                        record.operations.push(LoggedOperationRecord { envelope, period });
+                        *entry.insert(record.operations.len() as u32 - 1)
+                    }
+                });
+                mailbox.header_lengths.push(envelope.header.len() as u32);
+                headers.extend_from_slice(envelope.header);
+            }
+            record.mailboxes.push(LoggedMailboxRecord { headers: Bytes::from(headers), ..mailbox });
+        }
+        record
+    }
+}
+
+impl LoggedMailboxRecord {
+    pub(crate) fn parse_device(&self) -> Option<DeviceAddress> {
+        let account_id = self.account_id[..].try_into().ok()?;
+        Some(DeviceAddress { account_id, device_index: DeviceIndex(self.device_index) })
+    }
+
+    /// Returns the sequence before its envelopes, if they are the last ones of a mailbox with these sequences.
+    pub(crate) fn find_preceding_sequence(&self, trimmed_sequence: u64, last_sequence: u64) -> Option<u64> {
+        let sequence = last_sequence.checked_sub(self.operation_indexes.len() as u64)?;
+        let is_consistent = self.operation_indexes.len() == self.header_lengths.len();
+        (is_consistent && self.last_sequence == last_sequence && sequence >= trimmed_sequence).then_some(sequence)
+    }
+}
