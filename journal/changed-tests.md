@@ -709,3 +709,9 @@ between the reads. The test now also waits for each acknowledgement. Its asserti
 
 Review: as strict, and the test assumed more than the manual promises. The cause is inferred, so a changed position is not excluded. The
 test no longer reads pages while acknowledgements arrive.
+
+## Killed group commands
+
+Since holds exist, the two `convergence` tests store a group's operations offline, so no test killed an online group command.
+`devices_also_converge_if_online_group_commands_are_killed` is a third scenario that does; the other two are unchanged. Seeds 1 to 3 pass,
+with 24 to 48 killed sends each.

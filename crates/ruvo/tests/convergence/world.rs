@@ -42,6 +42,8 @@ pub struct World {
 
     /// Whether devices are revoked and restored.
     pub loses_stores: bool,
+    /// Whether a group's commands run online until a kill, which also ends their wait for a hold.
+    pub kills_group_commands: bool,
     cluster: TestCluster,
     clock_library: PathBuf,
     installation_count: usize,
@@ -104,6 +106,7 @@ impl World {
             resync_count: 0,
 
             loses_stores,
+            kills_group_commands: false,
             clock_library: crate::fixture::build_preload_library(cluster.directory(), "convergence/wrong_clock.c"),
             cluster,
             installation_count: 0,
@@ -201,11 +204,18 @@ impl World {
         };
         // An online command would wait for the end of a hold, and no other device runs meanwhile.
         let (is_group, is_offline) = (conversation.is_group(), self.devices[index].offline_until > Instant::now());
-        if is_group || is_offline {
+        let must_be_killed = is_group && !is_offline && self.kills_group_commands;
+        if (is_group || is_offline) && !must_be_killed {
             arguments.insert(0, "--offline");
         }
         self.texts.push(text.clone());
-        if let (Ok(result), Some(kind)) = (self.run_command(index, &arguments, true), kind) {
+        let outcome = if must_be_killed {
+            let kill_delay = self.command_duration.mul_f64(self.rng.random_range(0.0..2.0));
+            self.run_command_until(index, &arguments, Some(kill_delay))
+        } else {
+            self.run_command(index, &arguments, true)
+        };
+        if let (Ok(result), Some(kind)) = (outcome, kind) {
             let message_id =
                 target.clone().filter(|_| kind != Kind::Message).unwrap_or_else(|| get_text(&result, "message_id"));
             let pending_device = (result["state"] != "acknowledged").then_some(self.devices[index].number);
@@ -269,6 +279,10 @@ impl World {
     fn run_command(&mut self, index: usize, arguments: &[&str], may_be_killed: bool) -> Outcome {
         let is_killed = may_be_killed && self.rng.random_ratio(1, 5);
         let kill_delay = Some(self.command_duration.mul_f64(self.rng.random())).filter(|_| is_killed);
+        self.run_command_until(index, arguments, kill_delay)
+    }
+
+    fn run_command_until(&mut self, index: usize, arguments: &[&str], kill_delay: Option<Duration>) -> Outcome {
         let (installation, start) = (&self.devices[index].installation, Instant::now());
         let outcome = installation.run_command(arguments, kill_delay);
         if outcome.is_ok() && !arguments.contains(&"--offline") {
