@@ -72,10 +72,22 @@ impl Administrator {
 
     /// Returns the leader of the home shard of `account_id`, and the account as that node has applied it.
     fn read_account(&self, cluster_map: &ClusterMap, account_id: AccountId) -> Result<(AdminNode, AccountStatus)> {
-        let shard_id = cluster_map.find_shard(account_id.shard_hash()).shard_id;
-        let leader_id = self.find_leader(cluster_map, shard_id)?;
-        let leader = select_nodes(cluster_map, |node_id| node_id == leader_id).remove(0);
-        let account = self.client.inspect_account(&leader, account_id)?;
-        Ok((leader, account.ok_or(ClusterError::UnknownAccount { account_id, shard_id })?))
+        let read_from_leader = |shard_id| -> Result<(AdminNode, AccountStatus)> {
+            let leader_id = self.find_leader(cluster_map, shard_id)?;
+            let leader = select_nodes(cluster_map, |node_id| node_id == leader_id).remove(0);
+            let account = self.client.inspect_account(&leader, account_id)?;
+            Ok((leader, account.ok_or(ClusterError::UnknownAccount { account_id, shard_id })?))
+        };
+        let hash = account_id.shard_hash();
+        let shard_id = cluster_map.find_shard(hash).shard_id;
+        let parent = cluster_map.shards.iter().rfind(|it| it.first_hash <= hash && it.parent_version.is_none());
+        // A split can wait for long, or be complete before the map shows it. Only a parent that has the account is believed.
+        if let Some(parent_id) = parent.map(|it| it.shard_id).filter(|&parent_id| parent_id != shard_id)
+            && let Ok((leader, account)) = read_from_leader(parent_id)
+            && account.shard_id == parent_id
+        {
+            return Ok((leader, account));
+        }
+        read_from_leader(shard_id)
     }
 }

@@ -17,6 +17,7 @@ mod known_issues;
 mod membership;
 mod operations;
 mod operator_map;
+mod pending_splits;
 mod recovery;
 mod reinstallation;
 mod replacements;
