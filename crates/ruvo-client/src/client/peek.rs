@@ -20,6 +20,8 @@ use crate::{Error, Notification, Result, StoreOptions};
 const MAX_EARLIER_ENVELOPE_COUNT: usize = 4;
 /// The following envelopes in which a message's key is sought. Each takes a connection.
 const MAX_LATER_ENVELOPE_COUNT: usize = 4;
+/// The relay's limit for `PeekEnvelope::preceding_count`.
+const MAX_PRECEDING_COUNT: u64 = 256;
 /// The unknown device lists of the sender and of admins that are fetched. Each takes a connection.
 const MAX_FETCHED_LIST_COUNT: usize = 4;
 
@@ -77,6 +79,12 @@ pub fn fetch_notification(
         };
         match result {
             _ if depends_on_members && unapplied_count > 0 => {
+                // After an expiry or in a new epoch, the mailbox can start far beyond the cursor.
+                if unapplied_count > MAX_PRECEDING_COUNT
+                    && peek_envelope(sequence - MAX_PRECEDING_COUNT - 1, 0)?.envelopes.is_empty()
+                {
+                    unapplied_count = MAX_PRECEDING_COUNT;
+                }
                 match peek_envelope(sequence, std::mem::take(&mut unapplied_count)) {
                     Err(Error::Refused(error)) if error.code() == ErrorCode::LimitExceeded => {
                         return Ok(Notification::Unavailable);

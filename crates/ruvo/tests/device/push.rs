@@ -269,6 +269,18 @@ fn notification_hides_a_message_that_a_removal_in_the_mailbox_voids() {
 }
 
 #[test]
+fn notification_counts_only_the_preceding_envelopes_that_the_mailbox_has() {
+    let cluster = TestCluster::start();
+    let ([admin, _member, phone], group_id) = create_group(&cluster);
+    let outdated_phone = phone.copy(&cluster);
+    admin.send_all(group_id, &generate_texts("text", 300));
+    phone.sync_once();
+    crate::sdk_device::wait_for_trim(&cluster, &phone);
+    admin.send(group_id, "new");
+    assert_eq!(fetch_last_text(&cluster, &outdated_phone), "new");
+}
+
+#[test]
 fn probe_detects_silent_nodes_and_the_client_receives_afterwards() {
     let cluster = TestCluster::start();
     let (phone, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
