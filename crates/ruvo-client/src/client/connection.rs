@@ -30,6 +30,8 @@ pub enum Call {
     Login,
     Acknowledgement(Receipt),
     UploadIdle,
+    /// The same, and every send is complete.
+    UploadComplete,
     /// Every own operation is acknowledged or has failed, and every send is complete.
     EmptyOutbox,
     /// The same, apart from held operations.
@@ -392,6 +394,7 @@ impl Worker {
                 Call::Login => Ok(self.session.is_established()),
                 Call::Acknowledgement(receipt) => device.is_acknowledged(receipt),
                 Call::UploadIdle => Ok(device.is_upload_idle(&self.session)),
+                Call::UploadComplete => Ok(device.is_upload_complete(&self.session)),
                 Call::EmptyOutbox => device.is_outbox_empty(&self.session),
                 Call::UnheldOperations => device.are_unheld_operations_complete(&self.session),
                 Call::Sync => Ok(device.is_synced(&self.session, pending.session_id)),
@@ -411,6 +414,11 @@ fn start_call(session: &mut Session, call: &Call) -> u64 {
     match call {
         Call::Request(kind) => session.send_request(kind.clone()),
         Call::Sync => session.check_mailbox(),
-        Call::Login | Call::Acknowledgement(_) | Call::UploadIdle | Call::EmptyOutbox | Call::UnheldOperations => 0,
+        Call::Login
+        | Call::Acknowledgement(_)
+        | Call::UploadIdle
+        | Call::UploadComplete
+        | Call::EmptyOutbox
+        | Call::UnheldOperations => 0,
     }
 }

@@ -35,6 +35,11 @@ impl Deadline {
         Self { is_cancelled: None, ..self.clone() }
     }
 
+    /// Returns a deadline with the same cancellation that is at most `timeout` from now.
+    pub(crate) fn shorten(&self, timeout: Duration) -> Self {
+        Self { instant: self.instant.min(Instant::now() + timeout), ..self.clone() }
+    }
+
     pub(crate) fn has_passed(&self) -> bool {
         self.compute_remaining_time().is_zero()
     }

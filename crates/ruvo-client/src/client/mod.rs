@@ -16,6 +16,7 @@ mod subscription;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
 
 use connection::{Call, Connection, ConnectionHandle};
 pub use deadline::{CancellationGuard, Deadline};
@@ -33,6 +34,9 @@ use crate::device::Device;
 use crate::process::{ProcessId, reseed_after_fork};
 use crate::profile::Membership;
 use crate::{ConversationId, Error, Event, HoldReason, Receipt, Result, SyncProgress, TimeoutCause};
+
+/// How long [`Client::flush`] waits for the recipients' shards.
+const MAX_COMPLETION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One device of an account. Any number of threads may share it.
 ///
@@ -166,8 +170,16 @@ impl Client {
 
     /// Waits until the relay has accepted everything that the device can send, including keys for devices that its
     /// last operations omitted. It does not wait for held operations. Call it before the app exits or is suspended.
+    ///
+    /// Only a recipient's shard reports omitted devices. For one that is down, this waits 10 s, or half of `timeout`.
     pub fn flush(&self, timeout: impl Into<Deadline>) -> Result<()> {
-        self.wait_for_call(Call::UploadIdle, timeout)
+        let deadline = &timeout.into();
+        self.wait_for_call(Call::UploadIdle, deadline)?;
+        let completion_timeout = MAX_COMPLETION_TIMEOUT.min(deadline.compute_remaining_time() / 2);
+        match self.wait_for_call(Call::UploadComplete, deadline.shorten(completion_timeout)) {
+            Err(Error::Timeout { .. }) => self.wait_for_call(Call::UploadIdle, deadline),
+            result => result,
+        }
     }
 
     /// Like [`Self::flush`], and also waits until every own operation is acknowledged, has failed or is held. Returns the

@@ -143,7 +143,7 @@ impl Device {
         self.context.counters
     }
 
-    fn is_upload_complete(&self, session: &Session) -> bool {
+    pub fn is_upload_complete(&self, session: &Session) -> bool {
         self.is_upload_idle(session) && session.completed_sequence() == session.last_sequence()
     }
 

@@ -39,6 +39,30 @@ fn acknowledgement_waits_for_the_key_of_a_device_that_the_sender_did_not_know() 
 }
 
 #[test]
+fn flush_sends_the_key_of_an_unknown_device_although_an_earlier_send_completes_first() {
+    let cluster = TestCluster::start();
+    let find_shard_id =
+        |device: &SdkDevice| cluster.cluster_map().find_shard(device.account_id().shard_hash()).shard_id;
+    let sender = SdkDevice::create_account(&cluster);
+    let create_account = |is_local: bool| {
+        let mut devices = std::iter::repeat_with(|| SdkDevice::create_account(&cluster));
+        devices.find(|device| (find_shard_id(device) == find_shard_id(&sender)) == is_local).unwrap()
+    };
+    let [neighbor, old_phone] = [true, false].map(create_account);
+    let [local_id, remote_id] = [&neighbor, &old_phone].map(|peer| sender.open_conversation(peer));
+    let new_phone = old_phone.link_device(&cluster);
+    run_sync_rounds(&[&new_phone, &old_phone]);
+    old_phone.close();
+    sender.send_text(local_id, "first").unwrap();
+    sender.send_text(remote_id, "second").unwrap();
+    sender.flush(TIMEOUT).unwrap();
+    sender.close();
+
+    new_phone.sync_once();
+    assert_eq!(new_phone.read_texts(remote_id), ["second"]);
+}
+
+#[test]
 fn deletes_in_other_conversations_leave_a_deferred_key() {
     let (cluster, failed_nodes, [sender, friend, absent]) = start_cluster();
     let direct_id = sender.open_conversation(&friend);
