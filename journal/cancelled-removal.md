@@ -12,5 +12,5 @@ Sending it to the member instead would break the rule that a removed member gets
 
 **Test.** `member_whose_removal_is_cancelled_gets_the_message_that_preceded_it`.
 
-**Cost.** Such a message can be held where it was sent before. It stays withheld if a gap opens, or the device is lost, between its
-upload and the removal's, and the removal then never takes effect.
+**Cost.** Such a message can be held where it was sent before. If a gap opens between its
+upload and the removal's, and the removal then never takes effect, the member gets a [supplement](omitted-members.md).

@@ -9,8 +9,8 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
 | A revoked key forges operations through a member | A tester | Nothing records what it had signed: [attempts](revoked-key-with-a-member.md) | Two in `device::tests::admission` of `ruvo-client` |
-| An answer overtakes an add, and the new member misses messages | Testers | No barrier across shards. [A late forward](overtaken-answers.md) needs a responder online | D `answers_that_have_overtaken_an_add_end_no_hold` |
-| A release omits a member, or gives it overwritten state | Reading; the simulator | An operation's recipients are final, and nobody tells a later-known member | D `released_message_reaches_a_member_that_its_sender_did_not_know`, `released_add_gives_no_overwritten_state` |
+| A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains) | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
+| A released add gives overwritten state | The simulator | The adder lacks the later write | D `released_add_gives_no_overwritten_state` |
 | A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
 | A rollback before `finalize-upgrade` skips messages | Reading | That log has no branches | D `rollback_before_the_upgrade_is_finalized_skips_no_message` |
 | A later removal of its author voids an add | A review | A confirmation spares only its ancestors | D `add_survives_a_later_removal_of_its_author_by_devices_that_lack_it` |
@@ -28,8 +28,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
-| A later message overtakes a held one | A tester | A hold delays no other conversation, which contradicts the promised order | D `direct_message_follows_an_earlier_held_message_to_the_same_recipient` |
-| An answer overtakes a third device's earlier message | A tester | Only the mailbox orders operations across conversations | D `sync_answer_keeps_the_order_of_a_third_device_across_conversations` |
+| A later message overtakes a held one | A tester | [Every alternative breaks another promise](order-across-conversations.md#a-held-message) | D `direct_message_follows_an_earlier_held_message_to_the_same_recipient` |
 | A backup that is restored twice misorders messages | The simulator | Each restore estimates their times anew | M `messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost` |
 | A backup sends a cancelled message, or reports another reason | The simulator; a review | Only a no-op records the failure, without its reason | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody`, `backup_reports_the_reason_for_which_its_message_failed` |
 | A former member keeps a voided message | The simulator | It [may not read](membership-faults.md#what-stays) the later confirmation | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
@@ -46,12 +45,12 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 
 | Bug | Found by | Cause | Why it has no test |
 |---|---|---|---|
+| An answer overtakes an earlier operation of another conversation, if it has a write of state or a change of members, or its requester has a gap | A tester; reading | [Those must be supplied](order-across-conversations.md) | The order of messages has an ordinary test, which shows the early write of state |
 | Devices of earlier versions ignore a successor, hide or misorder messages, evict sessions, and leave no evidence of a removal | Reviews; testers | Their released rules | The suites build no earlier version, and only an upgrade helps |
 | An earlier version's backup over a killed app mixes two states; its header damage is undetected | A tester; the simulator | It has no log file and no checksums | The same |
 | A preview shows a message that a later confirmation voids | A review | The confirmation is not in the mailbox yet | In my attempt the confirmation spared the message, which an answer had supplied. It takes a race with the confirming device |
 | A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and its header is signed | The message precedes the removal, so no promise is there to assert |
 | A blocked admin delays the confirmation of its removal | Reading | [Confirming at once voided an add](membership-faults.md#what-stays) | It matters only with a modified client, whose backdating has tests above |
-| A message stays withheld for a removal that never takes effect | Reading | [Its recipients are final](cancelled-removal.md) | It needs a fault between two uploads of one step |
 | A restored third member confirms that an account has not left | Reading | [It accepts the denial of any device of that account](new-device-denied-leaving.md) | Not reproduced |
 | A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |

@@ -11,4 +11,5 @@
 
 This repairs the requester when the operation reaches the responder. If every responder goes offline between its answer and that arrival, the
 requester stays outdated until one returns, the author's account syncs or a member writes. Closing that window needs a barrier across shards on the relay.
+An added member gets the messages of that window [afterwards](omitted-members.md).
 It also trusts the nodes' clocks to differ by less than the time from the gap's start to the request.

@@ -17,6 +17,7 @@ mod read_state;
 mod readers;
 mod restored;
 mod state;
+mod supplements;
 mod sync;
 
 use std::cell::RefCell;

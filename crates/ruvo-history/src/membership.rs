@@ -10,6 +10,7 @@ mod confirmations;
 mod deletions;
 mod evaluation;
 mod graph;
+mod omitted_members;
 mod rescan;
 mod resignations;
 mod withholding;
@@ -25,6 +26,7 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use graph::list_required_roles;
 pub(crate) use graph::{list_action_roles, list_new_roles};
+pub(crate) use omitted_members::CurrentAdd;
 pub(crate) use rescan::Rescan;
 use ruvo_protocol::AccountId;
 

@@ -184,6 +184,7 @@ impl History<'_> {
                 self.prune_replaced_revisions(&records)?;
             }
         }
+        self.check_own_message(&records, old_records.len())?;
         if let (Subject::Message(.., identity), true) = (subject, is_display_changed) {
             self.changes.messages.push((conversation_id, *identity));
         }
@@ -204,6 +205,11 @@ impl History<'_> {
             self.edit_conversation(conversation_id)?.must_update_pending |=
                 records[old_records.len()..].iter().any(|record| !record.header.is_pending());
             self.register_omitted_state(conversation_id, &new_membership)?;
+            if let Some(timestamp) = new_membership.find_earliest_new_add(&old_membership)
+                && timestamp < self.load_conversation(conversation_id)?.state.last_timestamp
+            {
+                self.schedule_supplements(conversation_id, timestamp)?;
+            }
             self.rescan(conversation_id, &old_membership, &new_membership)?;
         }
         Ok(records)

@@ -15,8 +15,8 @@ use crate::merge::{Subject, collect_superseded, derive_id_key};
 use crate::version_vector::subtract;
 use crate::{
     Action, Content, ConversationId, Header, HistoryError, Identity, Lane, MAX_CONTENT_BYTES, MAX_MEMBER_COUNT,
-    MAX_NAME_BYTES, MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Position, Record, Removal, Role,
-    StoreError, VersionVector, View, wire,
+    MAX_NAME_BYTES, MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Placement, Position, Record, Removal,
+    Role, StoreError, VersionVector, View, wire,
 };
 
 /// The heads of a view. Beyond it, a no-op merges them, so that messages do not grow with concurrent changes.
@@ -68,6 +68,11 @@ pub enum Draft {
         conversation_id: ConversationId,
         /// The operation.
         handle: OperationHandle,
+    },
+    /// Sends this device's messages to the members that they omitted, if [`History::must_supplement_messages`].
+    SupplementMessages {
+        /// The group.
+        conversation_id: ConversationId,
     },
     /// Acts in a conversation that this device knows.
     Change {
@@ -183,6 +188,7 @@ impl History<'_> {
             Draft::MergeMembership { conversation_id, .. }
             | Draft::ReportDeletion { conversation_id, .. }
             | Draft::RevealOperation { conversation_id, .. }
+            | Draft::SupplementMessages { conversation_id }
             | Draft::Change { conversation_id, .. } => {
                 (conversation_id, self.load_conversation(conversation_id)?.state.decode_direct_peer()?)
             }
@@ -213,6 +219,7 @@ impl<R: Rng> Builder<'_, '_, R> {
             Draft::MergeMembership { removals, .. } => self.merge_membership(removals),
             Draft::ReportDeletion { account_id, .. } => self.report_deletion(account_id),
             Draft::RevealOperation { handle, .. } => self.reveal_operation(handle),
+            Draft::SupplementMessages { .. } => self.supplement_messages(),
             Draft::Change { change, .. } => self.add_change(change),
         }
     }
@@ -259,9 +266,9 @@ impl<R: Rng> Builder<'_, '_, R> {
     fn repeat_omitted_writes(&mut self) -> Result<(), HistoryError> {
         for write in self.history.list_omitted_current_writes(self.created.conversation_id)? {
             let payload = self.build_auxiliary_payload(Lane::Control, write.payload.action.clone());
-            let timestamp = (write.placement.timestamp + 1).min(Position::FIRST_PENDING_TIMESTAMP - 1);
+            let reserved_timestamp = (write.placement.timestamp + 1).min(Position::FIRST_PENDING_TIMESTAMP - 1);
             let payload = self.authorize(payload)?;
-            self.add_operation_at(payload, None, timestamp)?;
+            self.add_operation_with(payload, None, |placement| Placement { reserved_timestamp, ..placement })?;
         }
         Ok(())
     }
@@ -298,6 +305,14 @@ impl<R: Rng> Builder<'_, '_, R> {
         self.add_operation(Payload { audience, authorization: authorization.clone(), ..payload }, None)
     }
 
+    fn supplement_messages(&mut self) -> Result<(), HistoryError> {
+        for supplement in self.history.plan_supplements(self.created.conversation_id)? {
+            let (payload, content) = (supplement.payload.clone(), supplement.content.clone());
+            self.add_operation_with(payload, content, |placement| supplement.complete_placement(placement))?;
+        }
+        Ok(())
+    }
+
     fn add_change(&mut self, change: Change) -> Result<(), HistoryError> {
         match change {
             Change::Send(content) => {
@@ -324,11 +339,11 @@ impl<R: Rng> Builder<'_, '_, R> {
     }
 
     fn edit_message(&mut self, message_id: OperationId, mut content: Content) -> Result<(), HistoryError> {
-        let mut copies = self.list_own_copies(message_id)?.into_iter();
-        let record = copies.find(|record| record.resolution.status.is_displayed());
+        let copies = self.list_own_copies(message_id)?;
+        let record = copies.iter().find(|record| record.resolution.status.is_displayed());
         let record = record.ok_or(HistoryError::UnknownMessage { message_id })?;
         if content.relates_to.is_none() {
-            content.relates_to = self.history.build_message(&record)?.content.and_then(|shown| shown.relates_to);
+            content.relates_to = self.history.build_message(record)?.content.and_then(|shown| shown.relates_to);
         }
         let original = &record.header.payload;
         let target = original.identity;
@@ -342,7 +357,14 @@ impl<R: Rng> Builder<'_, '_, R> {
         let ids = edits.iter().map(|record| record.header.payload.identity.id);
         let supersedes = ids.filter(|id| !superseded.contains(id)).take(MAX_SUPERSEDED_COUNT).collect();
         let payload = self.build_payload(Lane::Message, Action::Edit { target, supersedes });
-        self.add_content(payload, original.audience.first(), &content)
+        // A supplement addresses further members.
+        let membership = self.load_membership()?;
+        let count_members = |copy: &&Record| {
+            let reader_ids = membership.list_readers(&copy.header).unwrap_or_default();
+            reader_ids.iter().filter(|id| membership.members().binary_search(id).is_ok()).count()
+        };
+        let widest_copy = copies.iter().chain([record]).max_by_key(count_members).unwrap_or(record);
+        self.add_content(payload, widest_copy.header.payload.audience.first(), &content)
     }
 
     /// Adds a delete for each audience to which a copy of the message was sent.
@@ -546,15 +568,15 @@ impl<R: Rng> Builder<'_, '_, R> {
     }
 
     fn add_operation(&mut self, payload: Payload, content: Option<Bytes>) -> Result<(), HistoryError> {
-        self.add_operation_at(payload, content, 0)
+        self.add_operation_with(payload, content, |placement| placement)
     }
 
-    /// Adds an operation that gets `reserved_timestamp` at its upload, unless that is 0.
-    fn add_operation_at(
+    /// Adds an operation with the placement that `complete_placement` derives from its dot and its previous counters.
+    fn add_operation_with(
         &mut self,
         payload: Payload,
         content: Option<Bytes>,
-        reserved_timestamp: u64,
+        complete_placement: impl FnOnce(Placement) -> Placement,
     ) -> Result<(), HistoryError> {
         let size = wire::Payload::from(&payload).encoded_len() + content.as_ref().map_or(0, Bytes::len);
         check_limit("operation_bytes", size, MAX_OPERATION_BYTES - PLACEMENT_BYTES)?;
@@ -568,8 +590,7 @@ impl<R: Rng> Builder<'_, '_, R> {
         if payload.changes_roles() {
             self.history.check_omitted_state(&Header::new(payload.clone(), placement.clone()))?;
         }
-        placement.reserved_timestamp = reserved_timestamp;
-        self.created.handles.push(self.history.insert_pending(payload, placement, content)?);
+        self.created.handles.push(self.history.insert_pending(payload, complete_placement(placement), content)?);
         Ok(())
     }
 }

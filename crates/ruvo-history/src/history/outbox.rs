@@ -168,7 +168,10 @@ impl History<'_> {
             omitted: omitted.clone(),
             withheld: record.header.placement.withheld.clone(),
             keeps_views,
-            keeps_payload: record.header.is_published() && payload.is_membership_operation(),
+            keeps_payload: record.header.is_published()
+                && (payload.is_membership_operation()
+                    || record.header.is_pending()
+                    || self.is_supplement(&record.header)?),
             // It keeps its position among the device's other operations, and the first copy still represents it.
             reserved_timestamp: if timestamp == 0 {
                 reserved_timestamp

@@ -329,7 +329,8 @@ impl Pass {
     }
 
     fn record_update(&mut self, old: &Header, new: &Header) {
-        if old.payload.action == Action::Message || old.payload.action.is_provisional() {
+        // The edits and deletes after a supplement keep the view of the copy that they name.
+        if (old.payload.action == Action::Message && !old.is_published()) || old.payload.action.is_provisional() {
             self.new_payloads.insert(old.payload.identity.id, new.payload.clone());
         }
         if old.payload.is_membership_operation() {

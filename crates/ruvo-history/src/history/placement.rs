@@ -158,7 +158,7 @@ impl History<'_> {
         }
     }
 
-    fn find_first_pending(&mut self, id: ConversationId, lane: Lane) -> Result<Option<Record>, StoreError> {
+    pub(super) fn find_first_pending(&mut self, id: ConversationId, lane: Lane) -> Result<Option<Record>, StoreError> {
         let stream = self.local_stream(lane);
         let state = self.load_stream(id, stream)?;
         let counter = state.last_known_counter() + 1;

@@ -89,7 +89,7 @@ impl History<'_> {
         Ok(records)
     }
 
-    fn list_copies(&self, header: &Header) -> Result<Vec<Record>, StoreError> {
+    pub(super) fn list_copies(&self, header: &Header) -> Result<Vec<Record>, StoreError> {
         let mut records = self.load_subject(&Subject::from_payload(&header.payload))?;
         records.retain(|record| record.header.payload.identity == header.payload.identity);
         Ok(records)

@@ -14,8 +14,8 @@ use crate::membership::Membership;
 use crate::merge::Subject;
 use crate::version_vector::{decode_ranges, encode_ranges, subtract};
 use crate::{
-    ConversationId, Counters, Dot, HistoryError, OperationHandle, Record, Resolution, StoreError, Stream,
-    compute_short_hash, wire,
+    Action, ConversationId, Counters, Dot, Header, HistoryError, OperationHandle, Record, Resolution, StoreError,
+    Stream, compute_short_hash, wire,
 };
 
 /// The state that the current transaction has used.
@@ -233,6 +233,11 @@ impl StreamState {
     /// The highest counter that is known or was known before its header was damaged, or 0.
     pub fn last_known_counter(&self) -> u64 {
         self.known.last().map_or(0, |range| *range.end()).max(self.last_removed_counter)
+    }
+
+    /// Whether no earlier operation of the stream has a greater timestamp than `header`. A supplement has an old one.
+    pub fn is_in_upload_order(&self, header: &Header) -> bool {
+        header.payload.action == Action::Message && !self.copied.contains(&header.placement.counter)
     }
 
     /// Whether a counter through [`Self::last_known_counter`] or a reported one is missing.

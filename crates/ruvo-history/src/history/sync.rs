@@ -280,7 +280,10 @@ impl History<'_> {
             for counter in (1..=state.last_known_counter()).rev() {
                 let records = self.store.list_by_dot(id, stream, counter..=counter, OperationHandle::default(), 1)?;
                 match records.first().map(|record| &record.header) {
-                    Some(header) if header.placement.timestamp <= timestamp => break,
+                    Some(header) if header.placement.timestamp <= timestamp && state.is_in_upload_order(header) => {
+                        break;
+                    }
+                    Some(header) if header.placement.timestamp <= timestamp => {}
                     // It replaces a cancelled or failed operation.
                     Some(header) if header.payload.action == Action::NoOp => {}
                     _ => return Ok(false),

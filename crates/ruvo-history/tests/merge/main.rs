@@ -17,6 +17,7 @@ mod resignations;
 mod restores;
 mod scenarios;
 mod state;
+mod supplements;
 
 use rayon::prelude::*;
 use ruvo_history::testing::TestDevice;

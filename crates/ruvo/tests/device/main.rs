@@ -9,6 +9,7 @@ mod app_suspension;
 mod backfills;
 mod commands;
 mod damage;
+mod delayed_forwards;
 mod deleted_admins;
 #[allow(dead_code)]
 #[path = "../cluster/device.rs"]
@@ -32,6 +33,7 @@ mod known_issues;
 mod linking;
 mod lost_removals;
 mod merging;
+mod omitted_members;
 mod outbox;
 mod privacy;
 mod push;

@@ -149,10 +149,7 @@ impl HistorySync {
         if are_answered(context, id, &members, &peers, &suspects)? {
             return Ok(false);
         }
-        context
-            .store
-            .group_checks()
-            .save(id, GroupCheck { confirmed_at: check.confirmed_at.max(REVIEW_ONLY), ..check })?;
+        review_after_answers(context, id)?;
         self.ask_witnesses(context, &mut peers, id, &members, opened_at).map(|()| true)
     }
 
@@ -175,6 +172,12 @@ impl HistorySync {
         self.ask_suppliers(context, peers, id, members, opened_at)?;
         self.name_daily_suppliers(context, peers, id, members, opened_at)
     }
+}
+
+/// Makes every review of the gaps examine the group `id`.
+pub(super) fn review_after_answers(context: &Context, id: ConversationId) -> Result<()> {
+    let check = context.store.group_checks().load(id)?;
+    context.store.group_checks().save(id, GroupCheck { confirmed_at: check.confirmed_at.max(REVIEW_ONLY), ..check })
 }
 
 /// Returns what this device can confirm about the group `id`, although it may lack messages.

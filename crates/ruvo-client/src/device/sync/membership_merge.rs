@@ -3,6 +3,7 @@
 
 use ruvo_history::{Change, ConversationId, Draft};
 
+use super::member_changes::review_after_answers;
 use super::{HistorySync, resolve_peers};
 use crate::Result;
 use crate::device::context::Context;
@@ -33,7 +34,19 @@ impl HistorySync {
             let change = Change::RemoveMembers(vec![context.account_id()]);
             outbox::add_automatic_draft(context, Draft::Change { conversation_id, change })?;
         }
+        self.supplement_messages(context, conversation_id)?;
         self.supply_concurrent_removals(context, conversation_id)
+    }
+
+    /// Sends this device's messages to the members that they omitted, once no gap may hide the removal of those.
+    fn supplement_messages(&mut self, context: &mut Context, conversation_id: ConversationId) -> Result<()> {
+        if !context.history.run(&context.store, |history| history.must_supplement_messages(conversation_id))? {
+            Ok(())
+        } else if self.may_hide_member_change(context, conversation_id, None)? {
+            review_after_answers(context, conversation_id)
+        } else {
+            outbox::add_automatic_draft(context, Draft::SupplementMessages { conversation_id })
+        }
     }
 
     /// Sends an admin's removal to the accounts that it added concurrently. They address that admin until they have it, so

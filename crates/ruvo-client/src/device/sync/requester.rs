@@ -10,7 +10,7 @@ use ruvo_protocol::{AccountId, DeviceAddress};
 use super::damage::{omit_reported_dots, record_reported_damage};
 use super::group_suppliers::select_filter;
 use super::late_groups::Source;
-use super::{HistorySync, Reachability, check_reachability, compute_past_time};
+use super::{GapView, HistorySync, Reachability, check_reachability, compute_past_time};
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::decryption::parse_operations;
@@ -202,11 +202,25 @@ fn send_sync_request(
     }
     let (own_account_id, named_ids) = (context.account_id(), context.store.group_suppliers().list_groups(peer)?);
     let has_own_gap = context.store.gaps().find(own_account_id)?.is_some();
+    // A later gap makes another request, unless it is extended from a loss on the relay.
+    let may_rely_on_mailbox = peer.account_id != own_account_id
+        && context.progress.are_unblocks_logged
+        && context.progress.unknown_senders_at == 0
+        && !context.store.gaps().has_repairable()?;
+    let view = may_rely_on_mailbox.then(|| GapView::load(context)).transpose()?;
     let conversations = context.history.run(&context.store, |history| {
         let mut ids = named_ids.clone();
         ids.extend(history.list_shared_conversations(peer.account_id)?);
         let describe = |id| {
-            describe_conversation(history, id, [own_account_id, peer.account_id], has_own_gap, named_ids.contains(&id))
+            let is_named = named_ids.contains(&id);
+            let version = describe_conversation(history, id, [own_account_id, peer.account_id], has_own_gap, is_named)?;
+            let omits_third_account_messages = match &view {
+                Some(view) if id.is_group() && !is_named => {
+                    !history.get_conversation(id)?.has_gap && !view.affects_conversation(history, id)?
+                }
+                _ => false,
+            };
+            Ok(ConversationVersion { omits_third_account_messages, ..version })
         };
         ids.into_iter().map(describe).collect()
     })?;
@@ -261,5 +275,6 @@ fn describe_conversation(
         digest,
         awaited_contents: awaited_contents.encode(),
         asks_all_authors,
+        ..ConversationVersion::default()
     })
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, SyncCursor, VersionVector};
+use ruvo_history::{ConversationId, Dot, Lane, MAX_OPERATION_BYTES, SyncCursor, VersionVector};
 use ruvo_protocol::{DeviceAddress, Schema};
 
 use super::damage::report_damage;
@@ -196,6 +196,17 @@ fn compare_versions(
     if has_diverged {
         context.events.push(Event::DigestMismatch(conversation_id));
         known = VersionVector::default();
+    }
+    if version.omits_third_account_messages {
+        let account_ids = [peer.account_id, context.account_id()];
+        let stored = context
+            .history
+            .run(&context.store, |history| history.get_version_vector(conversation_id, peer.account_id))?;
+        for (stream, _) in stored.iter() {
+            if stream.lane == Lane::Message && !account_ids.contains(&stream.device.account_id) {
+                known.insert(stream, [1..=Dot::MAX_COUNTER].into());
+            }
+        }
     }
     Ok(Some(ConversationTransfer {
         conversation_id,

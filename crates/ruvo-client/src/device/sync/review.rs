@@ -37,9 +37,11 @@ impl HistorySync {
         self.changed_conversations.extend(incomplete_summaries.map(|summary| summary.id));
         for id in summaries.iter().map(|summary| summary.id) {
             // A former member gets no operation that would start the review of what an earlier version has stored.
-            let must_resign =
-                id.is_group() && context.history.run(&context.store, |history| history.must_resign(id))?;
-            if must_resign || !list_replaceable_admins(context, id)?.is_empty() {
+            let is_review_due = id.is_group()
+                && context
+                    .history
+                    .run(&context.store, |history| Ok(history.must_resign(id)? || history.may_need_supplements(id)?))?;
+            if is_review_due || !list_replaceable_admins(context, id)?.is_empty() {
                 self.changed_conversations.insert(id);
             }
         }

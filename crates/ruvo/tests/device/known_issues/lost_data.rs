@@ -1,10 +1,11 @@
 //! Acknowledged operations that are lost or hidden without a gap.
 
-use ruvo_client::{Change, Content};
+use ruvo_client::Change;
 
 use super::{build_add, build_removal, shows_text_or_gap};
 use crate::fixture::TestCluster;
 use crate::hold_evidence::{is_member, set_blocked};
+use crate::omitted_members::release_message_after_withheld_add;
 use crate::outbox::create_group;
 use crate::relay_rollbacks::{roll_back_disks, save_disks};
 use crate::restores::{back_up_relay, restore_relay};
@@ -32,21 +33,13 @@ fn restore_in_place_during_a_new_epoch_shows_a_gap() {
 
 #[test]
 #[should_panic(expected = "the added member lacks the released message without a gap")]
-fn released_message_reaches_a_member_that_its_sender_did_not_know() {
+fn member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away() {
     let cluster = TestCluster::start();
-    let ([admin, sender, member], group_id) = create_group(&cluster);
-    let added = SdkDevice::create_account(&cluster);
-    set_blocked(&sender, &admin, true);
-    admin.publish(group_id, build_add(&added));
-    sender.publish_despite_hold(group_id, Change::Send(Content::from_text("released")));
-    set_blocked(&sender, &admin, false);
-
-    run_sync_rounds(&[&admin, &sender, &member, &added]);
+    let ([admin, _sender, member, added], group_id) = release_message_after_withheld_add(&cluster);
+    run_sync_rounds(&[&admin, &member, &added]);
     assert_eq!(member.read_texts(group_id), ["released"]);
-    assert!(
-        shows_text_or_gap(&added, group_id, "released"),
-        "the added member lacks the released message without a gap"
-    );
+    let is_correct = shows_text_or_gap(&added, group_id, "released");
+    assert!(is_correct, "the added member lacks the released message without a gap");
 }
 
 #[test]

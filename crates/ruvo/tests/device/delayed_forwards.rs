@@ -1,12 +1,12 @@
 //! A sync answer overtakes operations that wait in their sender's shard.
 
-use ruvo_client::ConversationId;
+use ruvo_client::{Change, ConversationId, StateScope};
 
-use super::{build_add, shows_text_or_gap};
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::hold_evidence::set_blocked;
 use crate::outbox::create_account_by_availability;
-use crate::sdk_device::{SdkDevice, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+use crate::withheld_state::build_write;
 
 /// A group of accounts on three shards that can fail independently.
 struct Fixture {
@@ -63,12 +63,12 @@ impl Fixture {
 }
 
 #[test]
-#[should_panic(expected = "the later message has arrived first, without a gap")]
 fn sync_answer_keeps_the_order_of_a_third_device_across_conversations() {
     let fixture = Fixture::new();
-    let Fixture { sender, early: [member, _], late: [recipient, _], group_id, .. } = &fixture;
+    let Fixture { sender, early: [member, _], late: [recipient, _], group_id, cluster } = &fixture;
     let direct_id = sender.open_conversation(recipient);
     run_sync_rounds(&[recipient, sender]);
+    sender.submit(*group_id, build_write("title")).unwrap();
     sender.send_text(direct_id, "first").unwrap();
     sender.send_text(*group_id, "second").unwrap();
     member.connect().unwrap();
@@ -77,18 +77,22 @@ fn sync_answer_keeps_the_order_of_a_third_device_across_conversations() {
     // An unblock starts an exchange. A call of `sync` would wait for the shard of `sender`.
     [true, false].into_iter().for_each(|is_blocked| set_blocked(member, recipient, is_blocked));
     [member, recipient].into_iter().for_each(|device| device.connect().unwrap());
-    wait_until("the answer of the member", || recipient.read_texts(*group_id) == ["second"]);
-    let is_ordered = shows_text_or_gap(recipient, direct_id, "first");
-    assert!(is_ordered, "the later message has arrived first, without a gap");
+    // The page that has the title would have the group's message too.
+    let has_title = || recipient.get_state(*group_id, StateScope::Conversation, "title").unwrap().is_some();
+    wait_until("the answer of the member", has_title);
+    assert!(recipient.read_texts(*group_id).is_empty(), "the later message has arrived first");
+
+    cluster.start_stopped_nodes();
+    wait_until("the later message", || recipient.read_texts(*group_id) == ["second"]);
+    assert_eq!(recipient.read_texts(direct_id), ["first"]);
 }
 
 #[test]
-#[should_panic(expected = "the added member lacks a later message without a gap")]
 fn answers_that_have_overtaken_an_add_end_no_hold() {
     let fixture = Fixture::new();
     let Fixture { sender: admin, early: [blocker, added], late: [first, second], group_id, cluster } = &fixture;
     set_blocked(blocker, admin, true);
-    let receipt = admin.submit(*group_id, build_add(added)).unwrap();
+    let receipt = admin.submit(*group_id, Change::AddMembers(vec![added.account_id()])).unwrap();
     added.connect().unwrap();
     fixture.delay_forwards(|| added.get_conversation(*group_id).is_ok());
     added.disconnect();
@@ -105,5 +109,5 @@ fn answers_that_have_overtaken_an_add_end_no_hold() {
     blocker.sync_once();
     run_sync_rounds(&[admin, blocker, first, second, added]);
     assert!(first.read_texts(*group_id).contains(&"later".to_owned()));
-    assert!(shows_text_or_gap(added, *group_id, "later"), "the added member lacks a later message without a gap");
+    assert_converged(&[first, added], *group_id, &["earlier", "later"]);
 }

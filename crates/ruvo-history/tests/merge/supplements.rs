@@ -1,0 +1,139 @@
+//! A message reaches the members that its author did not know when it sealed the message.
+
+use ruvo_history::Sealed;
+
+use super::*;
+
+/// Creates and seals the supplements that `device` must send.
+fn seal_supplements(device: &mut TestDevice, conversation_id: ConversationId) -> Vec<Sealed> {
+    let mut supplements = Vec::new();
+    while device.open_history().must_supplement_messages(conversation_id).unwrap() {
+        let handles = device.create(Draft::SupplementMessages { conversation_id }, 1_000).unwrap().handles;
+        supplements.extend(handles.into_iter().map(|handle| device.seal(handle, 1_000)));
+        assert!(supplements.len() < 1_000, "the supplements do not end");
+    }
+    supplements
+}
+
+/// Gives `device` what the relay would deliver of `operations`.
+fn receive_sealed(device: &mut TestDevice, operations: &[Sealed]) {
+    for Sealed { operation, recipients, .. } in operations {
+        if recipients.readers.contains(&device.account_id()) {
+            device.receive([operation]);
+        } else if recipients.withheld_accounts.contains(&device.account_id()) {
+            device.receive([&operation.strip_content()]);
+        }
+    }
+}
+
+/// Returns an author that lacks an add at time 10, the added member and the admin.
+fn add_unknown_member() -> ([TestDevice; 3], ConversationId) {
+    let ([mut admin, author, mut added], id) = create_group(2);
+    admin.publish(id, Change::AddMembers(derive_account_ids([2])), 10);
+    added.sync_from(&mut admin);
+    ([author, added, admin], id)
+}
+
+fn publish_sealed(device: &mut TestDevice, id: ConversationId, change: Change, time_ms: u64) -> Vec<Sealed> {
+    let handle = create_pending(device, id, change);
+    vec![device.seal(handle, time_ms)]
+}
+
+#[test]
+fn unknown_member_gets_the_messages_after_its_add_with_their_edits_and_deletes() {
+    let ([mut author, mut added, mut admin], id) = add_unknown_member();
+    let messages = [("earlier", 5), ("edited", 20), ("deleted", 21), ("plain", 22)]
+        .map(|(text, time_ms)| author.send_text(id, text, time_ms));
+    author.publish(id, build_edit(&messages[1], "revision"), 30);
+    author.publish(id, build_delete(&messages[2]), 31);
+    admin.sync_from(&mut author);
+    let expected_messages = admin.read_messages(id);
+    author.sync_from(&mut admin);
+
+    let supplements = seal_supplements(&mut author, id);
+    [&mut added, &mut admin].into_iter().for_each(|device| receive_sealed(device, &supplements));
+    assert_texts(&mut added, id, &["revision", "-", "plain"]);
+    assert_eq!(admin.read_messages(id), expected_messages);
+    assert!(!get_summary(&mut added, id).has_gap && !get_summary(&mut admin, id).has_gap);
+
+    receive_sealed(&mut added, &publish_sealed(&mut author, id, build_edit(&messages[3], "later revision"), 2_000));
+    assert_texts(&mut added, id, &["revision", "-", "later revision"]);
+}
+
+#[test]
+fn delete_of_a_device_that_lacks_the_supplement_reaches_the_added_member() {
+    let ([mut phone, mut added, mut admin], id) = add_unknown_member();
+    let message = phone.send_text(id, "deleted", 20);
+    let mut laptop = link_device(&phone, 1);
+    phone.sync_from(&mut admin);
+    receive_sealed(&mut added, &seal_supplements(&mut phone, id));
+    assert_texts(&mut added, id, &["deleted"]);
+
+    phone.receive(&laptop.publish(id, build_delete(&message), 30));
+    receive_sealed(&mut added, &seal_supplements(&mut phone, id));
+    assert_texts(&mut added, id, &["-"]);
+}
+
+#[test]
+fn supplement_is_withheld_from_an_account_that_was_removed_before_the_message() {
+    let ([mut admin, mut author, mut removed, mut added], id) = create_group(3);
+    admin.publish(id, Change::AddMembers(derive_account_ids([3])), 10);
+    added.sync_from(&mut admin);
+    admin.publish(id, Change::RemoveMembers(derive_account_ids([2])), 11);
+    admin.publish(id, Change::AddMembers(derive_account_ids([2])), 30);
+    author.send_text(id, "text", 20);
+    author.sync_from(&mut admin);
+
+    let supplements = seal_supplements(&mut author, id);
+    [&mut added, &mut removed].into_iter().for_each(|device| receive_sealed(device, &supplements));
+    assert_texts(&mut added, id, &["text"]);
+    assert_eq!(supplements[0].recipients.withheld_accounts, [removed.account_id()]);
+}
+
+#[test]
+fn member_gets_the_message_that_was_withheld_for_its_cancelled_removal() {
+    let ([mut admin, mut member], id) = create_group(2);
+    let message = create_pending(&mut admin, id, Change::Send(Content::from_text("text")));
+    let [removal, _] = create_steps(&mut admin, id, Change::RemoveMembers(derive_account_ids([1])));
+    receive_sealed(&mut member, &[admin.seal(message, 10)]);
+    assert_texts(&mut member, id, &[]);
+    for handle in admin.open_history().cancel(removal).unwrap() {
+        receive_sealed(&mut member, &[admin.seal(handle, 20)]);
+    }
+
+    receive_sealed(&mut member, &seal_supplements(&mut admin, id));
+    assert_texts(&mut member, id, &["text"]);
+}
+
+#[test]
+fn reissued_supplement_keeps_its_recipients() {
+    for is_sealed in [false, true] {
+        let ([mut author, mut added, mut admin], conversation_id) = add_unknown_member();
+        author.send_text(conversation_id, "text", 20);
+        author.sync_from(&mut admin);
+        let handle = author.create(Draft::SupplementMessages { conversation_id }, 30).unwrap().handles[0];
+        if is_sealed {
+            author.seal(handle, 30);
+        }
+
+        let mut restored = restore_backup(&author, 1, &[handle]);
+        receive_sealed(&mut added, &[restored.seal(handle, 40)]);
+        assert_texts(&mut added, conversation_id, &["text"]);
+    }
+}
+
+#[test]
+fn admin_cannot_backdate_an_add_to_before_its_own() {
+    let ([mut creator, mut admin], id) = create_group(1);
+    creator.send_text(id, "earlier", 10);
+    creator.publish(id, Change::AddMembers(derive_account_ids([1])), 20);
+    creator.publish(id, Change::AddAdmins(derive_account_ids([1])), 21);
+    admin.sync_from(&mut creator);
+    let add = admin.publish(id, Change::AddMembers(derive_account_ids([2])), 30).remove(0).header;
+    let placement = ruvo_history::Placement { timestamp: 1, ..add.placement.clone() };
+    let header = ruvo_history::Header::new(add.payload.clone(), placement).sign(|_| [0; 64]);
+    creator.receive([&Operation { header: header.into(), content: None }]);
+
+    assert_eq!(list_members(&mut creator, id), [0, 1, 2]);
+    assert!(seal_supplements(&mut creator, id).is_empty());
+}

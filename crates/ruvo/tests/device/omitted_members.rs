@@ -1,0 +1,29 @@
+//! A message reaches the members that its sender did not know.
+
+use ruvo_client::{Change, Content, ConversationId};
+
+use crate::fixture::TestCluster;
+use crate::hold_evidence::set_blocked;
+use crate::outbox::create_group;
+use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+
+/// Returns the admin, the sender, another member and the added account.
+pub fn release_message_after_withheld_add(cluster: &TestCluster) -> ([SdkDevice; 4], ConversationId) {
+    let ([admin, sender, member], group_id) = create_group(cluster);
+    let added = SdkDevice::create_account(cluster);
+    set_blocked(&sender, &admin, true);
+    admin.publish(group_id, Change::AddMembers(vec![added.account_id()]));
+    sender.publish_despite_hold(group_id, Change::Send(Content::from_text("released")));
+    ([admin, sender, member, added], group_id)
+}
+
+#[test]
+fn released_message_reaches_a_member_that_its_sender_did_not_know() {
+    let cluster = TestCluster::start();
+    let ([admin, sender, member, added], group_id) = release_message_after_withheld_add(&cluster);
+    set_blocked(&sender, &admin, false);
+
+    let devices = [&admin, &sender, &member, &added];
+    run_sync_rounds(&devices);
+    assert_converged(&devices, group_id, &["released"]);
+}

@@ -1,0 +1,25 @@
+# A member that the sender did not know missed a message
+
+| | |
+|---|---|
+| Found by | Independent model testers, and a model's reading |
+| Symptom | A member lacked a message that was sent after its add, for good and without a gap. The sender had released a hold, an [answer had overtaken the add](overtaken-answers.md), or the message was withheld for a [removal that never took effect](cancelled-removal.md) |
+| Cause | A sealed operation's recipients are final. Holds only made it rarer that the sender's members were outdated |
+| Fix | A device that learns of a member whose add precedes one of its messages sends a *supplement*: another copy, with a new dot, the next timestamp and a view that includes the add. It does the same for the shown edit and for a delete |
+| Test | The merge tests in `supplements`; `released_message_reaches_a_member_that_its_sender_did_not_know` and `answers_that_have_overtaken_an_add_end_no_hold`, which were expected to fail |
+| Cost | The other members get the copy too, with another wake-up. Each received add reads the device's last 32 operations of the group. One field of the conversation's stored state; no merge rule and nothing on the wire changes |
+
+| Option | Assessment |
+|---|---|
+| Let any member serve the first copy by sync | Not built. The next message marks that dot as not addressed to the member, so none of its devices would ask, or notice a lost copy |
+| Withhold the supplement from the members that have the first copy | Not built. They could then not supply it after an expiry |
+| Any device of the account sends it | Not built. Each would send a copy, and a newly linked device would examine the whole history |
+| **The author's device sends a full copy** | Chosen. Restored devices already send copies with different audiences, so every version merges them. Version 0.1.0 reports them as a conflict |
+
+An add counts with the greatest timestamp among its ancestors. Otherwise an admin's modified client could backdate an add, and make the members
+send their messages from before that admin joined.
+
+## What remains
+
+The member still shows no gap until the supplement arrives. It never arrives if that device does not connect again, has pruned the message, or its account is no longer a member:
+the cutoff would void the new dot. An add and a message whose timestamps differ by less than the devices' error in the relay's time count in the order of those timestamps.
