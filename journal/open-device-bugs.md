@@ -33,7 +33,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A backup sends a cancelled message, or reports another reason | The simulator; a review | Only a no-op records the failure, without its reason | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody`, `backup_reports_the_reason_for_which_its_message_failed` |
 | A former member keeps a voided message | The simulator | It [may not read](membership-faults.md#what-stays) the later confirmation | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | Members diverge after a reverted deletion | A review | A device accepts a deletion notice only while the relay confirms it | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
-| A lost unblock is undone | Reading | A device repeats the blocks that the relay lacks | D `unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block` |
+| A lost unblock is undone | Reading | A device [repeats the blocks](unblock-after-relay-restore.md) that the relay lacks | D `unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block` |
 | An account that never existed becomes the admin | A tester | The admin learns that [only from the relay](unknown-recipient.md) | D `account_that_never_existed_does_not_succeed_an_admin_that_leaves_offline` |
 | Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a lasting gap | A tester | It [looks like a new member](outsider-holes.md) whose add is missing | M `outsider_that_names_an_unknown_add_opens_no_gap` |

@@ -28,14 +28,21 @@ impl Client {
     /// and from the sender afterwards.
     pub fn set_blocked(&self, account_id: AccountId, is_blocked: bool, timeout: impl Into<Deadline>) -> Result<()> {
         let request = request::Kind::SetBlocked(SetBlocked { account_id: account_id.to_bytes(), is_blocked });
-        self.send_request(request, &timeout.into())?;
+        let deadline = &timeout.into();
+        if !is_blocked {
+            // The repetition of a lost block would follow the unblock, which the relay would not log for other devices.
+            self.wait_for_call(Call::CurrentBlocks, deadline)?;
+        }
+        self.send_request(request, deadline)?;
         self.change_device(|device| device.record_block_change(account_id, is_blocked))
     }
 
     /// Returns the accounts that this account blocks, ascending.
     pub fn list_blocked_accounts(&self, timeout: impl Into<Deadline>) -> Result<Vec<AccountId>> {
         let request = request::Kind::ListBlockedAccounts(ListBlockedAccounts {});
-        let account_ids = match self.send_request(request, &timeout.into())? {
+        let deadline = &timeout.into();
+        self.wait_for_call(Call::CurrentBlocks, deadline)?;
+        let account_ids = match self.send_request(request, deadline)? {
             Some(response::Kind::BlockedAccounts(blocked)) => {
                 blocked.account_ids.iter().map(|account_id| account_id[..].try_into().ok()).collect()
             }

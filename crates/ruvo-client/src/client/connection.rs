@@ -28,6 +28,8 @@ const MAX_SLEEP: Duration = Duration::from_secs(600);
 pub enum Call {
     Request(request::Kind),
     Login,
+    /// The device has repeated the blocks that the relay has lost.
+    CurrentBlocks,
     Acknowledgement(Receipt),
     UploadIdle,
     /// The same, and every send is complete.
@@ -392,6 +394,7 @@ impl Worker {
             let is_complete = match &pending.call {
                 Call::Request(_) => Ok(false),
                 Call::Login => Ok(self.session.is_established()),
+                Call::CurrentBlocks => Ok(self.session.is_established() && device.has_current_blocks()),
                 Call::Acknowledgement(receipt) => device.is_acknowledged(receipt),
                 Call::UploadIdle => Ok(device.is_upload_idle(&self.session)),
                 Call::UploadComplete => Ok(device.is_upload_complete(&self.session)),
@@ -415,6 +418,7 @@ fn start_call(session: &mut Session, call: &Call) -> u64 {
         Call::Request(kind) => session.send_request(kind.clone()),
         Call::Sync => session.check_mailbox(),
         Call::Login
+        | Call::CurrentBlocks
         | Call::Acknowledgement(_)
         | Call::UploadIdle
         | Call::UploadComplete

@@ -189,6 +189,11 @@ impl Device {
         })
     }
 
+    /// Whether the device has compared its blocks with the relay's, and has repeated those that the relay has lost.
+    pub fn has_current_blocks(&self) -> bool {
+        self.sync.is_ready()
+    }
+
     /// Stores a block or its end that the relay has acknowledged, and fetches the blocked accounts again.
     pub fn record_block_change(&mut self, account_id: AccountId, is_blocked: bool) -> Result<()> {
         self.run_transaction(|Self { sync, context, .. }| sync.record_block_change(context, account_id, is_blocked))

@@ -31,6 +31,7 @@ mod interrupted_handshakes;
 mod interruptions;
 mod known_issues;
 mod linking;
+mod lost_blocks;
 mod lost_removals;
 mod merging;
 mod omitted_members;
