@@ -56,7 +56,7 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A second rollback [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
-| A replica whose own data fills its disk misses the trims. Snapshots are unthrottled, and a flush without space ends the node | Tester | They need a full file system and minutes. An ordinary test covers the rebuild |
+| A replica whose own data fills its disk misses the trims. Snapshots are unthrottled | Tester | They need a full file system and minutes. An ordinary test covers the rebuild |
 | An account's unconfirmed [results](large-send-results.md) can grow until a backup fails | Review | It needs 4 GiB |
 | A mailbox record that contradicts its chunks causes endless resyncs | Fuzzing | Not written. The fuzz target stops at 100 |
 | Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |

@@ -15,6 +15,9 @@ use crate::error::{Result, StorageError};
 const MIN_AVAILABLE_PERCENT: u64 = 25;
 /// Files below this share of a disk are not what fills it.
 const MIN_USED_PERCENT: u64 = 1;
+/// Each free inode beyond the reserved ones permits this much free space. The files of the WAL and the store are about as large.
+const BYTES_PER_INODE: u64 = 16 << 20;
+const RESERVED_INODE_COUNT: u64 = 16;
 /// fjall's minimum.
 const MIN_CACHED_FILE_COUNT: usize = 10;
 pub(crate) const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -22,7 +25,7 @@ pub(crate) const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100)
 /// The capacity of a file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct DiskSpace {
-    /// The bytes that an unprivileged process can still allocate.
+    /// The bytes that an unprivileged process can still allocate. It is less if few inodes are free.
     pub available_bytes: u64,
     /// The size of the file system.
     pub total_bytes: u64,
@@ -39,8 +42,11 @@ impl DiskSpace {
 /// Returns the capacity of the file system that contains `path`.
 pub fn read_disk_space(path: &Path) -> Result<DiskSpace> {
     let statistics = rustix::fs::statvfs(path).map_err(|error| StorageError::io("stat", path, error))?;
+    // A file system without a limit of inodes reports none.
+    let inode_count = if statistics.f_files == 0 { u64::MAX } else { statistics.f_favail };
+    let max_bytes = inode_count.saturating_sub(RESERVED_INODE_COUNT).saturating_mul(BYTES_PER_INODE);
     Ok(DiskSpace {
-        available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize),
+        available_bytes: statistics.f_bavail.saturating_mul(statistics.f_frsize).min(max_bytes),
         total_bytes: statistics.f_blocks.saturating_mul(statistics.f_frsize),
     })
 }

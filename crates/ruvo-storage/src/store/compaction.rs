@@ -4,20 +4,17 @@
 //! leaves its partial output behind. And only writes trigger one, so a node that refuses sends would never regain space
 //! by trimming. The keyspace therefore has a strategy that never merges, and one thread here applies the real one.
 
-use std::collections::BTreeSet;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use fjall::compaction::Leveled;
-use fjall::{AbstractTree, Database, Keyspace, PersistMode};
+use fjall::{AbstractTree, Keyspace};
 use lsm_tree::compaction::{CompactionStrategy, PullDown};
 use parking_lot::Mutex;
 
 use super::fjall::convert_error;
-use super::fjall_files::CurrentVersion;
-use super::fjall_snapshot::SnapshotPublisher;
+use super::fjall_writer::KeyspaceWriter;
 use crate::background::BackgroundThread;
 use crate::error::{Result, StorageError};
 use crate::file_system::{DiskSpace, read_disk_space};
@@ -45,10 +42,8 @@ pub(super) struct CompactionThread {
 }
 
 struct Compactor {
-    publisher: Arc<SnapshotPublisher>,
+    writer: Arc<KeyspaceWriter>,
     keyspace: Keyspace,
-    database: Database,
-    path: Arc<Path>,
     /// The deletions since the last reclamation.
     deleted_count: AtomicUsize,
     reclamation_due_at: Mutex<Instant>,
@@ -62,15 +57,11 @@ pub(super) fn build_inactive_strategy() -> Leveled {
 }
 
 impl CompactionThread {
-    pub fn spawn(
-        database: Database,
-        keyspace: Keyspace,
-        publisher: Arc<SnapshotPublisher>,
-        path: Arc<Path>,
-    ) -> Result<Self> {
-        let compactor = Arc::new(Compactor::new(database, keyspace, publisher, path));
+    pub fn spawn(writer: Arc<KeyspaceWriter>) -> Result<Self> {
+        let compactor = Arc::new(Compactor::new(writer));
         let shared_compactor = Arc::clone(&compactor);
-        let run_step = move || match read_disk_space(&compactor.path).and_then(|space| compactor.run_step(space)) {
+        let run_step = move || match read_disk_space(&compactor.writer.path).and_then(|space| compactor.run_step(space))
+        {
             Ok(has_compacted) => Ok(if has_compacted { Duration::ZERO } else { CHECK_INTERVAL }),
             // Another writer took the space. The delay is random, as that may be another node's compaction.
             Err(error) if error.is_disk_full() => {
@@ -98,14 +89,12 @@ impl CompactionThread {
 }
 
 impl Compactor {
-    fn new(database: Database, keyspace: Keyspace, publisher: Arc<SnapshotPublisher>, path: Arc<Path>) -> Self {
+    fn new(writer: Arc<KeyspaceWriter>) -> Self {
         Self {
             // The deletions before this start are unknown, so all entries count as deleted.
-            deleted_count: AtomicUsize::new(keyspace.approximate_len()),
-            publisher,
-            keyspace,
-            database,
-            path,
+            deleted_count: AtomicUsize::new(writer.keyspace.approximate_len()),
+            keyspace: writer.keyspace.clone(),
+            writer,
             reclamation_due_at: Mutex::new(Instant::now()),
             lacks_space: AtomicBool::new(false),
             has_replaced_files: AtomicBool::new(false),
@@ -120,10 +109,9 @@ impl Compactor {
 
     /// Runs at most one compaction, and returns whether it did.
     fn run_step(&self, space: DiskSpace) -> Result<bool> {
-        // Fails after a failed flush, whose version file `current` may name. A compaction would overwrite that file.
-        self.database.persist(PersistMode::Buffer).map_err(|error| self.convert_error(error))?;
-        // Half of the space is left to the other writers, and a flush that does not fit poisons the database.
-        let max_output_bytes = (space.available_bytes / 2).saturating_sub(self.database.write_buffer_size());
+        self.writer.check_workers()?;
+        // Half of the space is left to the other writers.
+        let max_output_bytes = (space.available_bytes / 2).saturating_sub(self.writer.get_memtable_bytes());
         let level_0_bytes = self.keyspace.tree.current_version().l0().size();
         let stored_bytes = self.keyspace.disk_space();
         let lacks_space = stored_bytes.min(level_0_bytes + MAX_STEP_BYTES) > max_output_bytes;
@@ -143,11 +131,11 @@ impl Compactor {
                 Some(Some(strategy)) => Arc::new(strategy),
                 Some(None) => return Ok(false),
             };
-        self.publisher.refresh_snapshot();
-        let watermark = self.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
-        let (old_version_id, old_table_ids) = (self.keyspace.tree.current_version().id(), self.list_table_ids());
-        self.run_compaction(|| Ok(self.keyspace.tree.compact(strategy, watermark)?))?;
-        self.has_replaced_files.fetch_or(!old_table_ids.is_subset(&self.list_table_ids()), Ordering::Relaxed);
+        self.writer.publisher.refresh_snapshot();
+        let watermark = self.writer.database.supervisor.snapshot_tracker.get_seqno_safe_to_gc();
+        let (old_version_id, old_table_ids) = (self.keyspace.tree.current_version().id(), self.writer.list_table_ids());
+        self.writer.run_compaction(|| Ok(self.keyspace.tree.compact(strategy, watermark)?))?;
+        self.has_replaced_files.fetch_or(!old_table_ids.is_subset(&self.writer.list_table_ids()), Ordering::Relaxed);
         Ok(self.keyspace.tree.current_version().id() != old_version_id)
     }
 
@@ -162,21 +150,8 @@ impl Compactor {
         (version.l0().run_count() >= MIN_PARTIAL_RUN_COUNT).then_some(PullDown(0, index as u8))
     }
 
-    /// Calls `compact`, and removes its output if it fails.
-    fn run_compaction(&self, compact: impl FnOnce() -> fjall::Result<()>) -> Result<()> {
-        let first_table_id = self.keyspace.tree.next_table_id();
-        compact().or_else(|error| {
-            tracing::warn!(%error, "a compaction failed");
-            self.remove_partial_tables(first_table_id).and(Err(self.convert_error(error)))
-        })
-    }
-
     fn convert_error(&self, error: fjall::Error) -> StorageError {
-        convert_error("compact", &self.path, error)
-    }
-
-    fn list_table_ids(&self) -> BTreeSet<u64> {
-        self.keyspace.tree.current_version().iter_tables().map(|table| table.id()).collect()
+        convert_error("compact", &self.writer.path, error)
     }
 
     /// Rewrites the whole store if enough was deleted, and at most `max_live_bytes` remain. Returns whether it did.
@@ -198,7 +173,7 @@ impl Compactor {
         if does_fit {
             tracing::info!(live_bytes, "the disk is nearly full; compacting the whole store");
             self.flush_memtable()?;
-            self.run_compaction(|| self.keyspace.major_compact())?;
+            self.writer.run_compaction(|| self.keyspace.major_compact())?;
             self.has_replaced_files.store(true, Ordering::Relaxed);
             self.remove_replaced_files()?;
         }
@@ -217,42 +192,18 @@ impl Compactor {
     }
 
     fn flush_memtable(&self) -> Result<()> {
-        // Synced like every batch, so that a failed write of the journal poisons it before a later batch is confirmed.
-        let mut batch = self.database.batch().durability(Some(PersistMode::SyncData));
+        let mut batch = self.writer.create_batch();
         batch.remove(&self.keyspace, UNUSED_KEY);
-        let result = self.publisher.commit_batch(batch).and_then(|()| self.keyspace.rotate_memtable_and_wait());
-        result.map_err(|error| self.convert_error(error))
-    }
-
-    /// Removes the output of a failed compaction, which began when the next table ID was `first_table_id`.
-    fn remove_partial_tables(&self, first_table_id: u64) -> Result<()> {
-        let tree = &self.keyspace.tree;
-        // A running flush also has a table that is not yet in the version.
-        let _flush_guard = tree.get_flush_lock();
-        let current = CurrentVersion::read(self.keyspace.path()).map_err(|error| self.convert_error(error.into()))?;
-        if current.version_id != tree.current_version().id() {
-            // The failure followed the switch to a version with the output, which the next start needs.
-            return Err(StorageError::Poisoned { component: "store" });
-        }
-        let table_ids = self.list_table_ids();
-        for table_id in (first_table_id..tree.next_table_id()).filter(|id| !table_ids.contains(id)) {
-            let path = self.keyspace.path().join(format!("tables/{table_id}"));
-            match std::fs::remove_file(&path) {
-                Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
-                    return Err(StorageError::io("remove", path, error));
-                }
-                _ => {}
-            }
-        }
-        Ok(())
+        self.writer.commit_batch(batch, UNUSED_KEY.len() as u64, true)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::FileExt;
+    use std::path::Path;
 
-    use fjall::KeyspaceCreateOptions;
+    use fjall::{Database, KeyspaceCreateOptions};
 
     use super::*;
 
@@ -263,15 +214,10 @@ mod tests {
         let database = Database::builder(path).disable_write_stalls(true).open().unwrap();
         let options = || KeyspaceCreateOptions::default().compaction_strategy(Arc::new(build_inactive_strategy()));
         let keyspace = database.keyspace("data", options).unwrap();
-        let publisher = Arc::new(SnapshotPublisher::new(database.clone(), keyspace.clone(), path.into()));
-        let compactor = Compactor::new(database.clone(), keyspace, publisher, path.into());
+        let compactor = Compactor::new(Arc::new(KeyspaceWriter::new(database, keyspace, path.into(), u64::MAX)));
         for first_key in 0..5 {
             (first_key..200_u8).step_by(5).for_each(|key| compactor.keyspace.insert([key], vec![key; 50_000]).unwrap());
             compactor.flush_memtable().unwrap();
-        }
-        // A flush reduces this only after the wait for it has ended, and it counts against the available space.
-        while database.write_buffer_size() > 0 {
-            std::thread::yield_now();
         }
         compactor
     }
@@ -360,7 +306,7 @@ mod tests {
         let compactor = create_compactor(directory.path());
         let (tree, path) = (&compactor.keyspace.tree, compactor.keyspace.path());
         // lsm-tree can fail after it has replaced `current`, and before it adopts that version in memory.
-        let result = compactor.run_compaction(|| {
+        let result = compactor.writer.run_compaction(|| {
             std::fs::write(path.join(format!("tables/{}", tree.get_next_table_id())), vec![0; 5_000_000])?;
             let next_version_id = tree.current_version().id() + 1;
             std::fs::write(path.join("current"), [&next_version_id.to_le_bytes()[..], &[0; 17]].concat())?;

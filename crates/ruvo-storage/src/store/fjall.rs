@@ -3,16 +3,17 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy, PartitioningPolicy};
-use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, LsmError, PersistMode};
+use fjall::{AbstractTree, Database, KeyspaceCreateOptions, KvSeparationOptions, LsmError};
 
 use super::compaction::{CompactionThread, build_inactive_strategy};
 use super::fjall_files::{discard_last_batch, persist_files, verify_version_files};
 use super::fjall_journal::Journals;
-use super::fjall_snapshot::SnapshotPublisher;
+use super::fjall_writer::KeyspaceWriter;
 use super::{ScanVisitor, Store, StoreView, WriteBatch};
 use crate::error::{Result, StorageError};
 use crate::file_system::{DISK_SPACE_POLL_INTERVAL, limit_open_file_count, read_disk_space};
@@ -20,12 +21,11 @@ use crate::options::{StorageOptions, ValuePlacement};
 
 pub(super) const KEYSPACE_NAME: &str = "data";
 const BLOCK_BYTES: u32 = 16 << 10;
-/// One worker rotates the memtable while the other flushes. Compactions have their own thread.
+/// One worker rotates the memtable while the other waits for a flush. Compactions have their own thread.
 const WORKER_THREAD_COUNT: usize = 2;
 /// fjall's minimum. It bounds the journal that a start replays.
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 const MAX_OPEN_TABLE_COUNT: usize = 256;
-const MAX_SEALED_MEMTABLE_COUNT: usize = 2;
 /// The journal's checksums do not cover its sequence numbers, and fjall panics when it reaches 2^63.
 const MAX_SEQUENCE_NUMBER: u64 = 1 << 62;
 /// Disk space that a commit leaves for metadata files.
@@ -37,10 +37,13 @@ const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The caller serializes commits, and writes each key at most once in a batch.
 pub(crate) struct FjallStore {
     compaction_thread: CompactionThread,
-    publisher: Arc<SnapshotPublisher>,
-    keyspace: Keyspace,
-    database: Database,
-    path: Arc<Path>,
+    writer: Arc<KeyspaceWriter>,
+}
+
+impl Drop for FjallStore {
+    fn drop(&mut self) {
+        self.writer.is_closing.store(true, Ordering::Relaxed);
+    }
 }
 
 impl FjallStore {
@@ -74,51 +77,42 @@ impl FjallStore {
         };
         let keyspace =
             database.keyspace(KEYSPACE_NAME, create_options).map_err(|error| convert_error("open", &path, error))?;
-        let path = Arc::<Path>::from(path);
-        let publisher = Arc::new(SnapshotPublisher::new(database.clone(), keyspace.clone(), path.clone()));
-        let compaction_thread =
-            CompactionThread::spawn(database.clone(), keyspace.clone(), Arc::clone(&publisher), path.clone())?;
-        Ok(Self { compaction_thread, publisher, keyspace, database, path })
+        let writer = Arc::new(KeyspaceWriter::new(database, keyspace, path.into(), options.memtable_bytes));
+        writer.flush_recovered_memtables()?;
+        Ok(Self { compaction_thread: CompactionThread::spawn(Arc::clone(&writer))?, writer })
     }
 
     /// Frees the flushed memtables and the replaced tables that no snapshot reads. fjall itself does that only at the next
     /// rotation, so it would hold two full memtables, each with the whole batch that filled it.
     fn release_old_versions(&self) -> Result<()> {
-        if self.keyspace.tree.version_free_list_len() == 0 {
+        if self.writer.keyspace.tree.version_free_list_len() == 0 {
             return Ok(());
         }
-        self.publisher.refresh_snapshot();
-        let tracker = &self.database.supervisor.snapshot_tracker;
+        self.writer.publisher.refresh_snapshot();
+        let tracker = &self.writer.database.supervisor.snapshot_tracker;
         (0..SNAPSHOTS_PER_WATERMARK_UPDATE).for_each(|_| drop(tracker.open()));
-        let mut versions = self.keyspace.tree.get_version_history_lock();
+        let mut versions = self.writer.keyspace.tree.get_version_history_lock();
         // Every read needs the lock, so this reference defers the freeing until it is released.
         let oldest_version = versions.get_version_for_snapshot(0);
         // The watermark is one less than the sequence number of the oldest snapshot, present or future.
-        let result = versions.maintenance(self.keyspace.path(), tracker.get_seqno_safe_to_gc() + 1);
+        let result = versions.maintenance(self.writer.keyspace.path(), tracker.get_seqno_safe_to_gc() + 1);
         drop((versions, oldest_version));
-        result.map_err(|error| convert_error("write", &self.path, error.into()))
+        result.map_err(|error| convert_error("write", &self.writer.path, error.into()))
     }
 
-    /// Waits until flushes and compactions keep up, and the journal and the next flush fit on the disk.
+    /// Waits until compactions keep up, and the journal and the next flush fit on the disk.
     fn wait_until_writable(&self, batch_bytes: u64) -> Result<()> {
         let mut is_logged = false;
         loop {
             self.compaction_thread.take_failure()?;
-            let required_bytes = 2 * batch_bytes + self.database.write_buffer_size() + MIN_AVAILABLE_BYTES;
-            let available_bytes = read_disk_space(&self.path)?.available_bytes;
+            let required_bytes = 2 * batch_bytes + self.writer.get_memtable_bytes() + MIN_AVAILABLE_BYTES;
+            let available_bytes = read_disk_space(&self.writer.path)?.available_bytes;
             let delay = if available_bytes < required_bytes {
                 if !std::mem::replace(&mut is_logged, true) {
                     tracing::warn!(available_bytes, required_bytes, "the disk is full; store commits wait for space");
                 }
                 DISK_SPACE_POLL_INTERVAL
-            } else if self.keyspace.sealed_memtable_count() >= MAX_SEALED_MEMTABLE_COUNT
-                || self.compaction_thread.is_lagging()
-            {
-                // Fails if a flush has poisoned the database, after which the wait would not end. While the disk is
-                // full, a restart would only repeat that flush.
-                self.database
-                    .persist(PersistMode::Buffer)
-                    .map_err(|error| convert_error("write", &self.path, error))?;
+            } else if self.compaction_thread.is_lagging() {
                 BACKGROUND_POLL_INTERVAL
             } else {
                 return Ok(());
@@ -130,29 +124,30 @@ impl FjallStore {
 
 impl StoreView for FjallStore {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        self.publisher.get_snapshot().get(key)
+        self.writer.publisher.get_snapshot().get(key)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
-        self.publisher.get_snapshot().scan(start, end, visit)
+        self.writer.publisher.get_snapshot().scan(start, end, visit)
     }
 }
 
 impl Store for FjallStore {
     fn snapshot(&self) -> Arc<dyn StoreView> {
-        self.publisher.get_snapshot()
+        self.writer.publisher.get_snapshot()
     }
 
     fn commit(&self, batch: WriteBatch) -> Result<()> {
-        self.wait_until_writable(batch.size_bytes() as u64)?;
+        let batch_bytes = batch.size_bytes() as u64;
+        self.wait_until_writable(batch_bytes)?;
         self.release_old_versions()?;
         let deletion_count = batch.count_deletions();
-        let mut engine_batch = self.database.batch().durability(Some(PersistMode::SyncData));
+        let mut engine_batch = self.writer.create_batch();
         batch.apply_writes(|key, value| match value {
-            Some(value) => engine_batch.insert(&self.keyspace, key, value),
-            None => engine_batch.remove(&self.keyspace, key),
+            Some(value) => engine_batch.insert(&self.writer.keyspace, key, value),
+            None => engine_batch.remove(&self.writer.keyspace, key),
         });
-        self.publisher.commit_batch(engine_batch).map_err(|error| convert_error("write", &self.path, error))?;
+        self.writer.commit_batch(engine_batch, batch_bytes, false)?;
         self.compaction_thread.count_deletions(deletion_count);
         Ok(())
     }
@@ -216,7 +211,7 @@ mod tests {
         let mut batch = WriteBatch::new();
         ["a", "b", "c"].into_iter().for_each(|key| batch.put(key, "flushed"));
         store.commit(batch).unwrap();
-        store.keyspace.rotate_memtable_and_wait().unwrap();
+        store.writer.keyspace.rotate_memtable_and_wait().unwrap();
         let mut batch = WriteBatch::new();
         batch.delete("b");
         batch.put("c", "recent");
@@ -224,7 +219,7 @@ mod tests {
 
         let (sender, receiver) = std::sync::mpsc::channel();
         let result = std::thread::scope(|scope| {
-            let _version_guard = store.keyspace.tree.get_version_history_lock();
+            let _version_guard = store.writer.keyspace.tree.get_version_history_lock();
             scope.spawn(|| {
                 let mut scanned_values = Vec::new();
                 let mut collect_value = |_: &[u8], value| {
@@ -250,10 +245,11 @@ mod tests {
             batch.put("key", value);
             store.commit(batch).unwrap();
         };
-        let has_flushed_memtable = || store.keyspace.tree.get_version_history_lock().memtable_size_sum() > 100_000;
+        let has_flushed_memtable =
+            || store.writer.keyspace.tree.get_version_history_lock().memtable_size_sum() > 100_000;
         put_value(vec![1; 100_000]);
         let snapshot = store.snapshot();
-        store.keyspace.rotate_memtable_and_wait().unwrap();
+        store.writer.keyspace.rotate_memtable_and_wait().unwrap();
         put_value(vec![2]);
         assert!(has_flushed_memtable());
         assert_eq!(snapshot.get(b"key").unwrap().unwrap().len(), 100_000);

@@ -11,6 +11,7 @@ mod fjall_copy;
 mod fjall_files;
 mod fjall_journal;
 mod fjall_snapshot;
+mod fjall_writer;
 mod memory;
 mod value_header;
 mod value_log;

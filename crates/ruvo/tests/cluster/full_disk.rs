@@ -232,6 +232,28 @@ async fn disk_that_another_program_fills_delivers_and_then_recovers() {
 }
 
 #[tokio::test]
+async fn disk_without_inodes_refuses_sends_and_then_recovers() {
+    let Some(cluster) = start_cluster_on_tmpfs("500m,nr_inodes=2000", 3) else { return };
+    let mut conversation = Conversation::create(&cluster).await;
+    conversation.send_messages(100).await;
+
+    let filler_directory = cluster.directory().join("filler");
+    std::fs::create_dir(&filler_directory).unwrap();
+    (0..).find(|index: &u32| std::fs::write(filler_directory.join(index.to_string()), "").is_err());
+    wait_until("the disk level", || {
+        (0..3).all(|index| cluster.get_node_state(index).is_some_and(|node| node.is_disk_low))
+    });
+    conversation.assert_delivered().await;
+    conversation.queue_messages(10);
+    conversation.sender.run_until(is_refused_for_disk_space).await;
+
+    std::fs::remove_dir_all(filler_directory).unwrap();
+    conversation.sender.complete_sends().await;
+    conversation.assert_delivered().await;
+    check_and_remove_nodes(&cluster);
+}
+
+#[tokio::test]
 async fn disk_that_a_backlog_fills_recovers_when_the_backlog_is_trimmed() {
     let Some(cluster) = start_cluster_on_tmpfs("1500m", 3) else { return };
     let shard_id = cluster.list_shard_ids()[0];
