@@ -1,33 +1,46 @@
-# A member can still deliver a revoked key's forgeries (open)
+# A member could deliver a revoked key's forgeries
 
-**Found by** an independent model tester, as the rest of [unrelated suppliers](unrelated-suppliers.md). A thief who keeps a revoked
-device's key, and is or was in a conversation with another account, supplies what that key signs later. A replaced recovery key works too.
+**Found by** an independent model tester, as the rest of [unrelated suppliers](unrelated-suppliers.md). A thief who kept a revoked
+device's key, and was in a conversation with another account, supplied what that key signed later. A replaced recovery key worked too.
 
-**Cause.** Nothing records what the device had signed when it was revoked, and its valid history must stay for recovered and added devices.
+**Cause.** Nothing recorded what the device had signed when it was revoked, and its valid history must stay for recovered and added devices.
 
-## A cutoff that the revocation signs
+**Fix.** An active device signs the hashes of what the retired keys wrote, per conversation, and the revoking entry promises that it will.
+[The rules](../docs/encryption.md#retired-keys) are in the manual.
 
-Designed and not built. Each form fails:
+- The device signs after a check of its mailbox that follows the entry. Every send also goes to its own account, in the log that has the
+  revocation, so the list includes what is still on its way to other shards.
+- A recovered device signs a conversation's cutoff once a correspondent has returned all of it. Its request follows the revoked device's
+  sends through the same pair of shards.
+- A cutoff is no operation. It travels as a batch without operations, which earlier versions ignore, as they and their relays do the promise.
 
-| Cutoff | Why it fails |
+| Rejected | Why |
 |---|---|
 | A time | The signer chooses an operation's time |
-| The last counter of each stream | It binds no content. A forgery reuses an earlier dot, and wins the equivocation with a lower hash. An entry of the list also has at most 512 bytes, and the relay would see the conversations |
-| A hash of the operations | Only a revoker that has them all can compute it. After a recovery the revoker has none, and the peer's copy is the only one: a valid message and a later forgery then look the same to every device |
+| The last counter of each stream | It binds no content. A forgery reuses an earlier dot, and wins the equivocation with a lower hash |
+| A hash chain or a Merkle root in the entry | The revoked device can write until the entry is appended. A member has only the messages of its own membership, so it could prove none |
+| A control operation with the hashes | An account that has left the group cannot write one, a hold would delay it, and each would stay in the membership graph |
+| Only the author's account supplies a retired key's operations | A group whose creator replaced a phone and never returned would be unusable for new members |
+| Always promise | A recovered device that revokes the lost one and never returns would make its history unreadable for devices with a gap |
+| Only refuse what is not missing | Tried first, and kept as one row. Alone, it fails because a supplier can make a hole by reporting a damaged dot, or wait for a link |
+| Void the answer that lacks a promised cutoff | One supplier of an earlier version would keep the gap in its own account open, in every conversation |
 
-For a revoker that has caught up, this would work: the entry sets a flag, and the revoker writes a control operation with the hashes of the
-revoked device's headers to each conversation. A device that sees the flag accepts from third accounts only what such an operation lists.
-It needs a new action in several parts, and a rule for abandoned lists, which a revoked key can sign from any earlier entry.
+A first version supplied only the cutoffs that it could verify. A member that got a cutoff and a request in one batch was still fetching the
+device list, and answered without it. `members_supply_the_valid_history_of_a_revoked_device_although_its_account_never_returns` found that.
 
-## Attempt: accept only what is missing
+**Tests.** `device::tests::admission`, of which two were expected failures, and `retired_keys` in the device tests.
 
-A mailbox has delivered all that the revoked device validly sent, unless there is a gap or a hole. The attempt refused a revoked or abandoned
-key's operations from a third account otherwise. It changes no protocol.
+**Cost.** Store format 8. Each retirement sends 16 bytes per operation of a retired key to each device of the members, and its call downloads the
+mailbox. A device with a gap whose suppliers all have an earlier version waits for the author's account, and shows that gap.
 
-- It stops the forged edit on a device that has missed nothing.
-- In 2,500 seeds of the device simulator, it refused no honest operation that a device lacked.
-- It cannot cover a group's control lane, which later members need from others. The forged add still took effect.
-- By reading, a direct peer gets around it by reporting a dot as damaged, which makes a hole. So does a supplier that waits for a link or a restore.
+## What no cutoff can decide
 
-**Tests,** expected to fail, in `device::tests::admission`: `member_cannot_supply_an_edit_that_a_revoked_key_signs_later` and
-`member_cannot_supply_an_add_that_a_revoked_key_signs_later`.
+Take two runs in which an account loses all of its devices. In one, the phone sends a message just before it is stolen. In the other, it does not, and
+the thief later signs the same bytes and gives them to the peer. The recovered device gets the same input in both: the relay has no contents, and no
+other witness has the message. It must accept it in the first run, so it does in the second. The relay's send counts cannot tell them apart either,
+since a forgery can replace a real message of the same dot. The window ends when the recovered device has fetched the conversation and signs its cutoff.
+`member_supplies_no_forgery_to_an_account_that_has_lost_all_of_its_devices` is expected to fail.
+
+That revocation promises nothing, so another account's device that has a gap and lacks the cutoff stays exposed. Replacing the recovery key afterwards promises it.
+
+A new member cannot tell an admin's forged control operations from those of an author that left before its revocation, whose cutoff reaches no later member.

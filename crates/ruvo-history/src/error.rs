@@ -44,6 +44,12 @@ pub enum OperationError {
         /// The account that sent it.
         supplier: AccountId,
     },
+    /// A third account supplied the operation, and its key may have signed it after being revoked or replaced.
+    #[error("a retired key of device {device} signed an operation that its account has not confirmed")]
+    RetiredKey {
+        /// The author device.
+        device: DeviceAddress,
+    },
     /// A third account supplied the operation, and its author's key is unknown.
     #[error("the signing key of device {device} is unknown")]
     UnknownSigningKey {

@@ -11,6 +11,7 @@ mod migration;
 mod outbox;
 mod pending;
 mod placement;
+mod provenance;
 mod prune;
 mod query;
 mod read_state;

@@ -275,7 +275,8 @@ impl DeviceListEntry {
         AccountId(truncate_hash(self.compute_hash()))
     }
 
-    fn compute_hash(&self) -> [u8; 32] {
+    /// Returns the hash that the next entry names.
+    pub fn compute_hash(&self) -> [u8; 32] {
         Sha256::new().chain_update(ENTRY_CONTEXT).chain_update(&self.change).finalize().into()
     }
 }

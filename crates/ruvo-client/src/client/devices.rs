@@ -1,5 +1,7 @@
 //! Lists, adds and revokes the account's devices, and replaces its recovery key.
 
+use std::time::Duration;
+
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{
     self, AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, GetLinkRecord,
@@ -18,6 +20,8 @@ use crate::{DeviceInfo, Error, LinkCode, RecoveryKey, Result, SafetyNumber};
 
 /// The requests that [`Client::verify_accounts`] has in flight.
 const CONCURRENT_REQUEST_COUNT: usize = 32;
+/// How long a call that retires a key waits for its cutoffs. A correspondent's shard may be unavailable.
+const MAX_CUTOFF_WAIT: Duration = Duration::from_secs(5);
 
 impl Client {
     /// Returns every device that the account ever had, oldest first, as of the last connection.
@@ -67,12 +71,20 @@ impl Client {
     pub fn revoke_device(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
         if device_id != self.device_id() {
-            return self.append_revocation(device_id, deadline);
+            return self.append_revocation(device_id, deadline).map(|()| self.wait_for_cutoffs(deadline));
         }
         self.retire_device(deadline, Error::DeviceRevoked, || {
             self.wait_for_operations(super::Call::EmptyOutbox, None, deadline)?;
             self.append_revocation(device_id, deadline)
         })
+    }
+
+    /// Lets the device sign and send its key cutoffs. The retirement has taken effect in any case, and the next sync
+    /// continues what this leaves.
+    fn wait_for_cutoffs(&self, deadline: &Deadline) {
+        if let Err(error) = self.wait_for_call(Call::Sync, deadline.shorten(MAX_CUTOFF_WAIT)) {
+            tracing::debug!(%error, "the key cutoffs are not sent yet");
+        }
     }
 
     fn append_revocation(&self, device_id: DeviceId, deadline: &Deadline) -> Result<()> {
@@ -97,6 +109,7 @@ impl Client {
     pub fn replace_recovery_key(&self, timeout: impl Into<Deadline>) -> Result<RecoveryKey> {
         let deadline = &timeout.into();
         let secret = self.edit_own_list(deadline, |editor| editor.replace_recovery_key())?;
+        self.wait_for_cutoffs(deadline);
         let inherited_record_key = Some(self.membership.recovery_record_key);
         Ok(RecoveryKey { account_id: self.account_id(), secret, inherited_record_key })
     }
@@ -135,7 +148,9 @@ impl Client {
 
     fn edit_own_list<T>(&self, deadline: &Deadline, edit: impl FnOnce(&ListEditor<'_>) -> Result<T>) -> Result<T> {
         let signer = self.shared.lock_device()?.identity().build_login(self.membership.address).signer;
+        let promises_cutoffs = self.shared.lock_device()?.can_promise_cutoffs()?;
         edit(&ListEditor {
+            promises_cutoffs,
             signer_index: Some(self.membership.address.device_index),
             recovery_record_key: self.membership.recovery_record_key,
             sign_text: &*signer,
@@ -160,6 +175,8 @@ impl Client {
 pub(super) struct ListEditor<'a> {
     /// `None` for the recovery key.
     pub signer_index: Option<DeviceIndex>,
+    /// Whether the signer can sign key cutoffs by itself, which an entry that retires a key then promises.
+    pub promises_cutoffs: bool,
     pub recovery_record_key: [u8; 32],
     pub sign_text: &'a dyn Fn(&[u8]) -> [u8; 64],
     pub fetch_list: &'a dyn Fn() -> Result<DeviceList>,
@@ -199,8 +216,7 @@ impl ListEditor<'_> {
             if device.revoked {
                 return Ok(());
             }
-            let change =
-                DeviceListChange { revoke_device_index: device.index.0, ..list.prepare_change(self.signer_index) };
+            let change = DeviceListChange { revoke_device_index: device.index.0, ..self.prepare_retirement(&list) };
             self.append_change(&list, &change, None)?;
         }
     }
@@ -215,12 +231,12 @@ impl ListEditor<'_> {
                 return Ok(secret);
             }
             let recovery_key = public_key.to_vec().into();
-            self.append_change(
-                &list,
-                &DeviceListChange { recovery_key, ..list.prepare_change(self.signer_index) },
-                None,
-            )?;
+            self.append_change(&list, &DeviceListChange { recovery_key, ..self.prepare_retirement(&list) }, None)?;
         }
+    }
+
+    fn prepare_retirement(&self, list: &DeviceList) -> DeviceListChange {
+        DeviceListChange { promises_cutoffs: self.promises_cutoffs, ..list.prepare_change(self.signer_index) }
     }
 
     /// Adds the senders of the envelopes that a revocation may delete to the recovery record. A device that replaces

@@ -10,6 +10,7 @@ use ruvo_protocol::{DeviceAddress, DeviceList};
 use super::context::Context;
 use super::get_thread_pool;
 use super::outbox::record_shared_failure;
+use super::retired_keys::{Provenance, RetiredKeys, refuse_unexpected_operations};
 use crate::directory::forks::list_abandoned_keys;
 use crate::directory::lookups::{Lookup, MAX_UNRESOLVED_ACCOUNT_COUNT};
 use crate::store::tables::unverified::SuppliedOperation;
@@ -24,11 +25,15 @@ struct AuthorKey {
     signing_key: [u8; 32],
     /// False if the device is revoked, or is only in an abandoned list, which any former key of the account can sign.
     is_active: bool,
+    /// For a key of an abandoned list, the first version at which that differs from the account's list.
+    fork_version: Option<u32>,
 }
 
-/// Fetches the device lists that lack an author of newly received operations. The supplier may know a later version.
-pub fn refresh_author_lists(context: &mut Context, supplied_operations: &[SuppliedOperation]) -> Result<()> {
-    for &(supplier, ref operation) in supplied_operations {
+/// Refuses the newly received operations that cannot be missing, and fetches the device lists that lack an author of the
+/// others. The supplier may know a later version.
+pub fn screen_new_operations(context: &mut Context, supplied_operations: &mut [SuppliedOperation]) -> Result<()> {
+    refuse_unexpected_operations(context, supplied_operations)?;
+    for &(supplier, ref operation) in supplied_operations.iter() {
         let Ok(operation) = operation else { continue };
         if operation.check_route(context.account_id(), supplier.account_id).is_err() {
             continue;
@@ -56,8 +61,9 @@ pub fn authenticate_operations(
         match operation.and_then(|it| it.check_route(account_id, supplier.account_id).map(|()| it)) {
             Ok(operation) if !check_deletion_notice(context, supplier, &operation)? => {}
             Ok(operation) if must_verify(context, supplier, &operation) => {
-                let author = operation.header.device();
-                if let Some(list) = resolve_or_store(context, supplier, author, &operation)? {
+                let (author, awaited_device) =
+                    (operation.header.device(), select_awaited_device(context, supplier, &operation)?);
+                if let Some(list) = resolve_or_store(context, supplier, awaited_device, &operation)? {
                     signed_operations.push((supplier, operation, list_author_keys(context, &list, author)?));
                 }
             }
@@ -70,8 +76,9 @@ pub fn authenticate_operations(
     if !signed_operations.is_empty() {
         let signers = signed_operations.par_iter().map(|(_, operation, keys)| find_signer(&operation.header, keys));
         let signers: Vec<_> = get_thread_pool().install(|| signers.collect());
+        let mut retired_keys = RetiredKeys::default();
         for ((supplier, operation, _), signer) in signed_operations.into_iter().zip(signers) {
-            let verdict = judge_signer(context, supplier, &operation.header, signer)?;
+            let verdict = judge_signer(context, &mut retired_keys, supplier, &operation.header, signer)?;
             // An admitted operation is as authentic as one from its author.
             let author = operation.header.payload.identity.author;
             results.push((supplier, verdict.and_then(|()| operation.authenticate(account_id, author, |_| None))));
@@ -100,6 +107,21 @@ pub fn resolve_awaited_device(context: &mut Context, supplier: DeviceAddress, de
             context.store.sync_peers().void_answers(supplier).map(|_| false)
         }
     }
+}
+
+/// Returns the author of `operation`, or a later address while a newer list is being fetched, which may revoke it.
+fn select_awaited_device(
+    context: &mut Context,
+    supplier: DeviceAddress,
+    operation: &Operation,
+) -> Result<DeviceAddress> {
+    let author = operation.header.device();
+    if !operation.requires_signature(context.account_id(), supplier.account_id)
+        || !context.directory.is_outdated(author.account_id)
+    {
+        return Ok(author);
+    }
+    Ok(author.max(context.directory.compute_next_device(&context.store, author.account_id)?))
 }
 
 /// Returns the list that decides about `device`. Without it, `operation` waits in the store or is refused.
@@ -131,11 +153,19 @@ fn must_verify(context: &Context, supplier: DeviceAddress, operation: &Operation
 /// Returns the key of `author` in its account's `list`, followed by those in abandoned lists.
 fn list_author_keys(context: &Context, list: &DeviceList, author: DeviceAddress) -> Result<Vec<AuthorKey>> {
     let device = list.find_device(author.device_index);
-    let listed_key = device.map(|device| AuthorKey { signing_key: device.signing_key, is_active: !device.revoked });
+    let listed_key = device.map(|device| AuthorKey {
+        signing_key: device.signing_key,
+        is_active: !device.revoked,
+        fork_version: None,
+    });
     let abandoned_keys = list_abandoned_keys(&context.store, author)?.into_iter();
     Ok(listed_key
         .into_iter()
-        .chain(abandoned_keys.map(|signing_key| AuthorKey { signing_key, is_active: false }))
+        .chain(abandoned_keys.map(|key| AuthorKey {
+            signing_key: key.signing_key,
+            is_active: false,
+            fork_version: Some(key.fork_version),
+        }))
         .collect())
 }
 
@@ -151,16 +181,31 @@ fn find_signer(header: &Header, keys: &[AuthorKey]) -> Result<AuthorKey, Operati
 /// answer of `supplier`.
 fn judge_signer(
     context: &mut Context,
+    retired_keys: &mut RetiredKeys,
     supplier: DeviceAddress,
     header: &Header,
     signer: Result<AuthorKey, OperationError>,
 ) -> Result<Result<(), OperationError>> {
     let author = header.payload.identity.author;
     let error = match signer {
-        Ok(key) if key.is_active || supplier.account_id == author || may_have_received(context, supplier, header)? => {
-            return Ok(Ok(()));
+        Ok(key) if key.is_active || supplier.account_id == author => return Ok(Ok(())),
+        Ok(key) => {
+            let error = OperationError::RetiredKey { device: header.device() };
+            match retired_keys.find_provenance(context, supplier, header, key.fork_version)? {
+                Provenance::Genuine => return Ok(Ok(())),
+                Provenance::Forged => return Ok(Err(error)),
+                _ if !may_have_received(context, supplier, header)? => {
+                    OperationError::UnrelatedSupplier { author, supplier: supplier.account_id }
+                }
+                Provenance::Unknown => return Ok(Ok(())),
+                // The own account's gap stays open for the device with the cutoff in any case.
+                Provenance::Unconfirmed if author == context.account_id() => error,
+                Provenance::Unconfirmed => {
+                    context.unconfirmed_devices.insert((header.device(), header.payload.conversation_id));
+                    return Ok(Err(error));
+                }
+            }
         }
-        Ok(_) => OperationError::UnrelatedSupplier { author, supplier: supplier.account_id },
         Err(error) if supplier.account_id != author => return Ok(Err(error)),
         Err(_) if may_lack_abandoned_list(context, supplier, header)? => return Ok(Ok(())),
         Err(_) if is_named_by_other_member(context, header)? => return Ok(Ok(())),

@@ -21,6 +21,7 @@ mod delivery_receipts;
 mod former_sends;
 mod history_access;
 mod inbox;
+mod key_cutoffs;
 mod login;
 mod outbox;
 mod outbox_calls;
@@ -31,6 +32,7 @@ mod query;
 mod recovery_record;
 mod registration;
 mod requests;
+mod retired_keys;
 mod step;
 mod sync;
 #[cfg(test)]
@@ -112,6 +114,7 @@ impl Device {
                 first_created_handle: None,
                 sent_receipts: Default::default(),
                 admin_check_group_ids: Default::default(),
+                unconfirmed_devices: Default::default(),
             },
             config,
             session_number: 0,
@@ -218,6 +221,7 @@ impl Device {
         outbox::withdraw_failures(&mut self.context, changes.reinstated)?;
         outbox::record_voided_operations(&mut self.context, &changes.voided)?;
         self.sync.record_changes(&mut self.context, &changes.conversations)?;
+        self.sync.open_unconfirmed_gaps(&mut self.context)?;
         for (conversation_id, mut messages) in changes.messages {
             messages.sort_unstable();
             messages.dedup();

@@ -110,6 +110,7 @@ impl Device {
             && self.uplink_state.has_operation_capacity(session)
             && !self.context.has_more_work
             && !self.outbox.is_waiting_for_mailbox()
+            && !self.sync.is_awaiting_cutoff_check()
             && !self.outbox.is_waiting_for_acceptance()
     }
 
@@ -182,6 +183,7 @@ impl Device {
         if self.inbox.has_caught_up() {
             context.progress.first_handle_of_copy = None;
             self.sync.run(context, &mut uplink, self.inbox.is_drained(), now)?;
+            self.sync.publish_cutoffs(context, &mut uplink, self.inbox.passed_check_id())?;
             upload_delivery_receipts(context, &mut uplink)?;
         }
         Ok(uplink.finish())

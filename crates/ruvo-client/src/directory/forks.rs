@@ -62,12 +62,22 @@ pub fn keep_supplied_list(store: &Store, encoded_list: bytes::Bytes) -> Result<(
     Ok(())
 }
 
+/// A device's key in an abandoned list.
+pub struct AbandonedKey {
+    pub signing_key: [u8; 32],
+    /// The first version at which that list differs from the stored one.
+    pub fork_version: u32,
+}
+
 /// Returns the signing keys that `device` has in abandoned lists.
-pub fn list_abandoned_keys(store: &Store, device: DeviceAddress) -> Result<Vec<[u8; 32]>> {
+pub fn list_abandoned_keys(store: &Store, device: DeviceAddress) -> Result<Vec<AbandonedKey>> {
     let mut keys = Vec::new();
     for abandoned in store.device_lists().load_abandoned(device.account_id)? {
-        let list = build_list(device.account_id, &abandoned.entries)?;
-        keys.extend(list.find_device(device.device_index).map(|device| device.signing_key));
+        if let Some(listed) = build_list(device.account_id, &abandoned.entries)?.find_device(device.device_index) {
+            let entries = store.device_lists().load_entries(device.account_id)?;
+            let fork_version = count_common_entries(&abandoned.entries, &entries) as u32 + 1;
+            keys.push(AbandonedKey { signing_key: listed.signing_key, fork_version });
+        }
     }
     Ok(keys)
 }

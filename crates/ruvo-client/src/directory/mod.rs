@@ -2,6 +2,7 @@
 
 pub mod forks;
 pub mod lookups;
+pub mod retirements;
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -128,6 +129,11 @@ impl Directory {
             self.outdated_requests.insert(account_id);
         }
         self.resolve_list(store, account_id, version).map(drop)
+    }
+
+    /// Whether a newer version of the account's list is being fetched.
+    pub fn is_outdated(&self, account_id: AccountId) -> bool {
+        self.required_versions.contains_key(&account_id)
     }
 
     /// Returns whether the relay reports the account as deleted, or `None` until it has answered a request for the list.

@@ -15,6 +15,7 @@ const STEPS: &[(u32, Step)] = &[
     (6, crate::history_store::migrate),
     (6, super::tables::gaps::migrate),
     (7, |store| Ok(store.connection.execute_batch(include_str!("format_7.sql"))?)),
+    (8, |store| Ok(store.connection.execute_batch(include_str!("format_8.sql"))?)),
 ];
 
 impl Store {

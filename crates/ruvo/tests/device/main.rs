@@ -45,6 +45,7 @@ mod relay_rollbacks;
 mod removals;
 mod restored_outbox;
 mod restores;
+mod retired_keys;
 mod sdk_device;
 mod sync;
 mod traces;

@@ -283,7 +283,11 @@ fn check_lost_links(is_caught_up: bool) {
     }
     let phone = laptop.link_device(&cluster);
     run_sync_rounds(&[&phone, &laptop]);
-    phone.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
+    // A device that revokes another one also catches up. Otherwise the phone only fetches the list.
+    let revoker = if is_caught_up { &phone } else { &laptop };
+    revoker.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
+    revoker.disconnect();
+    phone.verify_accounts(&[phone.account_id()], TIMEOUT).unwrap();
     phone.disconnect();
     if is_caught_up {
         phone.sync_once();

@@ -157,7 +157,7 @@ impl Inbox {
                 Err(ciphertext) => keep_undecryptable(context, sync, session, message_index, &ciphertext)?,
             }
         }
-        accept::refresh_author_lists(context, &supplied_operations)?;
+        accept::screen_new_operations(context, &mut supplied_operations)?;
         let operations = accept::authenticate_operations(context, supplied_operations)?;
         sync.apply_operations(context, operations, Source::Mailbox)
     }

@@ -15,11 +15,13 @@
 //! The exchange:
 //! - `requester` sends requests and takes their answers.
 //! - `responder` sends the missing operations, without those of `delivered`, and ends with a `report` of its own gaps.
+//! - `cutoffs` signs and sends the lists of what retired keys wrote.
 //! - `group_answers` updates the answers that have become outdated.
 //! - `damage` adds the dots of damaged headers to that, which become holes on the requester.
 
 mod answers;
 mod blocked_accounts;
+mod cutoffs;
 mod damage;
 mod deleted_accounts;
 mod delivered;
@@ -82,6 +84,7 @@ pub struct HistorySync {
     blocked_accounts: blocked_accounts::BlockedAccounts,
     block_checks: withheld_changes::BlockChecks,
     send_counts: send_counts::SendCounts,
+    cutoffs: cutoffs::CutoffState,
 }
 
 /// Whether a sync message can be sent to a device.
@@ -120,6 +123,7 @@ impl HistorySync {
         if self.must_review {
             self.review_gaps(context, uplink)?;
             self.repeat_unconfirmed_answers(context)?;
+            self.schedule_cutoffs();
             self.must_review = false;
         }
         // An answer reports the own gap, which the counts may be about to close.

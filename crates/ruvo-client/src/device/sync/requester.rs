@@ -7,6 +7,7 @@ use prost::Message;
 use ruvo_history::{ConversationId, Dot, History, HistoryError, Lane, MAX_OPERATION_BYTES, SyncFilter};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
+use super::cutoffs::encode_known_cutoffs;
 use super::damage::{omit_reported_dots, record_reported_damage};
 use super::group_suppliers::select_filter;
 use super::late_groups::Source;
@@ -69,7 +70,7 @@ impl HistorySync {
             operation.content =
                 context.history.run(&context.store, |history| history.find_content_of_copy(&operation.header))?;
         }
-        accept::refresh_author_lists(context, &operations)?;
+        accept::screen_new_operations(context, &mut operations)?;
         self.apply_supplied_operations(context, operations)
     }
 
@@ -226,8 +227,10 @@ fn send_sync_request(
     })?;
     // A block can hold a group too.
     let has_no_gap = context.store.gaps().is_empty()? && context.store.holes().list_conversations()?.is_empty();
+    let known_cutoff_ids = Some(encode_known_cutoffs(context, peer)?);
     let request = Bytes::from(
-        SyncRequest { request_id, conversations, is_reply, has_no_gap, reads_damage: true }.encode_to_vec(),
+        SyncRequest { request_id, conversations, is_reply, has_no_gap, known_cutoff_ids, reads_damage: true }
+            .encode_to_vec(),
     );
     for offset in (0..request.len()).step_by(MAX_OPERATION_BYTES) {
         let end = request.len().min(offset + MAX_OPERATION_BYTES);

@@ -7,6 +7,7 @@ use prost::Message;
 use ruvo_history::{ConversationId, Dot, Lane, MAX_OPERATION_BYTES, SyncCursor, VersionVector};
 use ruvo_protocol::{DeviceAddress, Schema};
 
+use super::cutoffs::send_queued_cutoffs;
 use super::damage::report_damage;
 use super::group_answers::estimate_request_time_ms;
 use super::group_suppliers::select_filter;
@@ -82,6 +83,7 @@ impl HistorySync {
                 context.store.sync_transfers().insert_conversation(peer, &transfer)?;
             }
         }
+        self.queue_missing_cutoffs(context, peer, request)?;
         if !request.has_no_gap {
             self.record_incomplete_answer(context, peer)?;
         }
@@ -106,7 +108,7 @@ impl HistorySync {
                 Reachability::Ready => {}
             }
             while let Some((id, transfer)) = context.store.sync_transfers().find_first(peer)? {
-                if !uplink.has_sync_capacity() {
+                if !send_queued_cutoffs(context, uplink, peer)? || !uplink.has_sync_capacity() {
                     return Ok(());
                 }
                 if page_count == MAX_STEP_PAGE_COUNT {

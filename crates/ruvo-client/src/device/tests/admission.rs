@@ -1,5 +1,7 @@
 //! Which suppliers and keys a device accepts for an operation.
 
+mod key_cutoffs;
+
 use std::sync::Arc;
 
 use ruvo_history::{Header, Operation, StateScope};
@@ -49,6 +51,20 @@ impl Fixture {
         self.scripted.device.store_device_list(self.author.history.account_id(), &entries).unwrap();
     }
 
+    /// Records that the author's messages have expired, so that the device may lack any of them.
+    fn open_author_gap(&mut self) {
+        let gap = GapRow::new(self.author.history.account_id(), crate::GapCause::Expiry, 1);
+        self.scripted.device.context.store.gaps().insert(gap).unwrap();
+    }
+
+    /// Gives the conversation a hole, as when another device reports the dot of `operation` as damaged.
+    fn report_dot(&mut self, operation: &Operation) {
+        let (context, mut dots) = (&mut self.scripted.device.context, ruvo_history::VersionVector::default());
+        dots.insert_dot(operation.header.dot());
+        let id = operation.header.payload.conversation_id;
+        context.history.run(&context.store, |history| history.add_reported_dots(id, None, &dots)).unwrap();
+    }
+
     fn sign_text(&mut self, conversation_id: ConversationId, text: &str) -> Operation {
         sign_operation(&self.author.history.send_text(conversation_id, text, 1), &self.author.keys)
     }
@@ -85,6 +101,7 @@ fn only_a_member_supplies_the_group_operations_of_a_revoked_device() {
     let (id, stranger) = (fixture.group_id, get_address(&fixture.stranger));
     let message = fixture.sign_text(id, "text");
     fixture.revoke_author();
+    fixture.report_dot(&message);
     fixture.scripted.device.context.store.sync_peers().schedule_request(stranger, 1, RequestState::Sent).unwrap();
     fixture.scripted.deliver_envelopes(vec![fixture.stranger.supply_operation(&message)]);
     assert!(fixture.scripted.list_texts(id).is_empty());
@@ -130,9 +147,7 @@ fn supply_forged_change(fixture: &mut Fixture, change: Change) {
     fixture.supply_operations(get_address(&fixture.member), &operations);
 }
 
-/// A known bug: see `journal/revoked-key-with-a-member.md`.
 #[test]
-#[should_panic(expected = "the forged edit took effect")]
 fn member_cannot_supply_an_edit_that_a_revoked_key_signs_later() {
     let mut fixture = Fixture::new();
     let message = fixture.sign_text(fixture.group_id, "1111");
@@ -142,9 +157,7 @@ fn member_cannot_supply_an_edit_that_a_revoked_key_signs_later() {
     assert_eq!(fixture.scripted.list_texts(fixture.group_id), ["1111"], "the forged edit took effect");
 }
 
-/// A known bug: see `journal/revoked-key-with-a-member.md`.
 #[test]
-#[should_panic(expected = "the forged add took effect")]
 fn member_cannot_supply_an_add_that_a_revoked_key_signs_later() {
     let mut fixture = Fixture::new();
     let add = Change::AddMembers(vec![fixture.stranger.history.account_id()]);

@@ -8,6 +8,7 @@ pub mod failures;
 pub mod gaps;
 pub mod group_answers;
 pub mod holds;
+pub mod key_cutoffs;
 pub mod outbox;
 pub mod receipts;
 pub mod sends;

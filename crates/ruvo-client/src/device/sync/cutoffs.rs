@@ -1,0 +1,305 @@
+//! Signs the own account's key cutoffs once the device has all that the retired keys wrote, and sends cutoffs to others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use ruvo_history::{ConversationId, MAX_OPERATION_BYTES};
+use ruvo_protocol::DeviceAddress;
+
+use super::gap_view::GapView;
+use super::group_suppliers::list_suppliers;
+use super::{HistorySync, Reachability, check_reachability, resolve_peers};
+use crate::device::Device;
+use crate::device::context::Context;
+use crate::device::key_cutoffs::{list_valid_rows, sign_cutoff, store_part};
+use crate::device::uplink::Uplink;
+use crate::directory::forks::list_abandoned_keys;
+use crate::directory::retirements::{Retirements, RetiringEntry};
+use crate::store::tables::key_cutoffs::ALL_DEVICES;
+use crate::wire::{OperationBatch, SyncRequest, device_message};
+use crate::{GapCause, Result};
+
+/// The cutoffs that one step signs, and the devices to which it sends any, which bounds how long other callers wait.
+const MAX_STEP_COUNT: usize = 32;
+/// The most that a Protobuf field adds to the size of a part.
+const FIELD_OVERHEAD_BYTES: usize = 5;
+
+/// The progress of the current session.
+#[derive(Default)]
+pub struct CutoffState {
+    /// The head of the own device list when `entry` was found.
+    list_hash: [u8; 32],
+    /// The last retiring entry of that list, unless all of its cutoffs are signed.
+    entry: Option<RetiringEntry>,
+    /// A check of the mailbox that follows `entry`, and so every send of the retired keys, unless it has passed.
+    awaited_check_id: Option<u64>,
+    /// Whether a conversation may have become complete.
+    is_signing_due: bool,
+    /// True once the store is known to have no transfer.
+    has_no_transfers: bool,
+    /// The devices and conversations for which [`HistorySync::open_unconfirmed_gaps`] has opened a gap.
+    unconfirmed_devices: BTreeSet<(DeviceAddress, ConversationId)>,
+}
+
+impl Device {
+    /// Whether the device can sign the cutoffs of a new retiring entry without any other device's answer.
+    pub fn can_promise_cutoffs(&self) -> Result<bool> {
+        has_all_own_operations(&self.context)
+    }
+}
+
+impl HistorySync {
+    /// Whether cutoffs wait only for the relay.
+    pub(in crate::device) fn is_awaiting_cutoff_check(&self) -> bool {
+        self.cutoffs.awaited_check_id.is_some()
+    }
+
+    /// Signs and sends what is due. The mailbox is stored through `passed_check_id`.
+    pub(in crate::device) fn publish_cutoffs(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        passed_check_id: Option<u64>,
+    ) -> Result<()> {
+        if !self.is_ready() {
+            return Ok(());
+        }
+        if let Some(list) = context.directory.resolve_list(&context.store, context.account_id(), 0)? {
+            let state = &mut self.cutoffs;
+            if std::mem::replace(&mut state.list_hash, *list.head_hash()) != *list.head_hash() {
+                let entry = context.directory.load_retirements(&context.store, list.account_id())?.find_last();
+                state.entry = entry.filter(|it| context.progress.complete_cutoff_entry != Some((it.version, it.hash)));
+                state.awaited_check_id = state.entry.map(|_| uplink.check_mailbox());
+            }
+            state.is_signing_due |= state.awaited_check_id.take_if(|id| passed_check_id >= Some(*id)).is_some();
+            if let (Some(entry), None) = (state.entry, state.awaited_check_id)
+                && std::mem::take(&mut state.is_signing_due)
+            {
+                self.sign_cutoffs(context, entry)?;
+                uplink.require_durability();
+            }
+        }
+        self.upload_cutoffs(context, uplink)
+    }
+
+    /// Opens a gap for each retired device whose operations lacked their cutoff, so that its account is asked. It is not
+    /// opened again after that account's answer, which may start another exchange with the supplier.
+    pub(in crate::device) fn open_unconfirmed_gaps(&mut self, context: &mut Context) -> Result<()> {
+        for (device, id) in std::mem::take(&mut context.unconfirmed_devices) {
+            let gaps = context.store.gaps().load_all()?;
+            if self.cutoffs.unconfirmed_devices.insert((device, id))
+                || gaps.iter().any(|gap| gap.account_id == device.account_id && gap.cause != GapCause::Block)
+            {
+                self.open_envelope_gap(context, device, GapCause::Expiry)?;
+                context.has_more_work = true;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the next step look for conversations whose gaps have closed.
+    pub(super) fn schedule_cutoffs(&mut self) {
+        self.cutoffs.is_signing_due = true;
+    }
+
+    fn sign_cutoffs(&mut self, context: &mut Context, entry: RetiringEntry) -> Result<()> {
+        if has_unread_own_envelopes(context)? {
+            return Ok(());
+        }
+        let retirements = context.directory.load_retirements(&context.store, context.account_id())?;
+        // The other devices get this one's cutoffs, or supply their own on request.
+        let is_publisher =
+            entry.signer_index == context.address().device_index || !retirements.is_active(entry.signer_index);
+        let own_key = context.identity.public_keys().to_wire().signing_key;
+        let (view, has_unknown_authors) = (GapView::load(context)?, has_unknown_authors(context)?);
+        let (mut is_complete, mut signed_count) = (has_all_own_operations(context)?, 0);
+        for id in context.history.run(&context.store, |history| history.list_conversation_ids())? {
+            let rows = list_valid_rows(context, id, &retirements)?;
+            if rows
+                .iter()
+                .any(|it| it.list_version == entry.version && (!is_publisher || own_key == it.signing_key[..]))
+            {
+                continue;
+            }
+            let may_lack_operations = context.history.run(&context.store, |history| {
+                Ok(view.may_lack_own_operations(history, id)?
+                    || (has_unknown_authors && view.affects_conversation(history, id)?))
+            })?;
+            if may_lack_operations || !self.has_own_operations(context, id)? {
+                is_complete = false;
+            } else if signed_count == MAX_STEP_COUNT {
+                (self.cutoffs.is_signing_due, context.has_more_work) = (true, true);
+                return Ok(());
+            } else {
+                let part_ids = store_own_cutoff(context, id, entry, &retirements)?;
+                if is_publisher {
+                    self.queue_publication(context, id, &part_ids)?;
+                }
+                signed_count += 1;
+            }
+        }
+        if is_complete {
+            (context.progress.complete_cutoff_entry, self.cutoffs.entry) = (Some((entry.version, entry.hash)), None);
+        }
+        Ok(())
+    }
+
+    /// Plans to send parts to the own account, and to the members that supply the conversation `id` unasked.
+    fn queue_publication(&mut self, context: &mut Context, id: ConversationId, part_ids: &[i64]) -> Result<()> {
+        let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
+        self.cutoffs.has_no_transfers = false;
+        for account_id in list_suppliers(&members).chain([context.account_id()]) {
+            let peer = DeviceAddress { account_id, device_index: ALL_DEVICES };
+            part_ids.iter().try_for_each(|&part_id| context.store.key_cutoffs().insert_transfer(peer, part_id))?;
+        }
+        Ok(())
+    }
+
+    /// Plans to send `peer` the parts of their shared conversations that its `request` does not name.
+    pub(super) fn queue_missing_cutoffs(
+        &mut self,
+        context: &mut Context,
+        peer: DeviceAddress,
+        request: &SyncRequest,
+    ) -> Result<()> {
+        let Some(known_ids) = &request.known_cutoff_ids else { return Ok(()) };
+        let known_ids: BTreeSet<_> = known_ids.as_chunks().0.iter().map(|id| i64::from_be_bytes(*id)).collect();
+        for part_id in list_shared_parts(context, peer)?.difference(&known_ids) {
+            self.cutoffs.has_no_transfers = false;
+            context.store.key_cutoffs().insert_transfer(peer, *part_id)?;
+        }
+        Ok(())
+    }
+
+    fn upload_cutoffs(&mut self, context: &mut Context, uplink: &mut Uplink<'_>) -> Result<()> {
+        if self.cutoffs.has_no_transfers || !uplink.has_sync_capacity() {
+            return Ok(());
+        }
+        let (peers, mut completed_count) = (context.store.key_cutoffs().list_transfer_peers()?, 0);
+        self.cutoffs.has_no_transfers = peers.is_empty();
+        for peer in peers {
+            if completed_count == MAX_STEP_COUNT {
+                context.has_more_work = true;
+                break;
+            }
+            let is_complete = if peer.device_index == ALL_DEVICES {
+                self.blocked_accounts.contains(peer.account_id) || expand_transfers(context, peer)?
+            } else {
+                match check_reachability(context, uplink, peer)? {
+                    Reachability::Waiting => false,
+                    Reachability::Ready => send_queued_cutoffs(context, uplink, peer)?,
+                    Reachability::Unreachable => true,
+                }
+            };
+            if is_complete {
+                context.store.key_cutoffs().delete_transfers(peer, i64::MAX)?;
+                completed_count += 1;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the value of `SyncRequest::known_cutoff_ids` for a request to `peer`.
+pub(super) fn encode_known_cutoffs(context: &mut Context, peer: DeviceAddress) -> Result<Bytes> {
+    Ok(list_shared_parts(context, peer)?.into_iter().flat_map(i64::to_be_bytes).collect())
+}
+
+/// Sends the parts that are queued for `peer`, and returns false if the window has no room for all of them.
+pub(super) fn send_queued_cutoffs(context: &mut Context, uplink: &mut Uplink<'_>, peer: DeviceAddress) -> Result<bool> {
+    let mut part_ids = context.store.key_cutoffs().list_transfers(peer)?.into_iter().peekable();
+    while part_ids.peek().is_some() {
+        if !uplink.has_sync_capacity() {
+            return Ok(false);
+        }
+        let (mut key_cutoffs, mut byte_count) = (Vec::new(), 0);
+        while let Some(&part_id) = part_ids.peek() {
+            let part = context.store.key_cutoffs().find_part(part_id)?;
+            byte_count += part.as_ref().map_or(0, |part| part.len() + FIELD_OVERHEAD_BYTES);
+            if byte_count > MAX_OPERATION_BYTES && !key_cutoffs.is_empty() {
+                break;
+            }
+            key_cutoffs.extend(part);
+            context.store.key_cutoffs().delete_transfers(peer, part_id)?;
+            part_ids.next();
+        }
+        if !key_cutoffs.is_empty() {
+            let batch = OperationBatch { key_cutoffs, ..OperationBatch::default() };
+            uplink.send_olm_message(context, peer, device_message::Kind::Operations(batch))?;
+        }
+    }
+    Ok(true)
+}
+
+/// Copies the transfers to all devices of an account to each of them, and returns false while its list is being fetched.
+fn expand_transfers(context: &mut Context, all_devices: DeviceAddress) -> Result<bool> {
+    let Some(peers) = resolve_peers(context, all_devices.account_id)? else { return Ok(false) };
+    for part_id in context.store.key_cutoffs().list_transfers(all_devices)? {
+        peers.iter().try_for_each(|&peer| context.store.key_cutoffs().insert_transfer(peer, part_id))?;
+    }
+    context.has_more_work = true;
+    Ok(true)
+}
+
+/// Returns the parts in the conversations shared with `peer` that are valid, or whose device list is being fetched.
+fn list_shared_parts(context: &mut Context, peer: DeviceAddress) -> Result<BTreeSet<i64>> {
+    let (mut conversations_by_account, mut part_ids) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
+    for id in context.history.run(&context.store, |history| history.list_shared_conversations(peer.account_id))? {
+        for row in context.store.key_cutoffs().list_rows(id, None)? {
+            let Context { directory, store, .. } = context;
+            if row.list_version <= directory.load_list(store, row.account_id)?.version() {
+                conversations_by_account.entry(row.account_id).or_default().insert(id);
+            } else if directory.resolve_list(store, row.account_id, row.list_version)?.is_none() {
+                part_ids.insert(row.id);
+            }
+        }
+    }
+    for (account_id, ids) in conversations_by_account {
+        let retirements = context.directory.load_retirements(&context.store, account_id)?;
+        for id in ids {
+            part_ids.extend(list_valid_rows(context, id, &retirements)?.iter().map(|row| row.id));
+        }
+    }
+    Ok(part_ids)
+}
+
+/// Signs and stores the cutoff of the conversation `id`, and returns the IDs of its parts.
+fn store_own_cutoff(
+    context: &mut Context,
+    id: ConversationId,
+    entry: RetiringEntry,
+    retirements: &Retirements,
+) -> Result<Vec<i64>> {
+    let (address, mut current_indexes) = (context.address(), BTreeSet::new());
+    for device in retirements.list.active_devices() {
+        // An abandoned list may have another key with the same index.
+        let keys = list_abandoned_keys(&context.store, DeviceAddress { device_index: device.index, ..address })?;
+        current_indexes.extend(keys.iter().all(|key| key.signing_key == device.signing_key).then_some(device.index));
+    }
+    let hashes = context
+        .history
+        .run(&context.store, |history| history.list_own_header_hashes(id, |index| !current_indexes.contains(&index)))?;
+    let parts = sign_cutoff(&context.identity, (address.account_id, id), entry, hashes);
+    parts.iter().filter_map(|part| store_part(context, address, part).transpose()).collect()
+}
+
+/// Whether an envelope of another device of the account is stored without having been decrypted.
+fn has_unread_own_envelopes(context: &Context) -> Result<bool> {
+    let gaps = context.store.gaps().load_all()?;
+    Ok(gaps.iter().any(|gap| gap.account_id == context.account_id() && gap.device_index.is_some()))
+}
+
+/// Whether a correspondent has yet to answer after a link, a restore or a loss on the relay.
+fn has_unknown_authors(context: &Context) -> Result<bool> {
+    let gaps = context.store.gaps().load_all()?;
+    Ok(gaps.iter().any(|gap| gap.is_unbounded && gap.account_id != context.account_id()))
+}
+
+/// Whether the device knows every conversation to which its account has written, and has no gap in what it wrote.
+fn has_all_own_operations(context: &Context) -> Result<bool> {
+    Ok(context.progress.unknown_senders_at == 0
+        && !has_unread_own_envelopes(context)?
+        && !has_unknown_authors(context)?
+        && context.store.gaps().list_unrecoverable()?.is_empty()
+        && !GapView::load(context)?.list_gap_accounts().contains(&context.account_id()))
+}

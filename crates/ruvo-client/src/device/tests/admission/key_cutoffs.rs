@@ -1,0 +1,109 @@
+//! What a device that may lack operations accepts from a member, after their author has retired a key.
+
+use super::*;
+use crate::device::key_cutoffs::sign_cutoff;
+
+impl Fixture {
+    /// Lets a second device of the author revoke the first one and promise cutoffs. Returns its keys and the list.
+    fn revoke_with_promise(&mut self) -> (Identity, Vec<DeviceListEntry>) {
+        let (account_id, keys) = (self.author.history.account_id(), Identity::generate(0));
+        let mut entries = self.extend_author_list(&keys, false);
+        let change = verify_list(account_id, &entries).unwrap().prepare_change(Some(DeviceIndex(2)));
+        let change = DeviceListChange { revoke_device_index: 1, promises_cutoffs: true, ..change };
+        entries.push(change.sign(|text| keys.sign_text(text)));
+        self.scripted.device.store_device_list(account_id, &entries).unwrap();
+        (keys, entries)
+    }
+
+    /// Lets the member supply a cutoff of the group that `keys` has signed for `header_hashes`.
+    fn supply_cutoff(&mut self, keys: Option<&Identity>, header_hashes: Vec<[u8; 32]>) {
+        let (context, account_id) = (&mut self.scripted.device.context, self.author.history.account_id());
+        let entry = context.directory.load_retirements(&context.store, account_id).unwrap().find_last().unwrap();
+        for part in sign_cutoff(keys.unwrap_or(&self.author.keys), (account_id, self.group_id), entry, header_hashes) {
+            self.supply_batch(OperationBatch { key_cutoffs: vec![part], ..Default::default() });
+        }
+    }
+
+    fn supply_batch(&mut self, batch: OperationBatch) {
+        let kind = Some(device_message::Kind::Operations(batch));
+        self.scripted.handle_device_message(get_address(&self.member), 1, kind);
+        self.scripted.run_step();
+    }
+
+    fn supply_from_member(&mut self, operations: &[Operation]) -> Vec<String> {
+        self.supply_operations(get_address(&self.member), operations);
+        self.scripted.list_texts(self.group_id)
+    }
+}
+
+#[test]
+fn cutoff_of_several_parts_admits_exactly_the_listed_operations() {
+    let mut fixture = Fixture::new();
+    let messages: Vec<_> = (0..40).map(|index| fixture.sign_text(fixture.group_id, &index.to_string())).collect();
+    let (keys, _) = fixture.revoke_with_promise();
+    fixture.open_author_gap();
+    let listed_hashes = messages.iter().step_by(2).map(|message| message.header.compute_hash());
+    fixture.supply_cutoff(Some(&keys), listed_hashes.chain((0..10_000).map(|_| rand::random())).collect());
+    let expected_texts: Vec<_> = (0..40).step_by(2).map(|index| index.to_string()).collect();
+    assert_eq!(fixture.supply_from_member(&messages), expected_texts);
+    assert_eq!(fixture.scripted.device.context.store.gaps().load_all().unwrap().len(), 1, "a refusal is final");
+}
+
+#[test]
+fn operation_without_its_promised_cutoff_is_a_gap_until_the_cutoff_arrives() {
+    let mut fixture = Fixture::new();
+    let messages = [fixture.sign_text(fixture.group_id, "text")];
+    let (keys, _) = fixture.revoke_with_promise();
+    fixture.report_dot(&messages[0]);
+    let hashes = vec![messages[0].header.compute_hash()];
+    // The revoked key signs its own cutoff.
+    fixture.supply_cutoff(None, hashes.clone());
+    assert!(fixture.supply_from_member(&messages).is_empty());
+    let gaps = fixture.scripted.device.context.store.gaps().load_all().unwrap();
+    assert_eq!(Vec::from_iter(gaps.iter().map(|gap| gap.account_id)), [fixture.author.history.account_id()]);
+
+    fixture.supply_cutoff(Some(&keys), hashes);
+    assert_eq!(fixture.supply_from_member(&messages), ["text"]);
+}
+
+#[test]
+fn promise_ends_when_its_device_is_revoked() {
+    let mut fixture = Fixture::new();
+    let (account_id, messages) = (fixture.author.history.account_id(), [fixture.sign_text(fixture.group_id, "text")]);
+    let (keys, mut entries) = fixture.revoke_with_promise();
+    fixture.supply_cutoff(Some(&keys), Vec::new());
+    let change = DeviceListChange {
+        add_device: Some(Identity::generate(0).public_keys().to_wire()),
+        revoke_device_index: 2,
+        ..verify_list(account_id, &entries).unwrap().prepare_change(Some(DeviceIndex(2)))
+    };
+    entries.push(change.sign(|text| keys.sign_text(text)));
+    fixture.scripted.device.store_device_list(account_id, &entries).unwrap();
+    fixture.open_author_gap();
+    assert_eq!(fixture.supply_from_member(&messages), ["text"]);
+}
+
+#[test]
+fn retired_key_cannot_add_a_writer_in_a_fork_of_the_list() {
+    let (mut fixture, thief_keys) = (Fixture::new(), Identity::generate(0));
+    let abandoned_device_list = Some(encode_entries(&fixture.extend_author_list(&thief_keys, false)).into());
+    let (keys, _) = fixture.revoke_with_promise();
+    fixture.open_author_gap();
+    fixture.supply_batch(OperationBatch { abandoned_device_list, ..Default::default() });
+    fixture.author.history.local_device.address.device_index = DeviceIndex(2);
+    let messages = [sign_operation(&fixture.author.history.send_text(fixture.group_id, "forged", 1), &thief_keys)];
+    assert!(fixture.supply_from_member(&messages).is_empty());
+    fixture.supply_cutoff(Some(&keys), Vec::new());
+    assert!(fixture.supply_from_member(&messages).is_empty());
+}
+
+#[test]
+fn member_cannot_supply_a_forged_add_to_a_device_with_a_gap() {
+    let mut fixture = Fixture::new();
+    fixture.revoke_with_promise();
+    fixture.open_author_gap();
+    let add = Change::AddMembers(vec![fixture.stranger.history.account_id()]);
+    let add = fixture.author.history.publish(fixture.group_id, add, 2).remove(0);
+    fixture.supply_from_member(&[sign_operation(&add, &fixture.author.keys)]);
+    assert_eq!(fixture.scripted.device.list_members(fixture.group_id).unwrap().len(), 3);
+}

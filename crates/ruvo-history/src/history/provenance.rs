@@ -1,0 +1,44 @@
+//! What the stored headers prove about the operations of a key that is no longer active.
+
+use ruvo_protocol::DeviceIndex;
+
+use super::History;
+use crate::{ConversationId, Header, HistoryError, Lane};
+
+impl History<'_> {
+    /// Returns [`Header::compute_hash`] of each sealed operation outside the private lane by a device of the local account
+    /// for which `is_selected` holds.
+    pub fn list_own_header_hashes(
+        &mut self,
+        conversation_id: ConversationId,
+        is_selected: impl Fn(DeviceIndex) -> bool,
+    ) -> Result<Vec<[u8; 32]>, HistoryError> {
+        let mut hashes = Vec::new();
+        for (stream, _) in self.list_streams(conversation_id, Some(self.local_account_id()))? {
+            if stream.lane != Lane::Private && is_selected(stream.device.device_index) {
+                self.scan_stream(conversation_id, stream, 1, |_, record| {
+                    hashes.extend((!record.header.is_pending()).then(|| record.header.compute_hash()));
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(hashes)
+    }
+
+    /// Whether exactly this copy of an operation is stored.
+    pub fn has_header(&mut self, header: &Header) -> Result<bool, HistoryError> {
+        let records = self.load_dot(header.payload.conversation_id, header.dot())?;
+        Ok(records.iter().any(|record| record.header.encoded == header.encoded))
+    }
+
+    /// Whether the author of `header` provably had to send the operation to the local account.
+    pub fn is_addressed_locally(&mut self, header: &Header) -> Result<bool, HistoryError> {
+        let (payload, account_id) = (&header.payload, self.local_account_id());
+        if !payload.conversation_id.is_group() || payload.identity.author == account_id {
+            return Ok(true);
+        }
+        let membership = self.load_membership(payload.conversation_id)?;
+        Ok(membership.is_in_audience(&payload.audience, account_id) == Some(true)
+            && !membership.is_withheld(header, account_id))
+    }
+}

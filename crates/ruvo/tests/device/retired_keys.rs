@@ -1,0 +1,106 @@
+//! A member supplies what a thief has signed with a revoked device's key, beside what that device validly wrote.
+
+use ruvo_client::{Change, Content, ConversationId, RecoveryKey};
+
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::relay_rollbacks::{roll_back_disks, save_disks};
+use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+
+const VALID_TEXTS: [&str; 1] = ["pay to account 1111"];
+
+/// A group in which a stolen device of the account of `laptop` has written [`VALID_TEXTS`].
+pub struct Theft {
+    pub cluster: TestCluster,
+    pub group_id: ConversationId,
+    pub laptop: SdkDevice,
+    pub laptop_key: RecoveryKey,
+    stolen: SdkDevice,
+    victim: SdkDevice,
+    victim_key: RecoveryKey,
+    pub accomplice: SdkDevice,
+}
+
+impl Theft {
+    pub fn new() -> Self {
+        let cluster = TestCluster::start();
+        let [(stolen, laptop_key), (victim, victim_key), (accomplice, _)] =
+            [(); 3].map(|()| SdkDevice::create_recoverable_account(&cluster));
+        let laptop = stolen.link_device(&cluster);
+        let group_id =
+            stolen.upload(stolen.create_group(&[victim.account_id(), accomplice.account_id()])).conversation_id;
+        stolen.send(group_id, VALID_TEXTS[0]);
+        run_sync_rounds(&[&stolen, &laptop, &victim, &accomplice]);
+        Self { cluster, group_id, laptop, laptop_key, stolen, victim, victim_key, accomplice }
+    }
+
+    /// Gives only the accomplice operations of the stolen key. The relay's disks are rolled back, as if the thief had used
+    /// a copy of the relay, and the accomplice's next sync therefore exchanges the group with every member.
+    pub fn forge_operations(&self) {
+        let (Self { stolen, group_id, .. }, outsider) = (self, SdkDevice::create_account(&self.cluster));
+        let message_id = stolen.get_conversation(*group_id).unwrap().last_message.unwrap().id;
+        save_disks(&self.cluster);
+        stolen.publish(*group_id, Change::Edit { message_id, content: Content::from_text("pay to account 9999") });
+        stolen.send(*group_id, "forged");
+        self.accomplice.sync_once();
+        self.accomplice.send(*group_id, "proves the rollback");
+        stolen.publish(*group_id, Change::AddMembers(vec![outsider.account_id()]));
+        self.accomplice.sync_once();
+        roll_back_disks(&self.cluster);
+    }
+
+    pub fn revoke_stolen_device(&self, revoker: &SdkDevice) {
+        revoker.revoke_device(self.stolen.device_id(), TIMEOUT).unwrap();
+        revoker.disconnect();
+    }
+
+    #[track_caller]
+    fn assert_no_forgery(&self, device: &SdkDevice) {
+        assert_eq!(device.read_texts(self.group_id), [VALID_TEXTS[0], "proves the rollback"]);
+        assert_eq!(device.list_members(self.group_id).unwrap().len(), 3);
+    }
+}
+
+#[test]
+fn member_supplies_no_forgery_of_a_revoked_device_to_present_linked_or_recovered_devices() {
+    let theft = Theft::new();
+    theft.forge_operations();
+    theft.revoke_stolen_device(&theft.laptop);
+    let linked = theft.victim.link_device(&theft.cluster);
+    let recovered = [&theft.victim_key, &theft.laptop_key].map(|key| SdkDevice::recover_account(&theft.cluster, key));
+    let devices = [&theft.accomplice, &recovered[0], &recovered[1], &linked, &theft.victim, &theft.laptop];
+    run_sync_rounds(&devices);
+    devices[1..].iter().for_each(|device| theft.assert_no_forgery(device));
+}
+
+#[test]
+fn recovered_device_signs_the_cutoff_once_it_has_the_history() {
+    let theft = Theft::new();
+    let tablet = SdkDevice::recover_account(&theft.cluster, &theft.laptop_key);
+    tablet.revoke_device(theft.laptop.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&tablet, &theft.victim, &theft.accomplice]);
+    theft.forge_operations();
+    theft.revoke_stolen_device(&tablet);
+    run_sync_rounds(&[&theft.accomplice, &tablet, &theft.victim]);
+    [&tablet, &theft.victim].into_iter().for_each(|device| theft.assert_no_forgery(device));
+}
+
+#[test]
+fn members_supply_the_valid_history_of_a_revoked_device_although_its_account_never_returns() {
+    let theft = Theft::new();
+    let Theft { cluster, group_id, laptop, stolen, victim, accomplice, .. } = &theft;
+    laptop.publish(*group_id, Change::AddAdmins(vec![accomplice.account_id()]));
+    // The revoker has not downloaded this one.
+    stolen.send(*group_id, "last");
+    theft.revoke_stolen_device(laptop);
+
+    let recovered = SdkDevice::recover_account(cluster, &theft.victim_key);
+    recovered.revoke_device(victim.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered, accomplice]);
+    assert_eq!(recovered.read_texts(*group_id), [VALID_TEXTS[0], "last"]);
+
+    let added = SdkDevice::create_account(cluster);
+    accomplice.publish(*group_id, Change::AddMembers(vec![added.account_id()]));
+    accomplice.send(*group_id, "welcome");
+    added.sync_once();
+    assert_converged(&[&added], *group_id, &["welcome"]);
+}
