@@ -16,14 +16,19 @@ nothing, if it would leave hashes to a child and either
 
 The operator then passes `--keep parent` or `--keep child`. An ordinary restore from before a split meets neither condition.
 
-Comparing the branches of parent and child would be exact, but a waiting replica has not applied the end of its log. Merging the
-mailboxes was not attempted: both sides have used the same sequences.
+Those rules compared only indexes and versions, and erred both ways. A fork whose log was shorter than the split's index passed for an ancestor.
+An incomplete salvaged copy, whose index is above 2^42, passed for a fork, as an independent model tester's script showed.
+
+So the command now also asks the replica with the best log for the branch position of its last applied entry, and looks that up in each child,
+which has inherited the branches. A child that lacks it needs `--keep`, whatever the indexes and versions are. If every child has it, the copy is an
+ancestor and needs none. The rules above remain for earlier releases, and for a copy older than the child's 1,024 branches.
 
 ## What remains
 
-The side that is not kept is not delivered. A fork whose log is shorter than the split's index, beside a map that records the split,
-is taken for an ancestor.
+The side that is not kept is not delivered, and stays in its file. Both sides have given the same sequences, device indexes and one-time keys
+different meanings, so no mailbox continues both. A fork that consists only of entries which its best replica has not applied has no position yet.
 
 ## Tests
 
-`forced_recovery_is_refused_until_the_operator_selects_a_history` and `child_whose_split_the_row_of_its_parent_lacks_needs_the_operators_choice`.
+`forced_recovery_is_refused_until_the_operator_selects_a_history`, `fork_that_ends_before_the_index_of_the_split_is_no_ancestor` and
+`child_whose_split_the_row_of_its_parent_lacks_needs_the_operators_choice`.

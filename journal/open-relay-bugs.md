@@ -17,7 +17,6 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 | A disk image of that lost history wins the next recovery | Seeds | Logs of one epoch are ranked by term | `disk_image_of_a_lost_history_does_not_win_a_recovery` |
 | Former or reinstalled nodes serve as a second cluster. If they were removed and exit, `status` shows no conflict | Tester | Their map lacks the current nodes | `nodes_that_are_bootstrapped_again_acknowledge_nothing_that_the_cluster_lacks` |
 | A restore reverts deletions, suspensions and revocations | Review | They are shard state like any other | `deletion_of_an_account_outlasts_a_restore` |
-| A leaderless shard's backup lacks sends | Review | A follower is copied, with a warning | `backup_of_a_leaderless_shard_has_every_acknowledged_send` |
 | One dead and one rebooted replica stop a shard | Tester | The dead one may have the only copy of a send | `shard_serves_with_one_dead_and_one_rebooted_replica` |
 | After a total power loss, one dead node of the controller stops every shard | Review | The same for the controller, which must confirm each rebooted majority | `shard_serves_after_a_power_loss_while_the_controller_waits` |
 | A replacement that never joined makes its original's disk count as lost, so a shard with a dead replica stops | Tester | No peer knows whether it reached the dead one | `original_serves_after_a_replacement_that_never_joined` |
@@ -26,15 +25,12 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
-| A salvage loses envelopes that another damaged disk has | Review | One copy wins, by node ID | `salvage_keeps_every_envelope_that_any_disk_has` |
 | Before `finalize-upgrade`, a rollback makes a cursor skip envelopes | Tester | Feature version 1 has no branches | `rollback_before_the_upgrade_is_finalized_requires_a_resync` |
 | A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | The jump reclaimed its record | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
 | A restore from before the last 1,024 leaders repeats forwards | Review | The destination has forgotten that branch | `source_that_returns_to_a_forgotten_branch_repeats_no_forward` |
 | Lowering the retention leaves envelopes of up to 1% of the old one | Tester | Only periods have ages. Using a period's start would delete early, and changes the log's semantics | `lowered_retention_applies_to_the_envelopes_of_the_open_period` |
 | A silent node that proxies a connection stalls its device for up to 170 s | Tester | The standby knows only the node at the connection's end, and [may share the proxy](silent-proxy.md) | `standby_takes_over_from_a_silent_node_that_proxies_the_connection` |
 | A shard whose split a backlog postpones is not moved or repaired | Tester | The planner skips splitting shards, and nothing withdraws a split | `shard_whose_split_a_backlog_postpones_leaves_a_drained_node` |
-| `restore` omits the shards that a node got after the backup, unless it has the map from `get-map` | Tester | It runs offline, and knows only outdated maps. The documents and `status` now ask for that map, which is no fix | `restore_loads_the_shards_that_a_node_got_after_the_backup` |
-| `check-restart` approves two operators at once | Review | It reserves nothing | `check_restart_approves_one_of_two_operators` |
 | Any account can claim all of a device's one-time keys | Review | [No quota closes it](one-time-key-claims.md) | `one_account_cannot_claim_all_one_time_keys_of_another` |
 
 A test on real processes repeats its trigger up to five times if a stall of the machine could hide the bug once.
@@ -43,13 +39,11 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 
 | Bug | Found by | Why it has none |
 |---|---|---|
-| A forced recovery keeps one side of a [forked split](forced-recovery-after-forked-split.md), and takes a short fork for an ancestor | Review | Not written. An ordinary test covers the refusal |
 | Forked maps are merged case by case | Seeds | No failing seed replays on this code |
 | Reverted disks repeat a term, up to 1 in 4,096 | Seeds | It needs a seed that any change shifts |
 | A [replaced machine](replaced-machine-returns.md) votes if its replacement's own store stalled while it joined. It can stop a replacement that started from a copy of its disk | Review | The harness cannot stall only a store, or run two machines as one node |
 | A node that was emptied while it was downgraded can count as lost at its next upgrade | Tester | It needs an earlier release's executable. Its peers still have its old incarnation |
 | A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if this version first started that cluster | Tester | It needs that executable too |
-| `recover-shard --nodes` resets a serving shard | Tester | That option also selects one of two serving histories, so it skips the refusal |
 | A node without a free block cannot answer a peer's new disk, so their shards stop | Tester | Not written. It is the cost of [storing the fence first](replaced-machine-returns.md) |
 | A node stops as replaced although only one process runs | Seed 71006153 | Not diagnosed. It needs a seed that any change shifts |
 | Forwards of several MB are [repeated on slow links](large-entry-on-slow-links.md) | The check of a fix | It only costs time, and no promise bounds that |

@@ -17,6 +17,7 @@ use ruvo_relay::{CertificateAuthority, Credential, format_error_chain, read_toml
 use ruvo_replication::{RecoveryPlan, RecoveryScope};
 
 use crate::error::{ClusterError, Result};
+use crate::forks::Ancestry;
 use crate::health::{ClusterSurvey, describe_forked_child, list_leader_conflicts};
 use crate::polling::list_neighbors;
 use crate::status::query_nodes;
@@ -43,6 +44,10 @@ impl Administrator {
         let config = AdminConfig::read(config_path)?;
         let cluster_map: ClusterMap = read_toml_file(&config.cluster_map)?;
         cluster_map.validate()?;
+        Self::new(config, cluster_map, timeout)
+    }
+
+    pub(crate) fn new(config: AdminConfig, cluster_map: ClusterMap, timeout: Duration) -> Result<Self> {
         let (client, cluster_map_path) = (AdminClient::new(&config, timeout)?, config.cluster_map.clone());
         Ok(Self { client, config, cluster_map_path, cluster_map: Mutex::new(cluster_map) })
     }
@@ -130,36 +135,60 @@ impl Administrator {
         let survey = self.survey_cluster(None)?;
         let (cluster_map, advisor) = (&survey.cluster_map, survey.create_advisor());
         let refuse = |reasons| Err(ClusterError::RecoveryRefused { shard_id, reasons });
-        let nodes = if node_ids.is_empty() {
-            // A replica that cannot reach one of the others waits, although those serve.
-            let group = cluster_map.find_group(shard_id).ok_or(ClusterError::UnknownShard { shard_id })?;
-            if survey.has_committing_leader(group) || survey.describe_outage(group, &advisor).is_none() {
-                return refuse("it has a leader and a majority, so it does not wait".to_owned());
-            }
-            self.select_members(&Vec::from_iter(advisor.list_recovery_nodes(group)))?
-        } else {
-            self.select_members(node_ids)?
+        let (group, names_nodes) = (cluster_map.find_group(shard_id), !node_ids.is_empty());
+        // A replica that cannot reach one of the others waits, although those serve.
+        let is_serving =
+            group.is_some_and(|it| survey.has_committing_leader(it) || survey.describe_outage(it, &advisor).is_none());
+        let mut node_ids = match node_ids {
+            [] => Vec::from_iter(advisor.list_recovery_nodes(group.ok_or(ClusterError::UnknownShard { shard_id })?)),
+            _ => check_members(cluster_map, node_ids).map(|()| node_ids.to_vec())?,
         };
-        let forked_id = cluster_map.find_group(shard_id).and_then(|group| advisor.find_forked_child(group));
-        let scope = match (forked_id, scope) {
-            (Some(child_id), None) => return refuse(describe_forked_child(shard_id, child_id)),
-            (None, Some(_)) => return refuse("no child is from another history, so omit --keep".to_owned()),
-            _ => scope.or(Some(advisor.select_recovery_scope(shard_id))),
-        };
+        // Only another history can supersede a serving one.
+        node_ids.retain(|&node_id| !is_serving || (names_nodes && survey.has_other_history(shard_id, node_id)));
+        if is_serving && node_ids.is_empty() {
+            let suffix = if names_nodes { ", and none of --nodes has a conflicting history of it" } else { "" };
+            return refuse(format!("it has a leader and a majority, so it does not wait{suffix}"));
+        }
+        let nodes = select_nodes(cluster_map, |node_id| node_ids.contains(&node_id));
+        let default_scope = advisor.select_recovery_scope(shard_id);
         // An earlier release has no scopes.
-        let scope = scope.filter(|_| cluster_map.feature_version >= BRANCH_FEATURE_VERSION);
+        let has_scopes = cluster_map.feature_version >= BRANCH_FEATURE_VERSION;
+        let mut ancestry = Ancestry::Unknown;
+        if has_scopes
+            && default_scope == RecoveryScope::OwnRange
+            && let Ok(plans) = self.request_recovery(&nodes, shard_id, None, true)
+            && let Some((_, best_plan)) = plans.iter().max_by_key(|(_, plan)| plan.last_position)
+        {
+            ancestry = self.check_ancestry(cluster_map, shard_id, best_plan.source);
+        }
+        let forked_id = match ancestry {
+            Ancestry::Forked(child_id) => Some(child_id),
+            Ancestry::Ancestor | Ancestry::Unknown => group.and_then(|group| advisor.find_forked_child(group)),
+        };
+        let scope = match (forked_id, scope) {
+            (Some(child_id), None) if ancestry != Ancestry::Ancestor => {
+                return refuse(describe_forked_child(shard_id, child_id));
+            }
+            (None, Some(_)) => return refuse("no child is from another history, so omit --keep".to_owned()),
+            _ => scope.unwrap_or(default_scope),
+        };
+        self.request_recovery(&nodes, shard_id, has_scopes.then_some(scope), dry_run)
+    }
+
+    /// Fails unless one of `nodes` accepts.
+    fn request_recovery(
+        &self,
+        nodes: &[AdminNode],
+        shard_id: ShardId,
+        scope: Option<RecoveryScope>,
+        dry_run: bool,
+    ) -> Result<Vec<(NodeId, RecoveryPlan)>> {
         let recover = |node: &AdminNode| {
             self.client.recover_shard(node, shard_id, scope, dry_run).map(|plan| (node.node_id, plan))
         };
-        let (mut plans, mut refusals) = (Vec::new(), Vec::new());
-        for result in query_nodes(&nodes, recover) {
-            match result {
-                Ok(plan) => plans.push(plan),
-                Err(error) => refusals.push(error),
-            }
-        }
+        let (plans, refusals): (Vec<_>, Vec<_>) = query_nodes(nodes, recover).into_iter().partition_result();
         if plans.is_empty() {
-            return refuse(refusals.iter().join("; "));
+            return Err(ClusterError::RecoveryRefused { shard_id, reasons: refusals.iter().join("; ") });
         }
         Ok(plans)
     }

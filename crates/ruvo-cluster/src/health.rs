@@ -154,7 +154,9 @@ impl ClusterSurvey {
     /// Returns the shards, and the controller, that would lack a majority of ready replicas without `stopped_ids`.
     pub fn find_restart_blockers(&self, stopped_ids: &BTreeSet<NodeId>) -> Vec<Problem<ShardId>> {
         let describe_blocker = |shard: &ShardInfo| {
-            let unready_ids = self.list_unready_replicas(shard);
+            let mut unready_ids = self.list_unready_replicas(shard);
+            let is_reserved = |&id: &NodeId| self.find_status(id).is_some_and(|it| it.is_restart_reserved);
+            unready_ids.extend(shard.list_nodes().filter(is_reserved));
             let is_stopped = |node_id: &NodeId| stopped_ids.contains(node_id);
             // During a move, either set of voters may have to form a majority.
             let voters = std::iter::once(&shard.replicas).chain(&shard.target).find(|voters| {
@@ -216,9 +218,18 @@ impl ClusterSurvey {
         replicas.filter(|replica| replica.is_leader && replica.is_current).max_by_key(|replica| replica.term)
     }
 
-    /// Whether a leader proves a majority, which the survey may not reach: it would resign without one.
+    /// Whether a replica has a leader, which the survey may not reach. That proves a majority: a leader resigns without one,
+    /// and its followers soon forget it.
     pub(crate) fn has_committing_leader(&self, shard: &ShardInfo) -> bool {
-        self.find_leader(shard).is_some_and(|leader| !leader.is_commit_stalled)
+        let replicas = shard.list_nodes().filter_map(|node_id| self.find_replica(shard, node_id));
+        let led_replicas = replicas.filter(|it| it.is_current && it.leader.is_some());
+        led_replicas.max_by_key(|it| (it.term, it.is_leader)).is_some_and(|replica| !replica.is_commit_stalled)
+    }
+
+    /// Whether `node_id` has a replica of `shard_id` from another history than the map's group.
+    pub(crate) fn has_other_history(&self, shard_id: ShardId, node_id: NodeId) -> bool {
+        let mut shards = self.find_status(node_id).into_iter().flat_map(|status| &status.node.shards);
+        shards.any(|shard| shard.shard_id == shard_id && (shard.has_conflict() || shard.is_unlisted))
     }
 
     fn list_unready_replicas(&self, shard: &ShardInfo) -> Vec<NodeId> {
@@ -283,6 +294,7 @@ impl ClusterSurvey {
             (Some(status), _) if status.damaged_shards.contains(&shard.shard_id) => "has a damaged replica",
             (Some(status), _) if status.node.withdrawal_reason.is_some() => "is withdrawn",
             (_, Some(replica)) if replica.leader.is_none() => "has no leader",
+            (Some(status), _) if status.is_restart_reserved => "is reserved for a restart by an earlier check-restart",
             _ => "is catching up",
         };
         format!("node {node_id} {state}")

@@ -199,7 +199,9 @@ impl<'a> RecoveryAdvisor<'a> {
         let replicas =
             || self.list_recovery_nodes(group).into_iter().filter_map(|id| self.find_replica(group.shard_id, id));
         // A bootstrapped log ends at index 1.
-        let last_index = replicas().map(|it| it.replica.last_index).max().filter(|&index| index > 1)?;
+        replicas().find(|it| it.replica.last_index > 1)?;
+        let logs = replicas().map(|it| it.replica).filter(|replica| !replica.has_synthetic_index());
+        let last_index = logs.map(|replica| replica.last_index).max().unwrap_or(0);
         let configuration = build_configuration(self.map, group)?;
         // One report records a split in both rows. A row without a configuration has no range of its own.
         let is_covered = |&(_, first_hash): &(ShardId, u64)| match group.configuration.is_empty() {
@@ -316,7 +318,8 @@ impl<'a> RecoveryAdvisor<'a> {
     }
 
     /// Returns the hashes that `group` had before the first split that it has lost, if its forced recovery takes them back.
-    /// That is right if every node has answered that it has no data of them, and unavoidable before feature version 2.
+    /// That is right if every node has answered that it has no data of them, or only a part of an earlier copy of `group`.
+    /// It is unavoidable before feature version 2.
     fn find_former_range(&self, group: &ShardInfo) -> Option<HashRange> {
         let RecoveryWait::LostSplit { child_id } = self.find_recovery_wait(group)? else { return None };
         let (_, child) = build_configuration(self.map, group)?.list_children().find(|&(id, _)| id == child_id)?;
@@ -324,8 +327,16 @@ impl<'a> RecoveryAdvisor<'a> {
         let own_ranges = group.list_nodes().filter_map(|node_id| self.find_replica(group.shard_id, node_id)?.range);
         let last = own_ranges.map(|range| range.last).fold(child.range()?.last, u64::max);
         let range = HashRange { first: group.first_hash, last };
+        let logs = group.list_nodes().filter_map(|node_id| Some(self.find_replica(group.shard_id, node_id)?.replica));
+        let best_log = logs.filter(|it| !it.has_synthetic_index()).max_by_key(|it| (it.last_term, it.last_index));
+        let is_outdated = |row: &ShardInfo, node_id| {
+            let ancestor_index =
+                self.find_replica(row.shard_id, node_id).and_then(|it| it.replica.find_ancestor_index());
+            ancestor_index.zip(best_log).is_some_and(|(index, log)| index.max(1) < log.last_index)
+        };
         // A bootstrapped log ends at index 1.
-        let is_empty = |row: &ShardInfo| row.list_nodes().all(|node_id| self.has_no_entry_after(1, row, node_id));
+        let is_empty =
+            |row: &ShardInfo| row.list_nodes().all(|id| self.has_no_entry_after(1, row, id) || is_outdated(row, id));
         let mut children =
             self.map.shards.iter().filter(|row| row.shard_id != group.shard_id && range.contains(row.first_hash));
         (self.map.feature_version < BRANCH_FEATURE_VERSION || children.all(is_empty)).then_some(range)

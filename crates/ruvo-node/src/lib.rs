@@ -50,7 +50,7 @@ pub use ruvo_shard::format::AccountState;
 pub use ruvo_shard::{ACCOUNT_STATE_FEATURE_VERSION, WakeUp, split_state};
 pub use salvage::{collect_member_configurations, salvage_disk};
 pub use shards::AccountStateChange;
-pub use status::{AccountStatus, MailboxStatus, NodeStatus, ShardStatus};
+pub use status::{AccountStatus, BranchPosition, HistoryStatus, MailboxStatus, NodeStatus, ShardStatus};
 
 /// The messages between nodes. The simulator decodes them to aim its faults.
 #[allow(missing_docs, clippy::large_enum_variant)]

@@ -13,12 +13,12 @@ use crate::control::{
 };
 use crate::error::NodeError;
 
-/// Gives each shard without a better copy in `storage` what `source` has for its range. A state that is not completely
+/// Gives each shard without a better copy in `storage` what `sources` have for its range. A state that is not completely
 /// readable is loaded only for `incomplete_shards`. The replicas start as lost, like those of a restored backup.
 pub fn salvage_disk(
     config: NodeConfig,
     storage: &Storage,
-    source: &DamagedDisk,
+    sources: &[DamagedDisk],
     incomplete_shards: &BTreeSet<ShardId>,
 ) -> Result<Vec<SalvagedReplica>, NodeError> {
     let NodeConfig { node_id, mut cluster_map, .. } = config;
@@ -29,13 +29,17 @@ pub fn salvage_disk(
         }
         cluster_map.apply_delta(delta);
     }
-    let source_delta = source.store().get(MAP_KEY).unwrap_or_default().map(|value| decode_stored_delta(&value));
-    let source_delta = source_delta.transpose()?;
+    let values = sources.iter().filter_map(|source| source.store().get(MAP_KEY).unwrap_or_default());
+    let source_deltas = values.map(|value| decode_stored_delta(&value)).collect::<Result<Vec<_>, _>>()?;
     // A disk that `discard-history` has quarantined may have the only copy of a shard. Its map no longer applies, and
     // its controller or a shard that other nodes have would bring the conflict back.
-    let is_discarded = source_delta.as_ref().is_some_and(|delta| cluster_map.is_other_history(delta));
-    if let Some(delta) = source_delta.filter(|_| !is_discarded) {
-        cluster_map.apply_delta(delta);
+    let is_discarded = source_deltas.first().is_some_and(|delta| cluster_map.is_other_history(delta));
+    for delta in source_deltas {
+        if cluster_map.is_other_history(&delta) != is_discarded {
+            return Err(NodeError::OtherBootstrap);
+        } else if !is_discarded {
+            cluster_map.apply_delta(delta);
+        }
     }
     let is_on_other_nodes = |shard_id| {
         cluster_map.shards.iter().any(|shard| shard.shard_id == shard_id && !shard.replicas.contains(&node_id))
@@ -47,10 +51,12 @@ pub fn salvage_disk(
         configurations: collect_member_configurations(&cluster_map, node_id),
         is_excluded: &is_excluded,
         incomplete_shards,
+        merge: ruvo_shard::Shard::merge_stored_pair,
+        measure_damage: ruvo_shard::Shard::measure_damage,
         repair: ruvo_shard::repair_state,
         split: ruvo_shard::split_state,
     };
-    let replicas = salvage_replicas(storage, cluster_map.cluster_id, source, &request)?;
+    let replicas = salvage_replicas(storage, cluster_map.cluster_id, sources, &request)?;
     if replicas.iter().any(|replica| !matches!(replica.outcome, SalvageOutcome::Unneeded | SalvageOutcome::Rejoined)) {
         write_restored_map(&*storage.store, &cluster_map.build_delta(0))?;
     }

@@ -109,6 +109,25 @@ impl ShardStatus {
     }
 }
 
+/// An entry in the history of a shard, which its children inherit. Each term of a leader is a branch with a random ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct BranchPosition {
+    pub branch_id: u64,
+    pub index: u64,
+}
+
+/// The history that one replica has applied.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HistoryStatus {
+    /// The hashes of its state, which may precede a split.
+    pub range: HashRange,
+    /// Its last entry. An empty replica has none, and neither does any before feature version 2.
+    pub position: Option<BranchPosition>,
+    /// Whether it includes the position in the request, if there is one and its branches reach back that far.
+    pub has_requested_position: Option<bool>,
+}
+
 /// An account, as one replica of its home shard has applied it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AccountStatus {

@@ -9,11 +9,12 @@ use rustix::time::{ClockId, clock_gettime};
 use ruvo_node::{Effect, JobResult, Node, NodeError, ShardStatus};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
 use ruvo_push::Dispatcher;
+use ruvo_replication::LogSuffix;
 use ruvo_storage::{DiskSpace, StorageError};
 use serde_json::Value;
 
 use crate::RelayError;
-use crate::admin::{AdminRequest, AdminResponse, CertificateStatus, RelayStatus};
+use crate::admin::{AdminRequest, AdminResponse, CertificateStatus, RelayStatus, RestartReservations};
 use crate::disk_watchdog::DiskWatchdog;
 use crate::jobs::JobRunner;
 use crate::monitoring::MIN_LOGGED_DELAY;
@@ -30,6 +31,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) enum ControlMessage {
     Admin(AdminRequest, mpsc::Sender<AdminResponse>),
     GetStatus(tokio::sync::oneshot::Sender<RelayStatus>),
+    CopyLogSuffix(ShardId, mpsc::Sender<Option<LogSuffix>>),
     DiskSpace(DiskSpace),
     StoreSize(u64),
     ProbeFailed(StorageError),
@@ -52,6 +54,7 @@ pub(crate) struct EventLoop {
     pub disk_space: Option<DiskSpace>,
     pub disk_watchdog: DiskWatchdog,
     pub damaged_shards: Arc<Mutex<BTreeSet<ShardId>>>,
+    pub restart_reservations: RestartReservations,
     pub round_durations: Histogram,
 }
 
@@ -156,6 +159,9 @@ impl EventLoop {
                 // Sending fails only if the admin connection has timed out.
                 ControlMessage::Admin(request, sender) => drop(sender.send(self.handle_admin_request(&request, now))),
                 ControlMessage::GetStatus(sender) => drop(sender.send(self.build_status())),
+                ControlMessage::CopyLogSuffix(shard_id, sender) => {
+                    drop(sender.send(self.node.copy_log_suffix(shard_id)))
+                }
                 ControlMessage::DiskSpace(space) => {
                     self.disk_space = Some(space);
                     self.node.handle_disk_space(space.available_bytes, space.total_bytes)
@@ -193,6 +199,10 @@ impl EventLoop {
                 Ok(self.node.change_cluster(command, now).map_err(|error| error.to_string())?.into())
             }
             AdminRequest::InspectShard { shard_id } => serde_json::to_value(self.find_shard_status(shard_id)?),
+            AdminRequest::InspectHistory { shard_id, position } => {
+                let history = self.node.inspect_history(shard_id, position);
+                serde_json::to_value(history.ok_or_else(|| format!("this node has no history of shard {shard_id}"))?)
+            }
             AdminRequest::InspectAccount { account_id } => serde_json::to_value(
                 self.node.inspect_account(account_id).map_err(|error| self.handle_read_error(error, now))?,
             ),
@@ -213,8 +223,12 @@ impl EventLoop {
                 self.node.request_checkpoint(shard_id);
                 Ok(Value::Null)
             }
+            AdminRequest::ReserveRestart { reservation_id, duration } => {
+                self.restart_reservations.set_duration(reservation_id, duration, now.instant);
+                Ok(Value::Null)
+            }
             // The connection's thread streams the backup from a snapshot of the store.
-            AdminRequest::Backup { shard_id } => self.find_shard_status(shard_id).map(|_| Ok(Value::Null))?,
+            AdminRequest::Backup { shard_id, .. } => self.find_shard_status(shard_id).map(|_| Ok(Value::Null))?,
         };
         result.map_err(|error| error.to_string())
     }
@@ -237,6 +251,7 @@ impl EventLoop {
             pid: std::process::id(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             is_shutting_down: self.shutdown_deadline.is_some(),
+            is_restart_reserved: self.restart_reservations.is_reserved(Instant::now()),
             max_connection_count: self.max_connection_count,
             proxied_connection_count: self.count_proxied_connections(),
             disk_space: self.disk_space,

@@ -12,7 +12,7 @@ use ruvo_storage::{Storage, StorageError, Wal, read_disk_space, read_store_size}
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use crate::admin::{AdminRequest, AdminResponse, AdminServer};
+use crate::admin::{AdminRequest, AdminResponse, AdminServer, RestartReservations};
 use crate::disk_watchdog::DiskWatchdog;
 use crate::event_loop::{ControlMessage, EventLoop};
 use crate::jobs::JobRunner;
@@ -139,8 +139,19 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
             forward_admin_request(request, &control_sender)
         }
     };
-    let admin_server =
-        AdminServer::new(tls.mutual_server_config, &config.server_name, storage.store.clone(), handle_admin_request);
+    let log_sender = control_sender.clone();
+    let copy_log_suffix = Box::new(move |shard_id| {
+        let (sender, receiver) = mpsc::channel();
+        log_sender.send(ControlMessage::CopyLogSuffix(shard_id, sender));
+        receiver.recv().ok()?
+    });
+    let admin_server = AdminServer::new(
+        tls.mutual_server_config,
+        &config.server_name,
+        storage.store.clone(),
+        copy_log_suffix,
+        handle_admin_request,
+    );
     let damaged_shards = Arc::clone(&admin_server.damaged_shards);
     let durations = Durations::default();
     let spawn_monitoring =
@@ -169,6 +180,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         disk_space: None,
         disk_watchdog,
         damaged_shards,
+        restart_reservations: RestartReservations::default(),
         round_durations: durations.round,
     };
     let result = event_loop.run();

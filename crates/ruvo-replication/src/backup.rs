@@ -13,8 +13,11 @@ use ruvo_protocol::{ClusterId, NodeId, ShardId};
 use ruvo_storage::{DiskCondition, Storage, StorageError, Store, StoreView, WriteBatch};
 use serde::{Deserialize, Serialize};
 
+use crate::message::LogEntry;
 use crate::offline_split::{ParentState, StateSplit};
+use crate::position::MAX_NUMBER;
 use crate::record::{self, Checkpoint, ReplicaRecord};
+use crate::salvage::SalvagedLog;
 use crate::state::{StatePage, StateRegion};
 use crate::{Configuration, LogPosition};
 
@@ -27,10 +30,17 @@ const PAGE_BYTES: u64 = 1 << 20;
 pub struct ShardBackup {
     /// The shard.
     pub shard: ShardId,
-    /// The last entry that its state includes.
+    /// The last entry of its state, or of the log that follows that.
     pub position: LogPosition,
     /// The number of keys in its state.
     pub key_count: u64,
+}
+
+/// The entries of a replica's log that follow its checkpoint. Without a leader, it cannot tell which are committed.
+#[derive(Default)]
+pub struct LogSuffix {
+    pub(crate) previous: LogPosition,
+    pub(crate) entries: Vec<LogEntry>,
 }
 
 /// Why a backup cannot be written or restored.
@@ -63,6 +73,26 @@ struct ShardPage {
     page: StatePage,
     #[prost(message, required, tag = "4")]
     configuration: Configuration,
+    /// Only in a shard's last page: the entries after `checkpoint`. Releases before 0.2.0 ignore them.
+    #[prost(message, repeated, tag = "5")]
+    entries: Vec<LogEntry>,
+}
+
+impl ShardPage {
+    fn get_last_position(&self) -> LogPosition {
+        self.checkpoint.position.advance_by(&self.entries)
+    }
+
+    fn is_valid(&self) -> bool {
+        let terms = self.entries.iter().map(|entry| entry.term);
+        let mut controls = self.entries.iter().flat_map(|entry| &entry.control);
+        self.checkpoint.position.is_valid()
+            && self.configuration.is_valid()
+            && self.page.has_valid_keys()
+            && (self.entries.is_empty()
+                || [self.checkpoint.position.term].into_iter().chain(terms).chain([MAX_NUMBER]).is_sorted())
+            && controls.all(|control| control.configuration.is_valid())
+    }
 }
 
 /// Writes the checkpoints of `shards` in `view` to `output`. It blocks, in bounded memory.
@@ -74,11 +104,20 @@ pub fn write_backup(
     shards: impl IntoIterator<Item = ShardId>,
     output: &mut dyn Write,
 ) -> Result<Vec<ShardBackup>, BackupError> {
+    write_backup_with_log(view, shards.into_iter().map(|shard| (shard, LogSuffix::default())), output)
+}
+
+/// Like [`write_backup`], and adds each shard's log suffix if that continues its checkpoint in `view`.
+pub fn write_backup_with_log(
+    view: &dyn StoreView,
+    shards: impl IntoIterator<Item = (ShardId, LogSuffix)>,
+    output: &mut dyn Write,
+) -> Result<Vec<ShardBackup>, BackupError> {
     let cluster_id = record::read_cluster_id(view)?.ok_or(BackupError::EmptyDisk)?;
     output.write_all(MAGIC)?;
     write_frame(&cluster_id.0, output)?;
     let mut summaries = Vec::new();
-    for shard in shards {
+    for (shard, mut suffix) in shards {
         let record = ReplicaRecord::read(view, shard)?.filter(|record| record.checkpoint.position.index > 0);
         let record = record.ok_or(BackupError::EmptyReplica { shard })?;
         let checkpoint = record.checkpoint;
@@ -89,7 +128,11 @@ pub fn write_backup(
             summary.key_count += page.pairs.len() as u64;
             next_key = page.next_key.clone();
             let configuration = record.configuration.clone();
-            write_frame(&ShardPage { shard: shard.0, checkpoint, page, configuration }.encode_to_vec(), output)?;
+            let has_suffix = next_key.is_none() && suffix.previous == checkpoint.position;
+            let entries = if has_suffix { mem::take(&mut suffix.entries) } else { Vec::new() };
+            let shard_page = ShardPage { shard: shard.0, checkpoint, page, configuration, entries };
+            summary.position = shard_page.get_last_position();
+            write_frame(&shard_page.encode_to_vec(), output)?;
         }
         summaries.push(summary);
     }
@@ -109,7 +152,7 @@ pub fn restore_backup(
     check_empty_disk(storage)?;
     let mut summaries = Vec::new();
     for input in inputs {
-        restore_input(&*storage.store, &mut input?, &mut summaries)?;
+        restore_input(storage, &mut input?, &mut summaries)?;
     }
     storage.activate()?;
     Ok(summaries)
@@ -129,19 +172,19 @@ pub fn restore_children(
     check_empty_disk(storage)?;
     claim_store(&*storage.store, input)?;
     let Some(state_id) = children.first().map(|(shard, _)| shard.0.into()) else { return Ok(Vec::new()) };
-    let (mut parents, mut state) = (Vec::new(), None);
-    read_pages(input, &mut parents, |ShardPage { checkpoint: applied, page, configuration, .. }| {
-        state =
-            configuration.range().map(|range| ParentState { storage, split, state_id, range, entries: &[], applied });
+    let (mut parents, mut last_page) = (Vec::new(), None);
+    read_pages(input, &mut parents, |ShardPage { checkpoint, page, configuration, entries, .. }| {
+        last_page = configuration.range().map(|range| (range, checkpoint, entries));
         storage.store.commit(StateRegion::new_full(state_id).build_batch(page.pairs))
     })?;
     const WRONG_RANGE: BackupError = BackupError::Invalid { reason: "a file does not have the range of its shard" };
-    let (&[parent], Some(mut state)) = (&parents[..], state) else { return Err(WRONG_RANGE) };
+    let (&[parent], Some((range, applied, entries))) = (&parents[..], last_page) else { return Err(WRONG_RANGE) };
+    let mut state = ParentState { storage, split, state_id, range, entries: &entries, applied };
     children.sort_by_key(|(_, configuration)| Reverse(configuration.range().map(|range| range.first)));
     let mut summaries = Vec::new();
     for (shard, configuration) in children {
         let range = configuration.range().ok_or(WRONG_RANGE)?;
-        let checkpoint = state.split_child(range, node_id, true)?.ok_or(WRONG_RANGE)?;
+        let checkpoint = state.split_child(range, node_id)?.ok_or(WRONG_RANGE)?;
         let record =
             ReplicaRecord { key_range: Some(range.into()), ..ReplicaRecord::new(0, checkpoint, configuration) };
         let mut batch = WriteBatch::new();
@@ -191,15 +234,19 @@ fn count_keys(region: StateRegion, view: &dyn StoreView) -> Result<u64, StorageE
     Ok(key_count)
 }
 
-fn restore_input(store: &dyn Store, input: &mut dyn Read, summaries: &mut Vec<ShardBackup>) -> Result<(), BackupError> {
-    claim_store(store, input)?;
-    read_pages(input, summaries, |ShardPage { shard, checkpoint, page, configuration }| {
-        let checkpoint = Checkpoint { state_id: shard.into(), ..checkpoint };
-        let mut batch = StateRegion::new_full(checkpoint.state_id).build_batch(page.pairs);
+fn restore_input(storage: &Storage, input: &mut dyn Read, summaries: &mut Vec<ShardBackup>) -> Result<(), BackupError> {
+    claim_store(&*storage.store, input)?;
+    read_pages(input, summaries, |ShardPage { shard, checkpoint, page, configuration, entries }| {
+        let region = StateRegion::new_full(shard.into());
+        let mut batch = region.build_batch(page.pairs);
         if page.next_key.is_none() {
-            ReplicaRecord::new(0, checkpoint, configuration).write(ShardId(shard), &mut batch);
+            let record = ReplicaRecord::new(0, Checkpoint { state_id: region.state_id, ..checkpoint }, configuration);
+            if let Some(term) = entries.last().map(|entry| entry.term) {
+                return SalvagedLog { record, entries, term }.write(ShardId(shard), region, storage, batch);
+            }
+            record.write(ShardId(shard), &mut batch);
         }
-        store.commit(batch)
+        storage.store.commit(batch)
     })
 }
 
@@ -218,7 +265,7 @@ fn read_pages(
 ) -> Result<(), BackupError> {
     let mut key_count = 0;
     while let Some(shard_page) = read_page(input)? {
-        let (shard, position) = (ShardId(shard_page.shard), shard_page.checkpoint.position);
+        let (shard, position) = (ShardId(shard_page.shard), shard_page.get_last_position());
         if summaries.iter().any(|summary| summary.shard == shard) {
             return Err(BackupError::DuplicateShard { shard });
         }
@@ -256,9 +303,7 @@ fn read_page(input: &mut dyn Read) -> Result<Option<ShardPage>, BackupError> {
     if payload.is_empty() {
         return Ok(None);
     }
-    let frame = ShardPage::decode(payload).ok().filter(|frame| {
-        frame.checkpoint.position.is_valid() && frame.configuration.is_valid() && frame.page.has_valid_keys()
-    });
+    let frame = ShardPage::decode(payload).ok().filter(ShardPage::is_valid);
     frame.map(Some).ok_or(BackupError::Invalid { reason: "a frame does not decode" })
 }
 

@@ -31,7 +31,8 @@ mod wal_record;
 mod wal_writer;
 
 pub use backup::{
-    BackupError, ShardBackup, read_backup_range, restore_backup, restore_children, verify_backup, write_backup,
+    BackupError, LogSuffix, ShardBackup, read_backup_range, restore_backup, restore_children, verify_backup,
+    write_backup, write_backup_with_log,
 };
 pub use configuration::{Configuration, MAX_VOTER_COUNT};
 pub use disk_claim::find_other_owner;
@@ -43,7 +44,9 @@ pub use position::{LogPosition, is_recovered_epoch};
 pub use record::CheckpointPosition;
 pub use replica::{LEASE_TICKS, MAX_CAMPAIGN_DELAY_TICKS};
 pub use replication::Replication;
-pub use salvage::{SalvageOutcome, SalvageRequest, SalvagedReplica, StateRepair, salvage_replicas};
+pub use salvage::{
+    SalvageOutcome, SalvageRequest, SalvagedReplica, StateDamage, StateMerge, StateRepair, salvage_replicas,
+};
 pub use state::{CheckpointBuilder, StateReader, StateWriter};
 pub use status::{
     Confirmation, ConfirmationRequest, Counters, RecoveryPlan, RecoveryScope, RecoveryWaitReason, ReplicaCondition,

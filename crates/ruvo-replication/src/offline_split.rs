@@ -27,12 +27,7 @@ pub(crate) struct ParentState<'a> {
 impl ParentState<'_> {
     /// Makes `range` a state of its own, and returns its checkpoint on `node_id`. Call it in descending order of hashes.
     /// Returns `None` if `range` overlaps the previous one, as that of a configuration from before a split in progress does.
-    pub fn split_child(
-        &mut self,
-        range: HashRange,
-        node_id: NodeId,
-        is_complete: bool,
-    ) -> Result<Option<Checkpoint>, StorageError> {
+    pub fn split_child(&mut self, range: HashRange, node_id: NodeId) -> Result<Option<Checkpoint>, StorageError> {
         if !self.range.contains_range(range) {
             return Ok(None);
         }
@@ -43,7 +38,7 @@ impl ParentState<'_> {
             self.split_off(range.first)?;
         }
         // The parent's term could depose a serving child's leader. Without an epoch, the first leader draws one.
-        let position = LogPosition::new_derived(is_complete.then_some(self.applied.position.index), node_id);
+        let position = LogPosition::new_derived(self.applied.position.index, node_id);
         Ok(Some(Checkpoint { state_id: self.state_id, position, epoch: 0, generation: 0 }))
     }
 

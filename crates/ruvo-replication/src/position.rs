@@ -4,6 +4,9 @@ use rand::RngExt;
 pub(crate) use ruvo_protocol::extract_generation;
 use ruvo_protocol::{GENERATION_SHIFT, NodeId};
 
+use crate::StateDamage;
+use crate::message::LogEntry;
+
 /// A clock that is far ahead must leave room for later generations.
 const MAX_CLOCK_GENERATION: u64 = 0xF000_0000;
 
@@ -26,6 +29,12 @@ const INCOMPLETE_INDEX_STEP: u64 = 1 << 42;
 
 /// The indexes of complete derived states start here, above those of all incomplete states.
 const MIN_DERIVED_INDEX: u64 = MAX_INDEX / 2;
+
+/// The incomplete states below this rank are ordered only by node ID, as all were before 0.2.0.
+const MIN_DAMAGE_RANK: u64 = MIN_DERIVED_INDEX / INCOMPLETE_INDEX_STEP / 2;
+
+/// The low bits of a higher rank, which hold those of its node's ID.
+const RANKED_NODE_BITS: u32 = 8;
 
 /// The low bits of a derived state's index, which hold its node's ID.
 const DERIVED_NODE_BITS: u32 = 19;
@@ -53,30 +62,43 @@ impl LogPosition {
         self.index > BOOTSTRAP_POSITION.index
     }
 
+    /// Whether a salvage or a restore has assigned this position to a state. No leader has committed such an entry.
+    pub(crate) fn is_synthetic(self) -> bool {
+        self.term == BOOTSTRAP_POSITION.term && self.has_entries()
+    }
+
+    /// Whether a log that ends here has an entry that a leader has created.
+    pub(crate) fn has_leader_entries(self) -> bool {
+        self.has_entries() && !self.is_synthetic()
+    }
+
+    /// Returns the index of the ancestor's copy if a state here was split from one, or 0 if that copy was incomplete.
+    pub(crate) fn find_ancestor_index(self) -> Option<u64> {
+        match self.index.checked_sub(MIN_DERIVED_INDEX) {
+            _ if !self.is_synthetic() => None,
+            Some(offset) => Some((offset >> DERIVED_NODE_BITS).saturating_sub(1)),
+            None => (self.index < INCOMPLETE_INDEX_STEP).then_some(0),
+        }
+    }
+
+    /// Returns the end of a log in which `entries` follow this position.
+    pub(crate) fn advance_by(self, entries: &[LogEntry]) -> Self {
+        Self { term: entries.last().map_or(self.term, |entry| entry.term), index: self.index + entries.len() as u64 }
+    }
+
     /// Whether a log can continue from here. Only a decoded position can be invalid.
     pub(crate) fn is_valid(self) -> bool {
         self.index <= MAX_INDEX
     }
 
-    /// Returns the position for a state of `node_id` that has lost some of the effects of the entries through this one.
+    /// Returns the position for a state that `node_id` has split from an ancestor's complete copy at `ancestor_index`.
     ///
-    /// No leader has the bootstrap's term, so every real log exceeds it, and matches neither it nor that of another node.
-    pub(crate) fn to_incomplete(self, node_id: NodeId) -> Self {
-        let offset =
-            (u64::from(node_id.0) % (MIN_DERIVED_INDEX / INCOMPLETE_INDEX_STEP - 1) + 1) * INCOMPLETE_INDEX_STEP;
-        Self { term: BOOTSTRAP_POSITION.term, index: offset + self.index % INCOMPLETE_INDEX_STEP }
-    }
-
-    /// Returns the position for a state that `node_id` has split from an ancestor's copy at `ancestor_index`, which is
-    /// `None` for an incomplete copy.
-    ///
-    /// As for an incomplete state, every real log exceeds it and no other node has it. The later copy ranks higher,
-    /// and a complete one ranks above every incomplete state.
-    pub(crate) fn new_derived(ancestor_index: Option<u64>, node_id: NodeId) -> Self {
-        let rank = ancestor_index.map_or(0, |index| index % (INCOMPLETE_INDEX_STEP / 2)) + 1;
+    /// As for an [incomplete state](IncompleteRank), every real log exceeds it and no other node has it. It ranks above
+    /// every incomplete state, and the later copy ranks higher.
+    pub(crate) fn new_derived(ancestor_index: u64, node_id: NodeId) -> Self {
+        let rank = ancestor_index % (INCOMPLETE_INDEX_STEP / 2) + 1;
         let node_bits = u64::from(node_id.0) % (1 << DERIVED_NODE_BITS);
-        let offset = if ancestor_index.is_some() { MIN_DERIVED_INDEX } else { 0 };
-        Self { term: BOOTSTRAP_POSITION.term, index: offset + (rank << DERIVED_NODE_BITS | node_bits) }
+        Self { term: BOOTSTRAP_POSITION.term, index: MIN_DERIVED_INDEX + (rank << DERIVED_NODE_BITS | node_bits) }
     }
 
     /// Whether a log that ends here has reached the committed entry at `position`.
@@ -85,6 +107,42 @@ impl LogPosition {
             true => self.index % INCOMPLETE_INDEX_STEP >= position.index % INCOMPLETE_INDEX_STEP,
             false => self >= position,
         }
+    }
+}
+
+/// Orders the states of one shard that have lost some effects of their entries: the least damaged one ranks highest.
+///
+/// No leader has the bootstrap's term, so every real log exceeds their positions. No two members get the same rank, so
+/// their logs do not match each other either.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct IncompleteRank(u64);
+
+impl IncompleteRank {
+    /// Ranks the state of `node_id` by the binary logarithms of `damage`, and above its sources if it `is_merged`.
+    pub fn new(
+        damage: StateDamage,
+        is_merged: bool,
+        node_id: NodeId,
+        mut members: impl Iterator<Item = NodeId>,
+    ) -> Self {
+        let get_node_bits = |node_id: NodeId| u64::from(node_id.0) % (1 << RANKED_NODE_BITS);
+        if members.any(|member| member != node_id && get_node_bits(member) == get_node_bits(node_id)) {
+            return Self(u64::from(node_id.0) % (MIN_DAMAGE_RANK - 1) + 1);
+        }
+        let count_bits = |count: u64, max_count: u32| u64::from((u64::BITS - count.leading_zeros()).min(max_count));
+        let quality = (count_bits(damage.kept_count, 31) << 5) + 30 - count_bits(damage.lost_count, 30);
+        Self(MIN_DAMAGE_RANK + ((quality + u64::from(is_merged)) << RANKED_NODE_BITS | get_node_bits(node_id)))
+    }
+
+    /// Returns the position for a state whose checkpoint had `index`.
+    pub fn build_position(self, index: u64) -> LogPosition {
+        let index = self.0 * INCOMPLETE_INDEX_STEP + index % INCOMPLETE_INDEX_STEP;
+        LogPosition { term: BOOTSTRAP_POSITION.term, index }
+    }
+
+    /// Returns the position for a state that was split from an ancestor's. It ranks below any of the shard itself.
+    pub fn build_derived_position(self) -> LogPosition {
+        LogPosition { term: BOOTSTRAP_POSITION.term, index: self.0 << DERIVED_NODE_BITS }
     }
 }
 
@@ -127,11 +185,36 @@ mod tests {
     fn complete_derived_state_ranks_between_incomplete_states_and_real_logs() {
         let indexes = [1, 1_000, INCOMPLETE_INDEX_STEP - 1];
         for (node_id, index) in [0, 2, 5_000, u32::MAX].into_iter().flat_map(|id| indexes.map(|it| (NodeId(id), it))) {
-            let incomplete = LogPosition { term: 9, index }.to_incomplete(node_id);
-            assert!(LogPosition::new_derived(None, node_id) < incomplete);
-            assert!(incomplete < LogPosition::new_derived(Some(1), NodeId(0)), "{incomplete:?}");
-            let derived = LogPosition::new_derived(Some(index), node_id);
+            let best_damage = StateDamage { kept_count: u64::MAX, lost_count: 0 };
+            let best_rank = IncompleteRank::new(best_damage, true, node_id, [].into_iter());
+            let unranked = IncompleteRank::new(best_damage, true, node_id, [NodeId(node_id.0 ^ 256)].into_iter());
+            for incomplete in [best_rank, unranked].map(|rank| rank.build_position(index)) {
+                assert!(best_rank.build_derived_position() < incomplete);
+                assert!(incomplete < LogPosition::new_derived(1, NodeId(0)), "{incomplete:?}");
+            }
+            let derived = LogPosition::new_derived(index, node_id);
+            assert_eq!(derived.find_ancestor_index(), Some(index % (INCOMPLETE_INDEX_STEP / 2)));
             assert!(derived.is_valid() && derived < LogPosition { term: 2, index: 2 });
         }
+    }
+
+    #[test]
+    fn incomplete_states_rank_by_their_damage_and_differ_between_members() {
+        let members = [300, 44, 2, 1].map(NodeId);
+        let rank_state = |(kept_count, lost_count, is_merged, node_id)| {
+            IncompleteRank::new(StateDamage { kept_count, lost_count }, is_merged, NodeId(node_id), members.into_iter())
+        };
+        // Nodes 44 and 300 have the same low bits.
+        let ranks = [
+            (9, 0, false, 44),
+            (9, 0, false, 300),
+            (1, 0, true, 2),
+            (9, u64::MAX, false, 2),
+            (9, 40, false, 1),
+            (9, 40, false, 2),
+            (9, 40, true, 1),
+            (9, 0, false, 1),
+        ];
+        assert!(ranks.map(rank_state).is_sorted_by(|lower, higher| lower < higher));
     }
 }

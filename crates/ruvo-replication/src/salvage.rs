@@ -4,7 +4,9 @@
 //! other replica's state at its position, so it gets positions that no other log has, and that every real log exceeds.
 
 mod children;
+mod copies;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
@@ -12,11 +14,13 @@ use ruvo_protocol::{HashRange, NodeId, ShardId, extract_generation};
 use ruvo_storage::{DamagedDisk, Storage, StorageError, WriteBatch};
 use serde::Serialize;
 
+use self::copies::{Candidate, CopiedState, copy_candidates};
+pub use self::copies::{StateDamage, StateMerge};
 use crate::message::LogEntry;
-use crate::position::BOOTSTRAP_POSITION;
+use crate::position::{BOOTSTRAP_POSITION, IncompleteRank};
 use crate::record::{self, Checkpoint, ReplicaRecord};
 use crate::startup::{self, StoredNode, StoredReplica};
-use crate::state::{StateId, StateRegion};
+use crate::state::StateRegion;
 use crate::wal_record::{EntryHeader, Fences, RecordHeader, ReplicaUpdate};
 use crate::{Configuration, LogPosition, OpenError, ReplicaCondition, StateReader, StateSplit, StateWriter};
 
@@ -33,22 +37,14 @@ pub struct SalvageRequest<'a> {
     pub is_excluded: &'a dyn Fn(ShardId) -> bool,
     /// The shards that may get an incomplete state.
     pub incomplete_shards: &'a BTreeSet<ShardId>,
-    /// Runs on each incomplete state.
+    /// Runs on each incomplete state, for each key of the other damaged disks' copies.
+    pub merge: StateMerge,
+    /// Runs on each incomplete state after that.
+    pub measure_damage: fn(&StateReader) -> Result<StateDamage, StorageError>,
+    /// Runs on each incomplete state last.
     pub repair: StateRepair,
     /// Runs on each state that has the hashes of a later child.
     pub split: StateSplit,
-}
-
-impl SalvageRequest<'_> {
-    fn build_repair_batch(
-        &self,
-        range: HashRange,
-        state_id: StateId,
-        storage: &Storage,
-    ) -> Result<WriteBatch, StorageError> {
-        let (reader, repair) = (StateReader::new(storage.store.clone(), StateRegion::new_full(state_id)), self.repair);
-        reader.build_batch(Box::new(move |reader, writer| repair(range, reader, writer)))
-    }
 }
 
 /// What became of one replica of the damaged disk, or of its part that belongs to a later child.
@@ -79,72 +75,90 @@ pub enum SalvageOutcome {
 }
 
 /// The readable entries after a replica's checkpoint, without a gap.
-struct SalvagedLog {
-    record: ReplicaRecord,
-    entries: Vec<LogEntry>,
-    term: u64,
+#[derive(Clone)]
+pub(crate) struct SalvagedLog {
+    pub record: ReplicaRecord,
+    pub entries: Vec<LogEntry>,
+    pub term: u64,
 }
 
-/// Gives each shard its replica in `source`, or else its part of the nearest ancestor's, if `storage` has no data of it,
-/// or only an earlier copy from a restore or a salvage.
+/// Gives each shard its best replica in `sources`, or else its part of the nearest ancestor's, if `storage` has no data of
+/// it, or only an earlier copy from a restore or a salvage. If every replica is incomplete, they are merged.
 /// After an error, the call may be repeated.
 pub fn salvage_replicas(
     storage: &Storage,
     cluster_id: ruvo_protocol::ClusterId,
-    source: &DamagedDisk,
+    sources: &[DamagedDisk],
     request: &SalvageRequest<'_>,
 ) -> Result<Vec<SalvagedReplica>, OpenError> {
-    if let Some(disk_cluster_id) = record::read_cluster_id(source.store()).ok().flatten().filter(|&id| id != cluster_id)
-    {
+    let mut cluster_ids = sources.iter().filter_map(|source| record::read_cluster_id(source.store()).ok().flatten());
+    if let Some(disk_cluster_id) = cluster_ids.find(|&id| id != cluster_id) {
         return Err(OpenError::WrongCluster { disk_cluster_id, cluster_id });
     }
     startup::claim_disk(storage, cluster_id)?;
     let stored = startup::load_node(storage)?;
-    let logs = read_logs(source)?;
+    let candidates = read_candidates(sources)?;
     let mut children_by_parent = BTreeMap::<_, Vec<_>>::new();
     for (&shard, configuration) in &request.configurations {
-        if let Some(range) = configuration.range().filter(|_| !logs.contains_key(&shard))
-            && let Some(parent) = find_nearest_ancestor(&logs, range)
-            && let position = LogPosition::new_derived(Some(logs[&parent].get_last_position().index), request.node_id)
+        if let Some(range) = configuration.range().filter(|_| !candidates.contains_key(&shard))
+            && let Some((parent, log)) = find_nearest_ancestor(&candidates, range)
+            && let position = LogPosition::new_derived(log.get_last_position().index, request.node_id)
             && stored.find_refusal(shard, position).is_none()
         {
-            children_by_parent.entry(parent).or_default().push((shard, range));
+            children_by_parent.entry((parent, log.record.configuration.range())).or_default().push((shard, range));
         }
     }
     let (mut replicas, mut state_ids) = (Vec::new(), stored.last_state_id + 1..);
-    for ((parent, children), state_id) in children_by_parent.into_iter().zip(&mut state_ids) {
-        replicas.extend(logs[&parent].salvage_children(children, state_id, &stored, storage, source, request)?);
+    for ((parent, range), children) in children_by_parent {
+        let parents =
+            Vec::from_iter(candidates[&parent].iter().filter(|it| it.log.record.configuration.range() == range));
+        let copy = copy_candidates(&parents, &mut state_ids, storage)?;
+        replicas.extend(copy.salvage_children(children, &stored, storage, request)?);
     }
-    for (state_id, (shard, log)) in state_ids.zip(logs) {
-        let last_position = log.get_last_position();
-        let range = log.record.configuration.range().filter(|_| request.incomplete_shards.contains(&shard));
-        // `source` may be another node's disk.
+    for (&shard, candidates) in &candidates {
+        let mut log = &candidates[0].log;
+        // A source may be another node's disk.
         let is_member = request.configurations.contains_key(&shard) || log.has_member(request.node_id);
-        let region = StateRegion::new_full(state_id);
         let outcome = if !is_member || (request.is_excluded)(shard) {
             SalvageOutcome::Unneeded
-        } else if let Some(outcome) = stored.find_refusal(shard, last_position) {
+        } else if let Some(outcome) = stored.find_refusal(shard, log.get_last_position()) {
             outcome
-        } else if log.record.region().copy_readable(source, &*storage.store, state_id)? {
-            log.write(shard, region, storage, WriteBatch::new())?;
-            SalvageOutcome::Complete
-        } else if let Some(range) = range {
-            let log = log.renumber(request.node_id);
-            match stored.find_refusal(shard, log.get_last_position()) {
-                Some(_) => SalvageOutcome::Damaged,
-                None => {
-                    log.write(shard, region, storage, request.build_repair_batch(range, state_id, storage)?)?;
-                    SalvageOutcome::Incomplete
-                }
-            }
         } else {
-            // The next start deletes the keys, which no record owns.
-            SalvageOutcome::Damaged
+            let copy = copy_candidates(&Vec::from_iter(candidates), &mut state_ids, storage)?;
+            log = copy.log;
+            copy.salvage_replica(shard, &stored, storage, request)?
         };
-        replicas.push(SalvagedReplica { shard, outcome, last_index: last_position.index });
+        replicas.push(SalvagedReplica { shard, outcome, last_index: log.get_last_position().index });
     }
     replicas.sort_by_key(|replica| replica.shard);
     Ok(replicas)
+}
+
+impl CopiedState<'_> {
+    /// Makes this state the replica of `shard`, unless `stored` has a better one or `request` does not accept it.
+    fn salvage_replica(
+        &self,
+        shard: ShardId,
+        stored: &StoredNode,
+        storage: &Storage,
+        request: &SalvageRequest<'_>,
+    ) -> Result<SalvageOutcome, StorageError> {
+        let range = self.log.record.configuration.range().filter(|_| request.incomplete_shards.contains(&shard));
+        let (log, outcome) = match range {
+            _ if self.is_complete => (self.log.clone(), SalvageOutcome::Complete),
+            Some(range) => {
+                let rank = self.compute_rank(shard, self.merge_and_repair(range, storage, request)?, request);
+                (self.log.clone().renumber(rank), SalvageOutcome::Incomplete)
+            }
+            None => return Ok(SalvageOutcome::Damaged),
+        };
+        match stored.find_refusal(shard, log.get_last_position()) {
+            Some(refusal) => Ok(if self.is_complete { refusal } else { SalvageOutcome::Damaged }),
+            None => {
+                log.write(shard, StateRegion::new_full(self.state_id), storage, WriteBatch::new()).map(|()| outcome)
+            }
+        }
+    }
 }
 
 impl StoredNode {
@@ -162,11 +176,30 @@ impl StoredNode {
     }
 }
 
-/// Returns the shard in `logs` with the narrowest range that contains `child_range` and starts before it.
-fn find_nearest_ancestor(logs: &BTreeMap<ShardId, SalvagedLog>, child_range: HashRange) -> Option<ShardId> {
-    let ranges = logs.iter().filter_map(|(&shard, log)| Some((shard, log.record.configuration.range()?)));
+/// Returns the best log with the narrowest range that contains `child_range` and starts before it, and its shard.
+fn find_nearest_ancestor<'a>(
+    candidates: &'a BTreeMap<ShardId, Vec<Candidate<'_>>>,
+    child_range: HashRange,
+) -> Option<(ShardId, &'a SalvagedLog)> {
+    let logs = candidates.iter().flat_map(|(&shard, candidates)| candidates.iter().map(move |it| (shard, &it.log)));
+    let ranges = logs.filter_map(|(shard, log)| Some(((shard, log), log.record.configuration.range()?)));
     let ancestors = ranges.filter(|(_, range)| range.first < child_range.first && range.contains_range(child_range));
-    ancestors.max_by_key(|(_, range)| range.first).map(|(shard, _)| shard)
+    ancestors.min_by_key(|(_, range)| Reverse(range.first)).map(|(ancestor, _)| ancestor)
+}
+
+/// Returns the replicas of each shard, the best log first. Of equal logs, that with the earliest checkpoint is first,
+/// since the states of the others then cover all that it can have lost.
+fn read_candidates(sources: &[DamagedDisk]) -> Result<BTreeMap<ShardId, Vec<Candidate<'_>>>, StorageError> {
+    let mut candidates = BTreeMap::<_, Vec<_>>::new();
+    for source in sources {
+        for (shard, log) in read_logs(source)? {
+            candidates.entry(shard).or_default().push(Candidate { source, log });
+        }
+    }
+    for candidates in candidates.values_mut() {
+        candidates.sort_by_key(|it| (Reverse(it.log.get_last_position()), it.log.record.checkpoint.position));
+    }
+    Ok(candidates)
 }
 
 fn read_logs(source: &DamagedDisk) -> Result<BTreeMap<ShardId, SalvagedLog>, StorageError> {
@@ -195,9 +228,7 @@ fn read_logs(source: &DamagedDisk) -> Result<BTreeMap<ShardId, SalvagedLog>, Sto
 
 impl SalvagedLog {
     fn get_last_position(&self) -> LogPosition {
-        let base = self.record.checkpoint.position;
-        let term = self.entries.last().map_or(base.term, |entry| entry.term);
-        LogPosition { term, index: base.index + self.entries.len() as u64 }
+        self.record.checkpoint.position.advance_by(&self.entries)
     }
 
     /// Whether any configuration that the replica knows has `node_id`.
@@ -230,17 +261,17 @@ impl SalvagedLog {
 
     /// Moves the log to the positions of an incomplete state. Its configuration cannot change there, so the log ends
     /// before a split, after which its entries belong to a narrower range.
-    fn renumber(mut self, node_id: NodeId) -> Self {
+    fn renumber(mut self, rank: IncompleteRank) -> Self {
         let range = self.record.configuration.range();
         let is_split = |entry: &LogEntry| entry.control.as_ref().is_some_and(|it| it.configuration.range() != range);
         self.entries.truncate(self.entries.iter().position(is_split).unwrap_or(usize::MAX));
         self.entries.iter_mut().for_each(|entry| (entry.term, entry.control) = (BOOTSTRAP_POSITION.term, None));
-        self.record.checkpoint.position = self.record.checkpoint.position.to_incomplete(node_id);
+        self.record.checkpoint.position = rank.build_position(self.record.checkpoint.position.index);
         self
     }
 
     /// Commits `batch` with the replica's record, which makes the WAL's update and the copied keys take effect.
-    fn write(
+    pub fn write(
         self,
         shard: ShardId,
         StateRegion { state_id, range }: StateRegion,

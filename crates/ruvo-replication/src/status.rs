@@ -46,6 +46,9 @@ pub struct ReplicaStatus {
     pub is_commit_stalled: bool,
     /// The index of the last entry in its log.
     pub last_index: u64,
+    /// The term of that entry, or 0 from a release that does not report it.
+    #[serde(default)]
+    pub last_term: u64,
     /// The highest index that it knows to be committed.
     pub commit_index: u64,
     /// The index of the last entry that it applied.
@@ -60,6 +63,19 @@ pub struct ReplicaStatus {
     /// Why its recovery does not proceed although every voter has answered.
     #[serde(alias = "recovery_obstacle")]
     pub recovery_wait_reason: Option<RecoveryWaitReason>,
+}
+
+impl ReplicaStatus {
+    /// Whether its log ends at an index that a salvage or a restore has assigned, and that no leader's log has had.
+    pub fn has_synthetic_index(&self) -> bool {
+        LogPosition { term: self.applied_term, index: self.applied_index }.is_synthetic()
+    }
+
+    /// If its state was split from an ancestor's copy and has had no leader, returns that copy's last index, or 0 for an
+    /// incomplete copy.
+    pub fn find_ancestor_index(&self) -> Option<u64> {
+        LogPosition { term: self.last_term, index: self.last_index }.find_ancestor_index()
+    }
 }
 
 /// Why a recovery that may lose data waits. A forced recovery overrides it.

@@ -19,7 +19,7 @@ pub const CHUNK_BYTES: u64 = 64 << 10;
 /// The mailboxes whose envelopes a checkpoint looks up together.
 const CONCURRENT_WALK_COUNT: usize = 32;
 
-const CHUNK_ENVELOPES_TAG: u32 = 1;
+pub const CHUNK_ENVELOPES_TAG: u32 = 1;
 /// Periods start at 1, so this one has expired under any retention record, also that of an earlier log position.
 const EXPIRED_PERIOD: u64 = 0;
 

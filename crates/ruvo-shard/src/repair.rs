@@ -1,5 +1,7 @@
 //! Makes a state consistent after a salvage has lost any of its keys or commits.
 
+mod merge;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 

@@ -13,10 +13,9 @@ use std::time::Duration;
 use anyhow::anyhow;
 use clap::{Args, Subcommand};
 use humantime::parse_duration;
-use ruvo_cluster::{Administrator, NodeResults, provision_cluster, restore_node};
+use ruvo_cluster::{Administrator, NodeResults, provision_cluster};
 use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_protocol::{AccountId, NodeId, ShardId};
-use ruvo_relay::RelayConfig;
 use ruvo_relay::admin::AccountState;
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -63,6 +62,9 @@ enum AdminCommand {
         /// Wait up to this long until that is so.
         #[arg(long, value_parser = parse_duration, default_value = "0s")]
         wait: Duration,
+        /// Until they restart, but at most this long, other calls count these nodes as stopped. With 0s, only check.
+        #[arg(long, value_parser = parse_duration, default_value = "2m")]
+        reserve: Duration,
     },
     /// Show the state of each replica of a shard.
     InspectShard {
@@ -148,8 +150,9 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
         AdminCommand::Init { spec, dir } => initialize_cluster(&spec, &dir, output),
         AdminCommand::Membership(command) => membership::run_command(command, &open_administrator()?, output),
         AdminCommand::Status { wait } => health::print_status(&open_administrator()?, wait, output),
-        AdminCommand::CheckRestart { nodes, wait } => {
-            health::check_restart(&open_administrator()?, &nodes.into_iter().map(NodeId).collect(), wait, output)
+        AdminCommand::CheckRestart { nodes, wait, reserve } => {
+            let node_ids = nodes.into_iter().map(NodeId).collect();
+            health::check_restart(&open_administrator()?, &node_ids, wait, reserve, output)
         }
         AdminCommand::InspectShard { shard } => print_shard(&open_administrator()?, shard, output),
         AdminCommand::InspectMailbox { account } => print_mailboxes(&open_administrator()?, account, output),
@@ -168,10 +171,7 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
         }
         AdminCommand::Salvage(arguments) => backups::salvage_disk(arguments, output),
         AdminCommand::Restore { backup, relay_config } => {
-            let shards = restore_node(&backup, &RelayConfig::read(&relay_config)?)?;
-            output.print_result(&json!({ "shards": shards }), || {
-                format!("Restored {} shards; start the node", shards.len())
-            })
+            backups::restore_backup(&backup, &relay_config, arguments.timeout, output)
         }
         AdminCommand::RecoverShard { shard, nodes, keep, dry_run } => {
             recovery::recover_shard(&open_administrator()?, shard, &nodes, keep, dry_run, output)

@@ -9,15 +9,15 @@ use std::time::{Duration, Instant, SystemTime};
 
 use itertools::Itertools;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
-use ruvo_protocol::{HashRange, NodeId, ShardId};
-use ruvo_relay::admin::{AdminNode, RelayStatus};
-use ruvo_replication::{BackupError, ReplicaStatus, ShardBackup, read_backup_range, verify_backup};
+use ruvo_protocol::{HashRange, ShardId};
+use ruvo_relay::admin::AdminNode;
+use ruvo_replication::{BackupError, ShardBackup, read_backup_range, verify_backup};
 
+use super::sources::{Source, select_source};
 use super::{BackupManifest, MANIFEST_NAME, build_shard_path, open_file, remove_pending_shards};
 use crate::administrator::{Administrator, select_nodes};
 use crate::error::{ClusterError, IoContext, Result};
 use crate::files::{create_directory, create_toml_file};
-use crate::polling::{list_replica_statuses, select_leader};
 use crate::provisioning::CLUSTER_MAP_NAME;
 use crate::status::query_nodes;
 
@@ -37,21 +37,14 @@ type CommitIndexes = BTreeMap<ShardId, u64>;
 /// A shard's file, and the hashes that it has. The controller's has no range.
 type Download = Result<(ShardBackup, Option<HashRange>)>;
 
-/// The replicas that can supply a shard.
-struct Source {
-    node_id: NodeId,
-    index: u64,
-    /// The current followers of the same term, for the case that `node_id` has a damaged value.
-    substitutes: Vec<AdminNode>,
-}
-
 /// What the backup has of one group.
 struct ShardCopy {
     /// `None` if no replica answered.
     summary: Option<ShardBackup>,
     /// The group's range in the map of its round. The file has at least these hashes.
     range: HashRange,
-    is_leaderless: bool,
+    /// Whether it certainly has every acknowledged operation.
+    is_complete: bool,
 }
 
 #[derive(Default)]
@@ -69,7 +62,7 @@ struct Attempts {
 
 impl Administrator {
     /// Copies each shard from its leader to `directory`, which must be new or empty. The cluster keeps serving.
-    /// A shard without a leader is copied from the replica that has applied most, if one answers.
+    /// A shard without a leader is copied from the replica with the best log, if one answers.
     pub fn create_backup(&self, directory: &Path) -> Result<BackupManifest> {
         if std::fs::read_dir(directory).is_ok_and(|mut entries| entries.next().is_some()) {
             let (expectation, value) = ("new or empty".to_owned(), format!("{}, which has files", directory.display()));
@@ -100,7 +93,7 @@ impl Administrator {
             leaderless_shards: progress
                 .copies
                 .iter()
-                .filter(|(_, copy)| copy.is_leaderless)
+                .filter(|(_, copy)| !copy.is_complete)
                 .map(|(&id, _)| id)
                 .collect(),
         };
@@ -123,14 +116,16 @@ impl Administrator {
             let (shard_id, range) = (group.shard_id, cluster_map.find_group_range(group));
             let replicas =
                 group.list_nodes().filter_map(|node_id| Some((node_id, *statuses.get(&node_id)?))).collect_vec();
-            let (source, is_leaderless) = select_source(cluster_map, shard_id, &replicas);
+            let source = select_source(cluster_map, group, &replicas);
+            let is_leaderless = !source.as_ref().is_some_and(|source| source.is_leader);
             let attempts = progress.attempts.entry(shard_id).or_default();
             attempts.leaderless_count += u32::from(is_leaderless);
             if is_leaderless && attempts.leaderless_count <= LEADERLESS_ROUND_COUNT {
                 continue;
             }
             let copies = if source.is_some() { &mut planned_copies } else { &mut progress.copies };
-            copies.insert(shard_id, ShardCopy { summary: None, range, is_leaderless });
+            let is_complete = source.as_ref().is_some_and(|source| source.is_complete);
+            copies.insert(shard_id, ShardCopy { summary: None, range, is_complete });
             sources.extend(source.map(|source| (shard_id, source)));
         }
 
@@ -142,11 +137,15 @@ impl Administrator {
         for (shard_id, result) in results.into_iter().flatten_ok().collect::<Result<Vec<_>>>()? {
             let (attempts, mut copy) =
                 (progress.attempts.entry(shard_id).or_default(), planned_copies.remove(&shard_id));
+            // The replica may have found a leader, and written a later checkpoint.
+            let lacks_log = |summary: ShardBackup| sources[&shard_id].last_index > Some(summary.position.index);
             match result {
+                Ok((summary, _)) if lacks_log(summary) && attempts.failure_count == 0 => attempts.failure_count += 1,
                 Ok((summary, range)) => {
                     copy = copy.filter(|copy| range.is_none_or(|range| range.contains_range(copy.range)));
                     if let Some(copy) = copy {
-                        progress.copies.insert(shard_id, ShardCopy { summary: Some(summary), ..copy });
+                        let is_complete = copy.is_complete && !lacks_log(summary);
+                        progress.copies.insert(shard_id, ShardCopy { summary: Some(summary), is_complete, ..copy });
                         attempts.split_deadline = None;
                     } else if Instant::now() >= *attempts.split_deadline.get_or_insert(Instant::now() + SPLIT_TIMEOUT) {
                         let remedy = "start a new backup once the controller has recorded that split";
@@ -177,7 +176,7 @@ impl Administrator {
             Ok(()) => {}
         }
         let results = sources.iter().map(|(&shard_id, source)| {
-            let download = |node: &AdminNode| self.download_shard(node, shard_id, source.index, directory);
+            let download = |node: &AdminNode| self.download_shard(node, shard_id, source, directory);
             let download_substitute = |node: &AdminNode| {
                 self.wait_for_checkpoints(node, &[(shard_id, source.index)].into()).and_then(|()| download(node)).ok()
             };
@@ -189,10 +188,11 @@ impl Administrator {
         Ok(results.collect())
     }
 
-    /// Replaces the shard's file, and verifies that it includes `index`.
-    fn download_shard(&self, node: &AdminNode, shard_id: ShardId, index: u64, directory: &Path) -> Download {
+    /// Replaces the shard's file, and verifies that it includes the `index` of `source`.
+    fn download_shard(&self, node: &AdminNode, shard_id: ShardId, source: &Source, directory: &Path) -> Download {
+        let (index, includes_log) = (source.index, source.last_index > Some(source.index));
         let path = build_shard_path(directory, shard_id);
-        let mut input = self.client.open_backup(node, shard_id)?;
+        let mut input = self.client.open_backup(node, shard_id, includes_log)?;
         let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
         let mut file = file.context("create", &path)?;
         io::copy(&mut input, &mut file).and_then(|_| file.sync_all()).context("download", &path)?;
@@ -244,33 +244,4 @@ impl Progress {
         }
         Ok(cluster_map.list_groups().filter(|group| !self.copies.contains_key(&group.shard_id)).collect())
     }
-}
-
-/// Returns the leader of `shard_id`, or else the replica that has applied most, and whether the shard is leaderless.
-fn select_source(
-    cluster_map: &ClusterMap,
-    shard_id: ShardId,
-    statuses: &[(NodeId, &RelayStatus)],
-) -> (Option<Source>, bool) {
-    let replicas =
-        list_replica_statuses(shard_id, statuses.iter().copied()).map(|(id, shard)| (id, shard.replica)).collect_vec();
-    // A new leader has every committed entry, but may not know yet that it is committed.
-    let leader = select_leader(shard_id, statuses.iter().copied()).map(|(id, it)| (id, it.term, it.last_index));
-    let follower = select_follower(&replicas).map(|(id, it)| (id, it.term, it.applied_index));
-    let source = leader.or(follower).map(|(node_id, term, index)| {
-        let is_substitute = |other_id| {
-            other_id != node_id && replicas.iter().any(|&(id, it)| id == other_id && it.is_current && it.term == term)
-        };
-        Source { node_id, index, substitutes: select_nodes(cluster_map, is_substitute) }
-    });
-    (source, leader.is_none())
-}
-
-/// Returns the replica with the latest applied entry. Its own term says little of its log, so that counts only beside
-/// a release without `applied_term`. A bootstrapped replica is at index 1, with a random term.
-fn select_follower(replicas: &[(NodeId, ReplicaStatus)]) -> Option<(NodeId, ReplicaStatus)> {
-    let replicas = replicas.iter().copied().filter(|(_, replica)| replica.applied_index > 0).collect_vec();
-    let has_terms = replicas.iter().all(|(_, replica)| replica.applied_term > 0);
-    let get_term = |it: &ReplicaStatus| if has_terms { it.applied_term } else { it.term };
-    replicas.into_iter().max_by_key(|(_, it)| (it.applied_index > 1, get_term(it), it.applied_index))
 }

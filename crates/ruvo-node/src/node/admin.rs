@@ -1,14 +1,17 @@
 //! An operator's commands, and the runtime's reports about the machine.
 
 use ruvo_controller::{CONTROLLER_SHARD_ID, Command, CommandError};
+use ruvo_protocol::wire::HistoryPosition;
 use ruvo_protocol::{Now, ShardId};
-use ruvo_replication::{ForceRecoveryError, RecoveryPlan, RecoveryScope};
+use ruvo_replication::{ForceRecoveryError, LogSuffix, RecoveryPlan, RecoveryScope};
+use ruvo_shard::PositionStatus;
 
 use super::Node;
 use crate::control::DiscardedHistory;
 use crate::devices::TraceEntry;
 use crate::error::NodeError;
 use crate::shards::AccountStateChange;
+use crate::status::{BranchPosition, HistoryStatus};
 
 impl Node {
     /// Reports the space of the data directory's file system. Call it about once per second, and when it falls quickly.
@@ -72,6 +75,22 @@ impl Node {
         now: Now,
     ) -> Result<RecoveryPlan, ForceRecoveryError> {
         self.control().force_recovery(shard_id, scope, dry_run, now)
+    }
+
+    /// Returns the applied history of the replica of `shard_id`, and looks up `requested` in it. The controller has none.
+    pub fn inspect_history(&self, shard_id: ShardId, requested: Option<BranchPosition>) -> Option<HistoryStatus> {
+        let shard = self.shards.list_replicas().find(|&(id, _)| id == shard_id)?.1.shard();
+        let position = shard.history_position().map(|it| BranchPosition { branch_id: it.branch_id, index: it.index });
+        let has_requested_position = position.and(requested).and_then(|BranchPosition { branch_id, index }| {
+            let status = shard.check_position(HistoryPosition { branch_id, index });
+            (status != PositionStatus::Unknown).then_some(status == PositionStatus::Included)
+        });
+        Some(HistoryStatus { range: shard.range(), position, has_requested_position })
+    }
+
+    /// Returns the entries of `shard_id` after its checkpoint, for a backup, unless some of them are no longer in memory.
+    pub fn copy_log_suffix(&self, shard_id: ShardId) -> Option<LogSuffix> {
+        self.context.replication.copy_log_suffix(shard_id)
     }
 
     /// Whether the map or a peer says that this node was removed from the cluster. Its process should then exit.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustls::pki_types::ServerName;
 use ruvo_controller::{Command, MapDelta, NodeInfo};
-use ruvo_node::{AccountStateChange, AccountStatus, ShardStatus};
+use ruvo_node::{AccountStateChange, AccountStatus, BranchPosition, HistoryStatus, ShardStatus};
 use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_replication::{RecoveryPlan, RecoveryScope};
 use serde::de::DeserializeOwned;
@@ -119,9 +119,24 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::ReloadCertificates)
     }
 
+    /// Makes `node` report for `duration` that it is about to restart. A zero `duration` ends the reservation.
+    pub fn reserve_restart(&self, node: &AdminNode, reservation_id: u64, duration: Duration) -> Result<(), AdminError> {
+        self.send_request(node, &AdminRequest::ReserveRestart { reservation_id, duration })
+    }
+
     /// Returns the status of the replica of `shard_id` on `node`.
     pub fn inspect_shard(&self, node: &AdminNode, shard_id: ShardId) -> Result<ShardStatus, AdminError> {
         self.send_request(node, &AdminRequest::InspectShard { shard_id })
+    }
+
+    /// Returns the history that the replica of `shard_id` on `node` has applied, and looks up `position` in it.
+    pub fn inspect_history(
+        &self,
+        node: &AdminNode,
+        shard_id: ShardId,
+        position: Option<BranchPosition>,
+    ) -> Result<HistoryStatus, AdminError> {
+        self.send_request(node, &AdminRequest::InspectHistory { shard_id, position })
     }
 
     /// Returns what `node` remembers of the sends with `trace_id`.
@@ -168,9 +183,14 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::RequestCheckpoint { shard_id })
     }
 
-    /// Returns the last checkpoint of `shard_id` on `node`, as a backup stream.
-    pub fn open_backup(&self, node: &AdminNode, shard_id: ShardId) -> Result<impl Read + use<>, AdminError> {
-        self.open_request(node, &AdminRequest::Backup { shard_id }).map(|((), stream)| stream)
+    /// Returns the last checkpoint of `shard_id` on `node` as a backup stream, with the later entries if `includes_log`.
+    pub fn open_backup(
+        &self,
+        node: &AdminNode,
+        shard_id: ShardId,
+        includes_log: bool,
+    ) -> Result<impl Read + use<>, AdminError> {
+        self.open_request(node, &AdminRequest::Backup { shard_id, includes_log }).map(|((), stream)| stream)
     }
 
     fn send_request<T: DeserializeOwned>(&self, node: &AdminNode, request: &AdminRequest) -> Result<T, AdminError> {

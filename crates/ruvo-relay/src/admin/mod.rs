@@ -2,12 +2,14 @@
 //! answer, each as one line of JSON. A backup follows the answer to [`AdminRequest::Backup`].
 
 mod client;
+mod reservations;
 mod server;
 mod status;
 #[cfg(test)]
 mod tests;
 
 use std::io::{self, BufRead, Read, Write};
+use std::time::Duration;
 
 use ruvo_controller::Command;
 pub use ruvo_node::{
@@ -19,6 +21,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{AdminClient, AdminConfig, AdminError, AdminNode};
+pub(crate) use self::reservations::RestartReservations;
 pub(crate) use self::server::{AdminResponse, AdminServer};
 pub use self::status::{CertificateStatus, DiskStall, RelayStatus};
 pub use crate::transport::TransportCounters;
@@ -30,12 +33,14 @@ pub use crate::transport::TransportCounters;
 pub enum AdminRequest {
     /// Answered with a [`RelayStatus`].
     GetStatus,
-    /// Answered with the [`ruvo_controller::MapDelta`] after `base_version`.
+    /// Answered with the [`ruvo_controller::MapDelta`] after `base_version`. A node's certificate suffices.
     GetMapDelta { base_version: u64 },
     /// Answered with whether the node leads the controller, and so has proposed the change.
     ChangeCluster { command: Command },
     /// Answered with a [`ruvo_node::ShardStatus`].
     InspectShard { shard_id: ShardId },
+    /// Answered with a [`ruvo_node::HistoryStatus`].
+    InspectHistory { shard_id: ShardId, position: Option<ruvo_node::BranchPosition> },
     /// Answered with an optional [`ruvo_node::AccountStatus`].
     InspectAccount { account_id: AccountId },
     /// Answered with whether the node knows of the required feature version, and so has submitted the change.
@@ -55,9 +60,17 @@ pub enum AdminRequest {
     /// Answered with null, before the checkpoint is written.
     RequestCheckpoint { shard_id: ShardId },
     /// Answered with null, and then with the shard's last checkpoint as a backup stream.
-    Backup { shard_id: ShardId },
+    Backup {
+        shard_id: ShardId,
+        /// Whether the stream also has the log's later entries. A node of an earlier release refuses the field.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        includes_log: bool,
+    },
     /// Answered with the [`CertificateStatus`] of the files that the node has read again.
     ReloadCertificates,
+    /// Answered with null. [`RelayStatus::is_restart_reserved`] is set for `duration`, unless a request with the same
+    /// `reservation_id` changes that.
+    ReserveRestart { reservation_id: u64, duration: Duration },
 }
 
 fn write_line(stream: &mut impl Write, value: &impl Serialize) -> io::Result<()> {

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
 use ruvo_protocol::ShardId;
-use ruvo_replication::{BackupError, write_backup};
+use ruvo_replication::{BackupError, LogSuffix, write_backup_with_log};
 use ruvo_storage::{StorageError, Store};
 
 use super::{AdminRequest, read_line, write_line};
@@ -30,12 +30,18 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The answer to an [`AdminRequest`], or the reason for its failure.
 pub(crate) type AdminResponse = Result<serde_json::Value, String>;
 
+/// Returns a shard's entries after its checkpoint, if the node has them in memory.
+pub(crate) type LogSuffixSource = Box<dyn Fn(ShardId) -> Option<LogSuffix> + Send + Sync>;
+
 /// Authenticates admin connections and passes their requests to `handle_request`.
 pub(crate) struct AdminServer<F> {
     tls_config: Reloadable<ServerConfig>,
     admin_name: String,
+    /// The name in every node's certificate.
+    server_name: String,
     /// The source of backups.
     store: Arc<dyn Store>,
+    copy_log_suffix: LogSuffixSource,
     /// The shards whose last backup from this node found corruption.
     pub damaged_shards: Arc<Mutex<BTreeSet<ShardId>>>,
     handle_request: F,
@@ -50,12 +56,15 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
         tls_config: Reloadable<ServerConfig>,
         server_name: &str,
         store: Arc<dyn Store>,
+        copy_log_suffix: LogSuffixSource,
         handle_request: F,
     ) -> Self {
         Self {
             tls_config,
             admin_name: build_admin_name(server_name),
+            server_name: server_name.to_owned(),
             store,
+            copy_log_suffix,
             damaged_shards: Arc::default(),
             handle_request,
             unauthenticated_connections: Mutex::default(),
@@ -110,7 +119,13 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
         let mut stream = StreamOwned::new(connection, DeadlineSocket { socket, read_deadline });
         stream.conn.complete_io(&mut stream.sock)?;
         let request = read_line::<AdminRequest>(&mut BufReader::new(&mut stream), MAX_REQUEST_BYTES);
-        if let Err(error) = verify_peer_name(Some(&stream.conn), &self.admin_name) {
+        let verify_name = |name| verify_peer_name(Some(&stream.conn), name);
+        let permission = verify_name(&self.admin_name).or_else(|error| match request {
+            // `restore` has only its node's certificate, which also gets the map from the peer port.
+            Ok(AdminRequest::GetMapDelta { .. }) => verify_name(&self.server_name),
+            _ => Err(error),
+        });
+        if let Err(error) = permission {
             return write_line(&mut stream, &AdminResponse::Err(format!("permission denied: {error}")));
         }
         if !self.remove_unauthenticated_connection(socket) {
@@ -127,8 +142,9 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
             Ok(request) => (self.handle_request)(request.clone()),
         };
         write_line(&mut stream, &response)?;
-        if let (Ok(AdminRequest::Backup { shard_id }), Ok(_)) = (request, response) {
-            self.stream_backup(shard_id, &mut BufWriter::new(&mut stream)).map_err(io::Error::other)?;
+        if let (Ok(AdminRequest::Backup { shard_id, includes_log }), Ok(_)) = (request, response) {
+            let suffix = includes_log.then(|| (self.copy_log_suffix)(shard_id)).flatten().unwrap_or_default();
+            self.stream_backup(shard_id, suffix, &mut BufWriter::new(&mut stream)).map_err(io::Error::other)?;
             stream.conn.send_close_notify();
             stream.flush()?;
         }
@@ -136,8 +152,8 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
     }
 
     /// A backup reads all data of the cluster. If its findings discarded disks, it could discard every one at once.
-    fn stream_backup(&self, shard_id: ShardId, output: &mut dyn Write) -> Result<(), BackupError> {
-        let result = write_backup(&*self.store.create_unrecorded_snapshot(), [shard_id], output);
+    fn stream_backup(&self, shard_id: ShardId, suffix: LogSuffix, output: &mut dyn Write) -> Result<(), BackupError> {
+        let result = write_backup_with_log(&*self.store.create_unrecorded_snapshot(), [(shard_id, suffix)], output);
         let mut damaged_shards = self.damaged_shards.lock().expect("no holder of the lock panics");
         if let Err(BackupError::Storage(error @ StorageError::Corrupt { .. })) = &result {
             tracing::error!(%shard_id, %error, "a backup found a damaged replica");

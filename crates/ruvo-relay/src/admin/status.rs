@@ -19,6 +19,9 @@ pub struct RelayStatus {
     pub version: String,
     /// Whether it has received SIGTERM or SIGINT.
     pub is_shutting_down: bool,
+    /// Whether `check-restart` has approved a restart that has neither happened nor expired.
+    #[serde(default)]
+    pub is_restart_reserved: bool,
     /// The device connections above which it redirects logins.
     pub max_connection_count: usize,
     /// The device connections that it proxies to other nodes.

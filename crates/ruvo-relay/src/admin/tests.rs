@@ -17,6 +17,7 @@ fn start_server(cluster: &TestCluster) -> SocketAddr {
         tls_config.into(),
         SERVER_NAME,
         std::sync::Arc::new(ruvo_storage::MemoryStore::default()),
+        Box::new(|_| None),
         |_| Err("handled".to_owned()),
     );
     let (listener, address) = bind_loopback_listener();
@@ -25,7 +26,10 @@ fn start_server(cluster: &TestCluster) -> SocketAddr {
 }
 
 fn request_status(address: SocketAddr, node_id: NodeId, tls: TlsFiles) -> AdminError {
-    let node = AdminNode { node_id, address: address.to_string() };
+    create_client(tls).get_status(&AdminNode { node_id, address: address.to_string() }).unwrap_err()
+}
+
+fn create_client(tls: TlsFiles) -> AdminClient {
     let config = AdminConfig {
         server_name: SERVER_NAME.to_owned(),
         ca_private_key: None,
@@ -33,7 +37,7 @@ fn request_status(address: SocketAddr, node_id: NodeId, tls: TlsFiles) -> AdminE
         cluster_map: Default::default(),
         tls,
     };
-    AdminClient::new(&config, TEST_TIMEOUT).unwrap().get_status(&node).unwrap_err()
+    AdminClient::new(&config, TEST_TIMEOUT).unwrap()
 }
 
 #[test]
@@ -80,4 +84,15 @@ fn connections_without_a_certificate_do_not_occupy_the_admin_port() {
     let _sockets = [(); 100].map(|()| std::net::TcpStream::connect(address).unwrap());
     let error = request_status(address, NodeId(0), files);
     assert!(error.to_string().ends_with("handled"), "idle connections locked the operator out: {error:?}");
+}
+
+#[test]
+fn node_certificate_reads_the_map_and_changes_nothing() {
+    let cluster = TestCluster::new(2);
+    let node = AdminNode { node_id: NodeId(0), address: start_server(&cluster).to_string() };
+    let client = create_client(cluster.issue_node_files(1));
+    let error = client.get_map_delta(&node, 0).unwrap_err();
+    assert!(error.to_string().ends_with("handled"), "{error:?}");
+    let error = client.discard_history(&node, &[]).unwrap_err();
+    assert!(error.to_string().contains("permission denied"), "{error:?}");
 }

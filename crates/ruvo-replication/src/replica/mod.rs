@@ -195,6 +195,7 @@ impl Replica {
             has_quorum_with_space: self.has_quorum_with_space(),
             is_commit_stalled: self.commit_wait.1 >= COMMIT_STALL_TICKS,
             last_index: self.log().last_index(),
+            last_term: self.log().last_position().term,
             commit_index: self.commit_index(),
             applied_index: self.applied.position.index,
             applied_term: self.applied.position.term,

@@ -7,7 +7,7 @@ use super::Replica;
 use crate::context::Context;
 use crate::event::ReplicaCompletion;
 use crate::position::extract_generation;
-use crate::{BackupError, LogPosition, write_backup};
+use crate::{BackupError, LogPosition, LogSuffix, write_backup};
 
 /// The wait after a copy has failed, as on a full disk.
 const RETRY_TICKS: u32 = 100;
@@ -83,6 +83,13 @@ impl Replica {
             });
         }
         false
+    }
+
+    /// Returns the entries after the checkpoint, unless some of them are no longer in memory.
+    pub fn copy_log_suffix(&self) -> Option<LogSuffix> {
+        let (log, previous) = (self.log(), self.checkpoint.position);
+        let entries = (previous.index + 1..=log.last_index()).map(|index| log.get_cached_entry(index));
+        Some(LogSuffix { previous, entries: entries.collect::<Option<_>>()? })
     }
 
     /// `position` is `None` if the copy has failed.

@@ -92,7 +92,7 @@ impl Replica {
         let is_replaceable = if self.is_superseded_by(term) {
             self.preserve_state(context)
         } else {
-            !offer.lost_position.is_some_and(LogPosition::has_entries)
+            !offer.lost_position.is_some_and(LogPosition::has_leader_entries)
         };
         if !is_replaceable {
             return;

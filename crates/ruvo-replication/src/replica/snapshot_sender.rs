@@ -117,7 +117,7 @@ impl Replica {
         // The terms of one history never decrease.
         let is_missing = !is_compacted || position.term > self.log().base().term;
         if is_missing
-            && position.has_entries()
+            && position.has_leader_entries()
             && extract_generation(position.term) == extract_generation(self.raft.term())
         {
             return self.handle_lost_entries(context);

@@ -5,7 +5,8 @@ use ruvo_protocol::{GENERATION_SHIFT, Now, ShardId};
 use super::Replication;
 use crate::replica::Replica;
 use crate::{
-    Configuration, Confirmation, ConfirmationRequest, ForceRecoveryError, RecoveryPlan, RecoveryScope, ReplicaCondition,
+    Configuration, Confirmation, ConfirmationRequest, ForceRecoveryError, LogSuffix, RecoveryPlan, RecoveryScope,
+    ReplicaCondition,
 };
 
 impl Replication {
@@ -61,6 +62,11 @@ impl Replication {
     /// Removes the replica of `shard`, once a file has its state. Any configuration may add this node again.
     pub fn discard_replica(&mut self, shard: ShardId) {
         self.update_replica(shard, Replica::discard);
+    }
+
+    /// Returns the entries of `shard` after its checkpoint, for a backup, unless some of them are no longer in memory.
+    pub fn copy_log_suffix(&self, shard: ShardId) -> Option<LogSuffix> {
+        self.replicas.get(&shard)?.copy_log_suffix()
     }
 
     /// All replicas share the WAL, so the others may have forgotten their promises too.

@@ -1,11 +1,12 @@
 //! The commands of `ruvo admin` that copy shards out of a cluster, or into a stopped node.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::anyhow;
 use clap::Args;
 use itertools::Itertools;
-use ruvo_cluster::{Administrator, SalvageOutcome, salvage_node};
+use ruvo_cluster::{Administrator, RestoredNode, SalvageOutcome, restore_node, salvage_node};
 use ruvo_protocol::ShardId;
 use ruvo_relay::RelayConfig;
 use serde_json::json;
@@ -17,9 +18,9 @@ use crate::output::{Failure, Output};
 
 #[derive(Args)]
 pub struct SalvageArguments {
-    /// The damaged files, such as data/quarantine-1. They are not changed.
-    #[arg(long, value_name = "DIRECTORY")]
-    from: PathBuf,
+    /// The damaged files, such as data/quarantine-1. They are not changed. Copies of other nodes' complete each other.
+    #[arg(long, value_name = "DIRECTORY", required = true, num_args = 1..)]
+    from: Vec<PathBuf>,
     /// The node's relay.toml.
     #[arg(long)]
     relay_config: PathBuf,
@@ -31,16 +32,31 @@ pub struct SalvageArguments {
 pub fn create_backup(administrator: &Administrator, directory: &Path, output: Output) -> Result<(), Failure> {
     let manifest = administrator.create_backup(directory).map_err(convert_error)?;
     let summary = format!("Wrote {} shards to {}", manifest.shards.len(), directory.display());
-    let missing_ids = manifest.leaderless_shards.iter().copied().filter(|&id| !manifest.has_shard(id)).collect_vec();
-    if !missing_ids.is_empty() {
-        let error = anyhow!("{summary}, but no node that answered has a copy of {}", format_shard_ids(&missing_ids));
+    let (unproved_ids, missing_ids): (Vec<_>, Vec<_>) =
+        manifest.leaderless_shards.iter().partition(|&&id| manifest.has_shard(id));
+    let causes = [
+        (missing_ids, "no node that answered has a copy of"),
+        (unproved_ids, "without a leader or an intact majority, acknowledged operations may be missing from"),
+    ];
+    let causes = causes.iter().filter(|(ids, _)| !ids.is_empty());
+    let causes = causes.map(|(ids, cause)| format!("{cause} {}", format_shard_ids(ids))).join(", and ");
+    if !causes.is_empty() {
+        let error = anyhow!("{summary}, but {causes}. It can be restored, but keep the previous backup too");
         return Err(Failure { code: "incomplete_backup".to_owned(), error });
     }
-    if !manifest.leaderless_shards.is_empty() {
-        let subject = format_shard_ids(&manifest.leaderless_shards);
-        eprintln!("warning: {subject} had no leader; the copy of a follower may lack acknowledged operations");
-    }
     output.print_result(&manifest, || summary)
+}
+
+pub fn restore_backup(directory: &Path, config_path: &Path, timeout: Duration, output: Output) -> Result<(), Failure> {
+    let restored @ RestoredNode { shards, has_current_map } =
+        &restore_node(directory, &RelayConfig::read(config_path)?, timeout)?;
+    output.print_result(restored, || {
+        let source = match has_current_map {
+            true => "the map of the running nodes",
+            false => "the newer cluster.toml of the node and the backup, since no running node supplied a map",
+        };
+        format!("Restored {} shards; start the node. They were selected by {source}", shards.len())
+    })
 }
 
 pub fn salvage_disk(arguments: SalvageArguments, output: Output) -> Result<(), Failure> {
@@ -62,7 +78,8 @@ pub fn salvage_disk(arguments: SalvageArguments, output: Output) -> Result<(), F
         let advice = match replicas.iter().any(|replica| replica.outcome == SalvageOutcome::Damaged) {
             _ if replicas.is_empty() => "No replica is readable.",
             true => {
-                "For a shard that no node can load, repeat this with `--incomplete SHARD_ID`. Then start the nodes."
+                "For a shard that no node can load, copy the other nodes' damaged files here, and repeat this with all of \
+                 them after `--from`, and with `--incomplete SHARD_ID`. Then start the nodes."
             }
             false => "Salvage the other nodes too, and then start them all.",
         };

@@ -52,12 +52,12 @@ pub fn check_restart(
     administrator: &Administrator,
     node_ids: &BTreeSet<NodeId>,
     wait_duration: Duration,
+    reservation_duration: Duration,
     output: Output,
 ) -> Result<(), Failure> {
     let (started_at, subject) = (Instant::now(), format_ids("node", &node_ids.iter().collect_vec()));
     loop {
-        let blockers =
-            administrator.survey_cluster(Some(node_ids)).map_err(convert_error)?.find_restart_blockers(node_ids);
+        let blockers = administrator.reserve_restart(node_ids, reservation_duration).map_err(convert_error)?;
         if blockers.is_empty() {
             let result = json!({ "nodes": node_ids, "may_stop": true });
             return output.print_result(&result, || format!("Every shard keeps a majority without {subject}."));

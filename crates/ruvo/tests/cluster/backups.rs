@@ -7,8 +7,9 @@ use ruvo_controller::ClusterMap;
 use ruvo_protocol::ShardId;
 use ruvo_relay::read_toml_file;
 
-use crate::conflicts::restore_backup;
-use crate::fixture::{TestCluster, bootstrap_node_again, run_command, wait_until};
+use crate::conflicts::{kill_nodes, restore_backup};
+use crate::fixture::{TestCluster, bootstrap_node_again, run_command, wait_for_value, wait_until};
+use crate::operations::try_admin;
 
 /// Creates a backup in `directory`, and checks that it has a file of each group that exists in its map.
 fn create_backup(cluster: &TestCluster, directory: &Path) -> BackupManifest {
@@ -88,4 +89,77 @@ fn restore_refuses_a_later_node_whose_map_gives_it_nothing() {
     let (backup, config) = (backup_path.to_str().unwrap(), config_path.to_str().unwrap());
     let (exit_code, result) = run_command(&["admin", "restore", "--backup", backup, "--relay-config", config]);
     assert!(exit_code == 1 && result.to_string().contains("was added after the backup"), "{result}");
+}
+
+#[test]
+fn restore_loads_the_shards_that_a_node_got_after_the_backup() {
+    let cluster = TestCluster::start_with(|options| {
+        (options.node_count, options.spec.policy.shards_per_node) = (4, 1);
+        options.spec.policy.is_balancing_enabled = false;
+    });
+    let backup_path = cluster.directory().join("backup");
+    create_backup(&cluster, &backup_path);
+    cluster.run_admin(&["drain-node", "0", "--wait", "2m"]);
+    // Each remaining node now has every group.
+    let group_count = cluster.cluster_map().list_groups().count();
+    cluster.nodes()[1..].iter().for_each(|node| node.wipe_disk().unwrap());
+    for node in &cluster.nodes()[1..] {
+        let config_path = node.config_path();
+        let (backup, config) = (backup_path.to_str().unwrap(), config_path.to_str().unwrap());
+        let result = cluster.run_admin(&["restore", "--backup", backup, "--relay-config", config]);
+        assert_eq!(result["shards"].as_array().unwrap().len(), group_count, "{result}");
+    }
+    cluster.start_stopped_nodes();
+}
+
+#[tokio::test]
+async fn restore_of_one_node_after_a_split_starts_no_epoch() {
+    let cluster = TestCluster::start();
+    let backup_path = cluster.directory().join("backup");
+    create_backup(&cluster, &backup_path);
+    let child_id = cluster.run_admin(&["split-shard", "0"])["child_shard_id"].to_string();
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    let read_epoch = || cluster.run_admin(&["inspect-shard", &child_id])["replicas"][0]["epoch"].as_u64().unwrap();
+    let epoch = read_epoch();
+    restore_backup(&cluster, &cluster.nodes()[2..], backup_path.to_str().unwrap());
+    cluster.start_stopped_nodes();
+    assert_eq!(read_epoch(), epoch);
+}
+
+#[tokio::test]
+async fn backup_from_a_follower_that_may_lack_an_acknowledged_send_fails() {
+    let cluster = TestCluster::start();
+    let mut sender = cluster.create_device(ShardId(0)).await;
+    cluster.nodes()[2].stop().unwrap();
+    sender.send_messages(&[sender.account_id()], 0..1).await;
+    kill_nodes(&cluster.nodes()[..2]);
+    cluster.nodes()[2].start().unwrap();
+    wait_for_value("the node's status", || cluster.get_node_state(2));
+    let backup_path = cluster.directory().join("backup");
+    let (exit_code, result) = try_admin(&cluster, &["backup", "--output", backup_path.to_str().unwrap()]);
+    assert!(exit_code == 1 && result["error"]["code"] == "incomplete_backup", "{result}");
+}
+
+#[tokio::test]
+async fn backup_of_a_leaderless_shard_has_every_acknowledged_send() {
+    let cluster = TestCluster::start_with(|options| options.has_partition_proxies = true);
+    let (mut sender, mut recipient) =
+        (cluster.create_device(ShardId(0)).await, cluster.create_device(ShardId(0)).await);
+    recipient.disconnect().await;
+    let leader = cluster.find_leader(ShardId(0));
+    sender.send_messages(&[recipient.account_id()], 0..10).await;
+    // The followers have the last entries, and learn of their commit only with the next heartbeat.
+    cluster.block_links(|_, _| true);
+    leader.kill().unwrap();
+    sender.disconnect().await;
+
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    kill_nodes(cluster.nodes());
+    cluster.heal_partition();
+    restore_backup(&cluster, cluster.nodes(), backup_path.to_str().unwrap());
+    cluster.start_stopped_nodes();
+    recipient.allows_epoch_change = true;
+    recipient.catch_up().await;
+    assert_eq!(recipient.received.get(&sender.account_id()), Some(&Vec::from_iter(0..10)));
 }

@@ -268,6 +268,8 @@ async fn fork_every_shard(cluster: &mut TestCluster) -> Conversation {
         let shards = (0..3).filter_map(|index| cluster.get_node_state(index)).flat_map(|node| node.shards);
         shards.filter(|it| it.replica.recovery_wait_reason == Some(RecoveryWaitReason::Conflict)).count() == 3 * 7
     });
+    // Two of them suffice for that.
+    wait_until("every current node to listen", || (3..6).all(|index| cluster.get_node_state(index).is_some()));
     conversation
 }
 

@@ -84,7 +84,7 @@ async fn disk_of_another_node_is_refused_unchanged_also_without_its_owner_file()
 /// The backlog that each store has. The WALs have `LOGGED_MESSAGE_COUNT` more.
 const STORED_MESSAGE_COUNT: u64 = 200;
 const LOGGED_MESSAGE_COUNT: u64 = 5;
-pub const MESSAGE_COUNT: u64 = STORED_MESSAGE_COUNT + LOGGED_MESSAGE_COUNT;
+const MESSAGE_COUNT: u64 = STORED_MESSAGE_COUNT + LOGGED_MESSAGE_COUNT;
 
 /// Returns a stopped cluster in which a recipient on shard 0 has a backlog, and its sender. The shard has split.
 async fn create_backlog() -> (TestCluster, Device, Device) {
@@ -170,25 +170,48 @@ async fn salvage_of_disks_with_damaged_wals_loses_no_envelope() {
     assert_eq!(Vec::from_iter(recipient.resyncs.iter().map(|resync| resync.reason())), [ResyncReason::EpochChanged]);
 }
 
-/// Returns the salvaged cluster, the sender of its backlog, and the recipient, which has caught up.
-pub async fn salvage_differently_damaged_disks() -> (TestCluster, Device, Device) {
-    let (cluster, sender, mut recipient) = create_backlog().await;
-    for node in cluster.nodes() {
-        // Each node loses another chunk, so replicas that kept their own would differ.
-        flip_bit(&node.data_directory().join("values-0000000000000000"), 100_000 * (node.index() + 1));
+/// Returns a stopped cluster whose nodes have quarantined their disks, the sender of its backlog, and the recipient.
+/// Each node's file of values has a flipped bit at its `offsets`.
+async fn quarantine_damaged_disks(offsets: [&[usize]; 3]) -> (TestCluster, Device, Device) {
+    let (cluster, sender, recipient) = create_backlog().await;
+    for (node, offsets) in cluster.nodes().iter().zip(offsets) {
+        offsets.iter().for_each(|&offset| flip_bit(&node.data_directory().join("values-0000000000000000"), offset));
         fs::write(node.data_directory().join("corrupt"), "a read found the damage").unwrap();
     }
     wait_for_quarantines(&cluster);
     cluster.nodes().iter().for_each(|node| assert_eq!(salvage_node(node, &[]), "damaged"));
     cluster.nodes().iter().for_each(|node| assert_eq!(salvage_node(node, &["--incomplete", "0"]), "incomplete"));
-    cluster.start_stopped_nodes();
-    recipient.catch_up().await;
     (cluster, sender, recipient)
 }
 
 #[tokio::test]
+async fn salvage_keeps_every_envelope_that_any_disk_has() {
+    let (cluster, sender, mut recipient) =
+        quarantine_damaged_disks([&[100_000], &[100_000, 200_000], &[300_000]]).await;
+    let paths = Vec::from_iter(cluster.nodes().iter().map(|node| node.data_directory().join("quarantine-1")));
+    let arguments = [paths[1].to_str().unwrap(), paths[2].to_str().unwrap(), "--incomplete", "0"];
+    assert_eq!(salvage_node(&cluster.nodes()[0], &arguments), "incomplete");
+    cluster.start_stopped_nodes();
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..MESSAGE_COUNT));
+}
+
+#[tokio::test]
+async fn salvage_resumes_from_the_least_damaged_copy() {
+    let offsets = [30_000, 100_000, 200_000, 300_000];
+    let (cluster, sender, mut recipient) = quarantine_damaged_disks([&offsets[..1], &offsets, &offsets]).await;
+    cluster.start_stopped_nodes();
+    recipient.catch_up().await;
+    let missing_count = MESSAGE_COUNT - recipient.received[&sender.account_id()].len() as u64;
+    assert!(missing_count < 40, "{missing_count} missing envelopes exceed one chunk");
+}
+
+#[tokio::test]
 async fn salvage_of_damaged_envelopes_reports_exactly_those() {
-    let (cluster, sender, recipient) = salvage_differently_damaged_disks().await;
+    // Each node loses another chunk, so replicas that kept their own would differ.
+    let (cluster, sender, mut recipient) = quarantine_damaged_disks([&[100_000], &[200_000], &[300_000]]).await;
+    cluster.start_stopped_nodes();
+    recipient.catch_up().await;
     let [epoch_change, gap] = &recipient.resyncs[..] else { panic!("{:?}", recipient.resyncs) };
     assert_eq!((epoch_change.reason(), gap.senders_incomplete), (ResyncReason::EpochChanged, true));
     let missing_numbers = gap.first_missing_sequence - 1..gap.resume_cursor.as_ref().unwrap().sequence;

@@ -12,14 +12,20 @@ const MESSAGE_COUNT: u64 = 50;
 
 #[tokio::test]
 async fn forced_recovery_is_refused_until_the_operator_selects_a_history() {
+    assert_fork_needs_a_selection(0).await;
+}
+
+#[tokio::test]
+async fn fork_that_ends_before_the_index_of_the_split_is_no_ancestor() {
+    assert_fork_needs_a_selection(3 * MESSAGE_COUNT).await;
+}
+
+/// The history with the split has `padding_count` sends before it.
+async fn assert_fork_needs_a_selection(padding_count: u64) {
     let cluster = TestCluster::start_with(|options| options.spec.policy.is_balancing_enabled = false);
     let [early_backup, late_backup] = ["early", "late"].map(|name| cluster.directory().join(name));
     let [early_backup, late_backup] = [&early_backup, &late_backup].map(|path| path.to_str().unwrap());
-    let range = cluster.cluster_map().find_range(0);
-    let is_in_upper_half =
-        |seed: &u128| (range.last / 2 + 1..range.last).contains(&TestAccount::derive_account_id(*seed).shard_hash());
-    let account = TestAccount::new((1_000..).find(is_in_upper_half).unwrap());
-    let mut recipient = Device::sign_up(cluster.client_config(), account).await;
+    let mut recipient = create_device_in_upper_half(&cluster).await;
     let mut sender = cluster.create_device(ShardId(0)).await;
     recipient.disconnect().await;
     cluster.run_admin(&["backup", "--output", early_backup]);
@@ -32,6 +38,11 @@ async fn forced_recovery_is_refused_until_the_operator_selects_a_history() {
     cluster.apply_to_nodes(LocalNode::kill).unwrap();
     restore_backup(&cluster, cluster.nodes(), early_backup);
     cluster.start_stopped_nodes();
+    let mut other_sender = cluster.create_device(ShardId(0)).await;
+    for number in 0..padding_count {
+        other_sender.send_messages(&[sender.account_id()], number..number + 1).await;
+    }
+    other_sender.disconnect().await;
     cluster.run_admin(&["split-shard", "0"]);
     cluster.run_admin(&["status", "--wait", "2m"]);
     // The child and the map stay those of the second history, and only the parent returns to the first.
@@ -51,6 +62,52 @@ async fn forced_recovery_is_refused_until_the_operator_selects_a_history() {
         let account = cluster.administrator().inspect_account(recipient.account_id());
         account.is_ok_and(|account| account.mailboxes[0].waiting_count == MESSAGE_COUNT)
     });
+    recipient.allows_epoch_change = true;
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..MESSAGE_COUNT));
+}
+
+/// Returns a device whose account a split of shard 0 gives to the child.
+async fn create_device_in_upper_half(cluster: &TestCluster) -> Device {
+    let range = cluster.cluster_map().find_range(0);
+    let is_in_upper_half =
+        |seed: &u128| (range.last / 2 + 1..range.last).contains(&TestAccount::derive_account_id(*seed).shard_hash());
+    let account = TestAccount::new((1_000..).find(is_in_upper_half).unwrap());
+    Device::sign_up(cluster.client_config(), account).await
+}
+
+#[tokio::test]
+async fn restore_does_not_override_a_survivor_that_missed_a_split() {
+    let cluster = TestCluster::start_with(|options| {
+        (options.node_count, options.spec.policy.is_balancing_enabled) = (6, false);
+    });
+    let (shard_nodes, backup_path) = (cluster.list_replicas(ShardId(0)), cluster.directory().join("backup"));
+    let survivor = &cluster.nodes()[shard_nodes[0]];
+    let mut recipient = create_device_in_upper_half(&cluster).await;
+    let mut sender = cluster.create_device(ShardId(0)).await;
+    recipient.disconnect().await;
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    sender.send_messages(&[recipient.account_id()], 0..MESSAGE_COUNT).await;
+    sender.disconnect().await;
+    // A node that is ready after a restart has every committed entry on its disk.
+    survivor.kill().unwrap();
+    cluster.start_stopped_nodes();
+    survivor.stop().unwrap();
+    let child_id = ShardId(cluster.run_admin(&["split-shard", "0"])["child_shard_id"].as_u64().unwrap() as u32);
+    wait_until("the other nodes to know the child", || {
+        let map_version = cluster.administrator().fetch_cluster_map().version;
+        let mut indexes = (0..6).filter(|index| !shard_nodes.contains(index));
+        indexes.all(|index| cluster.get_node_state(index).is_some_and(|it| it.map_version >= map_version))
+    });
+
+    shard_nodes[1..].iter().for_each(|&index| cluster.nodes()[index].wipe_disk().unwrap());
+    for &index in &shard_nodes[1..] {
+        restore_backup(&cluster, &cluster.nodes()[index..=index], backup_path.to_str().unwrap());
+    }
+    cluster.start().unwrap();
+    cluster.wait_for_advice("`ruvo admin recover-shard 0`, which returns the whole former range");
+    assert!(cluster.administrator().inspect_shard(child_id).unwrap().iter().any(|(_, it)| it.is_ok()));
+    cluster.run_admin(&["recover-shard", "0"]);
     recipient.allows_epoch_change = true;
     recipient.catch_up().await;
     assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..MESSAGE_COUNT));

@@ -7,14 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use ruvo_cluster::{LocalNode, restore_node};
+use ruvo_cluster::LocalNode;
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_relay::RelayConfig;
-use ruvo_session::test_identity::TestAccount;
 
 use crate::conflicts::{kill_nodes, replace_first_nodes, restore_backup, start_nodes};
-use crate::device::Device;
-use crate::disks::{MESSAGE_COUNT, salvage_differently_damaged_disks};
 use crate::fixture::{TestCluster, bootstrap_node_again, wait_for_value, wait_until};
 use crate::operations::try_admin;
 use crate::replacements::{remove_original, restore_original};
@@ -52,25 +48,6 @@ async fn nodes_that_are_bootstrapped_again_acknowledge_nothing_that_the_cluster_
 }
 
 #[tokio::test]
-#[should_panic(expected = "the backup lacks an acknowledged send")]
-async fn backup_of_a_leaderless_shard_has_every_acknowledged_send() {
-    let cluster = TestCluster::start();
-    let (mut sender, seed) = (cluster.create_device(SHARD_ID).await, cluster.allocate_account_seed(SHARD_ID));
-    let sign_up = || Device::sign_up(cluster.client_config(), TestAccount::new(seed));
-    let account_id = sign_up().await.account_id();
-    cluster.nodes()[2].stop().unwrap();
-    sender.send_messages(&[account_id], 0..1).await;
-    kill_nodes(&cluster.nodes()[..2]);
-    cluster.nodes()[2].start().unwrap();
-    wait_for_value("the node's status", || cluster.get_node_state(2));
-    let backup_path = cluster.directory().join("backup");
-    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
-
-    restore_all_nodes(&cluster, backup_path.to_str().unwrap());
-    assert!(!sign_up().await.received.is_empty(), "the backup lacks an acknowledged send");
-}
-
-#[tokio::test]
 #[should_panic(expected = "the restore reverted the deletion")]
 async fn deletion_of_an_account_outlasts_a_restore() {
     let cluster = TestCluster::start();
@@ -84,25 +61,6 @@ async fn deletion_of_an_account_outlasts_a_restore() {
         (exit_code == 0).then_some(result)
     });
     assert_eq!(account["state"].as_str().unwrap(), "deleted", "the restore reverted the deletion");
-}
-
-#[tokio::test]
-#[should_panic(expected = "envelopes that two disks have are lost")]
-async fn salvage_keeps_every_envelope_that_any_disk_has() {
-    let (_cluster, sender, recipient) = salvage_differently_damaged_disks().await;
-    let received_count = recipient.received[&sender.account_id()].len() as u64;
-    assert_eq!(received_count, MESSAGE_COUNT, "envelopes that two disks have are lost");
-}
-
-#[test]
-#[should_panic(expected = "two of three nodes may restart at once")]
-fn check_restart_approves_one_of_two_operators() {
-    let cluster = TestCluster::start();
-    let is_approved = |node_id| try_admin(&cluster, &["check-restart", node_id]).0 == 0;
-    for _ in 0..ATTEMPT_COUNT {
-        wait_until("the approval of node 0", || is_approved("0"));
-        assert!(!is_approved("1"), "two of three nodes may restart at once");
-    }
 }
 
 /// Forwards each connection of `listener` to the address that `node_index` selects at that time.
@@ -141,25 +99,6 @@ async fn standby_takes_over_from_a_silent_node_that_proxies_the_connection() {
         let has_message = recipient.run_for(Duration::from_secs(8), |device| !device.received.is_empty()).await;
         proxy_node.resume().unwrap();
         assert!(has_message, "the device stays behind the silent node");
-    }
-}
-
-#[test]
-#[should_panic(expected = "the restore omitted shards that moved to the node")]
-fn restore_loads_the_shards_that_a_node_got_after_the_backup() {
-    let cluster = TestCluster::start_with(|options| {
-        (options.node_count, options.spec.policy.shards_per_node) = (4, 1);
-        options.spec.policy.is_balancing_enabled = false;
-    });
-    let backup_path = cluster.directory().join("backup");
-    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
-    cluster.run_admin(&["drain-node", "0", "--wait", "2m"]);
-    // Each remaining node now has every group.
-    let group_count = cluster.cluster_map().list_groups().count();
-    for node in &cluster.nodes()[1..] {
-        node.wipe_disk().unwrap();
-        let shards = restore_node(&backup_path, &RelayConfig::read(&node.config_path()).unwrap()).unwrap();
-        assert_eq!(shards.len(), group_count, "the restore omitted shards that moved to the node");
     }
 }
 

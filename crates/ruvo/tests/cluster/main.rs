@@ -21,6 +21,7 @@ mod pending_splits;
 mod recovery;
 mod reinstallation;
 mod replacements;
+mod restart_approvals;
 mod restarts;
 mod retention;
 mod routing;

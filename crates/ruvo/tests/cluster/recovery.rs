@@ -18,6 +18,7 @@ async fn claim_prekey(device: &mut Device, account_id: AccountId) -> ClaimedPrek
         response => panic!("unexpected {response:?}"),
     }
 }
+use crate::operations::try_admin;
 
 fn list_resync_reasons(device: &Device) -> Vec<ResyncReason> {
     device.resyncs.iter().map(|resync| resync.reason()).collect()
@@ -152,8 +153,10 @@ async fn backup_copies_leaderless_shards_from_a_follower() {
     cluster.nodes().iter().filter(|node| node.index() != survivor_index).for_each(|node| node.kill().unwrap());
 
     let backup_path = cluster.directory().join("backup");
-    let manifest = cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
-    assert_eq!(manifest["leaderless_shards"].as_array().unwrap().len(), cluster.cluster_map().list_groups().count());
+    let (exit_code, result) = try_admin(&cluster, &["backup", "--output", backup_path.to_str().unwrap()]);
+    assert!(exit_code == 1 && result["error"]["code"] == "incomplete_backup", "{result}");
+    let manifest: ruvo_cluster::BackupManifest = ruvo_relay::read_toml_file(&backup_path.join("backup.toml")).unwrap();
+    assert_eq!(manifest.leaderless_shards.len(), cluster.cluster_map().list_groups().count());
     for node in cluster.nodes() {
         node.wipe_disk().unwrap();
         assert_eq!(restore_node(node, backup_path.to_str().unwrap()).0, 0);

@@ -114,8 +114,12 @@ async fn earlier_disks_open_with_every_envelope() {
 async fn earlier_backups_restore() {
     for (files, cluster, _owner) in unpack_fixtures() {
         for node in cluster.nodes() {
-            ruvo_cluster::restore_node(&files.path().join("backup"), &RelayConfig::read(&node.config_path()).unwrap())
-                .unwrap();
+            ruvo_cluster::restore_node(
+                &files.path().join("backup"),
+                &RelayConfig::read(&node.config_path()).unwrap(),
+                crate::fixture::TIMEOUT,
+            )
+            .unwrap();
         }
         let cluster = TestCluster::start_cluster(cluster);
         for device in connect_recipients(&cluster, true).await {

@@ -20,6 +20,7 @@ fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, lea
         has_quorum_with_space: false,
         is_commit_stalled: false,
         last_index,
+        last_term: 0,
         commit_index: last_index.min(COMMIT_INDEX),
         applied_index: 0,
         applied_term: 0,

@@ -1,0 +1,42 @@
+//! Approves a restart, and reserves it on its nodes, so that no other operator counts them as running.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_relay::admin::{AdminError, AdminNode};
+
+use crate::administrator::{Administrator, select_nodes};
+use crate::error::Result;
+use crate::health::Problem;
+use crate::status::query_nodes;
+
+impl Administrator {
+    /// Returns the groups that need some of `node_ids`. If there is none, those nodes count as stopped in other calls,
+    /// until their processes exit or `duration` has passed.
+    pub fn reserve_restart(&self, node_ids: &BTreeSet<NodeId>, duration: Duration) -> Result<Vec<Problem<ShardId>>> {
+        let survey = self.survey_cluster(Some(node_ids))?;
+        let blockers = survey.find_restart_blockers(node_ids);
+        if !blockers.is_empty() || duration.is_zero() {
+            return Ok(blockers);
+        }
+        let nodes = select_nodes(&survey.cluster_map, |id| node_ids.contains(&id) && survey.find_status(id).is_some());
+        let reservation_id = rand::random();
+        // Of two concurrent calls, at least one sees the other's reservation in its second survey.
+        let result = self
+            .set_reservation(&nodes, reservation_id, duration)
+            .and_then(|()| Ok(self.survey_cluster(Some(node_ids))?.find_restart_blockers(node_ids)));
+        if !result.as_ref().is_ok_and(Vec::is_empty) {
+            // A reservation that this misses expires.
+            _ = self.set_reservation(&nodes, reservation_id, Duration::ZERO);
+        }
+        result
+    }
+
+    fn set_reservation(&self, nodes: &[AdminNode], reservation_id: u64, duration: Duration) -> Result<()> {
+        let results = query_nodes(nodes, |node| self.client.reserve_restart(node, reservation_id, duration));
+        // A node of an earlier release refuses the request.
+        let mut errors = results.into_iter().filter_map(Result::err);
+        errors.find(|error| !matches!(error, AdminError::Refused { .. })).map_or(Ok(()), |error| Err(error.into()))
+    }
+}

@@ -1,0 +1,148 @@
+//! Completes a salvaged state from other damaged copies of its history, and measures what it still lacks.
+//!
+//! The copies have different checkpoints and chunk boundaries, so no key is overwritten. But within one history, a
+//! mailbox's sequence always has the same envelope, and a device list only grows.
+
+use std::ops::{ControlFlow, RangeInclusive};
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+use ruvo_replication::{StateDamage, StateReader, StateWriter};
+use ruvo_storage::{StorageError, write_value_header};
+
+use super::{has_identity, parse_account_id, scan_table};
+use crate::Shard;
+use crate::chunk::CHUNK_ENVELOPES_TAG;
+use crate::chunk_view::ChunkView;
+use crate::format::{AccountRecord, ChunkHeader, DeviceListRecord, MailboxRecord};
+use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
+use crate::sender_set::SenderSet;
+
+/// A removed account counts like this many lost envelopes.
+const ACCOUNT_LOSS_WEIGHT: u64 = 4_096;
+
+impl Shard {
+    /// Writes the part of another copy's `key` and `value` that `state` lacks. Call it in order of tables, and before
+    /// [`crate::repair_state`].
+    pub fn merge_stored_pair(
+        key: &[u8],
+        value: Bytes,
+        state: &StateReader,
+        writer: &mut StateWriter,
+    ) -> Result<(), StorageError> {
+        let tables = [Table::Account, Table::Chunk, Table::DeviceList, Table::Keys, Table::Recovery];
+        let Some(table) = tables.into_iter().find(|&table| key.first() == Some(&(table as u8))) else { return Ok(()) };
+        let Some(account) = read_account(state, parse_account_id(key))? else {
+            if matches!(table, Table::Account) {
+                writer.put(key, value);
+            }
+            return Ok(());
+        };
+        let find_device =
+            || account.devices.iter().find(|it| it.device_index == parse_chunk_device(key).device_index.0);
+        match table {
+            // A deleted account has no device.
+            _ if account.devices.is_empty() => {}
+            Table::Chunk => {
+                if let Some(mailbox) = find_device().and_then(|device| device.mailbox.as_ref()) {
+                    merge_chunk(key, &ChunkView::decode(value)?, mailbox, state, writer)?;
+                }
+            }
+            Table::DeviceList => {
+                let (mut list, version) =
+                    (decode_value::<DeviceListRecord>(value)?, account.device_list_version as usize);
+                if list.entries.len() >= version {
+                    list.entries.truncate(version);
+                    writer.put(key, list.encode_to_vec());
+                }
+            }
+            Table::Keys if find_device().is_none() => {}
+            Table::Keys | Table::Recovery if state.get(key)?.is_none() => writer.put(key, value),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns what [`crate::repair_state`] would keep of `state`, and what it would find missing.
+    pub fn measure_damage(state: &StateReader) -> Result<StateDamage, StorageError> {
+        let mut damage = StateDamage::default();
+        scan_table(state, Table::Account, |key, value| {
+            let (account_id, account) = (parse_account_id(key), decode_value::<AccountRecord>(value)?);
+            if !has_identity(state, account_id, &account)? {
+                damage.lost_count += ACCOUNT_LOSS_WEIGHT;
+                return Ok(());
+            }
+            damage.kept_count += 1;
+            for (device, mailbox) in account.devices.iter().filter_map(|it| Some((it, it.mailbox.as_ref()?))) {
+                let address = DeviceAddress { account_id, device_index: DeviceIndex(device.device_index) };
+                let gaps = list_gaps(state, address, mailbox.trimmed_sequence + 1..=mailbox.last_sequence)?;
+                damage.lost_count += gaps.iter().map(|gap| gap.end() - gap.start() + 1).sum::<u64>();
+            }
+            Ok(())
+        })?;
+        scan_table(state, Table::DeviceList, |key, _| {
+            damage.lost_count += ACCOUNT_LOSS_WEIGHT * u64::from(read_account(state, parse_account_id(key))?.is_none());
+            Ok(())
+        })?;
+        Ok(damage)
+    }
+}
+
+fn read_account(state: &StateReader, account_id: AccountId) -> Result<Option<AccountRecord>, StorageError> {
+    state.get(&Table::Account.build_account_key(account_id))?.map(decode_value).transpose()
+}
+
+/// Writes each run of the envelopes of `chunk`, which is stored at `key`, that `mailbox` has lost.
+fn merge_chunk(
+    key: &[u8],
+    chunk: &ChunkView,
+    mailbox: &MailboxRecord,
+    state: &StateReader,
+    writer: &mut StateWriter,
+) -> Result<(), StorageError> {
+    let (device, last_sequence) = (parse_chunk_device(key), parse_chunk_sequence(key));
+    let previous_sequence = last_sequence.saturating_sub(chunk.header.periods.len() as u64);
+    let sequences = previous_sequence.max(mailbox.trimmed_sequence) + 1..=last_sequence.min(mailbox.last_sequence);
+    for gap in list_gaps(state, device, sequences)? {
+        let indexes = (gap.start() - previous_sequence - 1) as usize..(gap.end() - previous_sequence) as usize;
+        let list_envelopes = || chunk.iterate_envelopes().take(indexes.end).skip(indexes.start);
+        let (mut senders, mut value) = (SenderSet::default(), Vec::new());
+        list_envelopes().for_each(|envelope| senders.add_sender(envelope.sender_account_id));
+        let header = senders.into_header(chunk.header.periods[indexes.clone()].to_vec());
+        write_value_header(&mut value, |output| header.encode_raw(output));
+        list_envelopes().for_each(|envelope| envelope.encode_field(CHUNK_ENVELOPES_TAG, &mut value));
+        writer.put(&build_chunk_key(device, *gap.end()), value);
+    }
+    Ok(())
+}
+
+/// Lists the runs of `sequences` that no chunk or marker of `device` covers.
+fn list_gaps(
+    state: &StateReader,
+    device: DeviceAddress,
+    sequences: RangeInclusive<u64>,
+) -> Result<Vec<RangeInclusive<u64>>, StorageError> {
+    let ((mut next_sequence, last_sequence), mut headers) = (sequences.into_inner(), Vec::new());
+    state.scan_headers(
+        &build_chunk_key(device, next_sequence),
+        &build_chunk_key(device, u64::MAX),
+        &mut |key, header| {
+            let end = parse_chunk_sequence(key);
+            headers.push((end, header));
+            if end >= last_sequence { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        },
+    )?;
+    let mut gaps = Vec::new();
+    for (end, header) in headers {
+        // A marker has no envelopes, and covers everything before it.
+        let envelope_count = decode_value::<ChunkHeader>(header)?.periods.len() as u64;
+        if envelope_count > 0 {
+            gaps.push(next_sequence..=last_sequence.min(end.saturating_sub(envelope_count)));
+        }
+        next_sequence = end + 1;
+    }
+    gaps.push(next_sequence..=last_sequence);
+    gaps.retain(|gap| !gap.is_empty());
+    Ok(gaps)
+}

@@ -1,0 +1,30 @@
+# A salvage kept one damaged copy, chosen by node ID
+
+## Problem
+
+A model's review found that `salvage --incomplete` merged nothing. Of three damaged copies, that of the highest node ID became the shard,
+even if another had lost one chunk and it had lost half of its accounts.
+
+## Fix
+
+`--from` takes several directories. The copy with the best log is the base, and the others' checkpoints of the same epoch fill its holes.
+
+Merging keys would be wrong, since each replica cuts its chunks at its own checkpoints. So the merge works on sequences, which have the same
+envelope throughout one history. It also takes a missing account, key or recovery record, and a device list up to the base's version. It takes no
+shard-wide record: a later checkpoint's watermarks would make the replay drop forwards. An account from a later checkpoint may get envelopes twice,
+which the SDK deduplicates, as after any loss.
+
+The position of an incomplete state now encodes its damage before the node's ID, so the least damaged copy also wins if each node salvages
+only its own. There are 10 bits for that, hence logarithms. Two members whose IDs are equal modulo 256 rank by ID, below the others, because
+equal positions would let Raft take two states for one.
+
+Merging among running nodes was not attempted: it needs a transfer from followers to the leader, before any of them may serve.
+
+## Cost
+
+The operator copies the directories to one node, which needs space for one more copy of the shard per directory.
+
+## Tests
+
+`salvage_keeps_every_envelope_that_any_disk_has`, which now passes all three directories to one node, and
+`salvage_resumes_from_the_least_damaged_copy`.
