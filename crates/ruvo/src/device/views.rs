@@ -85,7 +85,7 @@ impl HistoryView {
 }
 
 /// Returns the messages beyond `position`, oldest first.
-pub fn read_pages(
+fn read_pages(
     client: &Client,
     conversation_id: ConversationId,
     mut position: Option<Position>,

@@ -1,22 +1,24 @@
 //! `ruvo device watch`: stays connected, and prints each message when it arrives or changes.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::ops::ControlFlow;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use ruvo_client::{Client, ConversationId, Direction, Error, Event, Identity, Message, MessageState, Position};
+use ruvo_client::{ChangeCursor, Client, ConversationId, Error, Event, Identity, Message, MessageState};
 use serde::Serialize;
 
 use super::arguments::WatchArguments;
 use super::command_lock::CommandLock;
 use super::line_writer::LineWriter;
-use super::views::{MessageView, read_pages};
+use super::views::MessageView;
 use super::{Invocation, print_warning};
 use crate::output::Failure;
 
 /// How soon the device is closed for another command.
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Bounds the changes that are read again after dropped events, so that their lines are still remembered.
+const CURSOR_INTERVAL: Duration = Duration::from_secs(1);
 /// The messages whose last line is remembered. Beyond it, a line may be repeated.
 const MAX_REMEMBERED_COUNT: usize = 100_000;
 
@@ -34,9 +36,13 @@ struct Watcher {
     arguments: WatchArguments,
     is_json: bool,
     writer: LineWriter,
-    /// For each conversation, the last message that was printed or that preceded the command.
-    last_positions: BTreeMap<ConversationId, Position>,
+    /// Every change before it is printed.
+    cursor: ChangeCursor,
+    /// When the cursor must advance, if an event has followed it.
+    cursor_deadline: Option<Instant>,
     line_hashes: HashMap<(ConversationId, Identity), u64>,
+    /// The contents of `line_hashes` when it was last full.
+    previous_line_hashes: HashMap<(ConversationId, Identity), u64>,
     hasher: RandomState,
     printed_count: u64,
     is_disconnected: bool,
@@ -51,8 +57,10 @@ pub(super) fn watch_device(invocation: &Invocation, arguments: WatchArguments) -
         arguments,
         is_json: invocation.output.json,
         writer: LineWriter::start()?,
-        last_positions: find_last_positions(&client)?,
+        cursor: client.create_change_cursor()?,
+        cursor_deadline: None,
         line_hashes: HashMap::new(),
+        previous_line_hashes: HashMap::new(),
         hasher: RandomState::new(),
         printed_count: 0,
         is_disconnected: false,
@@ -67,7 +75,7 @@ impl Watcher {
     fn share_device(&mut self, invocation: &Invocation, mut client: Client) -> Result<(), Failure> {
         let lock = CommandLock::open(&invocation.store.directory)?;
         while self.follow_events(&client, &lock)?.is_continue() {
-            let cursor = client.create_change_cursor()?;
+            self.cursor = client.create_change_cursor()?;
             drop(client);
             while self.writer.is_full() {
                 std::thread::sleep(LOCK_POLL_INTERVAL);
@@ -79,13 +87,23 @@ impl Watcher {
                     result => break result?,
                 }
             };
-            for (conversation_id, identities) in client.list_changed_messages(&cursor)? {
-                if self.print_changed_messages(&client, conversation_id, identities)?.is_break() {
-                    return Ok(());
-                }
+            if self.advance_cursor(&client)?.is_break() {
+                break;
             }
         }
         Ok(())
+    }
+
+    /// Prints the changes since the cursor that no event has printed.
+    fn advance_cursor(&mut self, client: &Client) -> Outcome {
+        let cursor = std::mem::replace(&mut self.cursor, client.create_change_cursor()?);
+        self.cursor_deadline = None;
+        for (conversation_id, identities) in client.list_changed_messages(&cursor)? {
+            if self.print_changed_messages(client, conversation_id, identities)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
     }
 
     /// Prints changes until the device must be closed.
@@ -93,6 +111,9 @@ impl Watcher {
         let (subscription, mut timeout) = (client.subscribe(), LOCK_POLL_INTERVAL);
         client.connect()?;
         while !self.writer.has_failed() {
+            if self.cursor_deadline.is_some_and(|it| it <= Instant::now()) && self.advance_cursor(client)?.is_break() {
+                break;
+            }
             if self.writer.is_full() || lock.has_commands()? {
                 client.disconnect();
                 timeout = Duration::ZERO;
@@ -109,12 +130,10 @@ impl Watcher {
     fn handle_event(&mut self, client: &Client, event: Event) -> Outcome {
         match event {
             Event::MessagesChanged { conversation_id, messages } => {
+                self.cursor_deadline.get_or_insert(Instant::now() + CURSOR_INTERVAL);
                 return self.print_changed_messages(client, conversation_id, messages);
             }
-            Event::Lagged => {
-                eprintln!("warning: too much changed at once; the output may omit edits, deletes and late messages");
-                return self.print_new_messages(client);
-            }
+            Event::Lagged => return self.advance_cursor(client),
             Event::Stopped(error) => return Err(error.into()),
             Event::Disconnected(reason) if !std::mem::replace(&mut self.is_disconnected, true) => {
                 eprintln!("warning: {reason}; reconnecting");
@@ -140,33 +159,16 @@ impl Watcher {
         self.print_messages(conversation_id, &messages)
     }
 
-    /// Prints the messages that dropped events have added at the end of a conversation.
-    fn print_new_messages(&mut self, client: &Client) -> Outcome {
-        for id in client.list_conversations()?.iter().rev().map(|conversation| conversation.id) {
-            if self.is_watched(id) {
-                for page in read_pages(client, id, self.last_positions.get(&id).copied()) {
-                    if self.print_messages(id, &page?)?.is_break() {
-                        return Ok(ControlFlow::Break(()));
-                    }
-                }
-            }
-        }
-        Ok(ControlFlow::Continue(()))
-    }
-
     /// An own message is printed once it is acknowledged.
     fn print_messages(&mut self, conversation_id: ConversationId, messages: &[Message]) -> Outcome {
         for message in messages.iter().filter(|message| message.state != MessageState::Pending) {
-            let last_position = self.last_positions.entry(conversation_id).or_insert(message.position);
-            *last_position = message.position.max(*last_position);
             let line = Line { conversation_id, message: message.into() };
             if self.line_hashes.len() == MAX_REMEMBERED_COUNT {
-                self.line_hashes.clear();
+                self.previous_line_hashes = std::mem::take(&mut self.line_hashes);
             }
-            let hash = self.hasher.hash_one(&line.message);
-            if self.line_hashes.insert((conversation_id, message.identity()), hash) != Some(hash)
-                && self.print_line(&line)?.is_break()
-            {
+            let (key, hash) = ((conversation_id, message.identity()), self.hasher.hash_one(&line.message));
+            let printed_hash = self.line_hashes.insert(key, hash).or_else(|| self.previous_line_hashes.remove(&key));
+            if printed_hash != Some(hash) && self.print_line(&line)?.is_break() {
                 return Ok(ControlFlow::Break(()));
             }
         }
@@ -187,19 +189,4 @@ impl Watcher {
     fn is_watched(&self, conversation_id: ConversationId) -> bool {
         self.arguments.conversation_id.is_none_or(|id| id == conversation_id)
     }
-}
-
-/// Returns the position of each conversation's last uploaded message.
-fn find_last_positions(client: &Client) -> Result<BTreeMap<ConversationId, Position>, Error> {
-    let mut positions = BTreeMap::new();
-    for conversation in client.list_conversations()? {
-        // `last_message` omits silent messages.
-        let read_previous = |position| client.read_messages(conversation.id, Direction::Backward, position, 1);
-        let mut message = read_previous(None)?.pop();
-        while let Some(pending) = message.take_if(|message| message.time_ms().is_none()) {
-            message = read_previous(Some(pending.position))?.pop();
-        }
-        positions.extend(message.map(|message| (conversation.id, message.position)));
-    }
-    Ok(positions)
 }

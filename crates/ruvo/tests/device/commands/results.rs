@@ -57,6 +57,22 @@ fn watch_lets_commands_run_while_its_output_is_not_read() {
 }
 
 #[test]
+fn watch_prints_a_backlog_that_overflows_its_subscription_and_precedes_an_own_message() {
+    let cluster = TestCluster::start();
+    let [bot, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let (id, texts) = (friend.open_conversation(&bot), generate_texts("text", 40_000));
+    bot.sync_once();
+    friend.send_all(id, &texts);
+    let bot = convert_device(bot, &cluster);
+    bot.run(&["--timeout", "1m", "send", &id.to_string(), "own"]);
+    let watch = Watch::start(&bot);
+    friend.send(id, "last");
+    let printed_texts = Vec::from_iter(std::iter::repeat_with(|| watch.read_text()).take_while(|text| text != "last"));
+    assert_eq!(printed_texts.len(), texts.len());
+    assert!(BTreeSet::from_iter(printed_texts) == BTreeSet::from_iter(texts));
+}
+
+#[test]
 fn watch_prints_a_late_message_and_an_edit_that_another_command_has_applied() {
     let cluster = TestCluster::start();
     let [bot, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
