@@ -6,9 +6,12 @@ stayed blocked.
 **Cause.** The device repeats a lost block after its login, behind the app's request. The relay took the unblock for a no-op and did not log it,
 so the account's other devices repeated the block too. A first `list_blocked_accounts` lacked the block for the same reason.
 
-**Fix.** Both calls wait until the device has repeated its lost blocks. **Cost:** one round trip after a login.
+**Fix.** Both calls wait until the device has repeated its lost blocks. **Cost:** one more round trip for an unblock, and for a listing after a login.
 
 **Test.** `first_call_after_a_relay_restore_follows_the_repetition_of_a_lost_block`.
+
+Another model tester let a block time out on a node of 0.1.0, which reports no changed blocks. The device never learned of it, so the unblock fetched
+nothing, and no gap showed. An unblock now always fetches the list first. Only that tester's script shows it, since the suites build no earlier version.
 
 ## Open: only another device knows the block
 

@@ -30,6 +30,8 @@ impl Client {
         let request = request::Kind::SetBlocked(SetBlocked { account_id: account_id.to_bytes(), is_blocked });
         let deadline = &timeout.into();
         if !is_blocked {
+            // A block whose call has timed out may be in effect, and this is the last chance to open its gap.
+            self.change_device(Device::invalidate_blocks)?;
             // The repetition of a lost block would follow the unblock, which the relay would not log for other devices.
             self.wait_for_call(Call::CurrentBlocks, deadline)?;
         }

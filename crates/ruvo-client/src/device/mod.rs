@@ -192,6 +192,12 @@ impl Device {
         })
     }
 
+    /// Makes the device fetch the blocked accounts again.
+    pub fn invalidate_blocks(&mut self) -> Result<()> {
+        self.sync.invalidate_blocked_accounts();
+        Ok(())
+    }
+
     /// Whether the device has compared its blocks with the relay's, and has repeated those that the relay has lost.
     pub fn has_current_blocks(&self) -> bool {
         self.sync.is_ready()
