@@ -64,6 +64,8 @@ pub struct Group<'a> {
     pub weight: f64,
     /// The report of its leader, if that covers the group's range.
     pub report: Option<&'a ShardReport>,
+    /// Whether a split precedes any move. A move would replace the child's row, so it waits unless the split is postponed.
+    pub awaits_split: bool,
     /// The disk space that a new replica needs.
     required_bytes: u64,
     /// Whether this plan has changed it.
@@ -89,8 +91,12 @@ impl<'a> Layout<'a> {
             let range = map.find_group_range(info);
             let is_shard = info.shard_id != CONTROLLER_SHARD_ID;
             let range_share = if is_shard { (range.last - range.first) as f64 / u64::MAX as f64 } else { 0.0 };
+            let is_split_postponed = reports.get(&info.shard_id).is_some_and(|report| report.has_large_backlog)
+                || info.replicas.iter().any(|&node_id| liveness.is_disk_low(node_id));
             Group {
                 info,
+                awaits_split: info.parent_version.is_some()
+                    || (info.is_splitting && info.target.is_none() && !is_split_postponed),
                 members: info.get_desired_replicas().iter().map(|&node_id| find_node_index(map, node_id)).collect(),
                 range_share,
                 weight: range_share,
@@ -209,7 +215,9 @@ impl<'a> Layout<'a> {
         let (known_bytes, known_share) =
             sizes.fold((0.0, f64::MIN_POSITIVE), |sum, (bytes, share)| (sum.0 + bytes, sum.1 + share));
         for group in &mut self.groups {
-            let estimated_bytes = (known_bytes / known_share * group.range_share) as u64;
+            // A parent still has the hashes of its child's row.
+            let range_share = group.range_share * if group.info.is_splitting { 2.0 } else { 1.0 };
+            let estimated_bytes = (known_bytes / known_share * range_share) as u64;
             group.required_bytes =
                 group.report.map_or(estimated_bytes, |report| report.stored_bytes).saturating_mul(SPACE_FACTOR);
         }

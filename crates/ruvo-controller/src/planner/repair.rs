@@ -16,7 +16,7 @@ pub fn replace_unwanted_replicas(layout: &mut Layout) {
     // The controller goes first, since it performs the other repairs.
     for group_index in (0..layout.groups.len()).rev() {
         let group = &layout.groups[group_index];
-        if !layout.can_plan() || group.info.is_splitting || !layout.has_quorum(group_index) {
+        if !layout.can_plan() || group.awaits_split || !layout.has_quorum(group_index) {
             continue;
         }
         let is_joining = |member: usize| !group.info.replicas.contains(&layout.nodes[member].info.node_id);
@@ -64,7 +64,9 @@ pub fn replace_evicted_replicas(layout: &mut Layout) {
         });
         let Some(member) = evicted_members.max_by_key(|&member| layout.nodes[member].is_disk_low) else { continue };
         let other_members = group.list_other_members(member);
-        if group.info.is_settled()
+        if group.info.target.is_none()
+            && group.info.cancelled_nodes.is_empty()
+            && !group.awaits_split
             && !group.is_planned
             && layout.has_quorum(group_index)
             && let Some(receiver) = select_receiver(layout, group_index, &other_members)

@@ -2,7 +2,6 @@
 
 mod eviction;
 mod gossip;
-mod known_issues;
 mod planning;
 mod progress;
 mod upgrade;
@@ -102,21 +101,26 @@ impl Model {
             let Some(leader) = group.replicas.iter().copied().find(is_running) else { continue };
             let report = reports.get_mut(&leader).unwrap();
             report.silent_peers.extend(group.list_nodes().filter(|node_id| !is_running(node_id)));
-            if self.has_large_backlogs && group.is_splitting {
-                // Its leader postpones the split, so it has no new configuration to report.
+            let is_split_postponed = self.has_large_backlogs && group.is_splitting;
+            if is_split_postponed && group.parent_version.is_some() {
                 continue;
             }
             let has_moved = group.target.is_some()
                 && group.get_desired_replicas().iter().all(|id| is_running(id) || group.replicas.contains(id));
             self.moved_replica_count += usize::from(has_moved);
             self.moved_shards.extend(has_moved.then_some(group.shard_id));
-            let range = self.map.find_group_range(group);
+            let mut range = self.map.find_group_range(group);
+            if is_split_postponed {
+                range.last = self.map.find_range(range.last + 1).last;
+            }
             report.shards.push(ShardReport {
                 has_large_backlog: self.has_large_backlogs,
                 shard_id: group.shard_id,
                 configuration: ConfigurationReport {
                     version: group.configuration_version
-                        + u64::from(has_moved || (group.target.is_none() && !group.is_settled())),
+                        + u64::from(
+                            has_moved || (group.target.is_none() && !group.is_settled() && !is_split_postponed),
+                        ),
                     first_hash: range.first,
                     last_hash: range.last,
                     voters: if has_moved { group.get_desired_replicas() } else { &group.replicas }.clone(),

@@ -342,3 +342,26 @@ fn target_with_a_majority_of_unknown_nodes_refutes_a_recovery() {
         assert_eq!(map.find_stale_recovery(std::slice::from_ref(&recovery)).is_some(), is_refuted);
     }
 }
+
+#[test]
+fn shard_whose_split_a_backlog_postpones_leaves_a_drained_or_dead_node() {
+    for is_dead in [false, true] {
+        let mut model = Model::new(build_map(6, 3, 1));
+        model.run_until_settled();
+        let (shard_id, node_id, shard_count) = (ShardId(0), model.map.shards[0].replicas[0], model.map.shards.len());
+        model.run_command(Command::SplitShard { shard_id, last_hash: model.map.find_range(0).last }).unwrap();
+        model.has_large_backlogs = true;
+        if is_dead {
+            model.stopped_nodes.insert(node_id);
+        } else {
+            model.run_command(Command::SetNodeState { node_ids: vec![node_id], state: NodeState::Draining }).unwrap();
+        }
+        model.run_until_settled();
+        assert_eq!(model.map.list_node_groups(node_id).count(), 0, "the shard stays on the node");
+        assert_eq!(model.map.shards[1].parent_version, Some(model.map.shards[0].configuration_version));
+
+        model.has_large_backlogs = false;
+        model.run_until_settled();
+        assert!(model.map.shards.len() > shard_count && model.map.shards.iter().all(ShardInfo::is_settled));
+    }
+}
