@@ -64,7 +64,7 @@ pub use peek::{Peek, PeekStatus};
 pub use recipients::{RecipientView, Recipients};
 pub use reclamation::ReclamationWrite;
 pub use repair::repair_state;
-pub use retention::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION};
+pub use retention::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION, SHORT_PERIOD_FEATURE_VERSION};
 pub use sends::{check_limit, prepare_send};
 pub use shard::{Shard, ShardEvent, ShardOptions, TraceStep, WakeUp};
 pub use split::split_state;

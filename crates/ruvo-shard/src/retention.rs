@@ -12,9 +12,11 @@ use crate::shard::Shard;
 pub const PERIODS_PER_RETENTION: u32 = 100;
 /// The longest time between two readings of the clock. A restart of all replicas loses the time since the last one.
 pub const MAX_CLOCK_INTERVAL: Duration = Duration::from_secs(60);
+/// The feature version from which each reading ends a period, so that a lowered retention knows the envelopes' ages.
+pub const SHORT_PERIOD_FEATURE_VERSION: u32 = 3;
 /// Added to the end of a period, since its last envelopes are committed after the leader has read the clock.
 const COMMIT_MARGIN_MS: u64 = 500;
-/// Beyond this count, the last two periods merge and so expire later.
+/// Beyond this count, the last two periods merge and so expire later. Periods that merge as they age need no such limit.
 const MAX_PERIOD_COUNT: usize = 1_024;
 
 impl Shard {
@@ -26,6 +28,11 @@ impl Shard {
     /// The period of an envelope that is appended now.
     pub fn current_period(&self) -> u64 {
         self.retention.period
+    }
+
+    /// Whether an envelope was appended in the current period.
+    pub fn has_undated_envelopes(&self) -> bool {
+        self.retention.period_has_envelopes
     }
 
     /// Whether the envelopes of `period` have passed the retention.
@@ -89,8 +96,33 @@ impl RetentionRecord {
             (self.retention_ms, self.map_version) = (reading.retention_ms, reading.map_version);
         }
         self.clock_ms = self.clock_ms.max(reading.clock_ms);
-        let period_ms = self.retention_ms / u64::from(PERIODS_PER_RETENTION);
-        self.advance_periods(self.clock_ms, self.clock_ms.saturating_add(COMMIT_MARGIN_MS), period_ms);
+        let latest_ms = self.clock_ms.saturating_add(COMMIT_MARGIN_MS);
+        if reading.ends_period {
+            self.merge_old_periods();
+            self.end_period(latest_ms);
+        }
+        self.advance_periods(self.clock_ms, latest_ms, self.retention_ms / u64::from(PERIODS_PER_RETENTION));
+    }
+
+    fn end_period(&mut self, time_ms: u64) {
+        if std::mem::take(&mut self.period_has_envelopes) {
+            self.period_ends.push(PeriodEnd { period: self.period, time_ms });
+            self.period += 1;
+        }
+    }
+
+    /// Merges each period into the next if both together last at most a hundredth of their age. Under any retention, their
+    /// envelopes then expire late by at most a hundredth of it. A retention of 30 days keeps up to about 2,200 periods.
+    fn merge_old_periods(&mut self) {
+        let mut ends = Vec::<PeriodEnd>::with_capacity(self.period_ends.len() + 1);
+        for &end in &self.period_ends {
+            let max_duration_ms = self.clock_ms.saturating_sub(end.time_ms) / u64::from(PERIODS_PER_RETENTION);
+            if matches!(ends[..], [.., start, _] if end.time_ms.saturating_sub(start.time_ms) <= max_duration_ms) {
+                ends.pop();
+            }
+            ends.push(end);
+        }
+        self.period_ends = ends;
     }
 
     /// A leader with an old map may still log the Unix time after the clock has started.
@@ -109,12 +141,11 @@ impl RetentionRecord {
         for end in &mut self.period_ends {
             end.time_ms = end.time_ms.min(latest_ms);
         }
-        if self.period_ends.last().is_none_or(|end| latest_ms - end.time_ms >= period_ms)
-            && std::mem::take(&mut self.period_has_envelopes)
-        {
-            self.period_ends.truncate(MAX_PERIOD_COUNT - 1);
-            self.period_ends.push(PeriodEnd { period: self.period, time_ms: latest_ms });
-            self.period += 1;
+        if self.period_ends.last().is_none_or(|end| latest_ms - end.time_ms >= period_ms) && self.period_has_envelopes {
+            if self.period_ends.len() >= MAX_PERIOD_COUNT {
+                self.period_ends.pop();
+            }
+            self.end_period(latest_ms);
         }
         let expired_count =
             self.period_ends.partition_point(|end| end.time_ms.saturating_add(self.retention_ms) <= earliest_ms);

@@ -8,7 +8,7 @@ use rand::RngExt;
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, ShardId};
 use ruvo_replication::{MAX_ENTRY_BYTES, ProposeError};
 use ruvo_shard::format::{AdvanceClock, Command, LogEntry, command};
-use ruvo_shard::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION};
+use ruvo_shard::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION, SHORT_PERIOD_FEATURE_VERSION};
 
 use super::ShardsView;
 use super::retention::{MIN_TIME_ENTRY_INTERVAL, convert_to_ms};
@@ -31,6 +31,8 @@ pub struct LogWriter {
     /// The retention in this term's last reading, and whether the shard had to ignore it.
     logged_retention: Option<(Duration, bool)>,
     pub next_time_entry_at: Instant,
+    /// From when new envelopes make a reading due.
+    next_period_end_at: Instant,
 }
 
 impl LogWriter {
@@ -42,6 +44,7 @@ impl LogWriter {
             clock_branch_id: None,
             logged_retention: None,
             next_time_entry_at: now,
+            next_period_end_at: now,
         }
     }
 
@@ -116,7 +119,10 @@ impl ShardsView<'_> {
         // The shard ignores the retention until the controller has raised the map's version above the shard's.
         let (retention_ms, map_version) = (convert_to_ms(retention), self.context.cluster_map.version);
         let is_ignored = shard.find_overriding_map_version(retention_ms, map_version).is_some();
-        let is_due = now >= writer.next_time_entry_at || writer.logged_retention != Some((retention, is_ignored));
+        let ends_period = self.context.cluster_map.feature_version >= SHORT_PERIOD_FEATURE_VERSION;
+        let is_due = now >= writer.next_time_entry_at
+            || (ends_period && shard.has_undated_envelopes() && now >= writer.next_period_end_at)
+            || writer.logged_retention != Some((retention, is_ignored));
         if !is_due || branch_id != writer.own_branch.map(|(_, branch_id)| branch_id) {
             return Ok(());
         }
@@ -125,13 +131,16 @@ impl ShardsView<'_> {
             clock_ms: writer.read_clock(|| shard.compute_first_clock_ms(cluster_time_ms), now),
             retention_ms,
             map_version,
+            ends_period,
         };
+        let requirement = ends_period.then_some(command::Kind::RequireFeatureVersion(SHORT_PERIOD_FEATURE_VERSION));
         // Never through the submission queue, which may pass it to a later leader. It would then date envelopes that are
         // younger than the reading, and they would expire early.
-        let entry = encode_entry([command::Kind::AdvanceClock(reading)]);
+        let entry = encode_entry(requirement.into_iter().chain([command::Kind::AdvanceClock(reading)]));
         let branch_ids = shard.list_branch_ids().take(COMPARED_BRANCH_COUNT).collect();
         self.context.replication.propose(shard_id, append_branch_ids(entry, branch_ids))?;
         writer.logged_retention = Some((retention, is_ignored));
+        writer.next_period_end_at = now + MIN_TIME_ENTRY_INTERVAL;
         writer.next_time_entry_at =
             now + (retention / PERIODS_PER_RETENTION).clamp(MIN_TIME_ENTRY_INTERVAL, MAX_CLOCK_INTERVAL);
         Ok(())

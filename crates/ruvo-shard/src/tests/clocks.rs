@@ -25,7 +25,8 @@ impl Fixture {
     }
 
     fn advance_clock(&mut self, clock_ms: u64, retention_ms: u64, map_version: u64) {
-        self.shard.apply(command::Kind::AdvanceClock(AdvanceClock { clock_ms, retention_ms, map_version }));
+        let reading = AdvanceClock { clock_ms, retention_ms, map_version, ends_period: false };
+        self.shard.apply(command::Kind::AdvanceClock(reading));
     }
 
     fn has_envelope(&mut self) -> bool {
@@ -129,4 +130,30 @@ fn frequent_readings_expire_an_envelope_within_two_percent() {
     }
     let expired_count = fixture.shard.shard.count_expired_envelopes(fixture.recipient.device).unwrap();
     assert!((READING_COUNT * 98 / 100..=READING_COUNT).contains(&expired_count), "{expired_count} expired");
+}
+
+#[test]
+fn lowered_retention_expires_no_envelope_early_and_none_later_than_a_hundredth_of_it() {
+    let mut fixture = Fixture::new();
+    let advance_clock = |fixture: &mut Fixture, clock_ms, retention_ms, map_version| {
+        let reading = AdvanceClock { clock_ms, retention_ms, map_version, ends_period: true };
+        fixture.shard.apply(command::Kind::AdvanceClock(reading));
+    };
+    // The envelopes are a second apart, and the last one has the age 0.
+    let (envelope_count, now_ms) = (20_000, TIME_MS + 20_000 * 1_000);
+    advance_clock(&mut fixture, TIME_MS + 1_000, 30 * DAY_MS, 1);
+    for sequence in 2..=envelope_count {
+        fixture.shard.apply(fixture.sender.build_send(sequence, &[&fixture.recipient], "body"));
+        advance_clock(&mut fixture, TIME_MS + sequence * 1_000, 30 * DAY_MS, 1);
+    }
+    assert!(fixture.shard.shard.retention.period_ends.len() < 1_200);
+    for (map_version, retention_s) in (2..).zip([15_000, 7_200, 3_600, 600, 20]) {
+        advance_clock(&mut fixture, now_ms, retention_s * 1_000, map_version);
+        let resync = fixture.shard.read_bodies(&fixture.recipient, 0).unwrap_err();
+        let oldest_age_s = envelope_count - resync.resume_cursor.unwrap().sequence - 1;
+        assert!(
+            (retention_s..=retention_s + retention_s / 100).contains(&oldest_age_s),
+            "{retention_s}: {oldest_age_s}"
+        );
+    }
 }

@@ -37,7 +37,11 @@ fn token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump() {
     shard.apply(build_time(TIME_MS + 365 * DAY_MS));
     shard.write_checkpoint();
     let clock_ms = shard.shard.compute_first_clock_ms(TIME_MS);
-    shard.apply(command::Kind::AdvanceClock(AdvanceClock { clock_ms, retention_ms: RETENTION_MS, map_version: 0 }));
+    shard.apply(command::Kind::AdvanceClock(AdvanceClock {
+        clock_ms,
+        retention_ms: RETENTION_MS,
+        ..AdvanceClock::default()
+    }));
     let error_code = get_error_code(shard.request(second.build_origin(), redeem));
     assert_eq!(error_code, Some(ErrorCode::InvalidToken), "the token served a second account");
 }
@@ -59,24 +63,6 @@ fn source_that_returns_to_a_forgotten_branch_repeats_no_forward() {
     (0..3).find(|_| fixture.forward_first_item().is_empty()).expect("the send completes");
     let copy_count = fixture.read_bodies().iter().filter(|&body| body == "first").count();
     assert!(copy_count < 2, "the envelope is in the mailbox twice");
-}
-
-#[test]
-#[should_panic(expected = "an envelope outlived the lowered retention")]
-fn lowered_retention_applies_to_the_envelopes_of_the_open_period() {
-    let [sender, recipient] = [1, 2].map(TestAccount::new);
-    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
-    let build_clock = |elapsed_s: u64, retention_ms, map_version| {
-        command::Kind::AdvanceClock(AdvanceClock { clock_ms: TIME_MS + elapsed_s * 1_000, retention_ms, map_version })
-    };
-    for (send_sequence, elapsed_s) in [(1, 0), (2, 60)] {
-        shard.apply(sender.build_send(send_sequence, &[&recipient], "body"));
-        shard.apply(build_clock(elapsed_s, 30 * DAY_MS, 1));
-    }
-    shard.apply(build_clock(3_600, 60_000, 2));
-    shard.apply(build_clock(3_630, 60_000, 2));
-    assert!(shard.read_bodies(&recipient, 0).is_err());
-    assert!(shard.read_bodies(&recipient, 1).is_err(), "an envelope outlived the lowered retention");
 }
 
 #[test]
