@@ -9,7 +9,7 @@
 | Test | `leaving_ends_an_earlier_add_that_a_block_withheld` |
 | Cost | The account stays a member until that device gets the add. The second leaving is an ordinary operation, which a gap can hold |
 
-Holding a leaving during a block was rejected: users block an admin and leave at once, and may have no other member to ask.
+Holding a leaving during a block was rejected: users block an admin and leave at once, and may have no other member to ask. A [narrower hold](blocked-admins.md#a-leaving) followed.
 
 Another model tester found two regressions of the first version, which the merge tests in `ineffective_leavings` show:
 

@@ -13,13 +13,12 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A released add gives overwritten state | The simulator | The adder lacks the later write | D `released_add_gives_no_overwritten_state` |
 | A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
 | A rollback before `finalize-upgrade` skips messages | Reading | That log has no branches | D `rollback_before_the_upgrade_is_finalized_skips_no_message` |
-| A later removal of its author voids an add | A review | A confirmation spares only its ancestors | D `add_survives_a_later_removal_of_its_author_by_devices_that_lack_it` |
 | A former member hides its own message | A review | It cannot verify a buffered confirmation: [options](membership-races.md#a-buffered-confirmation-of-a-removed-admin) | M `former_member_ignores_the_confirmation_of_a_removed_admin` |
 | A new member lacks a value that is current again | A tester | The add's list of overwritten state is final: [partial fix](omitted-state.md) | M `new_member_shows_a_gap_for_an_omitted_value_that_becomes_current_again` |
 | Damage to a plain database hides a message | The simulator | Its pages have no checksum | D `damage_to_an_unencrypted_database_is_detected` |
 | A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
 | The relay loses a leaving | The simulator | One device answers for its whole account | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
-| A leaving during a block misses an add | The simulator; a tester | A block [does not hold it](ineffective-leaving.md) | D `account_that_leaves_while_it_blocks_an_admin_gets_no_message_of_an_added_member`, `leaving_ends_an_earlier_add_while_the_block_lasts` |
+| A leaving misses an add of a blocked admin if no other member can supply it | The simulator; a tester | [Nobody can be asked](blocked-admins.md#a-leaving) | D `account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one` |
 | An add races with a leaving | The simulator | [Neither knows the other](membership-races.md#an-add-and-its-authors-leaving), and the relay knows no groups | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
 | A relay restore reverts a revocation | Reading | Only devices have the later entry | D `revoked_device_stays_revoked_after_a_relay_restore` |
 | A modified client backdates operations | Reading | Its author chooses an operation's time and view, so it looks concurrent | M `creator_that_left_cannot_backdate_a_removal`, `removed_member_cannot_insert_a_backdated_message_before_the_cutoff_is_complete`, `deleted_admin_cannot_undo_the_changes_of_its_successor` |
@@ -34,7 +33,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A former member keeps a voided message | The simulator | It [may not read](membership-faults.md#what-stays) the later confirmation | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | Members diverge after a reverted deletion | A review | A device accepts a deletion notice only while the relay confirms it | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | A lost unblock is undone | Reading | A device [repeats the blocks](unblock-after-relay-restore.md) that the relay lacks | D `unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block` |
-| An account that never existed becomes the admin | A tester | The admin learns that [only from the relay](unknown-recipient.md) | D `account_that_never_existed_does_not_succeed_an_admin_that_leaves_offline` |
 | Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a lasting gap | A tester | It [looks like a new member](outsider-holes.md) whose add is missing | M `outsider_that_names_an_unknown_add_opens_no_gap` |
 | A restored outbox stays held | The simulator | [No device can exclude a first copy](restored-outbox-holds.md) | D `restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy` |
@@ -50,7 +48,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | An earlier version's backup over a killed app mixes two states; its header damage is undetected | A tester; the simulator | It has no log file and no checksums | The same |
 | A preview shows a message that a later confirmation voids | A review | The confirmation is not in the mailbox yet | In my attempt the confirmation spared the message, which an answer had supplied. It takes a race with the confirming device |
 | A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and its header is signed | The message precedes the removal, so no promise is there to assert |
-| A blocked admin delays the confirmation of its removal | Reading | [Confirming at once voided an add](membership-faults.md#what-stays) | It matters only with a modified client, whose backdating has tests above |
+| A blocked admin delays the confirmation of its removal | Reading | [Confirming at once voided an add](blocked-admins.md#a-confirmation) | It matters only with a modified client, whose backdating has tests above |
 | A restored third member confirms that an account has not left | Reading | [It accepts the denial of any device of that account](new-device-denied-leaving.md) | Not reproduced |
 | A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |

@@ -15,6 +15,9 @@ use self::membership::{Status, Window};
 use crate::record::{AccountNumber, Action, NEVER, Observation, Operation, Record, Stage, Violation};
 use crate::system::Time;
 
+/// Devices estimate the relay's time, and a connection's latency is their error.
+const MAX_CLOCK_ERROR: Time = Time::from_millis(200);
+
 struct Oracle<'a> {
     record: &'a Record,
     /// One for each device that is left at the end.

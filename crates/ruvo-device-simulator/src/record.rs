@@ -75,8 +75,8 @@ pub struct Device {
     pub displayed_messages: BTreeSet<OperationNumber>,
     /// The messages of which it has had a damaged copy.
     pub damaged_messages: BTreeSet<OperationNumber>,
-    /// The groups whose held operations its user has released.
-    pub released_groups: BTreeSet<ConversationNumber>,
+    /// The groups whose held operations its user has released, each with the time of the first release.
+    pub released_groups: BTreeMap<ConversationNumber, Time>,
     /// The operations whose texts were in its files at its end.
     pub stored_texts: BTreeSet<OperationNumber>,
     /// The operations whose IDs were in its headers at its end.

@@ -1,6 +1,6 @@
 //! Who is certainly a member, and who is certainly none.
 
-use super::{Findings, Oracle, is_earlier_in_store};
+use super::{Findings, MAX_CLOCK_ERROR, Oracle, is_earlier_in_store};
 use crate::record::{
     AccountNumber, Action, ConversationNumber, DeviceNumber, NEVER, Observation, Operation, Stage, View,
 };
@@ -42,6 +42,12 @@ impl<'a> Window<'a> {
             last_end: operation.settled_at,
             is_settled: false,
         }
+    }
+
+    /// Lasts from the creation of `operation`, with the members that its device had to know without a release, to `end`.
+    pub fn cover_since_creation(operation: &'a Operation, end: Time) -> Self {
+        let start = operation.created_at.min(operation.membership_time).saturating_sub(MAX_CLOCK_ERROR);
+        Self { start, removal_time: start, first_end: end, last_end: end, ..Self::cover_operation(operation) }
     }
 
     pub fn cover_observation(observation: &Observation) -> Self {
@@ -118,8 +124,8 @@ impl Oracle<'_> {
         }
     }
 
-    /// Whether `removal` is a leaving during a block, which does not hold it, and that block may have withheld the add of
-    /// the window's account; or whether it voided such an add that another device of its author was uploading, and
+    /// Whether `removal` is a leaving during a block that may have withheld the add of the window's account, and no member
+    /// had to supply that add; or whether it voided such an add that another device of its author was uploading, and
     /// that device has not synced since. That account has no sign of the leaving until a device that knows both reveals it.
     fn may_omit_device(&self, removal: &Operation, window: &Window) -> bool {
         let account = self.record.devices[window.device].account;
@@ -132,6 +138,7 @@ impl Oracle<'_> {
                     .blocks
                     .iter()
                     .any(|it| (it.blocker, it.blocked) == (removal.account, add.account) && it.overlaps(removal))
+                && !self.must_await_add(removal, add)
         };
         let is_voided_concurrently = |add: &Operation| {
             (add.account == removal.account && add.device != removal.device)
@@ -159,6 +166,22 @@ impl Oracle<'_> {
             && !window.is_settled
             && self.list_adds(removal.conversation, account).any(|it| is_withheld(it) || is_voided_concurrently(it))
             && !self.record.observations.iter().any(has_revealed_leaving)
+    }
+
+    /// Whether `leaving` had to wait for the answer of a member that has the earlier `add`.
+    fn must_await_add(&self, leaving: &Operation, add: &Operation) -> bool {
+        let is_witness = |account| {
+            let mut blocks = self.record.blocks.iter();
+            ![leaving.account, add.account].contains(&account)
+                && self.has_original_device(account)
+                && blocks.all(|it| it.blocker != account && it.blocked != account)
+                && self.list_adds(add.conversation, account).any(|it| matches!(it.action, Action::CreateGroup(_)))
+                && self.record.list_operations(add.conversation).all(|it| it.action != Action::Remove(account))
+        };
+        add.acknowledged_at < leaving.created_at
+            && !leaving.is_released
+            && self.record.last_loss_at < add.created_at
+            && (0..self.record.account_ids.len()).any(is_witness)
     }
 
     pub(super) fn list_adds(

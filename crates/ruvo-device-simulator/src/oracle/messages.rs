@@ -37,8 +37,31 @@ impl Oracle<'_> {
             message.action == Action::Send
                 && message.created_at >= observation.pruned_before
                 && observation.find_message(message).is_none()
-                && (self.is_required(message, observation) || self.is_shown_elsewhere(message, observation))
+                && (self.is_required(message, observation)
+                    || self.is_shown_elsewhere(message, observation)
+                    || self.must_be_supplemented(message, observation))
         })
+    }
+
+    /// Whether the device of the released `message` has had the chance to send it to the account of `observation`.
+    fn must_be_supplemented(&self, message: &Operation, observation: &Observation) -> bool {
+        let window = Window::cover_since_creation(message, NEVER);
+        let has_stayed = |account| self.find_status(message.conversation, account, &window) == Status::Member;
+        let is_able_author = |author: &&Observation| {
+            author.device == message.device
+                && message.created_at >= author.pruned_before
+                && !author.shows_gap(message.conversation)
+                && !self.record.devices[author.device].damaged_messages.contains(&message.number)
+        };
+        let is_held = |it: &Operation| it.device == message.device && it.settled_at == NEVER;
+        observation.stage == Stage::Final
+            && message.is_released
+            && !message.is_restored
+            && self.is_binding(message, observation.synced_at)
+            && self.has_reachable_author(message)
+            && self.final_observations.iter().any(is_able_author)
+            && !self.record.list_operations(message.conversation).any(is_held)
+            && [message.account, self.get_account(observation)].into_iter().all(has_stayed)
     }
 
     /// Checks the files of `device`, in which no query may find what it must not have.

@@ -3,7 +3,7 @@
 use ruvo_client::StateScope;
 
 use super::membership::{Status, Window};
-use super::{Findings, Oracle, is_earlier_in_store};
+use super::{Findings, MAX_CLOCK_ERROR, Oracle, is_earlier_in_store};
 use crate::record::{AccountNumber, Action, ConversationNumber, Observation, Operation, Stage, View};
 
 impl Oracle<'_> {
@@ -51,9 +51,12 @@ impl Oracle<'_> {
         })
     }
 
-    /// Whether a block may have withheld `write` from the author of `add`, who has released a hold of the group.
+    /// Whether a block may have withheld `write` from the author of `add`, who had released a hold of the group by then.
     fn is_released_without(&self, add: &Operation, write: &Operation) -> bool {
-        self.record.devices[add.device].released_groups.contains(&add.conversation)
+        self.record.devices[add.device]
+            .released_groups
+            .get(&add.conversation)
+            .is_some_and(|&time| time <= add.settled_at)
             && self.record.list_withholding_blocks(write, add.account).next().is_some()
     }
 
@@ -83,7 +86,5 @@ impl Oracle<'_> {
 
 /// Whether `later` certainly wins over `earlier`.
 fn is_overwritten(earlier: &Operation, later: &Operation) -> bool {
-    // Devices estimate the relay's time, and a connection's latency is their error.
-    const MAX_CLOCK_ERROR: std::time::Duration = std::time::Duration::from_millis(200);
     is_earlier_in_store(earlier, later) || earlier.acknowledged_at.saturating_add(MAX_CLOCK_ERROR) < later.created_at
 }

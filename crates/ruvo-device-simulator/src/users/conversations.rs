@@ -124,7 +124,7 @@ impl Users {
         } else if self.call(device, |client| client.release_held_operations(held.conversation_id)).is_ok() {
             self.log_action(device, format_args!("releases its operations in c{conversation}"));
             let record = &mut *self.record.borrow_mut();
-            record.devices[device].released_groups.insert(conversation);
+            record.devices[device].released_groups.entry(conversation).or_insert(system::get_time());
             let operations = record.list_unsettled_operations(device).filter(|it| it.conversation == conversation);
             operations.for_each(|operation| operation.is_released = true);
         }
@@ -333,7 +333,7 @@ impl Users {
             is_restored: false,
             earlier_copy: EarlierCopy::None,
             is_untraceable: false,
-            is_released: view_time.is_zero() && state.released_groups.contains(&conversation),
+            is_released: view_time.is_zero() && state.released_groups.contains_key(&conversation),
         };
         tracing::info!("{} creates {operation} as {}", state.name, operation.id);
         if operation.action == Action::Send {

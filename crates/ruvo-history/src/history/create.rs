@@ -489,7 +489,7 @@ impl<R: Rng> Builder<'_, '_, R> {
         let Some(action) = author.plan_change(change, account_ids)? else { return Ok(false) };
         let removals = action.is_provisional().then(|| action.removals().to_vec());
         // A removal, the promotion before it and its confirmation share an ID, so that they are cancelled together.
-        for action in author.plan_succession(&action).into_iter().chain([action]) {
+        for action in author.plan_succession(&action, &[]).into_iter().chain([action]) {
             let payload = self.authorize(self.build_payload(Lane::Control, action))?;
             self.add_operation(payload, None)?;
         }

@@ -32,6 +32,8 @@ struct Pass {
     new_ids: BTreeMap<MembershipId, MembershipId>,
     /// The new payloads of the visited messages and provisional removals, on which later operations depend.
     new_payloads: BTreeMap<OperationId, Payload>,
+    /// The members that succeed the last admin only if no other remains, ascending.
+    avoided_successor_ids: Vec<AccountId>,
 }
 
 impl History<'_> {
@@ -46,8 +48,19 @@ impl History<'_> {
         if !self.must_update_pending_operations(conversation_id)? {
             return Ok(Vec::new());
         }
+        self.update_successors(conversation_id, Vec::new())
+    }
+
+    /// Like [`Self::update_pending_operations`], but a pending promotion of the last admin's successor names one of the
+    /// ascending `avoided_ids` only if no other member remains.
+    pub fn update_successors(
+        &mut self,
+        conversation_id: ConversationId,
+        avoided_ids: Vec<AccountId>,
+    ) -> Result<Vec<(OperationHandle, HistoryError)>, HistoryError> {
         let records = self.list_pending_records(conversation_id)?;
-        self.update_records(conversation_id, &records, &[])
+        let pass = Pass { avoided_successor_ids: avoided_ids, ..self.start_pass(conversation_id, &records)? };
+        self.update_records(pass, &records, &[])
     }
 
     /// Whether [`Self::update_pending_operations`] has work to do.
@@ -77,7 +90,8 @@ impl History<'_> {
         if parts.iter().all(|record| record.header.payload.action.is_confirmation()) {
             return Ok(Vec::new());
         }
-        let failures = self.update_records(conversation_id, &records, &handles)?;
+        let pass = self.start_pass(conversation_id, &records)?;
+        let failures = self.update_records(pass, &records, &handles)?;
         handles.extend(failures.into_iter().map(|(handle, _)| handle));
         // The remaining operations are still held, so their views may be outdated.
         self.edit_conversation(conversation_id)?.must_update_pending = true;
@@ -94,7 +108,8 @@ impl History<'_> {
         }
         let records = self.list_pending_records(header.payload.conversation_id)?;
         // A pending confirmation changes no role, so no other operation fails with it.
-        self.update_records(header.payload.conversation_id, &records, &[handle]).map(|_| true)
+        let pass = self.start_pass(header.payload.conversation_id, &records)?;
+        self.update_records(pass, &records, &[handle]).map(|_| true)
     }
 
     /// Returns the members of a group without the effects of pending operations.
@@ -126,12 +141,11 @@ impl History<'_> {
     /// Addresses `records` again, replaces those among `cancelled_handles` with no-ops, and returns the other failures.
     fn update_records(
         &mut self,
-        conversation_id: ConversationId,
+        mut pass: Pass,
         records: &[Record],
         cancelled_handles: &[OperationHandle],
     ) -> Result<Vec<(OperationHandle, HistoryError)>, HistoryError> {
-        self.edit_conversation(conversation_id)?.must_update_pending = false;
-        let mut pass = self.start_pass(conversation_id, records)?;
+        self.edit_conversation(pass.conversation_id)?.must_update_pending = false;
         let messages: Vec<_> = records.iter().filter(|record| record.header.payload.lane == Lane::Message).collect();
         self.rewind_previous_counters(&messages)?;
         let mut failures = Vec::new();
@@ -179,8 +193,16 @@ impl History<'_> {
             headers.extend(settled.into_iter().map(|record| record.header));
             membership = Arc::new(Membership::build(&headers));
         }
-        let (new_ids, new_payloads) = Default::default();
-        Ok(Pass { conversation_id, account_id: self.local_account_id(), headers, membership, new_ids, new_payloads })
+        let (new_ids, new_payloads, avoided_successor_ids) = Default::default();
+        Ok(Pass {
+            conversation_id,
+            account_id: self.local_account_id(),
+            headers,
+            membership,
+            new_ids,
+            new_payloads,
+            avoided_successor_ids,
+        })
     }
 
     fn build_header(&mut self, old: &Header, payload: Payload) -> Result<Header, HistoryError> {
@@ -281,7 +303,7 @@ impl Pass {
             Ok(self.membership.is_successor(self.account_id).then(|| payload.action.clone()))
         } else if let Some(removal) = find_next_removal(payload, next) {
             let action = self.plan_again(removal, None).ok().flatten();
-            Ok(action.and_then(|action| author.plan_succession(&action)))
+            Ok(action.and_then(|action| author.plan_succession(&action, &self.avoided_successor_ids)))
         } else if !add_members.is_empty() {
             author.plan_change(MemberChange::Add(Role::Member), add_members)
         } else if !add_admins.is_empty() {

@@ -75,8 +75,9 @@ impl Author<'_> {
             if find_partial_removal(&self.build_removals(list_ended_roles(role), account_ids)).is_some())
     }
 
-    /// Returns the promotion of the earliest member that `action` leaves alone, if `action` removes all admins.
-    pub fn plan_succession(self, action: &Action) -> Option<Action> {
+    /// Returns the promotion of the earliest member that `action` leaves alone, if `action` removes all admins. It is
+    /// one of the ascending `avoided_ids` only if no other member remains.
+    pub fn plan_succession(self, action: &Action, avoided_ids: &[AccountId]) -> Option<Action> {
         let membership = self.membership;
         let removed_ids = BTreeSet::from_iter(action.removals().iter().map(|removal| removal.account_id));
         let remaining_ids = membership.members().iter().copied().filter(|account_id| !removed_ids.contains(account_id));
@@ -84,7 +85,11 @@ impl Author<'_> {
         {
             return None;
         }
-        Some(Action::from_promotion(vec![membership.find_earliest_member(remaining_ids, &membership.current)?]))
+        let preferred_ids = remaining_ids.clone().filter(|account_id| avoided_ids.binary_search(account_id).is_err());
+        let successor = membership.find_earliest_member(preferred_ids, &membership.current);
+        Some(Action::from_promotion(vec![
+            successor.or_else(|| membership.find_earliest_member(remaining_ids, &membership.current))?,
+        ]))
     }
 
     /// Returns the action of the notice that ends all roles of the deleted `account_id`, or a part of its grants.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use ruvo_client::{Change, Client, Error, Event, GapCause, StateScope};
 
+use crate::blocked_admins::release_leaving;
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
@@ -402,7 +403,7 @@ fn repeated_add_of_the_sender_makes_no_omitted_member_a_witness() {
     for added in [&new_member, &sender] {
         admin.publish(id, Change::AddMembers(vec![added.account_id()]));
     }
-    leaver.publish(id, Change::RemoveMembers(vec![leaver.account_id()]));
+    release_leaving(&leaver, id);
     sender.send_text(id, "secret").unwrap();
     run_sync_rounds(&[&sender, &new_member]);
     assert_eq!(sender.sync_once().held_count, 1);

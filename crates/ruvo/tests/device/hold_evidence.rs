@@ -2,6 +2,7 @@
 
 use ruvo_client::{AccountId, Change, ConversationId, GapCause};
 
+use crate::blocked_admins::release_leaving;
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
@@ -174,7 +175,7 @@ fn leaving_ends_an_earlier_add_that_a_block_withheld() {
     let group_id = create_group(&admin, &[&leaver, &member], 0);
     set_blocked(&leaver, &admin, true);
     admin.publish(group_id, Change::AddMembers(vec![leaver.account_id()]));
-    leaver.publish(group_id, Change::RemoveMembers(vec![leaver.account_id()]));
+    release_leaving(&leaver, group_id);
     set_blocked(&leaver, &admin, false);
     run_sync_rounds(&[&leaver, &admin, &member]);
     assert!([&leaver, &admin, &member].iter().all(|device| !is_member(device, group_id, &leaver)));

@@ -7,6 +7,7 @@ mod accounts;
 mod app_api;
 mod app_suspension;
 mod backfills;
+mod blocked_admins;
 mod commands;
 mod damage;
 mod delayed_forwards;

@@ -3,6 +3,7 @@
 use ruvo_client::{AccountId, Change, ConversationId, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
+use crate::hold_evidence::is_member;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
@@ -77,10 +78,8 @@ fn account_that_never_existed_does_not_succeed_the_last_admin() {
     );
 }
 
-/// An open bug. See `journal/unknown-recipient.md`.
 #[test]
-#[should_panic(expected = "the real member is no admin")]
-fn known_issues_account_that_never_existed_does_not_succeed_an_admin_whose_device_has_not_sent_to_it() {
+fn account_that_never_existed_does_not_succeed_an_admin_whose_device_has_not_sent_to_it() {
     let cluster = TestCluster::start();
     let [phone, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let laptop = phone.link_device(&cluster);
@@ -116,4 +115,22 @@ fn new_member_gets_the_abandoned_list_of_the_groups_creator() {
     admin.send(group_id, "welcome");
     new_member.sync_once();
     assert_eq!(new_member.read_texts(group_id), ["welcome"]);
+}
+
+#[test]
+fn account_that_never_existed_does_not_succeed_an_admin_that_leaves_offline() {
+    let cluster = TestCluster::start();
+    let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    admin.disconnect();
+    let group_id = admin.create_group(&[AccountId([1; 16])]).unwrap().conversation_id;
+    admin.publish_all(
+        group_id,
+        [Change::AddMembers(vec![member.account_id()]), Change::RemoveMembers(vec![admin.account_id()])],
+    );
+
+    run_sync_rounds(&[&admin, &member]);
+    assert!(is_member(&member, group_id, &member) && !is_member(&member, group_id, &admin));
+    let is_admin =
+        member.list_members(group_id).unwrap().iter().any(|it| it.is_admin && it.account_id == member.account_id());
+    assert!(is_admin, "the only existing member is no admin");
 }

@@ -63,10 +63,17 @@ impl FailureReason {
 
 /// Gives the group's pending operations the current members, and reports those that can no longer take effect.
 pub(super) fn update_pending_operations(context: &mut Context, conversation_id: ConversationId) -> Result<()> {
+    let failures = context.history.run(&context.store, |history| history.update_pending_operations(conversation_id))?;
+    record_update_failures(context, failures)
+}
+
+/// Reports the operations that an update of the pending ones has replaced with no-ops.
+pub(super) fn record_update_failures(
+    context: &mut Context,
+    failures: Vec<(OperationHandle, HistoryError)>,
+) -> Result<()> {
     let own_account_id = context.account_id();
-    for (handle, error) in
-        context.history.run(&context.store, |history| history.update_pending_operations(conversation_id))?
-    {
+    for (handle, error) in failures {
         let reason = match error {
             HistoryError::NotMember { account_id, .. } if account_id == own_account_id => FailureReason::NotMember,
             HistoryError::NotAdmin { account_id, .. } if account_id == own_account_id => FailureReason::NotAdmin,

@@ -12,6 +12,7 @@ use ruvo_protocol::AccountId;
 
 use super::key_waits::AwaitedAccounts;
 use super::sealing::Sealer;
+use super::unknown_accounts::replace_unknown_successor;
 use super::{HoldReason, Outbox, failures, holds};
 use crate::Result;
 use crate::device::context::Context;
@@ -137,6 +138,11 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         }
         if recipients.is_confirmation {
             self.complete_cutoff(entry)?;
+        } else if entry.prerequisite == Prerequisite::Membership
+            && entry.conversation_id.is_group()
+            && replace_unknown_successor(self.context, entry, &recipients.readers, &awaited_accounts)?
+        {
+            return self.upload_entry(entry);
         }
         self.sealer.send(self.context, self.uplink, &self.outbox.key_waits, entry, recipients).map(|()| true)
     }

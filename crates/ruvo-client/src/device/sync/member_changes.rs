@@ -67,8 +67,8 @@ impl Suspect {
 
 impl HistorySync {
     /// Whether the own operation `handle` must wait for an answer about the members of the group `id`. It then asks the
-    /// devices that can know. A block does not hold leaving, and no gap of an account holds its removal by another,
-    /// unless it may hide a grant to a further account that the operation names. Without a `handle`, neither exception applies.
+    /// devices that can know. A block holds leaving only until other members answer, and no gap of an account holds its removal
+    /// by another, unless it may hide a grant to a further account that the operation names. Without a `handle`, neither exception applies.
     pub(in crate::device) fn may_hide_member_change(
         &mut self,
         context: &mut Context,
@@ -87,7 +87,10 @@ impl HistorySync {
         if let Some(Action::ChangeMembers { removals, is_provisional: true, .. }) = action {
             let removed_ids: BTreeSet<_> = removals.iter().map(|removal| removal.account_id).collect();
             if removed_ids == [context.account_id()].into() {
-                gaps.retain(|gap| gap.cause != GapCause::Block);
+                let blocks: Vec<_> = gaps.extract_if(.., |gap| gap.cause == GapCause::Block).collect();
+                if self.may_hide_add_from_leaving(context, id, &all_members, &blocks)? {
+                    return Ok(true);
+                }
             }
             members.retain(|&Member { account_id, is_admin }| {
                 account_id == context.account_id()
@@ -123,6 +126,36 @@ impl HistorySync {
         context.store.group_checks().save(id, GroupCheck { confirmed_at: opened_at, ..check }).map(|()| false)
     }
 
+    /// Whether one of `blocks` has withheld a change by an admin among the `members` of the group `id`, and the other
+    /// members have yet to answer. A leaving would not reach an added account, nor end a repeated add of its own. It then asks them.
+    fn may_hide_add_from_leaving(
+        &mut self,
+        context: &mut Context,
+        id: ConversationId,
+        members: &[Member],
+        blocks: &[GapRow],
+    ) -> Result<bool> {
+        // Without the relay's counts, every block would hold a leaving.
+        if !context.progress.are_unblocks_logged {
+            return Ok(false);
+        }
+        let check = context.store.group_checks().load(id)?;
+        let mut suspects = list_suspects(context, id, members, blocks, check)?;
+        suspects.retain(|it| {
+            it.gap.cause == GapCause::Block && it.may_concern_others && it.gap.opened_at > check.confirmed_at
+        });
+        // A blocked account cannot answer.
+        suspects.iter_mut().for_each(|suspect| suspect.is_unconfirmed_admin = false);
+        let mut members = members.to_vec();
+        members.retain(|member| blocks.iter().all(|block| block.account_id != member.account_id));
+        let Some(opened_at) = suspects.iter().map(|suspect| suspect.gap.opened_at).max() else { return Ok(false) };
+        let mut peers = context.store.sync_peers().load_all()?;
+        if are_answered(context, id, &members, &peers, &suspects)? {
+            return Ok(false);
+        }
+        self.ask_witnesses(context, &mut peers, id, &members, opened_at).map(|()| true)
+    }
+
     /// Whether the confirmation of a removal in the group `id` must wait, because it would void the changes of members
     /// that a gap hides. Releasing a hold does not end that. It then asks the devices that can know.
     pub(in crate::device) fn must_postpone_confirmation(
@@ -146,7 +179,9 @@ impl HistorySync {
         let Some(opened_at) = suspects.iter().map(|suspect| suspect.gap.opened_at).max() else { return Ok(false) };
 
         let mut peers = context.store.sync_peers().load_all()?;
-        if are_answered(context, id, &members, &peers, &suspects)? {
+        if are_answered(context, id, &members, &peers, &suspects)?
+            && !lacks_changes_of_former_admin(context, id, &members, &peers, &suspects)?
+        {
             return Ok(false);
         }
         review_after_answers(context, id)?;
@@ -384,6 +419,26 @@ fn are_answered(
         }
     }
     context.store.unverified().is_empty()
+}
+
+/// Whether a former admin among `suspects` has sent something that this device lacks, and neither it nor a member that has
+/// all of its control operations has answered. Members with the same gap do not show that it has added nobody.
+fn lacks_changes_of_former_admin(
+    context: &Context,
+    id: ConversationId,
+    members: &[Member],
+    peers: &Peers,
+    suspects: &[Suspect],
+) -> Result<bool> {
+    let is_unanswered = |&&suspect: &&Suspect| {
+        let (gap, suspect) = (suspect.gap, Suspect { coverage: Coverage::State, ..suspect });
+        suspect.is_unconfirmed_admin
+            && suspect.has_sent()
+            && gap.list_answers(peers, gap.account_id).next().is_none()
+            && !members.iter().any(|member| suspect.has_witness(peers, id, member.account_id))
+    };
+    let account_ids = suspects.iter().filter(is_unanswered).map(|suspect| suspect.gap.account_id);
+    Ok(!list_answering_accounts(context, account_ids)?.is_empty())
 }
 
 /// Whether members have answered that they lack no change. One of them cannot vouch for its own membership.

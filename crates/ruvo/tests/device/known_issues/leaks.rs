@@ -28,10 +28,11 @@ fn removal_that_the_relay_and_every_store_have_lost_still_protects_later_message
 
 #[test]
 #[should_panic(expected = "the account that left stores a later message")]
-fn account_that_leaves_while_it_blocks_an_admin_gets_no_message_of_an_added_member() {
+fn account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one() {
     let cluster = TestCluster::start();
-    let ([admin, leaver, _], group_id) = create_group(&cluster);
-    let added = SdkDevice::create_account(&cluster);
+    let [admin, leaver, added] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[leaver.account_id()])).conversation_id;
+    leaver.sync_once();
     set_blocked(&leaver, &admin, true);
     admin.publish(group_id, build_add(&added));
     leaver.publish(group_id, build_removal(&leaver));

@@ -1,12 +1,8 @@
 //! Acknowledged operations that are lost or hidden without a gap.
 
-use ruvo_client::Change;
-
-use super::{build_add, build_removal, shows_text_or_gap};
+use super::shows_text_or_gap;
 use crate::fixture::TestCluster;
-use crate::hold_evidence::{is_member, set_blocked};
 use crate::omitted_members::release_message_after_withheld_add;
-use crate::outbox::create_group;
 use crate::relay_rollbacks::{roll_back_disks, save_disks};
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{DirectorySnapshot, SdkDevice, run_sync_rounds, start_unfinalized_cluster};
@@ -40,26 +36,6 @@ fn member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away() {
     assert_eq!(member.read_texts(group_id), ["released"]);
     let is_correct = shows_text_or_gap(&added, group_id, "released");
     assert!(is_correct, "the added member lacks the released message without a gap");
-}
-
-#[test]
-#[should_panic(expected = "the acknowledged add was voided")]
-fn add_survives_a_later_removal_of_its_author_by_devices_that_lack_it() {
-    let cluster = TestCluster::start();
-    let ([creator, admin, witness], group_id) = create_group(&cluster);
-    let added = SdkDevice::create_account(&cluster);
-    creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
-    run_sync_rounds(&[&creator, &admin, &witness]);
-    [&creator, &witness].into_iter().for_each(|device| set_blocked(device, &admin, true));
-    admin.publish(group_id, build_add(&added));
-    added.sync_once();
-    assert!(is_member(&added, group_id, &added));
-    creator.publish(group_id, build_removal(&admin));
-    run_sync_rounds(&[&creator, &witness]);
-
-    [&creator, &witness].into_iter().for_each(|device| set_blocked(device, &admin, false));
-    run_sync_rounds(&[&creator, &admin, &witness, &added]);
-    assert!(is_member(&creator, group_id, &added), "the acknowledged add was voided");
 }
 
 #[test]

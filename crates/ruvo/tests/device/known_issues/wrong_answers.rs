@@ -1,6 +1,6 @@
 //! Results, members, gaps and messages that differ from what happened.
 
-use ruvo_client::{AccountId, FailureReason};
+use ruvo_client::FailureReason;
 
 use super::{build_add, build_removal};
 use crate::deleted_admins::{create_ordered_group, delete_account};
@@ -96,19 +96,6 @@ fn unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block() {
 }
 
 #[test]
-#[should_panic(expected = "the account is a member after its acknowledged leaving")]
-fn leaving_ends_an_earlier_add_while_the_block_lasts() {
-    let cluster = TestCluster::start();
-    let ([admin, leaver, member], group_id) = create_group(&cluster);
-    set_blocked(&leaver, &admin, true);
-    admin.publish(group_id, build_add(&leaver));
-    leaver.publish(group_id, build_removal(&leaver));
-
-    member.sync_once();
-    assert!(!is_member(&member, group_id, &leaver), "the account is a member after its acknowledged leaving");
-}
-
-#[test]
 #[should_panic(expected = "the direct message has overtaken the held one")]
 fn direct_message_follows_an_earlier_held_message_to_the_same_recipient() {
     let cluster = TestCluster::start();
@@ -122,20 +109,4 @@ fn direct_message_follows_an_earlier_held_message_to_the_same_recipient() {
     recipient.sync_once();
     let texts = [group_id, direct_id].map(|id| recipient.read_texts(id)).concat();
     assert_ne!(texts, ["second"], "the direct message has overtaken the held one");
-}
-
-#[test]
-#[should_panic(expected = "the only existing member is no admin")]
-fn account_that_never_existed_does_not_succeed_an_admin_that_leaves_offline() {
-    let cluster = TestCluster::start();
-    let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    admin.disconnect();
-    let group_id = admin.create_group(&[AccountId([1; 16])]).unwrap().conversation_id;
-    admin.publish_all(group_id, [build_add(&member), build_removal(&admin)]);
-
-    run_sync_rounds(&[&admin, &member]);
-    assert!(is_member(&member, group_id, &member) && !is_member(&member, group_id, &admin));
-    let is_admin =
-        member.list_members(group_id).unwrap().iter().any(|it| it.is_admin && it.account_id == member.account_id());
-    assert!(is_admin, "the only existing member is no admin");
 }
