@@ -19,7 +19,6 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 | A restore reverts deletions, suspensions and revocations | Review | They are shard state like any other | `deletion_of_an_account_outlasts_a_restore` |
 | One dead and one rebooted replica stop a shard | Tester | The dead one may have the only copy of a send | `shard_serves_with_one_dead_and_one_rebooted_replica` |
 | After a total power loss, one dead node of the controller stops every shard | Review | The same for the controller, which must confirm each rebooted majority | `shard_serves_after_a_power_loss_while_the_controller_waits` |
-| A replacement that never joined makes its original's disk count as lost, so a shard with a dead replica stops | Tester | No peer knows whether it reached the dead one | `original_serves_after_a_replacement_that_never_joined` |
 
 ## Others
 
@@ -39,11 +38,6 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 |---|---|---|
 | Forked maps are merged case by case | Seeds | No failing seed replays on this code |
 | Reverted disks repeat a term, up to 1 in 4,096 | Seeds | It needs a seed that any change shifts |
-| A [replaced machine](replaced-machine-returns.md) votes if its replacement's own store stalled while it joined. It can stop a replacement that started from a copy of its disk | Review | The harness cannot stall only a store, or run two machines as one node |
-| A node that was emptied while it was downgraded can count as lost at its next upgrade | Tester | It needs an earlier release's executable. Its peers still have its old incarnation |
-| A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if this version first started that cluster | Tester | It needs that executable too |
-| A node without a free block cannot answer a peer's new disk, so their shards stop | Tester | Not written. It is the cost of [storing the fence first](replaced-machine-returns.md) |
-| A node stops as replaced although only one process runs | Seed 71006153 | Not diagnosed. It needs a seed that any change shifts |
 | Forwards of several MB are [repeated on slow links](large-entry-on-slow-links.md) | The check of a fix | It only costs time, and no promise bounds that |
 | A second rollback [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |

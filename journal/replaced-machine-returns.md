@@ -1,5 +1,7 @@
 # A replaced machine returned and voted
 
+This is the first design. [fence-by-claims.md](fence-by-claims.md) has the one that replaced it.
+
 ## Problem
 
 An independent model tester paused a node, and started a replacement from its directory as the runbook says. The replacement

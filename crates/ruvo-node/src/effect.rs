@@ -1,6 +1,5 @@
 //! What a node asks its runtime to do.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -49,7 +48,6 @@ pub(crate) enum JobOutput {
     LoginsPrefetched(Vec<ConnectionId>),
     MapStored,
     BootstrapIdStored(u64),
-    IncarnationsStored { own: u64, peers: BTreeMap<NodeId, u64> },
 }
 
 /// Who made a query.

@@ -10,6 +10,7 @@ use ruvo_storage::{Job, JobQueue, Storage, StorageError, WriteBatch};
 use crate::event::Completion;
 use crate::fitness::Fitness;
 use crate::garbage::GarbageCollector;
+use crate::incarnations::Incarnations;
 use crate::peers::Peers;
 use crate::record::{Checkpoint, ReplicaRecord};
 use crate::state::StateId;
@@ -41,6 +42,7 @@ pub(crate) struct Context {
     /// The entries of all shards that are in no checkpoint. Appends increase it, and each tick recomputes it.
     pub uncheckpointed_bytes: u64,
     pub peers: Peers,
+    pub incarnations: Incarnations,
     pub fitness: Fitness,
     pub wal_writer: WalWriter,
     pub wal_latency: WalLatency,
@@ -124,6 +126,11 @@ impl Context {
         self.run_storage_job(JobQueue::StoreWrite, |storage| {
             storage.store.commit(batch).map(|()| Completion::RecordsWritten(children))
         });
+    }
+
+    /// Starts to claim an incarnation, unless the node has one.
+    pub fn start_claim(&mut self) {
+        self.incarnations.start_claim(self.wall_time_ms, &mut self.random);
     }
 
     pub fn allocate_state_id(&mut self) -> StateId {

@@ -43,6 +43,8 @@ pub enum Event {
     ReplicaRequested { shard: ShardId, requester: NodeId },
     /// [`crate::Replication::list_peers`] changed.
     PeersChanged,
+    /// Another process runs as this node, and holds its incarnation. Stop serving, and send nothing more.
+    ProcessReplaced,
     /// The preceding events include every entry that was committed when the request was made.
     ReadIndexReached { shard: ShardId, request_id: u64 },
     /// The shard keeps the WAL from being released. Call [`crate::Replication::write_checkpoint`].
@@ -55,7 +57,11 @@ impl Event {
     /// Returns the shard of the replica that the event is about, if it is about one.
     pub fn get_shard(&self) -> Option<ShardId> {
         match *self {
-            Self::SendToPeer { .. } | Self::RunJob(_) | Self::ReplicaRequested { .. } | Self::PeersChanged => None,
+            Self::SendToPeer { .. }
+            | Self::RunJob(_)
+            | Self::ReplicaRequested { .. }
+            | Self::PeersChanged
+            | Self::ProcessReplaced => None,
             Self::StateLoaded { shard, .. }
             | Self::Committed { shard, .. }
             | Self::EpochChanged { shard, .. }

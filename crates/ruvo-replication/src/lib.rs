@@ -12,6 +12,7 @@ mod error;
 mod event;
 mod fitness;
 mod garbage;
+mod incarnations;
 mod log;
 mod message;
 mod offline_split;

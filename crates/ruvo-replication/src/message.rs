@@ -4,6 +4,7 @@ use bytes::Bytes;
 use prost::{Message, Oneof};
 use ruvo_protocol::WithdrawalReason;
 
+use crate::incarnations::IncarnationHeader;
 use crate::position::MAX_NUMBER;
 use crate::record::Checkpoint;
 use crate::state::{StatePage, StateWriter};
@@ -19,6 +20,9 @@ pub(crate) struct PeerMessage {
     /// `None` from earlier releases.
     #[prost(message, optional, tag = "3")]
     pub fitness: Option<FitnessReport>,
+    /// `None` from earlier releases.
+    #[prost(message, optional, tag = "4")]
+    pub incarnation: Option<IncarnationHeader>,
 }
 
 /// What a node has measured about itself.
@@ -260,6 +264,9 @@ pub(crate) struct RecoveryResponse {
     /// Random, and the same from the start of the responder's first survey until it has a leader or a fence.
     #[prost(fixed64, optional, tag = "7")]
     pub recovery_id: Option<u64>,
+    /// The requester's incarnation that the responder has stored. `None` from earlier releases.
+    #[prost(fixed64, optional, tag = "8")]
+    pub requester_incarnation: Option<u64>,
 }
 
 /// An operator has ended the sender's survey, which had a report of the receiver.
@@ -309,6 +316,15 @@ pub(crate) struct SnapshotChunk {
 }
 
 impl Body {
+    /// Whether it can end the receiver's recovery or change its shard's members.
+    pub fn affects_voters(&self) -> bool {
+        match self {
+            Self::Append(append) => append.entries.iter().any(|entry| entry.control.is_some()),
+            Self::RecoveryResponse(_) | Self::SnapshotChunk(_) => true,
+            _ => false,
+        }
+    }
+
     /// Checks what raft-rs and the store would otherwise assert, as far as it does not depend on the receiver.
     pub fn validate(&self, term: u64) -> Result<(), &'static str> {
         let is_valid_position = |position: LogPosition| {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use prost::Message;
 use ruvo_protocol::{NodeId, Now, WithdrawalReason};
 
+use crate::incarnations::IncarnationHeader;
 use crate::message::{Body, FitnessReport, PeerMessage, ShardMessage};
 use crate::peer_clock::PeerClock;
 use crate::replica::LEASE_TICKS;
@@ -89,6 +90,17 @@ impl Peers {
         if !peer.is_member || peer.idle_ticks >= HEARTBEAT_TICKS {
             self.mark_due(node);
         }
+    }
+
+    /// Makes the next flush send `node` a message, even if it shares no shard with this one.
+    pub fn send_empty_message(&mut self, node: NodeId) {
+        self.peers.entry(node).or_default();
+        self.mark_due(node);
+    }
+
+    /// Drops the queued messages.
+    pub fn discard_messages(&mut self) {
+        self.peers.values_mut().for_each(|peer| peer.messages.clear());
     }
 
     pub fn mark_due_if_waiting(&mut self, node: NodeId) {
@@ -176,12 +188,18 @@ impl Peers {
     }
 
     /// Encodes the messages of the peers that are due.
-    pub fn flush(&mut self, wall_time_ms: u64, mut emit: impl FnMut(Event)) {
+    pub fn flush(
+        &mut self,
+        wall_time_ms: u64,
+        build_header: impl Fn(NodeId, &[ShardMessage]) -> IncarnationHeader,
+        mut emit: impl FnMut(Event),
+    ) {
         for node in self.due_nodes.drain(..) {
             let peer = self.peers.get_mut(&node).expect("due_nodes lists only peers");
             (peer.is_due, peer.idle_ticks) = (false, 0);
             let messages = Vec::with_capacity(peer.messages.len());
-            let mut combined = PeerMessage { wall_time_ms, messages, fitness: Some(self.own_fitness) };
+            let (fitness, incarnation) = (Some(self.own_fitness), Some(build_header(node, &peer.messages)));
+            let mut combined = PeerMessage { wall_time_ms, messages, fitness, incarnation };
             let mut combined_bytes = 0;
             for message in peer.messages.drain(..) {
                 let message_bytes = message.encoded_len();

@@ -297,7 +297,7 @@ impl SalvagedLog {
             update.entries.push(EntryHeader { term, length: data.len() as u32, control });
             parts.push(data);
         }
-        parts[0] = RecordHeader { updates: vec![update] }.encode_header();
+        parts[0] = RecordHeader { updates: vec![update], ..Default::default() }.encode_header();
         storage.wal.append(&parts)?;
         storage.store.commit(batch)
     }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use ruvo_protocol::{ClusterId, HashRange, NodeId, ShardId};
 use ruvo_storage::{DiskCondition, Storage, StorageError, WalPosition, WriteBatch};
 
+use crate::incarnations::IncarnationTable;
 use crate::log::Log;
 use crate::message::LogEntry;
 use crate::position::BOOTSTRAP_POSITION;
@@ -22,6 +23,8 @@ pub(crate) struct StoredNode {
     /// The keys of interrupted snapshots and deletions.
     pub garbage: Vec<StateRegion>,
     pub last_state_id: StateId,
+    /// The table, and the WAL record that has it.
+    pub incarnations: (IncarnationTable, WalPosition),
 }
 
 /// The durable state of one replica.
@@ -88,8 +91,13 @@ pub(crate) fn load_node(storage: &Storage) -> Result<StoredNode, StorageError> {
     let garbage = state_ids.iter().flat_map(|&state_id| list_unowned_regions(state_id, &regions)).collect();
     let last_state_id = regions.iter().map(|region| region.state_id).chain(state_ids).max().unwrap_or(0);
 
+    let (mut incarnations, mut has_current_table) = (IncarnationTable::default(), false);
     storage.wal.replay(WalPosition::default(), |position, payload| {
         let (header, mut cursor) = RecordHeader::decode_record(position, &payload)?;
+        has_current_table = header.keeps_incarnations;
+        if let Some(table) = header.incarnations {
+            incarnations = table;
+        }
         for update in header.updates {
             let replica = replicas.get_mut(&ShardId(update.shard));
             match replica.filter(|replica| replica.record.replica_id == update.replica_id) {
@@ -100,6 +108,11 @@ pub(crate) fn load_node(storage: &Storage) -> Result<StoredNode, StorageError> {
         Ok::<_, StorageError>(())
     })?;
 
+    if !has_current_table {
+        let has_voted = |replica: &StoredReplica| replica.hard_state.condition() <= ReplicaCondition::Recovering;
+        incarnations.adapt_to_earlier_release(replicas.values().any(has_voted));
+    }
+    incarnations.apply_disk_condition(storage.condition());
     let disk_condition = match storage.condition() {
         DiskCondition::Current => ReplicaCondition::Intact,
         DiskCondition::Rebooted => ReplicaCondition::Recovering,
@@ -109,11 +122,12 @@ pub(crate) fn load_node(storage: &Storage) -> Result<StoredNode, StorageError> {
         replica.reconcile_with_checkpoint(storage.condition())?;
         replica.hard_state.set_condition(replica.hard_state.condition().max(disk_condition));
     }
-    let header = RecordHeader { updates: replicas.values().map(|replica| replica.hard_state.clone()).collect() };
+    let updates = replicas.values().map(|replica| replica.hard_state.clone()).collect();
+    let header = RecordHeader { updates, incarnations: Some(incarnations.clone()), keeps_incarnations: true };
     let record = storage.wal.append(&[header.encode_header()])?;
     replicas.values_mut().for_each(|replica| replica.hard_state_record = Some(record));
     storage.activate()?;
-    Ok(StoredNode { replicas, tombstones, garbage, last_state_id })
+    Ok(StoredNode { replicas, tombstones, garbage, last_state_id, incarnations: (incarnations, record) })
 }
 
 /// Returns the parts of a state that are in none of `owned_regions`.

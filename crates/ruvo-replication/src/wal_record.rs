@@ -4,6 +4,7 @@ use bytes::Bytes;
 use prost::Message;
 use ruvo_storage::{StorageError, WalPosition};
 
+use crate::incarnations::IncarnationTable;
 use crate::log::EntryLocation;
 use crate::message::Control;
 use crate::state::StateId;
@@ -13,6 +14,11 @@ use crate::{LogPosition, ReplicaCondition};
 pub(crate) struct RecordHeader {
     #[prost(message, repeated, tag = "1")]
     pub updates: Vec<ReplicaUpdate>,
+    #[prost(message, optional, tag = "2")]
+    pub incarnations: Option<IncarnationTable>,
+    /// Whether the last `incarnations` are still valid. It is false in the records of earlier releases.
+    #[prost(bool, tag = "3")]
+    pub keeps_incarnations: bool,
 }
 
 /// The whole hard state of one replica, and a change to its log. The latest update makes earlier ones unnecessary,
@@ -126,7 +132,7 @@ mod tests {
     #[test]
     fn record_with_an_unreachable_index_is_corrupt() {
         let update = ReplicaUpdate { previous: LogPosition { term: 1, index: u64::MAX }, ..ReplicaUpdate::default() };
-        let payload = RecordHeader { updates: vec![update] }.encode_header();
+        let payload = RecordHeader { updates: vec![update], ..Default::default() }.encode_header();
         assert!(RecordHeader::decode_record(WalPosition::default(), &payload).is_err());
     }
 }

@@ -9,6 +9,7 @@ use ruvo_storage::{Job, JobQueue, Wal, WalPosition};
 
 use crate::JobResult;
 use crate::event::Completion;
+use crate::incarnations::Incarnations;
 use crate::wal_record::{EntryCursor, RecordHeader, ReplicaUpdate};
 
 pub(crate) struct WalWriter {
@@ -87,14 +88,19 @@ impl WalWriter {
     /// its second argument.
     pub fn start_append(
         &mut self,
+        incarnations: &mut Incarnations,
         mut build_update: impl FnMut(ShardId, &mut Vec<Bytes>) -> ReplicaUpdate,
     ) -> Option<Job<JobResult>> {
-        if self.running_append.is_some() || self.dirty_shards.is_empty() {
+        if self.running_append.is_some() {
+            return None;
+        }
+        let incarnations = incarnations.take_dirty_table();
+        if incarnations.is_none() && self.dirty_shards.is_empty() {
             return None;
         }
         let mut parts = vec![Bytes::new()];
         let updates = self.dirty_shards.drain(..).map(|shard| build_update(shard, &mut parts)).collect();
-        let header = RecordHeader { updates };
+        let header = RecordHeader { updates, incarnations, keeps_incarnations: true };
         parts[0] = header.encode_header();
         let entry_bytes = mem::take(&mut self.dirty_bytes);
         self.running_append = Some(RunningAppend { header, header_length: parts[0].len(), entry_bytes });
@@ -102,12 +108,12 @@ impl WalWriter {
         Some(Job::new(JobQueue::Wal, move || Ok(JobResult(Completion::WalAppended(wal.append(&parts)?)))))
     }
 
-    /// Returns the updates that are now durable at `position`, and the locations of their entries.
-    pub fn finish_append(&mut self, position: WalPosition) -> (Vec<ReplicaUpdate>, EntryCursor) {
+    /// Returns the header that is now durable at `position`, and the locations of its entries.
+    pub fn finish_append(&mut self, position: WalPosition) -> (RecordHeader, EntryCursor) {
         let append = self.running_append.take().expect("a job completes once");
         self.durable_sequence += 1;
         self.last_record = position;
-        (append.header.updates, EntryCursor::new(position, append.header_length))
+        (append.header, EntryCursor::new(position, append.header_length))
     }
 
     /// Starts to release the records before `position`, if that frees a segment.

@@ -33,8 +33,6 @@ pub struct Output {
     /// That of the node's map or, until it has one, of the first peer with one. Every peer frame has it.
     pub bootstrap_id: Option<u64>,
     pub recovery_header: RecoveryHeader,
-    /// That of the node, or 0 until it is stored. Every peer frame has it.
-    pub incarnation: u64,
     /// Whether another process runs as this node. This one then sends nothing, since each new link would close the other's.
     pub is_replaced: bool,
     pub effects: VecDeque<Effect>,
@@ -65,7 +63,6 @@ impl Output {
         Self {
             node_id,
             bootstrap_id: None,
-            incarnation: 0,
             is_replaced: false,
             recovery_header: RecoveryHeader::default(),
             effects,
@@ -93,7 +90,7 @@ impl Output {
         let buffer = self.peer_frames.entry(node_id).or_default();
         buffer.encoded_bytes += encoding::message::encoded_len(MESSAGES_TAG, &message);
         buffer.frame.messages.push(message);
-        (buffer.frame.bootstrap_id, buffer.frame.incarnation) = (self.bootstrap_id, self.incarnation);
+        buffer.frame.bootstrap_id = self.bootstrap_id;
         self.recovery_header.write(node_id, &mut buffer.frame);
         buffer.is_urgent |= deadline.is_none();
         self.batch_deadline = self.batch_deadline.or(deadline);

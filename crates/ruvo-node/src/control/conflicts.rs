@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::stale_recoveries::StaleRecoveries;
 use super::{Control, ControlView};
+use crate::effect::Effect;
 use crate::error::NodeError;
 use crate::peer_wire;
 use crate::peer_wire::PeerFrame;
@@ -137,6 +138,15 @@ impl Control {
 }
 
 impl ControlView<'_> {
+    /// Stops serving and sending, since another process runs as this node.
+    pub fn stop_replaced_process(&mut self) {
+        if !std::mem::replace(&mut self.state.conflicts.is_replaced, true) {
+            tracing::error!("another process runs as this node, so this one has stopped serving; shut it down");
+            self.context.output.is_replaced = true;
+            self.context.output.effects.push_back(Effect::UpdatePeers);
+        }
+    }
+
     pub fn discard_conflicting_history(&mut self, shard_ids: &[ShardId]) -> DiscardedHistory {
         if !shard_ids.is_empty() {
             return self.discard_replicas(shard_ids);
@@ -254,7 +264,7 @@ mod tests {
     use super::*;
     use crate::routing::build_nodes;
     use crate::timing::CONTROL_INTERVAL;
-    use crate::{Effect, Node, NodeConfig};
+    use crate::{Node, NodeConfig};
 
     #[test]
     fn discarding_node_repeats_the_withdrawal_of_its_request_to_stop() {

@@ -84,7 +84,12 @@ impl ControlView<'_> {
         let Some(bootstrap_id) = bootstrap_id.filter(|&id| Some(id) != self.context.output.bootstrap_id) else {
             return;
         };
-        self.context.output.bootstrap_id = Some(bootstrap_id);
+        if self.context.output.bootstrap_id.replace(bootstrap_id).is_none() {
+            // Nodes that were bootstrapped again have acknowledged nothing in this cluster, so they fence none of its disks.
+            for node in self.context.cluster_map.list_members() {
+                self.context.replication.forget_incarnation(node.node_id);
+            }
+        }
         let store = Arc::clone(&self.state.map_store.store);
         self.context.output.effects.push_back(Effect::RunJob(Job::new(JobQueue::StoreWrite, move || {
             let mut batch = WriteBatch::new();

@@ -5,7 +5,6 @@ mod confirmations;
 mod conflicts;
 mod controller_replica;
 mod former_nodes;
-mod incarnations;
 mod map_store;
 mod messages;
 mod outbox_stalls;
@@ -26,7 +25,6 @@ use self::conflicts::Conflicts;
 pub use self::conflicts::{BootstrapConflict, DiscardedHistory};
 use self::controller_replica::ControllerReplica;
 use self::former_nodes::FormerNodes;
-use self::incarnations::Incarnations;
 use self::map_store::MapStore;
 pub use self::map_store::{MAP_KEY, build_disk_claim, decode_stored_delta, set_map_confirmed, write_restored_map};
 use self::outbox_stalls::OutboxStalls;
@@ -51,7 +49,6 @@ pub struct Control {
     confirmations: Confirmations,
     conflicts: Conflicts,
     former_nodes: FormerNodes,
-    incarnations: Incarnations,
     outbox_stalls: OutboxStalls,
     /// The version of the map on which the node has acted.
     reconciled_version: Option<u64>,
@@ -82,7 +79,6 @@ impl Control {
             stored_bytes: 0,
             map_store,
             confirmations: Confirmations::default(),
-            incarnations: Incarnations::open(Arc::clone(&storage.store), condition, context)?,
             conflicts: Conflicts::new(storage, now),
             former_nodes: FormerNodes::new(condition, now),
             outbox_stalls: OutboxStalls::default(),
@@ -123,7 +119,6 @@ impl ControlView<'_> {
         self.contact_former_nodes();
         self.shards().propose_splits();
         self.store_map();
-        self.store_incarnations();
     }
 
     fn shards(&mut self) -> ShardsView<'_> {

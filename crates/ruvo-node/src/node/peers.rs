@@ -54,8 +54,7 @@ impl Node {
         let frame = match PeerFrame::decode(frame).inspect(|frame| self.context.handle_clock_readings(node_id, frame)) {
             Ok(frame)
                 if self.control().check_recoveries(node_id, &frame)
-                    && self.control().check_bootstrap_id(node_id, &frame)
-                    && self.control().check_incarnation(node_id, &frame) =>
+                    && self.control().check_bootstrap_id(node_id, &frame) =>
             {
                 frame
             }
@@ -80,7 +79,6 @@ impl Node {
         match kind {
             // After a restart without the ID, the node could carry these entries into another bootstrap.
             Kind::Replication(_) if self.control.durable_bootstrap_id() != self.context.output.bootstrap_id => {}
-            Kind::Replication(_) if self.control.is_storing_replacement(source) => {}
             Kind::Replication(message) => {
                 if let Err(error) = self.context.replication.handle_peer_message(source, message, self.context.now) {
                     tracing::warn!(%source, %error, "ignoring an invalid replication message");
@@ -103,7 +101,6 @@ impl Node {
             Kind::Unreachable(unreachable) => self.routing().handle_unreachable(source, NodeId(unreachable.node_id)),
             Kind::Probe(_) | Kind::ClockReading(_) | Kind::StaleRecovery(_) | Kind::QueryStaleRecovery(_) => {}
             Kind::Removal(_) => self.control().handle_removal(),
-            Kind::Replacement(replacement) => self.control().handle_replacement(replacement),
             // The answer shows that this node is not, or no longer, from another bootstrap.
             Kind::BootstrapConflict(_) => self.context.output.send_to_peer(source, Kind::Probe(Probe {})),
             Kind::Retention(retention) => self.shards().handle_retention(source, retention),

@@ -51,6 +51,7 @@ impl Node {
                     self.shards().remove_replica(shard);
                 }
                 Event::ReplicaRequested { shard, requester } => self.control().handle_replica_request(shard, requester),
+                Event::ProcessReplaced => self.control().stop_replaced_process(),
                 Event::PeersChanged => self.context.output.effects.push_back(Effect::UpdatePeers),
             }
         }

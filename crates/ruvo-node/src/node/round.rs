@@ -32,9 +32,6 @@ impl Node {
             Ok(JobResult(JobOutput::LoginsPrefetched(ids))) => self.devices().complete_login_prefetch(ids),
             Ok(JobResult(JobOutput::MapStored)) => {}
             Ok(JobResult(JobOutput::BootstrapIdStored(id))) => self.control.handle_bootstrap_id_stored(id),
-            Ok(JobResult(JobOutput::IncarnationsStored { own, peers })) => {
-                self.control().handle_incarnations_stored(own, peers)
-            }
             Err(error) => self.record_failure(Err(error)),
         }
     }

@@ -195,6 +195,10 @@ impl Replica {
         }
     }
 
+    pub fn discard_held_messages(&mut self) {
+        self.persistence.held_messages.clear();
+    }
+
     /// Removes the entries that nobody needs, and frees this replica's old WAL records.
     pub(super) fn compact_log(&mut self, context: &mut Context) {
         let Context { options, budgets, storage, .. } = &*context;

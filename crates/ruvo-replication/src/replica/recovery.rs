@@ -149,6 +149,19 @@ impl Replica {
         }
     }
 
+    /// Continues the running survey, if there is one, under the node's new claim.
+    pub fn handle_durable_claim(&mut self, context: &mut Context) {
+        self.evaluate_survey(context);
+        self.send_recovery_requests(context);
+    }
+
+    /// Asks `node` again if the survey has its report, which may be from a disk that has been replaced.
+    pub fn repeat_recovery_request(&mut self, node: NodeId, context: &mut Context) {
+        if self.recovery.survey.as_mut().is_some_and(|survey| survey.reports.remove(&node).is_some()) {
+            self.send_recovery_requests(context);
+        }
+    }
+
     pub(super) fn tick_recovery(&mut self, context: &mut Context) {
         if self.leader().is_some() {
             (self.recovery.leaderless_ticks, self.recovery.survey) = (0, None);
@@ -193,7 +206,11 @@ impl Replica {
             committed_configuration: Configuration::clone(self.newest_committed_configuration()),
             active_configuration,
             recovery_id,
+            requester_incarnation: Some(context.incarnations.get_peer_number(from)),
         };
+        if !context.incarnations.is_peer_number_durable(from) {
+            self.require_write(context);
+        }
         self.send_when_durable(from, Body::RecoveryResponse(Box::new(response)), context);
     }
 
@@ -206,13 +223,23 @@ impl Replica {
     ) {
         let RecoveryResponse { nonce, condition, last_position, target, active_configuration, recovery_id, .. } =
             response;
+        let requester_incarnation = response.requester_incarnation;
+        context.incarnations.record_reported_number(requester_incarnation.unwrap_or(0));
         self.observe_configuration(&response.committed_configuration, context);
         self.record_log_position(from, nonce, last_position, context);
         if let Some(survey) = self.recovery.survey.as_mut().filter(|survey| survey.nonce == nonce) {
             let condition = condition.try_into().unwrap_or(ReplicaCondition::Lost);
             survey.record_report(
                 from,
-                Report { term, condition, last_position, target, recovery_id, active_configuration },
+                Report {
+                    term,
+                    condition,
+                    last_position,
+                    target,
+                    recovery_id,
+                    active_configuration,
+                    requester_incarnation,
+                },
             );
             self.evaluate_survey(context);
         }
@@ -299,7 +326,13 @@ impl Replica {
             }
             Decision::CatchUp { source, target, starts_generation } => {
                 let (highest_term, is_candidate) = (result.find_highest_term(), result.is_candidate(source));
-                self.recovery.fences.has_unverified_majority |= result.has_unverified_majority();
+                let has_unverified_majority = result.has_unverified_majority();
+                // Until a node has stored the claim, another disk of this node can add to the log that it has reported.
+                let Some(claim) = context.incarnations.find_claim() else { return context.start_claim() };
+                if self.recovery.survey.as_mut().is_some_and(|survey| survey.remove_reports_without_claim(claim)) {
+                    return self.evaluate_survey(context);
+                }
+                self.recovery.fences.has_unverified_majority |= has_unverified_majority;
                 self.adopt_fence(highest_term, target, starts_generation, context);
                 self.nominate_if_learner(source, is_candidate);
             }
@@ -330,6 +363,8 @@ impl Replica {
         starts_generation: bool,
         context: &mut Context,
     ) -> LogPosition {
+        // Only a forced recovery gets here without one. Its votes wait for the same append as the claim.
+        context.start_claim();
         let fence_term = if starts_generation {
             // A configuration's version has the generation that wrote it, which every surviving disk may have forgotten.
             let version = self.newest_committed_configuration().version().max(self.membership.overridden_version);
@@ -378,6 +413,7 @@ impl Replica {
             target,
             recovery_id: self.recovery.find_recovery_id(),
             active_configuration,
+            requester_incarnation: None,
         }
     }
 }

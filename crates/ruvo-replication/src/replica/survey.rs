@@ -49,6 +49,8 @@ pub(super) struct Report {
     /// The [`Survey::recovery_id`], if the replica is surveying.
     pub recovery_id: Option<u64>,
     pub active_configuration: Configuration,
+    /// The incarnation of the surveying node that the reporting one has stored, if its release has incarnations.
+    pub requester_incarnation: Option<u64>,
 }
 
 /// The part of a survey that counts.
@@ -128,6 +130,13 @@ impl Survey {
         self.reports.retain(|node, _| self.report_ticks.get(node).is_some_and(is_recent));
     }
 
+    /// Forgets the reports of the nodes that have not stored `claim`, and returns whether there were any.
+    pub fn remove_reports_without_claim(&mut self, claim: u64) -> bool {
+        let report_count = self.reports.len();
+        self.reports.retain(|_, report| report.requester_incarnation.is_none_or(|number| number == claim));
+        self.reports.len() < report_count
+    }
+
     pub fn collect_reports(&self, node_id: NodeId, own_report: Report, loss_term: Option<u64>) -> SurveyResult<'_> {
         let mut reports = self.reports.clone();
         reports.insert(node_id, own_report);
@@ -156,7 +165,15 @@ impl Survey {
 impl Report {
     fn new_empty(active_configuration: Configuration) -> Self {
         let (condition, last_position) = (ReplicaCondition::Lost, LogPosition::default());
-        Self { term: 0, condition, last_position, target: None, active_configuration, recovery_id: None }
+        Self {
+            term: 0,
+            condition,
+            last_position,
+            target: None,
+            active_configuration,
+            recovery_id: None,
+            requester_incarnation: None,
+        }
     }
 
     /// Whether the log that ends at `best_position` has every committed entry that this replica acknowledged.

@@ -177,7 +177,13 @@ impl Replication {
         self.context.have_members_changed = true;
         self.replicas.insert(shard, Replica::open(shard, stored, &mut self.context));
         self.context.budgets.replica_count = self.replicas.len();
-        self.update_replica(shard, start);
+        self.update_replica(shard, |replica, context| {
+            // The child of a split has the condition that its parent had when the record's write started.
+            if context.incarnations.needs_claim() && replica.status().condition == ReplicaCondition::Intact {
+                replica.start_recovery(ReplicaCondition::Lost, context);
+            }
+            start(replica, context);
+        });
     }
 
     /// Destroys one replica that has been removed, unless an event of any shard is queued.

@@ -1,5 +1,6 @@
 //! The interface of the crate: routes inputs to replicas, and batches their outputs.
 
+mod fence;
 mod lifecycle;
 mod recovery;
 mod withdrawal;
@@ -9,14 +10,15 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::Message;
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ruvo_protocol::{ClusterId, FEATURE_VERSION, NodeId, Now, ShardId, WithdrawalReason};
 use ruvo_storage::Storage;
 
 use crate::context::{Budgets, Context, Output, ShardClaim};
 use crate::event::Completion;
-use crate::message::{Body, PeerMessage};
+use crate::incarnations::Incarnations;
+use crate::message::{Body, PeerMessage, ShardMessage};
 use crate::peers::Peers;
 use crate::replica::{LEASE_TICKS, Replica};
 use crate::wal_writer::WalWriter;
@@ -71,10 +73,12 @@ impl Replication {
         startup::claim_disk(&storage, cluster_id)?;
         let stored = startup::load_node(&storage).inspect_err(|error| storage.record_failure(error))?;
         let next_tick = now.instant + options.tick_interval;
+        let (mut random, (table, table_record)) = (ChaCha8Rng::from_seed(seed), stored.incarnations);
         let mut context = Context {
             node_id,
             options,
-            random: ChaCha8Rng::from_seed(seed),
+            incarnations: Incarnations::new(table, table_record, random.random()),
+            random,
             wall_time_ms: now.wall_time_ms,
             instant: now.instant,
             quorum_deadlines: BTreeMap::new(),
@@ -124,9 +128,12 @@ impl Replication {
     /// Handles the `message` of an [`Event::SendToPeer`] on the authenticated node `from`.
     pub fn handle_peer_message(&mut self, from: NodeId, message: Bytes, now: Now) -> Result<(), PeerMessageError> {
         self.context.wall_time_ms = now.wall_time_ms;
-        let PeerMessage { wall_time_ms, mut messages, fitness } = PeerMessage::decode(message)?;
+        let PeerMessage { wall_time_ms, mut messages, fitness, incarnation } = PeerMessage::decode(message)?;
         if from == self.context.node_id {
             return Err(PeerMessageError::OwnMessage { node: from });
+        }
+        if !self.check_incarnation(from, incarnation.as_ref()) {
+            return Ok(());
         }
         self.context.peers.record_contact(from, wall_time_ms, now);
         if messages.is_empty()
@@ -181,8 +188,11 @@ impl Replication {
             Completion::WalAppended(position) => {
                 self.context.counters.wal_append_count += 1;
                 self.context.wal_latency.record_completion(now.instant);
-                let (updates, mut cursor) = self.context.wal_writer.finish_append(position);
-                for update in updates {
+                let (header, mut cursor) = self.context.wal_writer.finish_append(position);
+                if self.context.incarnations.finish_append(header.incarnations, position) {
+                    self.update_all_replicas(Replica::handle_durable_claim);
+                }
+                for update in header.updates {
                     let locations = Vec::from_iter(update.entries.iter().map(|entry| cursor.locate_next(entry)));
                     self.update_replica(ShardId(update.shard), |replica, context| {
                         if replica.replica_id == update.replica_id {
@@ -217,6 +227,7 @@ impl Replication {
         budgets.retained_entry_count = self.replicas.values().map(Replica::entry_count).sum();
         self.context.wall_time_ms = now.wall_time_ms;
         self.context.peers.tick();
+        self.tick_incarnations();
         self.tick_disk_headroom();
         self.tick_fitness(now.instant);
         self.context.is_catching_up = self.replicas.values().any(Replica::is_catching_up);
@@ -226,7 +237,8 @@ impl Replication {
         }
 
         let oldest_record = self.replicas.values().map(Replica::oldest_record).min();
-        let job = self.context.wal_writer.start_release(oldest_record.unwrap_or(self.context.wal_writer.last_record()));
+        let oldest_record = oldest_record.unwrap_or(self.context.wal_writer.last_record());
+        let job = self.context.wal_writer.start_release(oldest_record.min(self.context.incarnations.durable_record()));
         self.context.run_job(job);
     }
 
@@ -344,14 +356,22 @@ impl Replication {
     /// Starts a WAL append, unless one is running or nothing is unwritten. [`Self::flush`] includes this.
     pub fn start_append(&mut self) {
         let Self { replicas, context, .. } = self;
-        let append = context.wal_writer.start_append(|shard, parts| find_replica(replicas, shard).build_update(parts));
+        let append = context
+            .wal_writer
+            .start_append(&mut context.incarnations, |shard, parts| find_replica(replicas, shard).build_update(parts));
         context.run_job(append);
     }
 
     /// Sends one message to each peer that has any. [`Self::flush`] includes this.
     pub fn send_messages(&mut self, now: Now) {
-        let context = &mut self.context;
-        context.peers.flush(now.wall_time_ms, |event| {
+        let Self { replicas, context, .. } = self;
+        let build_header = |node, messages: &[ShardMessage]| {
+            let messages = messages.iter().filter(|message| message.body.as_ref().is_some_and(Body::affects_voters));
+            let replicas = messages.filter_map(|message| replicas.get(&ShardId(message.shard)));
+            let members = replicas.flat_map(Replica::list_other_members).filter(|&member| member != node);
+            context.incarnations.build_header(node, members)
+        };
+        context.peers.flush(now.wall_time_ms, build_header, |event| {
             context.counters.peer_message_count += 1;
             context.outputs.push_back(Output::Event(event));
         });

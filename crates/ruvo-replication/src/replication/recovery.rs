@@ -6,7 +6,6 @@ use super::Replication;
 use crate::replica::Replica;
 use crate::{
     Configuration, Confirmation, ConfirmationRequest, ForceRecoveryError, LogSuffix, RecoveryPlan, RecoveryScope,
-    ReplicaCondition,
 };
 
 impl Replication {
@@ -67,18 +66,5 @@ impl Replication {
     /// Returns the entries of `shard` after its checkpoint, for a backup, unless some of them are no longer in memory.
     pub fn copy_log_suffix(&self, shard: ShardId) -> Option<LogSuffix> {
         self.replicas.get(&shard)?.copy_log_suffix()
-    }
-
-    /// All replicas share the WAL, so the others may have forgotten their promises too.
-    pub(super) fn recover_if_disk_is_behind(&mut self) {
-        if std::mem::take(&mut self.context.is_disk_behind) {
-            tracing::error!("the disk lacks entries that it acknowledged, so its replicas recover");
-            self.recover_all_replicas();
-        }
-    }
-
-    /// Makes every replica leave Raft, and recover as from a disk that lacks confirmed writes.
-    pub fn recover_all_replicas(&mut self) {
-        self.update_all_replicas(|replica, context| replica.start_recovery(ReplicaCondition::Lost, context));
     }
 }

@@ -76,6 +76,20 @@ enum Input {
 }
 
 impl Machine {
+    pub fn new(disk_seed: u64) -> Self {
+        Self {
+            disk: SimulatedDisk::new(disk_seed),
+            process: None,
+            paused_until_ms: 0,
+            max_job_ms: 2,
+            reaches_controller: true,
+            is_store_stalled: false,
+            will_exit: false,
+            deferred_inputs: Vec::new(),
+            start_count: 0,
+        }
+    }
+
     /// Makes the disk fail, which ends the process, after `operation_count` more modifications.
     pub fn fail_after(&mut self, operation_count: u64) {
         self.disk.fail_after(operation_count);
@@ -87,17 +101,6 @@ impl Cluster {
     /// Bootstraps and starts `node_count` nodes. Shard N prefers node N, and has replicas on the nodes after it.
     pub fn new(seed: u64, node_count: usize, shard_count: usize, replica_count: usize, options: Options) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let create_machine = |_| Machine {
-            disk: SimulatedDisk::new(random.random()),
-            process: None,
-            paused_until_ms: 0,
-            max_job_ms: 2,
-            reaches_controller: true,
-            is_store_stalled: false,
-            will_exit: false,
-            deferred_inputs: Vec::new(),
-            start_count: 0,
-        };
         let mut map = ShardMap::default();
         for first in 0..shard_count {
             let voters = Vec::from_iter((first..first + replica_count).map(|node| NodeId((node % node_count) as u32)));
@@ -105,7 +108,7 @@ impl Cluster {
             map.add_shard(shard, Configuration::new(Some(build_initial_range(shard)), &voters));
         }
         let mut cluster = Self {
-            machines: (0..node_count).map(create_machine).collect(),
+            machines: (0..node_count).map(|_| Machine::new(random.random())).collect(),
             first_groups: map.shards.iter().map(|(&shard, info)| (shard, info.configuration.clone())).collect(),
             map,
             options,
@@ -200,6 +203,15 @@ impl Cluster {
         if machine.process.take().is_some() && closes_connections {
             self.notify_peers(node, false);
         }
+    }
+
+    /// Gives the address of `node` to `machine`. The previous machine is returned in it, and is paused until it is swapped back.
+    pub fn swap_machine(&mut self, node: usize, machine: &mut Machine) {
+        let is_job = |input: &Input| matches!(input, Input::Job { .. } | Input::JobResult { .. });
+        let jobs = self.inputs.extract_if(.., |_, (to, input)| *to == node && is_job(input));
+        self.machines[node].deferred_inputs.extend(jobs.map(|(_, (_, input))| input));
+        std::mem::swap(&mut self.machines[node], machine);
+        self.notify_peers(node, true);
     }
 
     pub fn isolate_node(&mut self, node: usize) {

@@ -22,6 +22,7 @@ pub struct Process {
     pub queue_end_ms: BTreeMap<JobQueue, u64>,
     /// A checkpoint with new entries also stores it under two keys, which follow those of the entries.
     pub large_value: Option<Bytes>,
+    pub is_replaced: bool,
     commit_indexes: BTreeMap<ShardId, u64>,
 }
 
@@ -60,6 +61,7 @@ impl Process {
             pending_reads: BTreeMap::new(),
             queue_end_ms: BTreeMap::new(),
             large_value: None,
+            is_replaced: false,
             commit_indexes: BTreeMap::new(),
         }
     }
@@ -134,6 +136,7 @@ impl Process {
                     let status = self.replication.replica_status(shard);
                     status.leader.into_iter().for_each(|leader| checker.check_leader(shard, status.term, leader));
                 }
+                Event::ProcessReplaced => self.is_replaced = true,
                 Event::ReplicaRequested { .. } | Event::PeersChanged => {}
             }
         }

@@ -8,12 +8,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use ruvo_cluster::LocalNode;
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::ShardId;
 
 use crate::conflicts::{kill_nodes, replace_first_nodes, restore_backup, start_nodes};
 use crate::fixture::{TestCluster, bootstrap_node_again, wait_for_value, wait_until};
 use crate::operations::try_admin;
-use crate::replacements::{remove_original, restore_original};
 
 const SHARD_ID: ShardId = ShardId(0);
 const ATTEMPT_COUNT: usize = 5;
@@ -99,30 +98,5 @@ async fn standby_takes_over_from_a_silent_node_that_proxies_the_connection() {
         let has_message = recipient.run_for(Duration::from_secs(8), |device| !device.received.is_empty()).await;
         proxy_node.resume().unwrap();
         assert!(has_message, "the device stays behind the silent node");
-    }
-}
-
-#[tokio::test]
-#[should_panic(expected = "two replicas with every entry commit nothing")]
-async fn original_serves_after_a_replacement_that_never_joined() {
-    let cluster = TestCluster::start();
-    let mut sender = cluster.create_device(SHARD_ID).await;
-    cluster.nodes()[2].kill().unwrap();
-    let node = &cluster.nodes()[0];
-    let awaits_dead_node = || {
-        let shards = cluster.get_node_state(0).map(|status| status.shards).unwrap_or_default();
-        shards.iter().any(|shard| shard.replica.waiting_for == Some(NodeId(2)))
-    };
-    for number in 0..ATTEMPT_COUNT as u64 {
-        let directories = remove_original(node);
-        node.start().unwrap();
-        wait_until("the replacement to wait", awaits_dead_node);
-        // Its frames count once it has stored the cluster's `bootstrap_id`.
-        tokio::time::sleep(Duration::from_secs(1 << number)).await;
-        restore_original(node, &directories);
-        node.start().unwrap();
-        sender.queue_messages(&[sender.account_id()], number..number + 1);
-        sender.run_until(|device| device.completion_count > number || awaits_dead_node()).await;
-        assert!(sender.completion_count > number, "two replicas with every entry commit nothing");
     }
 }

@@ -6,13 +6,12 @@ use std::path::PathBuf;
 use ruvo_cluster::LocalNode;
 use ruvo_protocol::NodeId;
 use ruvo_relay::RelayConfig;
-use ruvo_storage::WriteBatch;
 
 use crate::fixture::{TestCluster, wait_until};
 use crate::restarts::Conversation;
 
 /// Kills `node`, and moves its disk and its sync counter aside.
-pub fn remove_original(node: &LocalNode) -> [PathBuf; 2] {
+fn remove_original(node: &LocalNode) -> [PathBuf; 2] {
     let config = RelayConfig::read(&node.config_path()).unwrap();
     let directories = [config.data_directory, config.runtime_directory];
     node.kill().unwrap();
@@ -20,7 +19,7 @@ pub fn remove_original(node: &LocalNode) -> [PathBuf; 2] {
     directories
 }
 
-pub fn restore_original(node: &LocalNode, directories: &[PathBuf]) {
+fn restore_original(node: &LocalNode, directories: &[PathBuf]) {
     node.wipe_disk().and_then(|()| node.simulate_reboot()).unwrap();
     directories.iter().for_each(|path| fs::rename(path.with_extension("original"), path).unwrap());
 }
@@ -69,8 +68,25 @@ fn original_of_a_version_without_incarnations_is_fenced() {
     let cluster = TestCluster::start();
     assert_original_is_fenced(&cluster, |node| {
         let config = RelayConfig::read(&node.config_path()).unwrap();
-        let mut batch = WriteBatch::new();
-        batch.delete(b"map-incarnations");
-        config.open_storage(cluster.cluster_map().cluster_id).unwrap().store.commit(batch).unwrap();
+        let storage = config.open_storage(cluster.cluster_map().cluster_id).unwrap();
+        // A record header with only an empty table of incarnations, and without `keeps_incarnations`.
+        storage.wal.append(&[[2, 0x12, 0]]).unwrap();
     });
+}
+
+#[tokio::test]
+async fn original_serves_after_a_replacement_that_never_joined() {
+    let cluster = TestCluster::start();
+    let mut conversation = Conversation::create(&cluster).await;
+    cluster.nodes()[2].kill().unwrap();
+    let node = &cluster.nodes()[0];
+    let directories = remove_original(node);
+    node.start().unwrap();
+    wait_until("the replacement to wait for the dead node", || {
+        let shards = cluster.get_node_state(0).map(|status| status.shards).unwrap_or_default();
+        shards.iter().any(|shard| shard.replica.waiting_for == Some(NodeId(2)))
+    });
+    restore_original(node, &directories);
+    node.start().unwrap();
+    conversation.send_messages(20).await;
 }

@@ -1,0 +1,57 @@
+//! Applies the evidence that this node's disk, or a peer's, is not the current one.
+
+use ruvo_protocol::NodeId;
+
+use super::Replication;
+use crate::incarnations::{IncarnationHeader, NoticeAction};
+use crate::{Event, ReplicaCondition};
+
+impl Replication {
+    /// Forgets the incarnation of `node`, whose earlier messages may have come from another bootstrap of the cluster.
+    pub fn forget_incarnation(&mut self, node: NodeId) {
+        self.context.incarnations.forget_peer(node);
+    }
+
+    /// Returns whether the message with `header` from `node` passes the fence.
+    pub(super) fn check_incarnation(&mut self, node: NodeId, header: Option<&IncarnationHeader>) -> bool {
+        // Two nodes with old disks can fence each other, so the notice in a fenced message counts too.
+        match header.and_then(|header| self.context.incarnations.handle_notice(node, header.notice?)) {
+            Some(NoticeAction::Stop) => self.context.emit(Event::ProcessReplaced),
+            Some(NoticeAction::Recover) => {
+                tracing::error!("this node has run with another disk, so its replicas recover");
+                self.recover_all_replicas(false);
+            }
+            None => {}
+        }
+        for (member, number) in header.into_iter().flat_map(|header| header.list_numbers(node)) {
+            if self.context.incarnations.raise_peer_number(member, number) {
+                self.update_all_replicas(|replica, context| replica.repeat_recovery_request(member, context));
+            }
+        }
+        self.context.incarnations.check_header(node, header)
+    }
+
+    pub(super) fn tick_incarnations(&mut self) {
+        self.context.incarnations.tick().for_each(|node| self.context.peers.send_empty_message(node));
+    }
+
+    /// All replicas share the WAL, so the others may have forgotten their promises too.
+    pub(super) fn recover_if_disk_is_behind(&mut self) {
+        if std::mem::take(&mut self.context.is_disk_behind) {
+            tracing::error!("the disk lacks entries that it acknowledged, so its replicas recover");
+            // The holder of the node's claim may have acknowledged them, and may still run.
+            self.recover_all_replicas(true);
+        }
+    }
+
+    /// Makes every replica leave Raft, and recover as from a disk that lacks confirmed writes.
+    fn recover_all_replicas(&mut self, keeps_number: bool) {
+        self.context.incarnations.abandon_claim(keeps_number);
+        // Votes and acknowledgements from before would now pass the fence.
+        self.context.peers.discard_messages();
+        self.update_all_replicas(|replica, context| {
+            replica.discard_held_messages();
+            replica.start_recovery(ReplicaCondition::Lost, context);
+        });
+    }
+}
