@@ -10,5 +10,19 @@ and upgraded the node again. `status` reported two histories, and under load no 
 
 **Test.** `node_answers_replicas_only_once_their_bootstrap_id_survives_a_restart`.
 
-**Limits.** A node that ran only 0.1.0 since such a first start has no stored ID. A second tester showed that one which is added or
-emptied while all nodes are downgraded now reports the conflict, since the others regain their ID. I kept the fix, whose bug needed less.
+## A disk without the stored ID
+
+**Found.** A second model tester added a node, or emptied one, while all nodes were downgraded. After the upgrade the others regained their
+ID, and that node stopped with a conflict.
+
+**Cause.** The ID 0 meant both "this cluster has none" and "this disk has never seen it".
+
+**Fix.** Before `finalize-upgrade`, a node with 0 takes the ID of any member, until all of its replication peers have sent 0 too. Until
+then some of them run 0.1.0, which checks no ID anyway. A delta with such a 0 applies to a map with any ID, since that node may have led the controller.
+
+Drawing no ID at feature version 1 was rejected again on paper. The files of a 0.1.0 cluster keep that version after `finalize-upgrade`,
+so no such cluster would ever notice a second bootstrap.
+
+**Tests.** `node_that_has_only_run_the_first_release_takes_the_id_of_its_cluster` and `id_0_is_final_once_all_replication_peers_have_it`.
+
+**Cost.** One store key. A disk that missed the whole upgrade joins a second bootstrap that its map lists, as it would under 0.1.0.

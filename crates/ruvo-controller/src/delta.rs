@@ -40,6 +40,11 @@ pub struct MapDelta {
     pub has_initial_rows: bool,
 }
 
+/// Whether `bootstrap_id` may stand for another one that version 0.1.0 has dropped from a map with `feature_version`.
+pub fn may_be_dropped_bootstrap_id(bootstrap_id: u64, feature_version: u32) -> bool {
+    bootstrap_id == 0 && feature_version < BRANCH_FEATURE_VERSION
+}
+
 impl ClusterMap {
     /// Returns the changes after `base_version`. With 0, they apply to every earlier map of the cluster.
     pub fn build_delta(&self, base_version: u64) -> MapDelta {
@@ -78,7 +83,8 @@ impl ClusterMap {
 
     /// Applies what is newer in `delta`, unless the map lacks its base or is from another bootstrap. Returns whether the
     /// map has changed. A delta that is not newer as a whole changes it only if the two have forked.
-    pub fn apply_delta(&mut self, delta: MapDelta) -> bool {
+    pub fn apply_delta(&mut self, mut delta: MapDelta) -> bool {
+        delta.bootstrap_id = delta.find_bootstrap_id();
         if self.is_from_other_bootstrap(&delta) {
             return false;
         }
@@ -132,6 +138,11 @@ impl ClusterMap {
 }
 
 impl MapDelta {
+    /// Returns `bootstrap_id`, unless version 0.1.0 may have dropped the real one.
+    pub fn find_bootstrap_id(&self) -> Option<u64> {
+        self.bootstrap_id.filter(|&id| !may_be_dropped_bootstrap_id(id, self.feature_version))
+    }
+
     /// Returns the next version of `map`, without changes so far.
     pub(crate) fn start(map: &ClusterMap) -> Self {
         Self { version: map.version + 1, ..map.build_delta(map.version) }

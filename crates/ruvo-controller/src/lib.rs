@@ -30,7 +30,7 @@ mod unfitness;
 pub use cluster_map::{CONTROLLER_SHARD_ID, ClusterMap, ClusterMapError, NodeInfo, NodeState, ShardInfo};
 pub use command::{Command, CommandError};
 pub use controller::Controller;
-pub use delta::MapDelta;
+pub use delta::{MapDelta, may_be_dropped_bootstrap_id};
 pub use gossip::MapGossip;
 pub use lineage::{ControllerMembers, ControllerRecovery};
 pub use load_meter::LoadMeter;

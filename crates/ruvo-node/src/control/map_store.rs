@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ruvo_controller::{ClusterMap, MapDelta, decode_json, encode_json};
+use ruvo_controller::{ClusterMap, MapDelta, decode_json, encode_json, may_be_dropped_bootstrap_id};
 use ruvo_protocol::{ClusterId, NodeId};
 use ruvo_storage::{DiskClaim, DiskOwner, Job, JobQueue, StorageError, Store, StoreView, WriteBatch};
 
@@ -19,6 +19,8 @@ const CONFIRMED_KEY: &[u8] = b"map-confirmed";
 const RESTORED_KEY: &[u8] = b"map-restored";
 /// The `bootstrap_id`, which a peer's frame can bring long before the map.
 const BOOTSTRAP_ID_KEY: &[u8] = b"map-bootstrap-id";
+/// Exists once all replication peers have had the `bootstrap_id` 0 too, so it is no ID that version 0.1.0 has dropped.
+const ZERO_ID_CONFIRMED_KEY: &[u8] = b"map-zero-id-confirmed";
 /// Each write has the whole map, so a large map is written less often.
 const WRITE_INTERVAL_PER_SHARD: Duration = Duration::from_millis(2);
 
@@ -31,29 +33,43 @@ pub struct MapStore {
     pub is_restored: bool,
     /// The `bootstrap_id` with which the node would restart.
     pub durable_bootstrap_id: Option<u64>,
+    is_zero_id_confirmed: bool,
     next_write_at: Instant,
 }
 
 impl MapStore {
     /// Applies the stored changes to `cluster_map`, unless it is newer.
     pub fn open(store: Arc<dyn Store>, cluster_map: &mut ClusterMap, now: Instant) -> Result<Self, NodeError> {
-        let delta = store.get(MAP_KEY)?.map(|value| decode_stored_delta(&value)).transpose()?;
+        let mut delta = store.get(MAP_KEY)?.map(|value| decode_stored_delta(&value)).transpose()?;
         let stored_version = delta.as_ref().map_or(0, |delta| delta.version);
-        if delta.as_ref().is_some_and(|delta| cluster_map.is_other_history(delta)) {
-            return Err(NodeError::OtherBootstrap);
-        }
-        let has_lost_id = delta.as_ref().is_some_and(|delta| delta.bootstrap_id.is_none());
-        delta.map(|delta| cluster_map.apply_delta(delta));
         let (is_confirmed, is_restored) = (store.get(CONFIRMED_KEY)?.is_some(), store.get(RESTORED_KEY)?.is_some());
         let stored_id = store.get(BOOTSTRAP_ID_KEY)?.map(|value| decode_json(&value)).transpose();
         let stored_id = stored_id
             .map_err(|error| StorageError::corrupt(format!("the stored bootstrap_id cannot be decoded: {error}")))?;
-        // Version 0.1.0 drops the ID from the map, and keeps its key.
-        if has_lost_id && !is_restored && cluster_map.find_bootstrap_id() == Some(0) {
-            cluster_map.bootstrap_id = stored_id.unwrap_or(0);
+        // Version 0.1.0 drops the ID from the stored map and from `cluster.toml`, and keeps its key.
+        if let Some(stored_id) = stored_id.filter(|_| !is_restored) {
+            if may_be_dropped_bootstrap_id(cluster_map.bootstrap_id, cluster_map.feature_version) {
+                cluster_map.bootstrap_id = stored_id;
+            }
+            if let Some(delta) = delta.as_mut().filter(|delta| delta.find_bootstrap_id().is_none()) {
+                delta.bootstrap_id = Some(stored_id);
+            }
         }
+        if delta.as_ref().is_some_and(|delta| cluster_map.is_other_history(delta)) {
+            return Err(NodeError::OtherBootstrap);
+        }
+        delta.map(|delta| cluster_map.apply_delta(delta));
         let durable_bootstrap_id = cluster_map.find_bootstrap_id().or(stored_id);
-        Ok(Self { is_confirmed, is_restored, durable_bootstrap_id, store, stored_version, next_write_at: now })
+        let is_zero_id_confirmed = store.get(ZERO_ID_CONFIRMED_KEY)?.is_some();
+        Ok(Self {
+            is_confirmed,
+            is_restored,
+            durable_bootstrap_id,
+            is_zero_id_confirmed,
+            store,
+            stored_version,
+            next_write_at: now,
+        })
     }
 
     /// Has the map stored again, even if its version is the stored one.
@@ -96,6 +112,40 @@ impl ControlView<'_> {
             batch.put(BOOTSTRAP_ID_KEY, encode_json(&bootstrap_id));
             store.commit(batch).map(|()| JobResult(JobOutput::BootstrapIdStored(bootstrap_id)))
         })));
+    }
+
+    /// Whether the node's `bootstrap_id` is 0 only because it, or the peer that it came from, has run version 0.1.0.
+    fn may_lack_bootstrap_id(&self) -> bool {
+        let feature_version = self.context.cluster_map.feature_version;
+        self.context.output.bootstrap_id.is_some_and(|id| may_be_dropped_bootstrap_id(id, feature_version))
+            && !self.state.map_store.is_zero_id_confirmed
+    }
+
+    /// Takes the `bootstrap_id` of the member `source` if this node has none, or may lack the cluster's.
+    pub(super) fn learn_bootstrap_id(&mut self, source: NodeId, bootstrap_id: Option<u64>) {
+        if self.context.output.bootstrap_id.is_none() {
+            self.adopt_bootstrap_id(bootstrap_id);
+        } else if self.may_lack_bootstrap_id() && self.context.cluster_map.has_member(source) {
+            self.context.cluster_map.bootstrap_id = bootstrap_id.unwrap_or(0);
+            self.adopt_bootstrap_id(bootstrap_id);
+        }
+    }
+
+    /// Makes the ID 0 final once every replication peer has sent it. Those of version 0.1.0 send none.
+    pub(super) fn confirm_zero_bootstrap_id(&mut self) {
+        let mut peers = self.context.replication.list_peers().peekable();
+        if self.may_lack_bootstrap_id()
+            && peers.peek().is_some()
+            && peers.all(|node_id| self.state.conflicts.has_same_bootstrap_id(node_id))
+        {
+            self.state.map_store.is_zero_id_confirmed = true;
+            let store = Arc::clone(&self.state.map_store.store);
+            self.context.output.effects.push_back(Effect::RunJob(Job::new(JobQueue::StoreWrite, move || {
+                let mut batch = WriteBatch::new();
+                batch.put(ZERO_ID_CONFIRMED_KEY, Vec::new());
+                store.commit(batch).map(|()| JobResult(JobOutput::MapStored))
+            })));
+        }
     }
 
     pub(super) fn store_map(&mut self) {
@@ -167,11 +217,13 @@ pub fn decode_stored_delta(value: &[u8]) -> Result<MapDelta, StorageError> {
 
 #[cfg(test)]
 mod tests {
+    use prost::Message;
     use ruvo_controller::NodeInfo;
     use ruvo_protocol::Now;
     use ruvo_storage::SimulatedDisk;
 
     use super::*;
+    use crate::peer_wire::PeerFrame;
     use crate::{Node, NodeConfig, NodeOptions};
 
     #[test]
@@ -218,5 +270,52 @@ mod tests {
         let delta = MapDelta { version: 5, bootstrap_id: None, ..map.build_delta(0) };
         write_map(&*receiver_disk.open().unwrap().store, &delta).unwrap();
         assert_eq!(open_node(3, &receiver_disk).status().history_id, Some(7));
+    }
+
+    /// Opens node 3, whose disk only version 0.1.0 has written, and returns its ID after the frames of `senders`.
+    fn open_with_frames(disk: &SimulatedDisk, senders: &[(u32, u64)]) -> Option<u64> {
+        let build_node =
+            |id| NodeInfo::new(NodeId(id), format!("z{}", id % 3), [1, 2, 3].map(|port| format!("h{id}:{port}")));
+        let operator_key = ed25519_dalek::SigningKey::from_bytes(&[2; 32]).verifying_key().to_bytes();
+        let (nodes, retention) = ([1, 2, 3].map(build_node).into(), Duration::from_secs(9));
+        let map = ClusterMap::new(ClusterId([1; 16]), retention, operator_key, nodes, Default::default());
+        let cluster_map = ClusterMap { feature_version: 1, ..map };
+        let delta = MapDelta { version: 5, ..cluster_map.build_delta(0) };
+        let config = NodeConfig { node_id: NodeId(3), cluster_map, options: NodeOptions::default() };
+        let storage = disk.open().unwrap();
+        if storage.condition() == ruvo_storage::DiskCondition::Empty {
+            Node::bootstrap(&config, &storage).unwrap();
+            write_map(&*storage.store, &delta).unwrap();
+        }
+        drop(storage);
+        let now = Now::read_system_clocks();
+        let mut node = Node::open(config, disk.open().unwrap(), now, [0; 32]).unwrap();
+        for &(sender, bootstrap_id) in senders {
+            let frame = PeerFrame { bootstrap_id: Some(bootstrap_id), ..PeerFrame::default() };
+            node.handle_peer_frame(NodeId(sender), frame.encode_to_vec().into(), now);
+        }
+        node.handle_timeout(now);
+        node.flush(now).unwrap();
+        while let Some(effect) = node.poll_effect() {
+            if let Effect::RunJob(job) = effect {
+                node.handle_job_result(job.run(), now);
+            }
+        }
+        node.status().history_id
+    }
+
+    #[test]
+    fn node_that_has_only_run_the_first_release_takes_the_id_of_its_cluster() {
+        let disk = SimulatedDisk::new(1);
+        assert_eq!(open_with_frames(&disk, &[(1, 0), (9, 8)]), Some(0), "node 9 is no member");
+        assert_eq!(open_with_frames(&disk, &[(1, 0), (2, 7)]), Some(7));
+        assert_eq!(open_with_frames(&disk, &[(1, 0), (2, 8)]), Some(7));
+    }
+
+    #[test]
+    fn id_0_is_final_once_all_replication_peers_have_it() {
+        let disk = SimulatedDisk::new(1);
+        assert_eq!(open_with_frames(&disk, &[(1, 0), (2, 0)]), Some(0));
+        assert_eq!(open_with_frames(&disk, &[(2, 7)]), Some(0));
     }
 }

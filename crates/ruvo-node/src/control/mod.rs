@@ -119,6 +119,7 @@ impl ControlView<'_> {
         self.contact_former_nodes();
         self.shards().propose_splits();
         self.store_map();
+        self.confirm_zero_bootstrap_id();
     }
 
     fn shards(&mut self) -> ShardsView<'_> {
