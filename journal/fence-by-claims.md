@@ -34,7 +34,8 @@ has stored. It belongs to the survey, so it moved from the node into `ruvo-repli
 
 Three mistakes on the way. A resumed original learned of its loss from a heartbeat, gave up its number, and so overtook
 its running replacement in 5 of 5 runs on real processes; it now keeps the number. An only voter gets no answer that would continue its survey, so it waited forever. And nodes that were
-bootstrapped again fenced a machine of the first bootstrap, as in the first design; a node now forgets the numbers when it first gets a `bootstrap_id`.
+bootstrapped again fenced a machine of the first bootstrap, as in the first design; a node without a `bootstrap_id` now passes no numbers on, and
+forgets them when it gets one. Forgetting alone failed, since a slower peer sent them back.
 
 ## Tests
 

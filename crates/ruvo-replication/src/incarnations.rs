@@ -119,6 +119,8 @@ pub(crate) struct Incarnations {
     header: IncarnationHeader,
     /// The highest number that a peer has reported for this node.
     highest_reported_number: u64,
+    /// Whether the peers' numbers are not passed on, and will be forgotten.
+    is_provisional: bool,
     contentions: BTreeMap<NodeId, Contention>,
     /// The nodes that have reported a contender of this process since the last tick.
     notifying_nodes: BTreeSet<NodeId>,
@@ -170,6 +172,7 @@ impl Incarnations {
             is_dirty: false,
             durable_record: record,
             highest_reported_number: 0,
+            is_provisional: false,
             contentions: BTreeMap::new(),
             notifying_nodes: BTreeSet::new(),
         }
@@ -224,9 +227,11 @@ impl Incarnations {
         is_higher
     }
 
-    pub fn forget_peer(&mut self, node: NodeId) {
-        self.is_dirty |= self.table.peers.remove(&node.0).is_some();
-        self.contentions.remove(&node);
+    pub fn set_provisional(&mut self, is_provisional: bool) {
+        if std::mem::replace(&mut self.is_provisional, is_provisional) && !is_provisional {
+            self.is_dirty |= !std::mem::take(&mut self.table.peers).is_empty();
+            self.contentions.clear();
+        }
     }
 
     pub fn is_peer_number_durable(&self, node: NodeId) -> bool {
@@ -276,6 +281,7 @@ impl Incarnations {
             contender_id: contention.contender_id,
             holder_state: contention.find_holder_state().into(),
         });
+        let members = members.filter(|_| !self.is_provisional);
         let member_numbers = members.filter_map(|member| Some((member.0, *self.table.peers.get(&member.0)?))).collect();
         IncarnationHeader { notice, member_numbers, ..self.header }
     }
@@ -285,7 +291,8 @@ impl Incarnations {
     pub fn check_header(&mut self, node: NodeId, header: Option<&IncarnationHeader>) -> bool {
         let Some(&IncarnationHeader { incarnation, process_id, contender_id, .. }) = header else {
             // An earlier release changes disks without a claim, so the number could later fence the current one.
-            self.forget_peer(node);
+            self.is_dirty |= self.table.peers.remove(&node.0).is_some();
+            self.contentions.remove(&node);
             return true;
         };
         let highest_number = self.get_peer_number(node);

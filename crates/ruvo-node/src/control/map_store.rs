@@ -100,12 +100,8 @@ impl ControlView<'_> {
         let Some(bootstrap_id) = bootstrap_id.filter(|&id| Some(id) != self.context.output.bootstrap_id) else {
             return;
         };
-        if self.context.output.bootstrap_id.replace(bootstrap_id).is_none() {
-            // Nodes that were bootstrapped again have acknowledged nothing in this cluster, so they fence none of its disks.
-            for node in self.context.cluster_map.list_members() {
-                self.context.replication.forget_incarnation(node.node_id);
-            }
-        }
+        self.context.output.bootstrap_id = Some(bootstrap_id);
+        self.context.replication.set_bootstrap_known(true);
         let store = Arc::clone(&self.state.map_store.store);
         self.context.output.effects.push_back(Effect::RunJob(Job::new(JobQueue::StoreWrite, move || {
             let mut batch = WriteBatch::new();

@@ -7,9 +7,10 @@ use crate::incarnations::{IncarnationHeader, NoticeAction};
 use crate::{Event, ReplicaCondition};
 
 impl Replication {
-    /// Forgets the incarnation of `node`, whose earlier messages may have come from another bootstrap of the cluster.
-    pub fn forget_incarnation(&mut self, node: NodeId) {
-        self.context.incarnations.forget_peer(node);
+    /// Tells whether the node knows which bootstrap of the cluster it belongs to, which is the default. Until then its
+    /// peers may be from a second one, whose incarnations must fence no disk of the first.
+    pub fn set_bootstrap_known(&mut self, is_known: bool) {
+        self.context.incarnations.set_provisional(!is_known);
     }
 
     /// Returns whether the message with `header` from `node` passes the fence.
