@@ -73,12 +73,13 @@ pub fn fetch_notification(
     let mut later_headers = Vec::new();
     loop {
         let result = read_notification(&options, &[&later_headers[..], &peeked.envelopes].concat(), &lists)?;
-        let depends_on_members = match &result {
-            Ok(Notification::Message { conversation_id, .. }) => conversation_id.is_group(),
-            result => matches!(result, Err(Missing::Membership)),
+        // A change of members can void a message, and a delete precedes the copy that a restored backup sends.
+        let (may_be_hidden, depends_on_members) = match &result {
+            Ok(Notification::Message { conversation_id, .. }) => (true, conversation_id.is_group()),
+            result => [matches!(result, Err(Missing::Membership)); 2].into(),
         };
         match result {
-            _ if depends_on_members && unapplied_count > 0 => {
+            _ if may_be_hidden && unapplied_count > 0 => {
                 // After an expiry or in a new epoch, the mailbox can start far beyond the cursor.
                 if unapplied_count > MAX_PRECEDING_COUNT
                     && peek_envelope(sequence - MAX_PRECEDING_COUNT - 1, 0)?.envelopes.is_empty()
@@ -87,7 +88,7 @@ pub fn fetch_notification(
                 }
                 match peek_envelope(sequence, std::mem::take(&mut unapplied_count)) {
                     Err(Error::Refused(error)) if error.code() == ErrorCode::LimitExceeded => {
-                        return Ok(Notification::Unavailable);
+                        return Ok(result.ok().filter(|_| !depends_on_members).unwrap_or(Notification::Unavailable));
                     }
                     result => peeked = result?,
                 }

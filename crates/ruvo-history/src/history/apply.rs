@@ -8,7 +8,7 @@ use crate::merge::{Subject, Winners, resolve};
 use crate::version_vector::subtract;
 use crate::{
     Action, AuthenticOperation, ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationHandle,
-    OperationId, Record, Resolution, Status, StoreError,
+    OperationId, Payload, Record, Resolution, Status, StoreError,
 };
 
 impl History<'_> {
@@ -39,7 +39,8 @@ impl History<'_> {
     }
 
     /// Returns the status that an operation of the message lane would have if it were applied now, which for a known one
-    /// is [`Status::Inactive`]. The membership operations among `unapplied` count as stored. It changes nothing.
+    /// is [`Status::Inactive`]. The membership operations and deletes among `unapplied` count as stored. It
+    /// changes nothing.
     pub fn preview(
         &mut self,
         AuthenticOperation(operation): &AuthenticOperation,
@@ -55,7 +56,10 @@ impl History<'_> {
         let new_changes = unapplied_headers.filter(|header| Subject::from_payload(&header.payload) == members);
         let membership = Membership::build(stored_changes.iter().map(|record| &record.header).chain(new_changes));
         let mut records = self.load_subject(&subject)?;
-        records.push(build_new_record(operation));
+        let is_delete =
+            |it: &Payload| matches!(it.action, Action::Delete { .. }) && Subject::from_payload(it) == subject;
+        let deletes = unapplied.iter().map(|it| &it.0).filter(|it| is_delete(&it.header.payload));
+        records.extend(deletes.chain([operation]).map(build_new_record));
         let winners = Winners::select(&records);
         resolve(&subject, &mut records, &winners, &membership, self.local_account_id());
         Ok(records[records.len() - 1].resolution.status)

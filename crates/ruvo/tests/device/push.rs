@@ -1,5 +1,6 @@
 //! Wake-ups, from a device's send to the gateway.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ruvo_client::{Change, Content, Direction, Event, Identity, Notification, StateScope, fetch_notification};
@@ -278,6 +279,27 @@ fn notification_counts_only_the_preceding_envelopes_that_the_mailbox_has() {
     crate::sdk_device::wait_for_trim(&cluster, &phone);
     admin.send(group_id, "new");
     assert_eq!(fetch_last_text(&cluster, &outdated_phone), "new");
+}
+
+#[test]
+fn notification_hides_a_restored_copy_that_follows_its_delete_in_the_mailbox() {
+    let cluster = TestCluster::start();
+    let [laptop, phone] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = laptop.open_conversation(&phone);
+    run_sync_rounds(&[&phone, &laptop]);
+    let message_id = laptop.send_text(conversation_id, "deleted text").unwrap().operation_id;
+    let restored = laptop.copy(&cluster);
+    laptop.sync_once();
+    laptop.publish(conversation_id, Change::Delete { message_id });
+    laptop.close();
+    let delete_sequence = count_envelopes(&cluster, &phone);
+    restored.sync_once();
+
+    let sequences = delete_sequence + 1..=count_envelopes(&cluster, &phone);
+    assert_eq!(
+        sequences.map(|sequence| fetch_text(&phone, sequence)).collect::<BTreeSet<_>>(),
+        ["Silent".to_owned()].into()
+    );
 }
 
 #[test]
