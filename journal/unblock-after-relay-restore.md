@@ -13,6 +13,13 @@ so the account's other devices repeated the block too. A first `list_blocked_acc
 Another model tester let a block time out on a node of 0.1.0, which reports no changed blocks. The device never learned of it, so the unblock fetched
 nothing, and no gap showed. An unblock now always fetches the list first. Only that tester's script shows it, since the suites build no earlier version.
 
+## A returning device missed an unblock
+
+The same tester restored a relay that thereby lost one unblock. A tablet had counted that one, so it took the next for seen, and repeated that block.
+The device now stores the accounts of the last 16 unblocks, and counts as seen only what precedes the first difference from the relay's log.
+Resetting the count was my first idea, but an old unblock would then cancel a later block that the relay has lost.
+Test: `returning_device_sees_an_unblock_at_the_position_of_one_that_the_relay_has_lost`.
+
 ## Open: only another device knows the block
 
 If the relay has lost a block and its unblock, or the unblocking device never saw the block, a device that knows only the block repeats it.

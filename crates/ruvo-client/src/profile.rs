@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_protocol::wire::{Cursor, HistoryPosition};
-use ruvo_protocol::{ClientConfig, ClusterId, DeviceAddress};
+use ruvo_protocol::{AccountId, ClientConfig, ClusterId, DeviceAddress};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -104,6 +104,9 @@ pub struct Progress {
     /// The relay's count of ended blocks, through which they have a gap.
     #[serde(default)]
     pub unblock_count: u64,
+    /// The accounts of the last of those blocks, newest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub last_unblocked_ids: Vec<AccountId>,
     /// Whether the relay has lost data, and with it perhaps blocks that this device knows.
     #[serde(default)]
     pub must_restore_blocks: bool,

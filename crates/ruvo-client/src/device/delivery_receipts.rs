@@ -7,6 +7,7 @@ use ruvo_history::{ConversationId, Identity, Lane, MAX_OPERATION_BYTES, Operatio
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::context::Context;
+use super::sync::HistorySync;
 use super::uplink::Uplink;
 use crate::wire::{DeliveryReceipt, device_message};
 use crate::{Event, HistoryError, Result};
@@ -81,15 +82,16 @@ pub fn repeat_delivery_receipts(context: &mut Context, author: AccountId) -> Res
     Ok(())
 }
 
-pub fn upload_delivery_receipts(context: &mut Context, uplink: &mut Uplink<'_>) -> Result<()> {
-    if !context.progress.sends_delivery_receipts {
+/// The receipts for a blocked account stay due, since the device must look offline to it.
+pub fn upload_delivery_receipts(context: &mut Context, uplink: &mut Uplink<'_>, sync: &HistorySync) -> Result<()> {
+    if !context.progress.sends_delivery_receipts || !sync.is_ready() {
         return Ok(());
     }
     for (conversation_id, author) in context.store.receipts().list_due()? {
         if !uplink.has_sync_capacity() {
             break;
         }
-        if send_delivery_receipt(context, uplink, conversation_id, author)? {
+        if !sync.is_blocked(author) && send_delivery_receipt(context, uplink, conversation_id, author)? {
             context.store.receipts().delete_due(conversation_id, author)?;
         }
     }

@@ -184,7 +184,7 @@ impl Device {
             context.progress.first_handle_of_copy = None;
             self.sync.run(context, &mut uplink, self.inbox.is_drained(), now)?;
             self.sync.publish_cutoffs(context, &mut uplink, self.inbox.passed_check_id())?;
-            upload_delivery_receipts(context, &mut uplink)?;
+            upload_delivery_receipts(context, &mut uplink, &self.sync)?;
         }
         Ok(uplink.finish())
     }

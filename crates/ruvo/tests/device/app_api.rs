@@ -64,6 +64,23 @@ fn connected_clients_report_each_state_of_a_message_across_a_relay_restart() {
 }
 
 #[test]
+fn blocked_account_gets_its_receipt_only_after_the_unblock() {
+    let cluster = TestCluster::start();
+    let [laptop, stranger] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let id = stranger.open_conversation(&laptop);
+    let message_id = stranger.send(id, "text");
+    laptop.set_blocked(stranger.account_id(), true, TIMEOUT).unwrap();
+    laptop.set_delivery_receipts(true).unwrap();
+    run_sync_rounds(&[&laptop, &stranger]);
+    assert_eq!(laptop.read_texts(id), ["text"]);
+    assert_eq!(stranger.get_delivery(id, message_id).unwrap().delivered_accounts, []);
+
+    laptop.set_blocked(stranger.account_id(), false, TIMEOUT).unwrap();
+    run_sync_rounds(&[&laptop, &stranger]);
+    assert_eq!(stranger.get_delivery(id, message_id).unwrap().delivered_accounts, [laptop.account_id()]);
+}
+
+#[test]
 fn receipts_are_optional_and_count_only_for_the_recipients_of_a_message() {
     let cluster = TestCluster::start();
     let [laptop, member, silent_member, late_member] = [(); 4].map(|()| SdkDevice::create_account(&cluster));

@@ -14,8 +14,12 @@ use super::withheld_changes::record_withheld_changes;
 use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::device::uplink::{Purpose, Uplink};
+use crate::profile::Progress;
 use crate::store::tables::gaps::GapRow;
 use crate::{GapCause, Result};
+
+/// The unblocks by which a device recognizes that a restored relay has replaced the end of its log.
+const MAX_STORED_UNBLOCK_COUNT: usize = 16;
 
 /// Any device of the account can change the list, so it is fetched at each login and when the relay reports a change.
 #[derive(Default)]
@@ -44,6 +48,10 @@ impl HistorySync {
     /// Whether the gaps include the relay's current blocks.
     pub(in crate::device) fn is_ready(&self) -> bool {
         self.blocked_accounts.is_requested && !self.blocked_accounts.is_awaited
+    }
+
+    pub(in crate::device) fn is_blocked(&self, account_id: AccountId) -> bool {
+        self.blocked_accounts.contains(account_id)
     }
 
     pub(in crate::device) fn invalidate_blocked_accounts(&mut self) {
@@ -101,7 +109,7 @@ impl HistorySync {
             return Ok(());
         }
         let account_ids: BTreeSet<AccountId> = parse_ids(&list.account_ids).collect();
-        let unseen_count = list.unblock_count.saturating_sub(context.progress.unblock_count);
+        let unseen_count = list.unblock_count - count_seen_unblocks(&context.progress, list);
         let unseen_count = usize::try_from(unseen_count).unwrap_or(usize::MAX);
         let unblocked_ids: Vec<AccountId> =
             parse_ids(list.unblocked_account_ids.iter().rev().take(unseen_count)).collect();
@@ -131,6 +139,8 @@ impl HistorySync {
 
         // These blocks may have begun and ended while the device was offline.
         context.progress.unblock_count = list.unblock_count;
+        context.progress.last_unblocked_ids =
+            parse_ids(list.unblocked_account_ids.iter().rev().take(MAX_STORED_UNBLOCK_COUNT)).collect();
         if unseen_count > list.unblocked_account_ids.len() {
             self.open_unbounded_gap(context, GapCause::EndedBlock)?;
         }
@@ -153,6 +163,18 @@ impl HistorySync {
         let opened_at = start_gap(context, GapCause::EndedBlock)?;
         self.open_mailbox_gap(context, GapRow { cause: GapCause::EndedBlock, opened_at, ..block })
     }
+}
+
+/// Returns how many entries of the relay's log of unblocks the device has seen. A restored relay has lost the last ones,
+/// and may have logged others at their positions.
+fn count_seen_unblocks(progress: &Progress, list: &wire::BlockedAccounts) -> u64 {
+    let find_logged_id = |index: u64| {
+        let distance = list.unblock_count.checked_sub(index + 1)?;
+        list.unblocked_account_ids.iter().rev().nth(distance.try_into().ok()?)
+    };
+    let seen_entries = (0..progress.unblock_count).rev().zip(&progress.last_unblocked_ids);
+    let replaced_entries = seen_entries.filter(|(index, id)| find_logged_id(*index).is_some_and(|it| *it != id.0[..]));
+    replaced_entries.map(|(index, _)| index).fold(progress.unblock_count.min(list.unblock_count), u64::min)
 }
 
 fn list_blocks(context: &Context) -> Result<impl Iterator<Item = GapRow> + use<>> {
