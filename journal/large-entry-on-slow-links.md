@@ -18,6 +18,10 @@ tells its leader with a new message, which earlier versions ignore.
 `large_messages_of_a_node_do_not_conceal_that_it_no_longer_leads`; `large_frame_that_arrives_slowly_is_reported_as_progress`. The tester's script
 ends after 42 s without an election.
 
+Another model tester showed that an empty node on a link of 2 Mbit/s installed none of 6 shards in 190 s. With the above it installed 3, but still got
+45 MiB for 18, since it repeated each request after 1 s. Progress now postpones that too, and the rebuild takes 78 s and 18 MiB:
+`chunk_that_is_arriving_is_not_requested_again`.
+
 **Cost.** If only a leader's link is slow, but above about 700 kbit/s, its shards now wait for a large frame instead of electing another leader.
 
 **Open.** That run exchanged 77 MiB, against 16 MiB for the same bytes in 20 sends. By reading, the forwards are repeated after at most 4 s without an answer.

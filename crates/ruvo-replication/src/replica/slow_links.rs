@@ -19,6 +19,7 @@ impl Replica {
             self.excuse_follower(node);
         } else if self.leader() == Some(node) && was_active(self.leader_sent_at_ms) {
             self.raft.reset_election_ticks();
+            self.snapshot_receiver.postpone_retry();
             self.send_now(node, Body::HeartbeatDelayed(()), context);
         }
     }

@@ -65,6 +65,13 @@ impl SnapshotReceiver {
         self.transfer.is_some()
     }
 
+    /// Restarts the wait for the requested chunk, which is arriving or waits behind a message that is.
+    pub fn postpone_retry(&mut self) {
+        if let Some(IncomingSnapshot { phase: Phase::Requested { elapsed_ticks }, .. }) = &mut self.transfer {
+            *elapsed_ticks = 0;
+        }
+    }
+
     pub fn is_installing(&self) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| transfer.phase == Phase::Installing)
     }

@@ -36,6 +36,15 @@ fn slow_link_carries_few_chunks_twice() {
 }
 
 #[test]
+fn chunk_that_is_arriving_is_not_requested_again() {
+    let mut cluster = start_rebuild();
+    let expected_count = count_sent_chunks(&mut start_rebuild());
+    // 2 Mbit/s.
+    cluster.network.slow_links.insert(2, (250, 0));
+    assert_eq!(count_sent_chunks(&mut cluster), expected_count);
+}
+
+#[test]
 fn stall_of_the_receivers_store_does_not_restart_the_snapshot() {
     let mut cluster = start_rebuild();
     let expected_count = count_sent_chunks(&mut start_rebuild());
