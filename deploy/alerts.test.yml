@@ -124,6 +124,16 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="RuvoHistoryConflict", alertstate="firing", instance="a", job="ruvo", severity="critical"}'
             value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_damaged_replicas{job="ruvo", instance="a"}', values: '2x20'}
+      - {series: 'ruvo_damaged_replicas{job="ruvo", instance="b"}', values: '0x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoReplicaDamaged", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoReplicaDamaged", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
+            value: 1
   # Node b has one slow sync.
   - interval: 1m
     input_series:

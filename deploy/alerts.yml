@@ -93,6 +93,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} does not complete its writes"
           runbook: docs/monitoring.md#ruvodiskstalled
+      - alert: RuvoReplicaDamaged
+        expr: ruvo_damaged_replicas{job="ruvo"} > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A backup has found a damaged replica on {{ $labels.instance }}"
+          runbook: docs/monitoring.md#ruvoreplicadamaged
       - alert: RuvoNodeWithdrawn
         expr: ruvo_withdrawn{job="ruvo"} == 1
         for: 1m

@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use ruvo_controller::ClusterMap;
-use ruvo_node::{ACCOUNT_STATE_FEATURE_VERSION, AccountState, AccountStateChange, AccountStatus};
+use ruvo_node::{
+    ACCOUNT_STATE_FEATURE_VERSION, AccountState, AccountStateChange, AccountStatus, UNKNOWN_ACCOUNT_FEATURE_VERSION,
+};
 use ruvo_protocol::AccountId;
 use ruvo_relay::admin::{AdminError, AdminNode};
 use ruvo_relay::format_error_chain;
@@ -21,17 +23,19 @@ impl Administrator {
         Ok(self.read_account(&self.fetch_cluster_map(), account_id)?.1)
     }
 
-    /// Sets the state of `account_id`, and returns once its shard has committed that. The change is logged even if the
+    /// Sets the state of `account_id`, and returns the change once its shard has committed it. The change is logged even if the
     /// account has that state, so that an earlier call that timed out cannot take effect afterwards.
-    pub fn set_account_state(&self, account_id: AccountId, state: AccountState) -> Result<()> {
+    pub fn set_account_state(&self, account_id: AccountId, state: AccountState) -> Result<AccountStateChange> {
         let mut cluster_map = self.fetch_current_map()?;
         if cluster_map.feature_version < ACCOUNT_STATE_FEATURE_VERSION {
             return Err(ClusterError::UnfinalizedUpgrade { feature_version: ACCOUNT_STATE_FEATURE_VERSION });
         }
         let (started_at, change_id) = (Instant::now(), rand::random_range(1..=u64::MAX));
+        let mut change =
+            AccountStateChange { account_id, state, change_id, previous_change_id: 0, includes_unknown: false };
         loop {
-            let obstacle = match self.advance_change(&cluster_map, account_id, state, change_id) {
-                Ok(None) => return Ok(()),
+            let obstacle = match self.advance_change(&cluster_map, &mut change) {
+                Ok(None) => return Ok(change),
                 Ok(Some(obstacle)) => obstacle,
                 Err(error @ (ClusterError::NoLeader { .. } | ClusterError::Admin(AdminError::Connection { .. }))) => {
                     format_error_chain(&error)
@@ -48,23 +52,30 @@ impl Administrator {
         }
     }
 
-    /// Returns `None` if the change with `change_id` is committed. Otherwise submits it, and returns what it waits for.
-    fn advance_change(
-        &self,
-        cluster_map: &ClusterMap,
-        account_id: AccountId,
-        state: AccountState,
-        change_id: u64,
-    ) -> Result<Option<String>> {
-        let (leader, account) = self.read_account(cluster_map, account_id)?;
-        if account.state == Some(AccountState::Deleted) && state != AccountState::Deleted {
+    /// Returns `None` if `change` is committed. Otherwise submits it as the account's next one, and returns what it waits for.
+    fn advance_change(&self, cluster_map: &ClusterMap, change: &mut AccountStateChange) -> Result<Option<String>> {
+        let account_id = change.account_id;
+        let (leader, account) = match self.read_account(cluster_map, account_id) {
+            // A restore has lost it, and its devices can register it again. Any other unknown ID is a typing error.
+            Err(ClusterError::UnknownAccount { shard_id, .. })
+                if cluster_map.feature_version >= UNKNOWN_ACCOUNT_FEATURE_VERSION
+                    && self.list_account_changes()?.iter().any(|it| it.account_id == account_id) =>
+            {
+                let leader_id = self.find_leader(cluster_map, shard_id)?;
+                let leader = select_nodes(cluster_map, |node_id| node_id == leader_id).remove(0);
+                (leader, AccountStatus::new_unknown(shard_id, AccountState::Active, 0))
+            }
+            result => result?,
+        };
+        if account.state == Some(AccountState::Deleted) && change.state != AccountState::Deleted {
             return Err(ClusterError::DeletedAccount { account_id });
         }
-        if account.state == Some(AccountState::Deleted) || account.state_change_id == change_id {
+        if account.state == Some(AccountState::Deleted) || account.state_change_id == change.change_id {
             return Ok(None);
         }
-        let change = AccountStateChange { account_id, state, change_id, previous_change_id: account.state_change_id };
-        Ok(Some(match self.client.submit_account_state(&leader, change)? {
+        (change.previous_change_id, change.includes_unknown) =
+            (account.state_change_id, account.device_list_version == 0);
+        Ok(Some(match self.client.submit_account_state(&leader, *change)? {
             true => format!("node {} has submitted it to shard {}", leader.node_id, account.shard_id),
             false => format!("node {} does not have the current cluster map", leader.node_id),
         }))

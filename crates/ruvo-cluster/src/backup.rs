@@ -1,6 +1,7 @@
 //! A backup of a running cluster: one file per shard, and a manifest that is written last.
 
 mod creation;
+mod downloads;
 mod restoration;
 mod sources;
 
@@ -21,7 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::restoration::{RestoredNode, restore_node};
 use crate::error::{ClusterError, IoContext, Result};
 
-const MANIFEST_NAME: &str = "backup.toml";
+pub(crate) const MANIFEST_NAME: &str = "backup.toml";
 
 /// The description of a complete backup.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -67,6 +67,8 @@ pub enum ClusterError {
     NoLeader { shard_id: ShardId },
     #[error("no replica of shard {shard_id} can be recovered: {reasons}")]
     RecoveryRefused { shard_id: ShardId, reasons: String },
+    #[error("shard {shard_id} needs that replica: {reason}")]
+    RebuildRefused { shard_id: ShardId, reason: String },
     #[error("{name} must be {expectation}, but is {value}")]
     InvalidSetting { name: &'static str, expectation: String, value: String },
     #[error("admin.toml does not set {key}")]

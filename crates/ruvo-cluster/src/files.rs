@@ -16,9 +16,16 @@ pub(crate) fn create_toml_file(path: &Path, value: &impl Serialize) -> Result<()
 
 /// Replaces a TOML file atomically. Hard links keep the old contents.
 pub(crate) fn replace_toml_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    replace_file(path, &format_toml(value))
+}
+
+/// Replaces a file atomically and durably, with one that only its owner can read.
+pub(crate) fn replace_file(path: &Path, text: &str) -> Result<()> {
     let new_path = path.with_extension(format!("{:08x}.new", rand::random::<u32>()));
-    create_toml_file(&new_path, value)?;
-    fs::rename(&new_path, path).context("replace", path)
+    ruvo_relay::write_private_file(&new_path, text)?;
+    fs::rename(&new_path, path).context("replace", path)?;
+    let directory = path.with_file_name(".");
+    fs::File::open(&directory).and_then(|file| file.sync_all()).context("sync", &directory)
 }
 
 pub(crate) fn format_toml(value: &impl Serialize) -> String {

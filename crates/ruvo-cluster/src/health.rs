@@ -1,6 +1,7 @@
 //! Judges a cluster by its map and its nodes' statuses: whether it is healthy, and whether some nodes may be stopped.
 
 mod leaders;
+mod links;
 mod recovery;
 #[cfg(test)]
 mod tests;
@@ -18,8 +19,8 @@ use serde::Serialize;
 use self::leaders::describe_leader_conflict;
 pub(crate) use self::leaders::list_leader_conflicts;
 pub use self::leaders::{LeaderConflict, Leadership};
-use self::recovery::describe_conflict;
 pub(crate) use self::recovery::describe_forked_child;
+use self::recovery::{describe_conflict, format_shard_argument};
 use crate::polling::select_leader;
 
 /// A replica that is further behind its leader would delay commits if they needed it. The statuses are not
@@ -30,8 +31,6 @@ const CERTIFICATE_WARNING_S: u64 = 14 * 24 * 3_600;
 const STALLED_SHARDS_ADVICE: &str =
     "sends are stuck, although the recipients' shards serve; check the network between the nodes' peer ports";
 const SILENT_LEADER_ADVICE: &str = "no answer from the controller; check the network between the nodes' peer ports";
-const DAMAGED_REPLICA_ADVICE: &str = "a backup found a damaged replica; once `ruvo admin check-restart` approves this node, \
-    stop it, move the files in its data directory aside, and start it";
 const REPLACED_NODE_ADVICE: &str = "stopped, since another machine runs as this node. Shut that down and restart this one, \
     or give it this address";
 const UNLISTED_NODE_ADVICE: &str = "only in cluster.toml, which is from another history than the running nodes. Start \
@@ -154,9 +153,7 @@ impl ClusterSurvey {
     /// Returns the shards, and the controller, that would lack a majority of ready replicas without `stopped_ids`.
     pub fn find_restart_blockers(&self, stopped_ids: &BTreeSet<NodeId>) -> Vec<Problem<ShardId>> {
         let describe_blocker = |shard: &ShardInfo| {
-            let mut unready_ids = self.list_unready_replicas(shard);
-            let is_reserved = |&id: &NodeId| self.find_status(id).is_some_and(|it| it.is_restart_reserved);
-            unready_ids.extend(shard.list_nodes().filter(is_reserved));
+            let unready_ids = self.list_unavailable_replicas(shard);
             let is_stopped = |node_id: &NodeId| stopped_ids.contains(node_id);
             // During a move, either set of voters may have to form a majority.
             let voters = std::iter::once(&shard.replicas).chain(&shard.target).find(|voters| {
@@ -230,6 +227,12 @@ impl ClusterSurvey {
     pub(crate) fn has_other_history(&self, shard_id: ShardId, node_id: NodeId) -> bool {
         let mut shards = self.find_status(node_id).into_iter().flat_map(|status| &status.node.shards);
         shards.any(|shard| shard.shard_id == shard_id && (shard.has_conflict() || shard.is_unlisted))
+    }
+
+    /// Lists the replicas that are not ready, or whose node is about to restart.
+    fn list_unavailable_replicas(&self, shard: &ShardInfo) -> Vec<NodeId> {
+        let is_reserved = |&id: &NodeId| self.find_status(id).is_some_and(|it| it.is_restart_reserved);
+        self.list_unready_replicas(shard).into_iter().chain(shard.list_nodes().filter(is_reserved)).collect()
     }
 
     fn list_unready_replicas(&self, shard: &ShardInfo) -> Vec<NodeId> {
@@ -307,7 +310,6 @@ impl ClusterSurvey {
         };
         let expires_soon = status.certificate.expires_at_s < self.time_s + CERTIFICATE_WARNING_S;
         let problems = [
-            (!status.damaged_shards.is_empty(), DAMAGED_REPLICA_ADVICE),
             (status.node.connection_count >= status.max_connection_count, "at its limit of device connections"),
             (expires_soon, "the certificate expires within 14 days"),
         ];
@@ -316,8 +318,14 @@ impl ClusterSurvey {
             .or_else(|| describe_conflict(&status.node, advisor))
             .or_else(|| status.describe_unreadiness())
             .or_else(|| describe_withdrawal(&status.node))
+            .or_else(|| describe_damage(status))
             .or(problem)
     }
+}
+
+fn describe_damage(status: &RelayStatus) -> Option<String> {
+    let (shard, node_id) = (format_shard_argument(*status.damaged_shards.first()?), status.node_id);
+    Some(format!("a backup found a damaged replica; run `ruvo admin rebuild-replica {shard} --node {node_id}`"))
 }
 
 fn describe_withdrawal(node: &NodeStatus) -> Option<String> {

@@ -12,6 +12,7 @@
 //! # Ok::<(), ruvo_cluster::ClusterError>(())
 //! ```
 
+mod account_changes;
 mod accounts;
 mod administrator;
 mod backup;

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use itertools::Itertools;
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::{AdminError, AdminNode};
 
 use crate::administrator::{Administrator, select_nodes};
 use crate::error::Result;
-use crate::health::Problem;
+use crate::health::{ClusterSurvey, Problem};
 use crate::status::query_nodes;
 
 impl Administrator {
@@ -16,7 +17,10 @@ impl Administrator {
     /// until their processes exit or `duration` has passed.
     pub fn reserve_restart(&self, node_ids: &BTreeSet<NodeId>, duration: Duration) -> Result<Vec<Problem<ShardId>>> {
         let survey = self.survey_cluster(Some(node_ids))?;
-        let blockers = survey.find_restart_blockers(node_ids);
+        let mut blockers = survey.find_restart_blockers(node_ids);
+        if blockers.is_empty() {
+            blockers = self.find_link_blockers(&survey, node_ids);
+        }
         if !blockers.is_empty() || duration.is_zero() {
             return Ok(blockers);
         }
@@ -31,6 +35,18 @@ impl Administrator {
             _ = self.set_reservation(&nodes, reservation_id, Duration::ZERO);
         }
         result
+    }
+
+    /// Returns the groups whose remaining replicas could elect no leader, because they cannot reach each other.
+    fn find_link_blockers(&self, survey: &ClusterSurvey, node_ids: &BTreeSet<NodeId>) -> Vec<Problem<ShardId>> {
+        let peers_by_node = survey.list_idle_links(node_ids).into_iter().into_group_map();
+        let nodes = select_nodes(&survey.cluster_map, |node_id| peers_by_node.contains_key(&node_id));
+        let failures = query_nodes(&nodes, |node| {
+            // A node of an earlier release refuses the request.
+            let peer_ids = self.client.probe_peers(node, peers_by_node[&node.node_id].clone()).unwrap_or_default();
+            Vec::from_iter(peer_ids.into_iter().map(|peer_id| (node.node_id, peer_id)))
+        });
+        survey.find_link_blockers(node_ids, &failures.into_iter().flatten().collect())
     }
 
     fn set_reservation(&self, nodes: &[AdminNode], reservation_id: u64, duration: Duration) -> Result<()> {

@@ -138,12 +138,20 @@ pub struct AccountStatus {
     /// The `change_id` of the last [`crate::AccountStateChange`], or 0.
     #[serde(default)]
     pub state_change_id: u64,
-    /// The number of entries in the device list.
+    /// The number of entries in the device list, or 0 for an account that a restore has lost.
     pub device_list_version: u32,
     /// The accounts that it blocks.
     pub blocked_account_count: usize,
     /// One per active device. A deleted account has none.
     pub mailboxes: Vec<MailboxStatus>,
+}
+
+impl AccountStatus {
+    /// Describes an account that does not exist on `shard_id`, although an operator may have given it a `state`.
+    pub fn new_unknown(shard_id: ShardId, state: AccountState, state_change_id: u64) -> Self {
+        let (device_list_version, blocked_account_count, mailboxes) = Default::default();
+        Self { shard_id, state: Some(state), state_change_id, device_list_version, blocked_account_count, mailboxes }
+    }
 }
 
 /// One device's mailbox and sends.

@@ -218,6 +218,13 @@ impl EventLoop {
             AdminRequest::DiscardHistory { ref shard_ids } => {
                 serde_json::to_value(self.node.discard_conflicting_history(shard_ids))
             }
+            AdminRequest::RebuildReplica { shard_id } => {
+                if !self.damaged_shards.lock().expect("no holder of the lock panics").remove(&shard_id) {
+                    return Err(format!("no backup has found damage in its replica of shard {shard_id}"));
+                }
+                self.node.rebuild_replica(shard_id);
+                Ok(Value::Null)
+            }
             AdminRequest::RequestCheckpoint { shard_id } => {
                 self.find_shard_status(shard_id)?;
                 self.node.request_checkpoint(shard_id);
@@ -226,6 +233,13 @@ impl EventLoop {
             AdminRequest::ReserveRestart { reservation_id, duration } => {
                 self.restart_reservations.set_duration(reservation_id, duration, now.instant);
                 Ok(Value::Null)
+            }
+            // The connection's thread probes these addresses.
+            AdminRequest::ProbePeers { ref node_ids } => {
+                let mut addresses =
+                    list_peer_addresses(self.node_id, self.node.cluster_map(), &self.peer_address_overrides);
+                addresses.retain(|node_id, _| node_ids.contains(node_id));
+                serde_json::to_value(addresses)
             }
             // The connection's thread streams the backup from a snapshot of the store.
             AdminRequest::Backup { shard_id, .. } => self.find_shard_status(shard_id).map(|_| Ok(Value::Null))?,

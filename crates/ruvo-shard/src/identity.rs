@@ -253,12 +253,12 @@ impl Shard {
         if added_device.is_some() && fallback_key.is_none() {
             return Err(Error::new(ErrorCode::Malformed, "an entry that adds a device needs a fallback_key").into());
         }
+        if list.version() == 1 {
+            self.create_account(account_id)?;
+        }
         record.entries.push(entry);
         self.records.put(Table::DeviceList.build_account_key(account_id), &record);
 
-        if list.version() == 1 {
-            self.accounts.create(account_id, Account::default());
-        }
         let account = self.accounts.modify(account_id).map_err(Storage)?.expect("an account with a device list exists");
         account.device_list_version = list.version();
         let is_revoked = |device: &Device| list.find_device(device.index).is_some_and(|listed| listed.revoked);

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use clap::{Args, Subcommand};
 use humantime::parse_duration;
-use ruvo_cluster::{Administrator, NodeResults, provision_cluster};
+use ruvo_cluster::{Administrator, ClusterError, NodeResults, provision_cluster};
 use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_relay::admin::AccountState;
@@ -115,6 +115,15 @@ enum AdminCommand {
     },
     /// Load what is readable in a damaged disk into a stopped node on this machine, for shards that have no other copy.
     Salvage(backups::SalvageArguments),
+    /// Delete a replica in which a backup has found damage, and copy it from the others.
+    RebuildReplica {
+        /// The shard's ID, or `controller`.
+        #[arg(value_parser = parse_shard_id)]
+        shard: ShardId,
+        /// The node with the damaged replica.
+        #[arg(long, value_name = "NODE_ID")]
+        node: u32,
+    },
     /// Resume a shard that waits for a dead node or an operator. Acknowledged operations may be lost, and its devices resync.
     RecoverShard {
         /// The shard's ID, or `controller`.
@@ -173,6 +182,12 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
         AdminCommand::Restore { backup, relay_config } => {
             backups::restore_backup(&backup, &relay_config, arguments.timeout, output)
         }
+        AdminCommand::RebuildReplica { shard, node } => {
+            open_administrator()?.rebuild_replica(shard, NodeId(node)).map_err(convert_error)?;
+            let result = json!({ "shard_id": shard, "node_id": node });
+            output
+                .print_result(&result, || format!("Node {node} copies the replica again; `status` shows its progress."))
+        }
         AdminCommand::RecoverShard { shard, nodes, keep, dry_run } => {
             recovery::recover_shard(&open_administrator()?, shard, &nodes, keep, dry_run, output)
         }
@@ -227,10 +242,15 @@ fn set_account_state(
     state: AccountState,
     output: Output,
 ) -> Result<(), Failure> {
-    administrator.set_account_state(account_id, state).map_err(convert_error)?;
+    let change = administrator.set_account_state(account_id, state).map_err(convert_error)?;
+    print_warnings("a restore may revert this change", administrator.record_account_change(change));
     output.print_result(&json!({ "account_id": account_id, "state": state }), || {
         format!("Account {account_id} is {}", format_cell(&json!(state)))
     })
+}
+
+fn print_warnings(consequence: &str, errors: Vec<ClusterError>) {
+    errors.into_iter().for_each(|error| eprintln!("warning: {consequence}: {:#}", anyhow!(error)));
 }
 
 fn print_mailboxes(administrator: &Administrator, account_id: AccountId, output: Output) -> Result<(), Failure> {

@@ -2,27 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
 use itertools::Itertools;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_protocol::{HashRange, ShardId};
-use ruvo_relay::admin::AdminNode;
-use ruvo_replication::{BackupError, ShardBackup, read_backup_range, verify_backup};
+use ruvo_replication::ShardBackup;
 
-use super::sources::{Source, select_source};
-use super::{BackupManifest, MANIFEST_NAME, build_shard_path, open_file, remove_pending_shards};
+use super::sources::select_source;
+use super::{BackupManifest, MANIFEST_NAME, build_shard_path, remove_pending_shards};
 use crate::administrator::{Administrator, select_nodes};
 use crate::error::{ClusterError, IoContext, Result};
 use crate::files::{create_directory, create_toml_file};
 use crate::provisioning::CLUSTER_MAP_NAME;
 use crate::status::query_nodes;
 
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(300);
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The pause after a round that left a shard without a copy.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A shard without a leader is postponed for this many rounds, since a move or a split may be about to give it one.
@@ -30,12 +25,6 @@ const LEADERLESS_ROUND_COUNT: u32 = 2;
 const MAX_FAILURE_COUNT: u32 = 8;
 /// The time in which the map must show a split that a copy has revealed.
 const SPLIT_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// For each shard that one node supplies, the index that its copy must include.
-type CommitIndexes = BTreeMap<ShardId, u64>;
-
-/// A shard's file, and the hashes that it has. The controller's has no range.
-type Download = Result<(ShardBackup, Option<HashRange>)>;
 
 /// What the backup has of one group.
 struct ShardCopy {
@@ -132,7 +121,7 @@ impl Administrator {
         let node_ids: BTreeSet<_> = sources.values().map(|source| source.node_id).collect();
         let results = query_nodes(&select_nodes(cluster_map, |node_id| node_ids.contains(&node_id)), |node| {
             let sources = sources.iter().filter(|(_, source)| source.node_id == node.node_id);
-            self.copy_shards(node, &sources.map(|(&shard_id, source)| (shard_id, source)).collect(), directory)
+            self.download_shards(node, sources.map(|(&shard_id, source)| (shard_id, source)), directory)
         });
         for (shard_id, result) in results.into_iter().flatten_ok().collect::<Result<Vec<_>>>()? {
             let (attempts, mut copy) =
@@ -157,70 +146,6 @@ impl Administrator {
             }
         }
         Ok(())
-    }
-
-    /// Returns the result of each shard, unless a checkpoint times out.
-    fn copy_shards(
-        &self,
-        node: &AdminNode,
-        sources: &BTreeMap<ShardId, &Source>,
-        directory: &Path,
-    ) -> Result<Vec<(ShardId, Download)>> {
-        let commit_indexes = sources.iter().map(|(&shard_id, source)| (shard_id, source.index)).collect();
-        match self.wait_for_checkpoints(node, &commit_indexes) {
-            Err(error @ ClusterError::Timeout { .. }) => return Err(error),
-            // The next round repeats the node's other shards too.
-            Err(error) => {
-                return Ok(sources.keys().next().map(|&shard_id| (shard_id, Err(error))).into_iter().collect());
-            }
-            Ok(()) => {}
-        }
-        let results = sources.iter().map(|(&shard_id, source)| {
-            let download = |node: &AdminNode| self.download_shard(node, shard_id, source, directory);
-            let download_substitute = |node: &AdminNode| {
-                self.wait_for_checkpoints(node, &[(shard_id, source.index)].into()).and_then(|()| download(node)).ok()
-            };
-            (
-                shard_id,
-                download(node).or_else(|error| source.substitutes.iter().find_map(download_substitute).ok_or(error)),
-            )
-        });
-        Ok(results.collect())
-    }
-
-    /// Replaces the shard's file, and verifies that it includes the `index` of `source`.
-    fn download_shard(&self, node: &AdminNode, shard_id: ShardId, source: &Source, directory: &Path) -> Download {
-        let (index, includes_log) = (source.index, source.last_index > Some(source.index));
-        let path = build_shard_path(directory, shard_id);
-        let mut input = self.client.open_backup(node, shard_id, includes_log)?;
-        let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
-        let mut file = file.context("create", &path)?;
-        io::copy(&mut input, &mut file).and_then(|_| file.sync_all()).context("download", &path)?;
-        let convert_error = |source| ClusterError::Backup { path: path.clone(), source };
-        let summaries = verify_backup(&mut open_file(&path)?).map_err(convert_error)?;
-        let summary = summaries.into_iter().find(|it| it.shard == shard_id && it.position.index >= index);
-        let reason = "the replica was replaced by an earlier one during the backup";
-        let summary = summary.ok_or_else(|| convert_error(BackupError::Invalid { reason }))?;
-        Ok((summary, read_backup_range(&mut open_file(&path)?).map_err(convert_error)?))
-    }
-
-    /// A backup has only what is in the store, so this waits until the store of `node` includes `commit_indexes`.
-    fn wait_for_checkpoints(&self, node: &AdminNode, commit_indexes: &CommitIndexes) -> Result<()> {
-        let deadline = Instant::now() + CHECKPOINT_TIMEOUT;
-        loop {
-            let mut shards = self.client.get_status(node)?.node.shards;
-            shards.retain(|shard| commit_indexes.get(&shard.shard_id) > Some(&shard.replica.checkpoint_index));
-            let Some(first_shard) = shards.first() else { return Ok(()) };
-            if Instant::now() >= deadline {
-                return Err(ClusterError::Timeout {
-                    expectation: "a checkpoint did not complete",
-                    timeout: CHECKPOINT_TIMEOUT,
-                    state: format!("shard {} on node {}", first_shard.shard_id, node.node_id),
-                });
-            }
-            shards.iter().try_for_each(|shard| self.client.request_checkpoint(node, shard.shard_id))?;
-            std::thread::sleep(POLL_INTERVAL);
-        }
     }
 }
 

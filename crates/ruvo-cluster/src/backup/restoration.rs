@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, ShardInfo};
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_relay::admin::AdminConfig;
+use ruvo_relay::admin::{AdminConfig, write_account_changes};
 use ruvo_relay::{RelayConfig, read_toml_file};
 use ruvo_replication::{Configuration, ShardBackup, restore_backup, restore_children};
 use serde::Serialize;
 
 use super::{BackupManifest, MANIFEST_NAME, remove_pending_shards};
+use crate::account_changes::read_account_changes;
 use crate::administrator::Administrator;
 use crate::error::{ClusterError, Result};
 use crate::provisioning::CLUSTER_MAP_NAME;
@@ -120,6 +121,7 @@ impl RestorePlan {
     ) -> Result<Vec<ShardBackup>> {
         let inputs = self.shard_ids.into_iter().map(|shard_id| manifest.open_shard(directory, shard_id));
         let inputs = inputs.collect::<Result<Vec<_>>>()?.into_iter().flatten().map(Ok);
+        let account_changes = read_account_changes(directory)?;
         config.check_runtime_directory()?;
         let storage = config.open_storage(self.cluster_map.cluster_id)?;
         let convert_error = |source| ClusterError::Backup { path: directory.to_owned(), source };
@@ -130,6 +132,9 @@ impl RestorePlan {
             shards.extend(result.map_err(convert_error)?);
         }
         shards.extend(restore_backup(&storage, inputs).map_err(convert_error)?);
+        if !account_changes.is_empty() {
+            write_account_changes(&*storage.store, &account_changes)?;
+        }
         ruvo_node::write_restored_map(&*storage.store, &self.cluster_map.build_delta(0))?;
         Ok(shards)
     }

@@ -15,15 +15,23 @@ use crate::polling::{list_replica_statuses, select_leader};
 /// The replicas that can supply a shard.
 pub(super) struct Source {
     pub node_id: NodeId,
+    term: u64,
     /// The index that its checkpoint must include.
     pub index: u64,
     /// The end of its log, if the copy needs the entries after `index`, which may be committed.
     pub last_index: Option<u64>,
-    /// The current followers of the same term, for the case that `node_id` has a damaged value.
+    /// The current followers of the same term, for the case that `node_id` has a damaged value or writes no checkpoint.
     pub substitutes: Vec<AdminNode>,
     pub is_leader: bool,
     /// Whether the copy certainly has every committed entry.
     pub is_complete: bool,
+}
+
+impl Source {
+    /// Whether `replica` still follows this source as its leader, or is that leader.
+    pub fn is_in_progress(&self, replica: &ReplicaStatus) -> bool {
+        (replica.term, replica.leader) == (self.term, Some(self.node_id))
+    }
 }
 
 /// Returns the leader of `group`, or else the replica with the best log, if any of `statuses` has one with a state.
@@ -46,6 +54,7 @@ pub(super) fn select_source(
     let is_leader = leader.is_some();
     Some(Source {
         node_id,
+        term: replica.term,
         // A new leader has every committed entry, but may not know yet that it is committed.
         index: if is_leader { replica.last_index } else { replica.applied_index },
         last_index: (!is_leader && has_last_terms).then_some(replica.last_index),

@@ -152,6 +152,6 @@ pub(crate) fn describe_forked_child(shard_id: ShardId, child_id: ShardId) -> Str
     )
 }
 
-fn format_shard_argument(shard_id: ShardId) -> String {
+pub(super) fn format_shard_argument(shard_id: ShardId) -> String {
     if shard_id == CONTROLLER_SHARD_ID { "controller".to_owned() } else { shard_id.to_string() }
 }

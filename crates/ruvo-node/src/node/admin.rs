@@ -66,6 +66,11 @@ impl Node {
         self.control().discard_conflicting_history(shard_ids)
     }
 
+    /// Deletes the replica of `shard_id`, whose state is unreadable. It is then copied from the others.
+    pub fn rebuild_replica(&mut self, shard_id: ShardId) {
+        self.context.replication.discard_damaged_replica(shard_id);
+    }
+
     /// Ends the wait of a shard that cannot recover safely, at the risk of losing acknowledged operations.
     pub fn force_recovery(
         &mut self,

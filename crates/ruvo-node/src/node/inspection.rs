@@ -87,7 +87,10 @@ impl Node {
     pub fn inspect_account(&mut self, account_id: AccountId) -> Result<Option<AccountStatus>, NodeError> {
         let Some(shard_id) = self.shards.find_local_shard(account_id.shard_hash()) else { return Ok(None) };
         let shard = self.shards.get_shard_mut(shard_id);
-        let Some(account) = shard.load_account(account_id)? else { return Ok(None) };
+        let Some(account) = shard.load_account(account_id)? else {
+            let change = shard.read_unknown_account_state(account_id)?;
+            return Ok(change.map(|it| AccountStatus::new_unknown(shard_id, it.state(), it.change_id)));
+        };
         let mailboxes = account.devices().iter().map(|device| MailboxStatus {
             device_index: device.index,
             device_id: None,

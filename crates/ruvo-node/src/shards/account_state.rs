@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::ShardsView;
 
+/// The feature version that has [`AccountStateChange::includes_unknown`].
+pub const UNKNOWN_ACCOUNT_FEATURE_VERSION: u32 = 3;
+
 /// It has taken effect once [`crate::AccountStatus::state_change_id`] is `change_id`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccountStateChange {
@@ -18,20 +21,30 @@ pub struct AccountStateChange {
     pub change_id: u64,
     /// The account's current `state_change_id`. The shard ignores a change with another.
     pub previous_change_id: u64,
+    /// Whether it also applies if the account does not exist, and then decides whether the account may be created.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub includes_unknown: bool,
 }
 
 impl ShardsView<'_> {
     pub fn submit_account_state(&mut self, change: AccountStateChange) -> bool {
-        if self.context.cluster_map.feature_version < ACCOUNT_STATE_FEATURE_VERSION {
+        let feature_version =
+            if change.includes_unknown { UNKNOWN_ACCOUNT_FEATURE_VERSION } else { ACCOUNT_STATE_FEATURE_VERSION };
+        if self.context.cluster_map.feature_version < feature_version {
             return false;
         }
-        let AccountStateChange { account_id, state, change_id, previous_change_id } = change;
-        let change =
-            SetAccountState { account_id: account_id.to_bytes(), state: state.into(), change_id, previous_change_id };
+        let AccountStateChange { account_id, state, change_id, previous_change_id, includes_unknown } = change;
+        let change = SetAccountState {
+            account_id: account_id.to_bytes(),
+            state: state.into(),
+            change_id,
+            previous_change_id,
+            includes_unknown,
+        };
         let key = self.state.find_route_key(account_id.shard_hash(), &self.context.cluster_map);
         self.state.submissions.submit(
             key,
-            command::Kind::RequireFeatureVersion(ACCOUNT_STATE_FEATURE_VERSION),
+            command::Kind::RequireFeatureVersion(feature_version),
             self.context.now.instant,
         );
         self.state.submissions.submit(key, command::Kind::SetAccountState(change), self.context.now.instant);

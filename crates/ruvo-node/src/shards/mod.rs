@@ -29,7 +29,7 @@ use ruvo_controller::ClusterMap;
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_shard::Shard;
 
-pub use self::account_state::AccountStateChange;
+pub use self::account_state::{AccountStateChange, UNKNOWN_ACCOUNT_FEATURE_VERSION};
 use self::backlogs::BacklogTraffic;
 pub use self::disk::build_disk_error;
 use self::disk_budget::DiskBudget;

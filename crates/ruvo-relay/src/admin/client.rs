@@ -124,6 +124,11 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::ReserveRestart { reservation_id, duration })
     }
 
+    /// Returns those of `node_ids` whose peer port `node` cannot reach.
+    pub fn probe_peers(&self, node: &AdminNode, node_ids: Vec<NodeId>) -> Result<Vec<NodeId>, AdminError> {
+        self.send_request(node, &AdminRequest::ProbePeers { node_ids })
+    }
+
     /// Returns the status of the replica of `shard_id` on `node`.
     pub fn inspect_shard(&self, node: &AdminNode, shard_id: ShardId) -> Result<ShardStatus, AdminError> {
         self.send_request(node, &AdminRequest::InspectShard { shard_id })
@@ -178,6 +183,11 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::DiscardHistory { shard_ids: shard_ids.to_vec() })
     }
 
+    /// Makes `node` delete its damaged replica of `shard_id`, and copy it from the others.
+    pub fn rebuild_replica(&self, node: &AdminNode, shard_id: ShardId) -> Result<(), AdminError> {
+        self.send_request(node, &AdminRequest::RebuildReplica { shard_id })
+    }
+
     /// Asks `node` to write a checkpoint of `shard_id` soon.
     pub fn request_checkpoint(&self, node: &AdminNode, shard_id: ShardId) -> Result<(), AdminError> {
         self.send_request(node, &AdminRequest::RequestCheckpoint { shard_id })
@@ -217,14 +227,7 @@ impl AdminClient {
         name: ServerName<'static>,
         request: &AdminRequest,
     ) -> io::Result<(T, AdminStream)> {
-        let mut socket = Err(io::Error::other("the host has no address"));
-        for socket_address in address.to_socket_addrs()? {
-            socket = socket.or_else(|_| TcpStream::connect_timeout(&socket_address, self.timeout));
-        }
-        let socket = socket?;
-        socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(self.timeout))?;
-        socket.set_write_timeout(Some(self.timeout))?;
+        let socket = connect_socket(address, self.timeout)?;
         let connection = rustls::ClientConnection::new(self.tls_config.clone(), name).map_err(io::Error::other)?;
         let mut stream = BufReader::new(rustls::StreamOwned::new(connection, socket));
         let answer = write_line(stream.get_mut(), request).and_then(|()| read_line(&mut stream, MAX_RESPONSE_BYTES));
@@ -233,4 +236,17 @@ impl AdminClient {
             if error.kind() == io::ErrorKind::WouldBlock { io::ErrorKind::TimedOut.into() } else { error }
         })
     }
+}
+
+/// Connects to `address`. `timeout` applies to that, and to each read and write.
+pub(super) fn connect_socket(address: &str, timeout: Duration) -> io::Result<TcpStream> {
+    let mut socket = Err(io::Error::other("the host has no address"));
+    for socket_address in address.to_socket_addrs()? {
+        socket = socket.or_else(|_| TcpStream::connect_timeout(&socket_address, timeout));
+    }
+    let socket = socket?;
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(timeout))?;
+    socket.set_write_timeout(Some(timeout))?;
+    Ok(socket)
 }

@@ -2,7 +2,9 @@
 //! answer, each as one line of JSON. A backup follows the answer to [`AdminRequest::Backup`].
 
 mod client;
+mod probes;
 mod reservations;
+mod restored_accounts;
 mod server;
 mod status;
 #[cfg(test)]
@@ -15,13 +17,16 @@ use ruvo_controller::Command;
 pub use ruvo_node::{
     AccountState, AccountStateChange, DiscardedHistory, EnvelopeState, NodeStatus, SendStage, TraceEntry, TraceEvent,
 };
-use ruvo_protocol::{AccountId, ShardId};
+use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_replication::RecoveryScope;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{AdminClient, AdminConfig, AdminError, AdminNode};
+pub(crate) use self::probes::list_unreachable_peers;
 pub(crate) use self::reservations::RestartReservations;
+pub(crate) use self::restored_accounts::RestoredAccounts;
+pub use self::restored_accounts::write_account_changes;
 pub(crate) use self::server::{AdminResponse, AdminServer};
 pub use self::status::{CertificateStatus, DiskStall, RelayStatus};
 pub use crate::transport::TransportCounters;
@@ -57,6 +62,8 @@ pub enum AdminRequest {
     },
     /// Answered with a [`DiscardedHistory`].
     DiscardHistory { shard_ids: Vec<ShardId> },
+    /// Answered with null, if the replica is among [`RelayStatus::damaged_shards`]. It is deleted, and copied again.
+    RebuildReplica { shard_id: ShardId },
     /// Answered with null, before the checkpoint is written.
     RequestCheckpoint { shard_id: ShardId },
     /// Answered with null, and then with the shard's last checkpoint as a backup stream.
@@ -71,6 +78,8 @@ pub enum AdminRequest {
     /// Answered with null. [`RelayStatus::is_restart_reserved`] is set for `duration`, unless a request with the same
     /// `reservation_id` changes that.
     ReserveRestart { reservation_id: u64, duration: Duration },
+    /// Answered with those of `node_ids` whose peer port the node cannot reach.
+    ProbePeers { node_ids: Vec<NodeId> },
 }
 
 fn write_line(stream: &mut impl Write, value: &impl Serialize) -> io::Result<()> {

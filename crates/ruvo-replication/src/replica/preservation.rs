@@ -85,6 +85,12 @@ impl Replica {
         false
     }
 
+    /// Like [`Self::discard`], without a copy of the state, which is unreadable.
+    pub fn discard_damaged_state(&mut self, context: &mut Context) {
+        self.discard(context);
+        self.preservation = Preservation::Written(self.committed_position());
+    }
+
     /// Returns the entries after the checkpoint, unless some of them are no longer in memory.
     pub fn copy_log_suffix(&self) -> Option<LogSuffix> {
         let (log, previous) = (self.log(), self.checkpoint.position);

@@ -63,6 +63,11 @@ impl Replication {
         self.update_replica(shard, Replica::discard);
     }
 
+    /// Removes the replica of `shard`, whose state is unreadable. Its leader then invites an empty, lost one.
+    pub fn discard_damaged_replica(&mut self, shard: ShardId) {
+        self.update_replica(shard, Replica::discard_damaged_state);
+    }
+
     /// Returns the entries of `shard` after its checkpoint, for a backup, unless some of them are no longer in memory.
     pub fn copy_log_suffix(&self, shard: ShardId) -> Option<LogSuffix> {
         self.replicas.get(&shard)?.copy_log_suffix()

@@ -213,7 +213,13 @@ fn deleted_account_loses_its_data_and_cannot_return_but_its_sends_arrive() {
 
 pub(super) fn build_state_change(account: &TestAccount, state: AccountState, previous_change_id: u64) -> command::Kind {
     let (account_id, change_id) = (account.id().to_bytes(), previous_change_id + 1);
-    command::Kind::SetAccountState(SetAccountState { account_id, state: state.into(), change_id, previous_change_id })
+    command::Kind::SetAccountState(SetAccountState {
+        account_id,
+        state: state.into(),
+        change_id,
+        previous_change_id,
+        includes_unknown: false,
+    })
 }
 
 #[test]

@@ -12,7 +12,7 @@ use ruvo_relay::RelayConfig;
 use serde_json::json;
 
 use super::health::format_shard_ids;
-use super::parse_shard_id;
+use super::{parse_shard_id, print_warnings};
 use crate::cluster::convert_error;
 use crate::output::{Failure, Output};
 
@@ -31,6 +31,7 @@ pub struct SalvageArguments {
 
 pub fn create_backup(administrator: &Administrator, directory: &Path, output: Output) -> Result<(), Failure> {
     let manifest = administrator.create_backup(directory).map_err(convert_error)?;
+    print_warnings("its restore may revert later suspensions and deletions", administrator.register_backup(directory));
     let summary = format!("Wrote {} shards to {}", manifest.shards.len(), directory.display());
     let (unproved_ids, missing_ids): (Vec<_>, Vec<_>) =
         manifest.leaderless_shards.iter().partition(|&&id| manifest.has_shard(id));

@@ -9,7 +9,7 @@ use ruvo_relay::read_toml_file;
 
 use crate::conflicts::{kill_nodes, restore_backup};
 use crate::fixture::{TestCluster, bootstrap_node_again, run_command, wait_for_value, wait_until};
-use crate::operations::try_admin;
+use crate::operations::{start_with_stallable_node, try_admin};
 
 /// Creates a backup in `directory`, and checks that it has a file of each group that exists in its map.
 fn create_backup(cluster: &TestCluster, directory: &Path) -> BackupManifest {
@@ -162,4 +162,15 @@ async fn backup_of_a_leaderless_shard_has_every_acknowledged_send() {
     recipient.allows_epoch_change = true;
     recipient.catch_up().await;
     assert_eq!(recipient.received.get(&sender.account_id()), Some(&Vec::from_iter(0..10)));
+}
+
+#[tokio::test]
+async fn backup_does_not_wait_for_a_leader_whose_disk_has_stalled() {
+    let (cluster, stall_path) = start_with_stallable_node();
+    wait_until("node 0 to lead its shard", || cluster.find_leader(ShardId(0)).index() == 0);
+    // The shard then needs a checkpoint.
+    cluster.create_device(ShardId(0)).await.disconnect().await;
+    std::fs::write(&stall_path, "").unwrap();
+    let manifest = create_backup(&cluster, &cluster.directory().join("backup"));
+    assert!(manifest.leaderless_shards.is_empty() && manifest.shards[0].key_count > 1, "{manifest:?}");
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use ruvo_cluster::{BackupManifest, LocalNode};
 use ruvo_controller::ShardInfo;
-use ruvo_protocol::ShardId;
 use ruvo_protocol::wire::ResyncReason;
+use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::{AdminClient, AdminConfig, AdminNode};
 use ruvo_session::test_identity::TestAccount;
 use serde_json::Value;
@@ -398,9 +398,8 @@ async fn salvage_replaces_an_earlier_copy_from_a_restore() {
     assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..10));
 }
 
-#[tokio::test]
-async fn backup_reports_a_damaged_leader_and_copies_another_replica() {
-    let (cluster, sender, mut recipient) = create_backlog().await;
+/// Starts `cluster`, and returns the leader of shard 0 and the path of a backup that has found damage there.
+fn back_up_damaged_leader(cluster: &TestCluster) -> (&LocalNode, PathBuf) {
     cluster.start_stopped_nodes();
     let node_ids = cluster.administrator().fetch_cluster_map().shards[0].replicas.clone();
     // It is the preferred leader.
@@ -413,7 +412,31 @@ async fn backup_reports_a_damaged_leader_and_copies_another_replica() {
         cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
         cluster.run_admin(&["status"]).to_string().contains("a backup found a damaged replica")
     });
-    let (config_path, other_id) = (cluster.admin_config_path(), node_ids[1].to_string());
+    (damaged_node, backup_path)
+}
+
+#[tokio::test]
+async fn damaged_replica_is_rebuilt_alone() {
+    let (cluster, sender, mut recipient) = create_backlog().await;
+    let (node, _) = back_up_damaged_leader(&cluster);
+    let (pid, node_id) = (node.find_pid().unwrap(), NodeId(node.index() as u32));
+    let error = cluster.administrator().rebuild_replica(ShardId(1), node_id).unwrap_err();
+    assert!(error.to_string().contains("no backup has found damage"), "{error}");
+    cluster.wait_for_advice(&format!("`ruvo admin rebuild-replica 0 --node {node_id}`"));
+    cluster.run_admin(&["rebuild-replica", "0", "--node", &node_id.to_string()]);
+    wait_until("a snapshot", || {
+        cluster.get_node_state(node.index()).unwrap().replication.installed_snapshot_count == 1
+    });
+    wait_until("the rebuilt replica to lead", || cluster.find_leader(ShardId(0)).index() == node.index());
+    recipient.assert_received(sender.account_id(), 0..MESSAGE_COUNT).await;
+    assert_eq!(node.find_pid().unwrap(), pid);
+}
+
+#[tokio::test]
+async fn backup_reports_a_damaged_leader_and_copies_another_replica() {
+    let (cluster, sender, mut recipient) = create_backlog().await;
+    let (damaged_node, backup_path) = back_up_damaged_leader(&cluster);
+    let (config_path, other_id) = (cluster.admin_config_path(), ((damaged_node.index() + 1) % 3).to_string());
     let (exit_code, result) =
         run_command(&["admin", "--config", config_path.to_str().unwrap(), "check-restart", &other_id]);
     assert!(exit_code != 0 && result.to_string().contains("has a damaged replica"), "{result}");

@@ -7,21 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use ruvo_cluster::LocalNode;
 use ruvo_protocol::ShardId;
 
-use crate::conflicts::{kill_nodes, replace_first_nodes, restore_backup, start_nodes};
+use crate::conflicts::{kill_nodes, replace_first_nodes, start_nodes};
 use crate::fixture::{TestCluster, bootstrap_node_again, wait_for_value, wait_until};
 use crate::operations::try_admin;
 
 const SHARD_ID: ShardId = ShardId(0);
 const ATTEMPT_COUNT: usize = 5;
-
-fn restore_all_nodes(cluster: &TestCluster, backup_path: &str) {
-    cluster.apply_to_nodes(LocalNode::kill).unwrap();
-    restore_backup(cluster, cluster.nodes(), backup_path);
-    cluster.start_stopped_nodes();
-}
 
 #[tokio::test]
 #[should_panic(expected = "only the second cluster has the acknowledged send")]
@@ -44,22 +37,6 @@ async fn nodes_that_are_bootstrapped_again_acknowledge_nothing_that_the_cluster_
         (exit_code == 0 || result.to_string().contains("does not exist")).then_some(exit_code == 0)
     });
     assert!(has_account, "only the second cluster has the acknowledged send");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the restore reverted the deletion")]
-async fn deletion_of_an_account_outlasts_a_restore() {
-    let cluster = TestCluster::start();
-    let account_id = cluster.create_device(SHARD_ID).await.account_id().to_string();
-    let backup_path = cluster.directory().join("backup");
-    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
-    assert_eq!(cluster.run_admin(&["delete-account", &account_id])["state"], "deleted");
-    restore_all_nodes(&cluster, backup_path.to_str().unwrap());
-    let account = wait_for_value("an answer", || {
-        let (exit_code, result) = try_admin(&cluster, &["inspect-mailbox", &account_id]);
-        (exit_code == 0).then_some(result)
-    });
-    assert_eq!(account["state"].as_str().unwrap(), "deleted", "the restore reverted the deletion");
 }
 
 /// Forwards each connection of `listener` to the address that `node_index` selects at that time.

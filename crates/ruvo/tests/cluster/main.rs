@@ -23,6 +23,7 @@ mod reinstallation;
 mod replacements;
 mod restart_approvals;
 mod restarts;
+mod restored_accounts;
 mod retention;
 mod routing;
 mod scenarios;

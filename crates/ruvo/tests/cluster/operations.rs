@@ -39,8 +39,8 @@ fn replace_credential(cluster: &TestCluster, command: &[&str], stem: &Path) {
     fs::rename(key, stem.with_extension("key")).unwrap();
 }
 
-#[test]
-fn stalled_disk_of_an_idle_node_does_not_count() {
+/// Returns a healthy cluster, and a path whose existence blocks the syncs of node 0.
+pub fn start_with_stallable_node() -> (TestCluster, std::path::PathBuf) {
     let cluster = TestCluster::start();
     let (node, stall_path) = (&cluster.nodes()[0], cluster.directory().join("stall"));
     node.stop().unwrap();
@@ -49,7 +49,13 @@ fn stalled_disk_of_an_idle_node_does_not_count() {
     command.env("LD_PRELOAD", compile_library("cluster/stalled_sync.c", cluster.directory()));
     assert!(command.output().unwrap().status.success());
     cluster.run_admin(&["status", "--wait", "2m"]);
+    (cluster, stall_path)
+}
 
+#[test]
+fn stalled_disk_of_an_idle_node_does_not_count() {
+    let (cluster, stall_path) = start_with_stallable_node();
+    let node = &cluster.nodes()[0];
     fs::write(&stall_path, "").unwrap();
     wait_until("the refusal", || try_admin(&cluster, &["check-restart", "1"]).1.to_string().contains("stalled disk"));
     assert_ne!(cluster.run_admin(&["status"])["health"]["state"], "healthy");

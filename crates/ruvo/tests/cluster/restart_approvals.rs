@@ -1,4 +1,4 @@
-//! `check-restart` approves no two restarts that together stop a majority.
+//! `check-restart` approves no restart after which a shard has no majority.
 
 use crate::fixture::{TestCluster, wait_until};
 use crate::operations::try_admin;
@@ -23,4 +23,23 @@ fn check_restart_approves_one_of_two_operators() {
         calls.into_iter().map(|call| call.join().unwrap()).filter(|&exit_code| exit_code == 0).count()
     });
     assert!(approved_count <= 1, "{approved_count} of three nodes may restart at once");
+}
+
+#[test]
+fn check_restart_refuses_a_leader_whose_followers_cannot_reach_each_other() {
+    let cluster = TestCluster::start_with(|options| options.has_partition_proxies = true);
+    cluster.block_links(|source, destination| source + destination == 3);
+    // Only node 0 reaches both other nodes, so it keeps every leadership that it gets.
+    for index in [1, 2] {
+        cluster.nodes()[index].stop().unwrap();
+        cluster.nodes()[index].start().unwrap();
+        wait_until("the restart", || cluster.get_node_state(index).is_some());
+    }
+    wait_until("a refusal that names the link", || {
+        let (exit_code, result) = try_admin(&cluster, &["check-restart", "0", "--reserve", "0s"]);
+        assert_eq!(exit_code, 1, "{result}");
+        result.to_string().contains("nodes 1, 2 cannot reach each other")
+    });
+    cluster.heal_partition();
+    cluster.run_admin(&["check-restart", "0", "--wait", "2m"]);
 }

@@ -85,6 +85,8 @@ fn notice_has_no_effect_while_the_relay_has_the_account() {
     claimant.send(group_id, "reveals the deletion");
     claimant.sync_once();
     assert_roles(&claimant, group_id, &[&claimant, &member]);
+    // A backup that was moved before the deletion lacks this file.
+    std::fs::remove_file(cluster.directory().join("backup/account-changes.json")).unwrap();
     restore_relay(&cluster);
 
     run_sync_rounds(&[&admin, &claimant, &member]);

@@ -1,0 +1,71 @@
+//! Whether the replicas that remain during a restart can reach each other. While their leader runs, they need not.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use ruvo_protocol::{NodeId, ShardId};
+
+use super::{ClusterSurvey, Problem, group_problems};
+
+/// A node that dials, and its peer.
+type Link = (NodeId, NodeId);
+
+/// The replicas of a group that run during a restart.
+struct RemainingVoters {
+    shard_id: ShardId,
+    node_ids: Vec<NodeId>,
+    majority_count: usize,
+}
+
+impl ClusterSurvey {
+    /// Lists both directions of each link that a group needs without `stopped_ids`, and that no heartbeat has just used.
+    pub(crate) fn list_idle_links(&self, stopped_ids: &BTreeSet<NodeId>) -> BTreeSet<Link> {
+        let leads = |node_id, peer_id| {
+            self.find_status(node_id).is_some_and(|status| status.node.responsive_followers.contains(&peer_id))
+        };
+        let voter_sets = self.list_remaining_voters(stopped_ids);
+        let links = voter_sets.iter().flat_map(|it| it.node_ids.iter().copied().array_combinations());
+        links
+            .filter(|&[node, peer]| !leads(node, peer) && !leads(peer, node))
+            .flat_map(|[node, peer]| [(node, peer), (peer, node)])
+            .collect()
+    }
+
+    /// Returns the groups in which no remaining voter reaches a majority. A link works unless both ends fail to dial.
+    pub(crate) fn find_link_blockers(
+        &self,
+        stopped_ids: &BTreeSet<NodeId>,
+        failed_links: &BTreeSet<Link>,
+    ) -> Vec<Problem<ShardId>> {
+        let is_down = |node, peer| failed_links.contains(&(node, peer)) && failed_links.contains(&(peer, node));
+        let describe_blocker = |RemainingVoters { shard_id, node_ids, majority_count }| {
+            let count_reachable = |node| node_ids.iter().filter(|&&peer| !is_down(node, peer)).count();
+            node_ids.iter().all(|&node| count_reachable(node) < majority_count).then(|| {
+                let node_ids = node_ids.iter().sorted().join(", ");
+                (
+                    shard_id,
+                    format!("nodes {node_ids} cannot reach each other; check the network between their peer ports"),
+                )
+            })
+        };
+        group_problems(self.list_remaining_voters(stopped_ids).into_iter().filter_map(describe_blocker))
+    }
+
+    /// During a move, either set of voters may have to form a majority.
+    fn list_remaining_voters(&self, stopped_ids: &BTreeSet<NodeId>) -> Vec<RemainingVoters> {
+        let groups = self.list_existing_shards().chain([&self.cluster_map.controller]);
+        let voter_sets =
+            groups.flat_map(|it| [&it.replicas].into_iter().chain(&it.target).map(move |voters| (it, voters)));
+        let affected_sets = voter_sets.filter(|(_, voters)| voters.iter().any(|id| stopped_ids.contains(id)));
+        Vec::from_iter(affected_sets.map(|(group, voters)| {
+            let unavailable_ids = self.list_unavailable_replicas(group);
+            let node_ids =
+                voters.iter().copied().filter(|id| !stopped_ids.contains(id) && !unavailable_ids.contains(id));
+            RemainingVoters {
+                shard_id: group.shard_id,
+                node_ids: node_ids.collect(),
+                majority_count: voters.len() / 2 + 1,
+            }
+        }))
+    }
+}

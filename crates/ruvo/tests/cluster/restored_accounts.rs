@@ -1,0 +1,75 @@
+//! The operator's suspensions and deletions outlast the restore of an earlier backup.
+
+use std::path::Path;
+
+use ruvo_protocol::{AccountId, ShardId};
+use ruvo_session::Event;
+use ruvo_session::test_identity::TestAccount;
+
+use crate::conflicts::{kill_nodes, restore_backup};
+use crate::device::Device;
+use crate::fixture::{TestCluster, wait_until};
+use crate::operations::try_admin;
+
+fn restore_all_nodes(cluster: &TestCluster, backup_path: &Path) {
+    kill_nodes(cluster.nodes());
+    restore_backup(cluster, cluster.nodes(), backup_path.to_str().unwrap());
+    cluster.start_stopped_nodes();
+}
+
+fn run_account_command(cluster: &TestCluster, command: &str, account_id: AccountId) {
+    cluster.run_admin(&[command, &account_id.to_string()]);
+}
+
+fn wait_for_state(cluster: &TestCluster, account_id: AccountId, state: &str) {
+    wait_until(&format!("the account to be {state}"), || {
+        try_admin(cluster, &["inspect-mailbox", &account_id.to_string()]).1["state"] == state
+    });
+}
+
+#[tokio::test]
+async fn deletion_of_an_account_outlasts_a_restore() {
+    let cluster = TestCluster::start();
+    let mut account_ids = Vec::new();
+    for shard_id in 0..3 {
+        account_ids.push(cluster.create_device(ShardId(shard_id)).await.account_id());
+    }
+    run_account_command(&cluster, "suspend-account", account_ids[2]);
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    for (command, &account_id) in ["delete-account", "suspend-account", "resume-account"].into_iter().zip(&account_ids)
+    {
+        run_account_command(&cluster, command, account_id);
+    }
+    restore_all_nodes(&cluster, &backup_path);
+    for (state, &account_id) in ["deleted", "suspended", "active"].into_iter().zip(&account_ids) {
+        wait_for_state(&cluster, account_id, state);
+    }
+}
+
+#[tokio::test]
+async fn account_that_a_restore_has_lost_stays_suspended_or_deleted() {
+    let cluster = TestCluster::start();
+    let [backup_path, moved_path] = ["backup", "moved"].map(|name| cluster.directory().join(name));
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    let sign_up = |seed| Device::prepare(cluster.client_config(), TestAccount::new(seed));
+    let [suspended_id, deleted_id] = [1, 2].map(TestAccount::derive_account_id);
+    sign_up(1).catch_up().await;
+    sign_up(2).catch_up().await;
+    run_account_command(&cluster, "suspend-account", suspended_id);
+    // The backup misses the deletion, so the operator repeats that.
+    std::fs::rename(&backup_path, &moved_path).unwrap();
+    run_account_command(&cluster, "delete-account", deleted_id);
+    restore_all_nodes(&cluster, &moved_path);
+    wait_for_state(&cluster, suspended_id, "suspended");
+    run_account_command(&cluster, "delete-account", deleted_id);
+
+    for (seed, expected_code) in [(1, "AccountSuspended"), (2, "AccountDeleted")] {
+        let event = sign_up(seed).attempt_login().await;
+        assert!(matches!(&event, Event::Stopped(it) if format!("{it:?}").contains(expected_code)), "{event:?}");
+    }
+    run_account_command(&cluster, "resume-account", suspended_id);
+    sign_up(1).catch_up().await;
+    let unknown_id = TestAccount::derive_account_id(3).to_string();
+    assert!(try_admin(&cluster, &["suspend-account", &unknown_id]).1.to_string().contains("does not exist"));
+}

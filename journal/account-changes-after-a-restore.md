@@ -1,0 +1,35 @@
+# A restore reverted suspensions and deletions
+
+## Problem
+
+A model's review found that an operator's suspension or deletion is shard state like any other, so a restore reverts it. The documents said to keep a
+list and repeat the commands. An independent model tester then found that this fails for an account that is newer than the backup: the shard does not know
+it, and its device registers it again.
+
+## Fix
+
+If every disk is lost, only the workstation and the backup remain. So the commands record each change on the workstation, and in each of its
+backups. `restore` stores that list, and the node submits the missing changes once their shards serve. Each names the change that it replaces, so none
+reverts a later command from another workstation.
+
+From feature version 3, a change can apply to an account that does not exist. The shard stores it apart from the accounts, and only a sign-up reads it. The
+commands do that only for an account in their record, so a mistyped ID is still refused.
+
+| Rejected | Reason |
+|---|---|
+| Change the restored state offline | It would differ from a surviving replica at the same log position |
+| List the changes in the cluster map | It is lost with the controller, and every node would store every deleted account forever |
+| An account record without devices | Contacts would take a suspended account for a deleted one, and replace it as a group's admin |
+
+## What remains
+
+The node checks every 50 ms, so a device can log in just before its change is repeated. A backup that was moved has only the changes until then.
+
+A device's own revocation or deletion reaches only its shard and its account's devices. If the shard loses it, nothing at the relay can tell the
+restored state from a current one until such a device [gives it back](../docs/device.md#a-restored-relay). Refusing every login until then would lock out
+each account that has lost a device.
+
+## Tests
+
+`deletion_of_an_account_outlasts_a_restore`, `account_that_a_restore_has_lost_stays_suspended_or_deleted` and
+`only_the_last_change_is_repeated_and_only_after_an_earlier_one`.
