@@ -30,4 +30,8 @@ write that the add names as current, and a writer of that register has been remo
 **Tests.** `member_gets_the_omitted_value_that_a_removal_makes_current_again`,
 `admin_that_lacks_the_current_write_does_not_repeat_an_omitted_one`.
 
-**What remains.** The member has no value and no gap until an admin syncs. The repeated value stays if the original is voided later.
+**The gap.** Until an admin synced, the member had no value and no gap. It now shows one if a register has lost the value that its add listed, and no operation follows both the add and the
+removal. My first version looked only at the removal's cutoff, and left a false gap in a seed of `devices_of_an_account_converge_through_sync`, whose register had another value. The test is
+`new_member_shows_a_gap_for_an_omitted_value_that_becomes_current_again`.
+
+**What remains.** The repeated value stays if the original is voided later. There is no gap if the confirming admin knew the add but lacks the voided write, until another admin syncs.

@@ -10,16 +10,15 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 |---|---|---|---|
 | A revoked key forges operations through a member during a recovery | A tester | The only copy of the valid history [looks the same](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | D `member_supplies_no_forgery_to_an_account_that_has_lost_all_of_its_devices` |
 | A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains) | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
-| A released add gives overwritten state | The simulator | The adder lacks the later write | D `released_add_gives_no_overwritten_state` |
+| A released add gives overwritten state | The simulator | [The adder cannot tell that the value is overwritten](indistinguishable-executions.md#a-released-add) | D `released_add_gives_no_overwritten_state` |
 | A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
 | A rollback before `finalize-upgrade` skips messages | Reading | That log has no branches | D `rollback_before_the_upgrade_is_finalized_skips_no_message` |
-| A former member hides its own message | A review | It cannot verify a buffered confirmation: [options](membership-races.md#a-buffered-confirmation-of-a-removed-admin) | M `former_member_ignores_the_confirmation_of_a_removed_admin` |
-| A new member lacks a value that is current again | A tester | The add's list of overwritten state is final: [partial fix](omitted-state.md) | M `new_member_shows_a_gap_for_an_omitted_value_that_becomes_current_again` |
+| A former member hides its own message | A review | [It has the same operations as after a valid confirmation](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_ignores_the_confirmation_of_a_removed_admin` |
 | Damage to a plain database hides a message | The simulator | Its pages have no checksum | D `damage_to_an_unencrypted_database_is_detected` |
 | A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
-| The relay loses a leaving | The simulator | One device answers for its whole account | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
+| The relay loses a leaving | The simulator | [The device that left looks like any absent one](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
 | A leaving misses an add of a blocked admin if no other member can supply it | The simulator; a tester | [Nobody can be asked](blocked-admins.md#a-leaving) | D `account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one` |
-| An add races with a leaving | The simulator | [Neither knows the other](membership-races.md#an-add-and-its-authors-leaving), and the relay knows no groups | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
+| An add races with a leaving | The simulator | [The added account has what it would have without the leaving](indistinguishable-executions.md#an-add-that-races-with-a-leaving) | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
 | A relay restore reverts a revocation | Reading | Only devices have the later entry | D `revoked_device_stays_revoked_after_a_relay_restore` |
 | A modified client backdates operations | Reading | Its author chooses an operation's time and view, so it looks concurrent | M `creator_that_left_cannot_backdate_a_removal`, `removed_member_cannot_insert_a_backdated_message_before_the_cutoff_is_complete`, `deleted_admin_cannot_undo_the_changes_of_its_successor` |
 
@@ -29,14 +28,14 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 |---|---|---|---|
 | A later message overtakes a held one | A tester | [Every alternative breaks another promise](order-across-conversations.md#a-held-message) | D `direct_message_follows_an_earlier_held_message_to_the_same_recipient` |
 | A backup that is restored twice misorders messages | The simulator | Each restore estimates their times anew | M `messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost` |
-| A backup sends a cancelled message, or reports another reason | The simulator; a review | Only a no-op records the failure, without its reason | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody`, `backup_reports_the_reason_for_which_its_message_failed` |
-| A former member keeps a voided message | The simulator | It [may not read](membership-faults.md#what-stays) the later confirmation | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
-| Members diverge after a reverted deletion | A review | A device accepts a deletion notice only while the relay confirms it | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
+| A backup sends a cancelled message | The simulator | [Only the lost store knew of the cancellation](indistinguishable-executions.md#a-cancellation-that-reached-nobody) | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody` |
+| A former member keeps a voided message | The simulator | [It may not read the later confirmation](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
+| Members diverge after a reverted deletion | A review | [A reverted deletion looks like a forged notice](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | A lost unblock is undone | Reading | A device [repeats the blocks](unblock-after-relay-restore.md) that the relay lacks | D `unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block` |
-| Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
-| An outsider opens a lasting gap | A tester | It [looks like a new member](outsider-holes.md) whose add is missing | M `outsider_that_names_an_unknown_add_opens_no_gap` |
+| Two restored accounts keep a false gap | Reading | [Nothing records the conversation of a lost operation](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
+| An outsider opens a lasting gap | A tester | [It looks like a new member whose add is missing](indistinguishable-executions.md#an-outsider) | M `outsider_that_names_an_unknown_add_opens_no_gap` |
 | A restored outbox stays held | The simulator | [No device can exclude a first copy](restored-outbox-holds.md) | D `restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy` |
-| Only a release ends a `membership_gap` hold | The simulator | Only a member knows of its lost leaving, and the relay's counts name no group | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline`, `change_of_members_by_a_blocked_admin_does_not_hold_another_group_of_two`, `lost_change_of_members_does_not_hold_another_group` |
+| Only a release ends a `membership_gap` hold | The simulator | [Only a member knows of its lost leaving](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost), and [the relay's counts name no group](indistinguishable-executions.md#counts-that-name-no-conversation) | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline`, `change_of_members_by_a_blocked_admin_does_not_hold_another_group_of_two`, `lost_change_of_members_does_not_hold_another_group` |
 | A large restored outbox blocks the device | A tester | Each page of first copies moves every later restored copy | M `first_copies_of_a_restored_outbox_are_applied_with_linear_work`, which counts updates |
 
 ## Without a test

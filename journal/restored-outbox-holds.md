@@ -12,3 +12,8 @@
 The other three are open. Their accounts are members, and every automatic end breaks a promise: the current members may include one that must not read
 the message, the earlier members may omit one that must, and a failure erases the text. The app can release or cancel. The oracle reports these
 holds because it asks only whether the members can be known. It got no exemption for them.
+
+Two tests show that the choice cannot be made from the add's author either. In `restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy` the device itself added the members after the message,
+so I considered sending it to the earlier ones. But `added_members_get_a_restored_message_unless_a_founder_has_its_first_copy` has the same add, from a store that never had the message, and the added members must get it.
+
+Seed 36005323 still fails, and has no add. The first copy expired for the other members, and its header was damaged on the account's other device. The damaged dot could have been the no-op of a cancellation.

@@ -244,6 +244,7 @@ impl Placement {
             keeps_payload: self.keeps_payload,
             reserved_timestamp: self.reserved_timestamp,
             min_timestamp: self.min_timestamp,
+            failure_code: self.failure_code,
         }
     }
 }
@@ -269,6 +270,7 @@ impl TryFrom<wire::Header> for Placement {
             keeps_payload: message.keeps_payload,
             reserved_timestamp: message.reserved_timestamp,
             min_timestamp: message.min_timestamp,
+            failure_code: message.failure_code,
         })
     }
 }

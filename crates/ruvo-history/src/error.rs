@@ -110,7 +110,7 @@ pub enum HistoryError {
     #[error("this device lacks membership operations of conversation {conversation_id}; sync first")]
     MissingMembership { conversation_id: ConversationId },
     #[error("operation {operation_id} was cancelled or failed after the backup from which this device was restored")]
-    Undone { operation_id: OperationId },
+    Undone { operation_id: OperationId, failure_code: u32 },
     #[error("{name} is {value}, above the limit of {limit}")]
     LimitExceeded { name: &'static str, value: usize, limit: usize },
     #[error("no operation has handle {}", handle.0)]

@@ -16,6 +16,7 @@ mod resignations;
 mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex, OnceLock};
 
 pub use cache::MembershipCache;
@@ -30,7 +31,7 @@ pub(crate) use omitted_members::CurrentAdd;
 pub(crate) use rescan::Rescan;
 use ruvo_protocol::AccountId;
 
-use crate::{Action, Header, Identity, Lane, MembershipId, Payload, Role, VersionVector, View};
+use crate::{Action, Header, Identity, Lane, MembershipId, Payload, Role, Stream, VersionVector, View};
 
 /// The grants of one role that an authorization names. An account gets one for each redundant add or promotion.
 const MAX_NAMED_GRANT_COUNT: usize = 32;
@@ -282,6 +283,27 @@ impl Membership {
             copy.placement.omitted.contains(write.dot())
                 && list_new_roles(&copy.payload).any(|(account_id, _)| self.members.binary_search(&account_id).is_ok())
         })
+    }
+
+    /// The ranges of the writes that an add of `account_id` lists as current beside overwritten ones, if their author has a
+    /// final removal, and no operation follows both that and the add. Before such a one, an admin repeats omitted values.
+    pub fn list_contested_state(&self, account_id: AccountId) -> Vec<(Stream, RangeInclusive<u64>)> {
+        let mut ranges = Vec::new();
+        for add in self.list_live_grants(account_id, Role::Member, &self.current).filter(|_| self.heads.len() > 1) {
+            let mut views: Vec<_> = self.heads.iter().filter_map(|&head| self.expand_view(&[head])).collect();
+            views.retain(|view| view.contains(add.node_index));
+            let has_concurrent_removal = |author| {
+                let grants = self.list_grants(author, Role::Member);
+                let mut indexes = grants.flat_map(|grant| &grant.removal_indexes);
+                indexes.any(|&index| self.nodes[index].is_final() && views.iter().all(|view| !view.contains(index)))
+            };
+            for copy in self.nodes[add.node_index].list_published_copies().filter(|it| !it.placement.omitted.is_empty())
+            {
+                let current_ranges = copy.placement.current_state.list_ranges();
+                ranges.extend(current_ranges.filter(|(stream, _)| has_concurrent_removal(stream.device.account_id)));
+            }
+        }
+        ranges
     }
 
     /// Whether the conversation state `write` was not sent to a member, and neither its add nor a no-op named it for that

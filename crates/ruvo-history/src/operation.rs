@@ -166,6 +166,8 @@ pub struct Placement {
     pub reserved_timestamp: u64,
     /// If the operation was unsealed in a restored backup, a lower bound of its first copy's timestamp. Otherwise 0.
     pub min_timestamp: u64,
+    /// For a no-op in place of a failed operation, the value of [`History::set_failure_code`](crate::History::set_failure_code).
+    pub failure_code: u32,
 }
 
 /// An operation that [`Operation::authenticate`] accepted.
@@ -418,6 +420,7 @@ impl Placement {
             keeps_payload: false,
             reserved_timestamp: 0,
             min_timestamp: 0,
+            failure_code: 0,
         }
     }
 }

@@ -82,13 +82,25 @@ impl History<'_> {
         Ok(header.is_published() || self.find_sealed_copy(header)?.is_some())
     }
 
-    /// Whether the original of this restored device has sent a no-op in place of the reissued operation `header`.
-    pub(super) fn was_undone(&self, header: &Header) -> Result<bool, HistoryError> {
+    /// Records in the pending no-op `handle` why the operation that it replaces has failed. A restored backup that has the
+    /// operation gets `failure_code` in [`HistoryError::Undone`]. A sealed no-op stays unchanged.
+    pub fn set_failure_code(&mut self, handle: OperationHandle, failure_code: u32) -> Result<(), HistoryError> {
+        let header = self.load_record(handle)?.header;
+        if !header.is_pending() || header.payload.action != Action::NoOp {
+            return Ok(());
+        }
+        let placement = Placement { failure_code, ..header.placement.clone() };
+        self.save_header(handle, Header::new(header.payload.clone(), placement))
+    }
+
+    /// If the original of this restored device has sent a no-op in place of the reissued operation `header`, returns its
+    /// failure code.
+    pub(super) fn find_failure_code(&self, header: &Header) -> Result<Option<u32>, HistoryError> {
         let payload = &header.payload;
         // In the message lane no two operations share an ID, so the no-op counts even if no restore was detected.
         let may_have_copy = header.placement.keeps_views || payload.lane == Lane::Message;
         if !may_have_copy || header.is_published() || payload.action == Action::NoOp {
-            return Ok(false);
+            return Ok(None);
         }
         let mut no_ops =
             self.load_subject(&Subject::from_payload(&Payload { action: Action::NoOp, ..payload.clone() }))?;
@@ -96,7 +108,8 @@ impl History<'_> {
             !header.is_pending() && header.payload.identity == payload.identity && header.payload.action == Action::NoOp
         });
         // A removal shares its ID with its confirmation, which alone may be a no-op.
-        Ok(no_ops.len() > usize::from(payload.action.is_provisional()))
+        let failure_code = no_ops.iter().map(|no_op| no_op.header.placement.failure_code).max();
+        Ok(failure_code.filter(|_| no_ops.len() > usize::from(payload.action.is_provisional())))
     }
 
     /// Whether `header` is a reissued message, edit or state of which neither a sealed copy nor a no-op is stored.
@@ -104,7 +117,7 @@ impl History<'_> {
         Ok(header.placement.keeps_views
             && header.payload.can_be_withheld()
             && !self.was_sealed(header)?
-            && !self.was_undone(header)?)
+            && self.find_failure_code(header)?.is_none())
     }
 
     /// Whether the restored message or edit `header` omits a member that it would address if it were created now, or

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::History;
 use crate::merge::{Subject, Winners, resolve};
 use crate::version_vector::subtract;
-use crate::{ConversationId, Header, Lane, Record, Status, StoreError, VersionVector};
+use crate::{ConversationId, Header, Lane, OperationHandle, Record, Status, StoreError, VersionVector};
 
 /// The sealed conversation state of a group.
 #[derive(Default)]
@@ -80,6 +80,21 @@ impl History<'_> {
             }
         }
         Ok(writes)
+    }
+
+    /// Whether a register of the group `id` has lost the value that the local account's add gave it, and no admin has
+    /// reacted yet. A value that the add omits may be current again.
+    pub(super) fn may_lack_omitted_value(&mut self, id: ConversationId) -> Result<bool, StoreError> {
+        for (stream, counters) in self.load_membership(id)?.list_contested_state(self.local_account_id()) {
+            for record in self.store.list_by_dot(id, stream, counters, OperationHandle::default(), usize::MAX)? {
+                if record.header.payload.writes_group_state()
+                    && self.find_latest(&Subject::from_payload(&record.header.payload))?.is_none()
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     fn has_all_dots(&mut self, id: ConversationId, dots: &VersionVector) -> Result<bool, StoreError> {

@@ -180,6 +180,7 @@ impl History<'_> {
             },
             time_ms,
             min_timestamp: record.header.placement.min_timestamp,
+            failure_code: record.header.placement.failure_code,
             ..self.assign_placement(&payload)?
         };
         let state = self.edit_conversation(payload.conversation_id)?;

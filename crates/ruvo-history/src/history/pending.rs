@@ -161,10 +161,12 @@ impl History<'_> {
                 }
                 Some(copy) => Ok(Some(copy.header.payload.clone()).filter(|_| !is_overwritten(&copy))),
                 None if cancelled_handles.contains(handle) => Ok(pass.build_announced_no_op(header)),
-                None if self.was_undone(header)? => {
-                    Err(HistoryError::Undone { operation_id: header.payload.identity.id })
-                }
-                None => pass.update_payload(header, next),
+                None => match self.find_failure_code(header)? {
+                    Some(failure_code) => {
+                        Err(HistoryError::Undone { operation_id: header.payload.identity.id, failure_code })
+                    }
+                    None => pass.update_payload(header, next),
+                },
             };
             let result = result.and_then(|payload| payload.map(|payload| pass.check_views(payload)).transpose());
             let payload = result.unwrap_or_else(|error| {

@@ -192,7 +192,8 @@ impl History<'_> {
             buffered_count: state.buffered_count,
             has_gap: (state.waiting_count > 0 || state.incomplete_stream_count > private_count)
                 && !self.lacks_only_unreadable_operations(id)?
-                || self.has_unknown_members(id)?,
+                || self.has_unknown_members(id)?
+                || self.may_lack_omitted_value(id)?,
             has_private_gap: private_count > 0,
         })
     }
@@ -219,7 +220,7 @@ impl History<'_> {
         })
     }
 
-    fn find_latest(&self, subject: &Subject) -> Result<Option<Record>, StoreError> {
+    pub(super) fn find_latest(&self, subject: &Subject) -> Result<Option<Record>, StoreError> {
         Ok(self.load_subject(subject)?.into_iter().find(|record| record.resolution.status == Status::Latest))
     }
 }

@@ -1,8 +1,6 @@
 //! Open bugs, which `journal/open-device-bugs.md` lists. Each test asserts the promised behavior in its last assertion,
 //! and expects only that one to fail. When a bug is fixed, move its test to the module of its subject.
 
-use ruvo_history::StateScope;
-
 use super::*;
 
 fn build_removal(account_number: u32) -> Change {
@@ -52,26 +50,6 @@ fn member_whose_add_raced_with_a_leaving_does_not_address_the_former_member() {
     let handle = create_pending(&mut added, id, Change::Send(Content::from_text("secret")));
     let readers = added.seal(handle, 20).recipients.readers;
     assert!(!readers.contains(&former.account_id()), "the account that left is a reader");
-}
-
-#[test]
-#[should_panic(expected = "the new member lacks the current title without a gap")]
-fn new_member_shows_a_gap_for_an_omitted_value_that_becomes_current_again() {
-    let ([mut admin, mut writer, mut added], id) = create_group(2);
-    let scope = StateScope::Conversation;
-    let build_write = |value: &'static str| Change::SetState { scope, key: "title".into(), value: value.into() };
-    writer.receive(&admin.publish(id, build_write("first"), 10));
-    let mut remover = link_device(&admin, 0);
-    admin.receive(&writer.publish(id, build_write("voided"), 20));
-    admin.publish(id, build_add(2), 30);
-    added.sync_from(&mut admin);
-    deliver(&remover.publish(id, build_removal(1), 15), [&mut admin, &mut added]);
-
-    let [expected, actual] =
-        [&mut admin, &mut added].map(|it| it.open_history().get_state(id, scope, "title").unwrap());
-    assert_eq!(expected, Some("first".into()));
-    let is_correct = actual == expected || get_summary(&mut added, id).has_gap;
-    assert!(is_correct, "the new member lacks the current title without a gap");
 }
 
 #[test]

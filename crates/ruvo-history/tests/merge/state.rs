@@ -239,3 +239,20 @@ fn concurrent_operations_after_a_wrong_clock_keep_their_order_in_time() {
         }
     }
 }
+
+#[test]
+fn new_member_shows_a_gap_for_an_omitted_value_that_becomes_current_again() {
+    let ([mut admin, mut writer, mut added], id) = create_group(2);
+    writer.receive(&admin.publish(id, build_title("first"), 10));
+    let mut remover = link_device(&admin, 0);
+    admin.receive(&writer.publish(id, build_title("voided"), 20));
+    admin.publish(id, Change::AddMembers(derive_account_ids([2])), 30);
+    added.sync_from(&mut admin);
+    deliver(&remover.publish(id, Change::RemoveMembers(derive_account_ids([1])), 15), [&mut admin, &mut added]);
+
+    assert!(get_summary(&mut added, id).has_gap, "the new member lacks the current title without a gap");
+
+    added.receive(&run_maintenance(&mut admin, id, 40));
+    assert_eq!(added.open_history().get_state(id, StateScope::Conversation, "title").unwrap(), Some("first".into()));
+    assert!(!get_summary(&mut added, id).has_gap);
+}

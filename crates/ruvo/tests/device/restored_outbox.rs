@@ -1,9 +1,10 @@
 //! A backup's operation is held while a gap hides what the original store did with it, if that decides who reads it.
 
-use ruvo_client::{Change, ConversationId, HoldReason};
+use ruvo_client::{Change, ConversationId, FailureReason, HoldReason};
 
 use crate::damage::damage_file;
 use crate::fixture::{TIMEOUT, TestCluster};
+use crate::outbox::create_group;
 use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
 
 /// Returns a restored admin with a pending message, the only other founder, two members that were added after the backup
@@ -68,4 +69,22 @@ fn backup_does_not_send_a_cancelled_message_whose_no_op_is_damaged() {
     restored.send(group_id, "later");
     admin.sync_once();
     assert_eq!(admin.read_texts(group_id), ["later"]);
+}
+
+#[test]
+fn backup_reports_the_reason_for_which_its_message_failed() {
+    let cluster = TestCluster::start();
+    let ([admin, author, member], group_id) = create_group(&cluster);
+    let list_reasons = |device: &SdkDevice| -> Vec<_> {
+        device.list_failed_operations(group_id).unwrap().iter().map(|failure| failure.reason).collect()
+    };
+    author.send_text(group_id, "failed").unwrap();
+    let restored = author.copy(&cluster);
+    admin.publish(group_id, Change::RemoveMembers(vec![author.account_id()]));
+    author.sync_once();
+    assert_eq!(list_reasons(&author), [FailureReason::NotMember]);
+    admin.publish(group_id, Change::AddMembers(vec![author.account_id()]));
+
+    run_sync_rounds(&[&restored, &admin, &member]);
+    assert_eq!(list_reasons(&restored), [FailureReason::NotMember], "the backup reports another reason");
 }

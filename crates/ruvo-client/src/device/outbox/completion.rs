@@ -4,7 +4,7 @@ use ruvo_history::Draft;
 use ruvo_protocol::wire::{self, SendResult};
 
 use super::backfills::plan_backfills;
-use super::failures::{FailureReason, record_deleted_recipient, record_entry_failure};
+use super::failures::{FailureReason, mark_no_op, record_deleted_recipient, record_entry_failure};
 use super::unknown_accounts::record_unknown_accounts;
 use crate::device::context::Context;
 use crate::device::parse_ids;
@@ -52,7 +52,7 @@ fn handle_refusal(context: &mut Context, entry: &OutboxEntry, error: wire::Error
     record_entry_failure(context, entry, FailureReason::Refused)?;
     context.history.run(&context.store, |history| history.mark_changed(entry.handle))?;
     if context.history.run(&context.store, |history| history.replace_with_no_op(entry.handle))? {
-        context.store.outbox().mark_no_op(entry.position)
+        mark_no_op(context, entry, FailureReason::Refused)
     } else {
         context.store.outbox().delete_entry(entry.position)?;
         let draft = Draft::RevealOperation { conversation_id: entry.conversation_id, handle: entry.handle };

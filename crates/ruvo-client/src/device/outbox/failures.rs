@@ -12,6 +12,15 @@ use crate::{Event, Result};
 /// With a message's ID, the key of the account state that marks it as sent to a deleted account.
 const UNDELIVERED_KEY_PREFIX: &str = "ruvo.undelivered.";
 
+/// By index, the reasons that `Header.failure_code` stands for.
+const CODED_REASONS: [FailureReason; 5] = [
+    FailureReason::Cancelled,
+    FailureReason::NotMember,
+    FailureReason::NotAdmin,
+    FailureReason::MembersChanged,
+    FailureReason::Refused,
+];
+
 /// An own operation that its recipients do not show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("operation {operation_id} in conversation {conversation_id} failed: {reason}")]
@@ -77,7 +86,9 @@ pub(super) fn record_update_failures(
         let reason = match error {
             HistoryError::NotMember { account_id, .. } if account_id == own_account_id => FailureReason::NotMember,
             HistoryError::NotAdmin { account_id, .. } if account_id == own_account_id => FailureReason::NotAdmin,
-            HistoryError::Undone { .. } => FailureReason::Cancelled,
+            HistoryError::Undone { failure_code, .. } => {
+                CODED_REASONS.get(failure_code as usize).copied().unwrap_or(FailureReason::Cancelled)
+            }
             _ => FailureReason::MembersChanged,
         };
         record_undone_operation(context, handle, reason)?;
@@ -92,8 +103,16 @@ pub(super) fn record_undone_operation(
     reason: FailureReason,
 ) -> Result<()> {
     let Some(entry) = context.store.outbox().find_entry(handle)? else { return Ok(()) };
-    context.store.outbox().mark_no_op(entry.position)?;
+    mark_no_op(context, &entry, reason)?;
     record_entry_failure(context, &entry, reason)
+}
+
+/// Records that the history has replaced the operation of `entry` with a no-op, which tells a restored backup the `reason`.
+pub(super) fn mark_no_op(context: &mut Context, entry: &OutboxEntry, reason: FailureReason) -> Result<()> {
+    if let Some(index) = CODED_REASONS.iter().position(|&coded_reason| coded_reason == reason) {
+        context.history.run(&context.store, |history| history.set_failure_code(entry.handle, index as u32))?;
+    }
+    context.store.outbox().mark_no_op(entry.position)
 }
 
 /// Reports the account's uploaded operations that a removal has voided.

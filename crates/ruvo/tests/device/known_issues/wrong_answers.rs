@@ -1,8 +1,5 @@
 //! Results, members, gaps and messages that differ from what happened.
 
-use ruvo_client::FailureReason;
-
-use super::{build_add, build_removal};
 use crate::deleted_admins::{create_ordered_group, delete_account};
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::hold_evidence::{is_member, set_blocked};
@@ -24,26 +21,6 @@ fn backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody() {
 
     (0..2).for_each(|_| run_sync_rounds(&[&restored, &admin, &member]));
     assert!(member.read_texts(group_id).is_empty(), "the backup has sent the cancelled message");
-}
-
-#[test]
-#[should_panic(expected = "the backup reports another reason")]
-fn backup_reports_the_reason_for_which_its_message_failed() {
-    let cluster = TestCluster::start();
-    let ([admin, author, member], group_id) = create_group(&cluster);
-    let list_reasons = |device: &SdkDevice| -> Vec<_> {
-        device.list_failed_operations(group_id).unwrap().iter().map(|failure| failure.reason).collect()
-    };
-    author.send_text(group_id, "failed").unwrap();
-    let restored = author.copy(&cluster);
-    admin.publish(group_id, build_removal(&author));
-    author.sync_once();
-    assert_eq!(list_reasons(&author), [FailureReason::NotMember]);
-    admin.publish(group_id, build_add(&author));
-
-    run_sync_rounds(&[&restored, &admin, &member]);
-    assert_eq!(list_reasons(&restored).len(), 1);
-    assert_eq!(list_reasons(&restored), [FailureReason::NotMember], "the backup reports another reason");
 }
 
 #[test]
