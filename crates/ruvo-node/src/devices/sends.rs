@@ -181,9 +181,10 @@ impl DevicesView<'_> {
             Err(build_disk_error(shard_id))
         };
         if let Err(refusal) = admission {
+            // One account above its limit is no fault of the cluster, and has its own counter.
+            self.context.counters.refused_send_count += u64::from(refusal.code() != ErrorCode::RateLimited);
             let message = tracker.request_retransmission(Some(refusal));
             self.state.connections.queue_message(connection_id, message);
-            self.context.counters.refused_send_count += 1;
             return Ok(());
         }
         load.unaccepted_count += 1;

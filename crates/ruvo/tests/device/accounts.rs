@@ -101,6 +101,20 @@ fn deleted_account_stops_its_devices_and_its_group_continues() {
 }
 
 #[test]
+fn rate_limit_is_not_counted_as_a_refusal_of_the_cluster() {
+    let cluster = TestCluster::start_with(|options| {
+        options.spec.rate_limits.recipients_per_second = NonZeroU32::new(2).unwrap();
+        options.spec.rate_limits.recipient_burst = 2;
+    });
+    let (sender, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
+    sender.send_all(sender.open_conversation(&friend), &generate_texts("message", 4));
+    let statuses = cluster.administrator().list_statuses().into_iter();
+    let counters = Vec::from_iter(statuses.map(|(_, status)| status.unwrap().node.counters));
+    assert!(counters.iter().any(|counters| counters.rate_limited_count > 0));
+    assert!(counters.iter().all(|counters| counters.refused_send_count == 0));
+}
+
+#[test]
 fn rate_limit_delays_one_account_and_loses_nothing() {
     let cluster = TestCluster::start_with(|options| {
         options.spec.rate_limits.recipients_per_second = NonZeroU32::new(50).unwrap();
