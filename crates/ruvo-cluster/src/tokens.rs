@@ -29,7 +29,9 @@ impl TokenIssuer {
     /// Reads the key file at `key_path`: an Ed25519 seed in 64 hexadecimal digits.
     pub fn read(cluster_id: ClusterId, key_path: &Path) -> Result<Self> {
         let text = std::fs::read_to_string(key_path).context("read", key_path)?;
-        let seed = <[u8; 32]>::from_hex(text.trim()).map_err(std::io::Error::other).context("decode", key_path)?;
+        let seed = <[u8; 32]>::from_hex(text.trim_start_matches('\u{feff}').trim())
+            .map_err(std::io::Error::other)
+            .context("decode", key_path)?;
         Ok(Self { cluster_id, key: SigningKey::from_bytes(&seed) })
     }
 

@@ -68,7 +68,8 @@ impl Webhook {
             .timeout(config.request_timeout)
             .user_agent(concat!("ruvo/", env!("CARGO_PKG_VERSION")));
         if let Some(path) = &config.ca_certificate {
-            let certificates = Certificate::from_pem_bundle(read_setting_file("ca_certificate", path)?.as_bytes());
+            let text = read_setting_file("ca_certificate", path)?.replace('\u{feff}', "");
+            let certificates = Certificate::from_pem_bundle(text.as_bytes());
             let certificates = certificates.ok().filter(|certificates| !certificates.is_empty());
             let build_error = || StartError::build_invalid_setting("ca_certificate", "expected certificates in PEM");
             builder = builder.tls_certs_only(certificates.ok_or_else(build_error)?);

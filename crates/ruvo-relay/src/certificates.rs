@@ -104,7 +104,8 @@ impl Credential {
     /// Reads the files that [`Self::write`] created.
     pub fn read(certificate_path: &Path, private_key_path: &Path) -> Result<Self, CertificateError> {
         let read_file = |path: &Path| {
-            std::fs::read_to_string(path).map_err(|source| CertificateError::Read { path: path.to_owned(), source })
+            crate::tls_config::read_pem_file(path)
+                .map_err(|source| CertificateError::Read { path: path.to_owned(), source })
         };
         Ok(Self { certificate: read_file(certificate_path)?, private_key: read_file(private_key_path)? })
     }

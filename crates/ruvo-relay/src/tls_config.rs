@@ -69,11 +69,10 @@ impl TlsIdentity {
         for certificate in read_certificates("ca_certificate", &files.ca_certificate)? {
             roots.add(certificate)?;
         }
-        let private_key = PrivateKeyDer::from_pem_file(&files.private_key).map_err(|source| TlsConfigError::Read {
-            key: "private_key",
-            path: files.private_key.clone(),
-            source,
-        })?;
+        let private_key = read_pem_file(&files.private_key).map_err(pem::Error::Io);
+        let private_key = private_key
+            .and_then(|text| PrivateKeyDer::from_pem_slice(text.as_bytes()))
+            .map_err(|source| TlsConfigError::Read { key: "private_key", path: files.private_key.clone(), source })?;
         // AES-128-GCM has the fewest rounds, and the handshake that it selects hashes with SHA-256.
         let mut provider = aws_lc_rs::default_provider();
         provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
@@ -167,9 +166,15 @@ fn verify_name(certificate: Option<&CertificateDer<'_>>, name: &str) -> Result<(
     rustls::client::verify_server_name(&certificate, &parse_name(name)?).map_err(|_| build_error())
 }
 
+/// Removes the byte order marks, of which concatenated files have several. A parser skips the section that follows one.
+pub(crate) fn read_pem_file(path: &Path) -> std::io::Result<String> {
+    Ok(String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', ""))
+}
+
 fn read_certificates(key: &'static str, path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsConfigError> {
-    CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect::<Result<Vec<_>, _>>)
+    read_pem_file(path)
+        .map_err(pem::Error::Io)
+        .and_then(|text| CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>())
         .and_then(|chain| if chain.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(chain) })
         .map_err(|source| TlsConfigError::Read { key, path: path.to_owned(), source })
 }
@@ -177,6 +182,17 @@ fn read_certificates(key: &'static str, path: &Path) -> Result<Vec<CertificateDe
 #[cfg(test)]
 mod tests {
     use crate::testing::TestCluster;
+
+    #[test]
+    fn byte_order_marks_hide_no_certificate_or_key() {
+        let cluster = TestCluster::new(1);
+        let files = cluster.issue_node_files(0);
+        for (path, copy_count) in [(&files.ca_certificate, 2), (&files.certificate, 1), (&files.private_key, 1)] {
+            let text = format!("\u{feff}{}", std::fs::read_to_string(path).unwrap().replace('\n', "\r\n"));
+            std::fs::write(path, text.repeat(copy_count)).unwrap();
+        }
+        assert_eq!(super::TlsIdentity::read(&files).unwrap().roots.len(), 2);
+    }
 
     #[test]
     fn status_has_the_earliest_expiry_of_the_chain() {
