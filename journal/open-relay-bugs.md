@@ -25,7 +25,6 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 |---|---|---|---|
 | Before `finalize-upgrade`, a rollback makes a cursor skip envelopes | Tester | Feature version 1 has no branches | `rollback_before_the_upgrade_is_finalized_requires_a_resync` |
 | A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | The jump reclaimed its record | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
-| A restore from before the last 1,024 leaders repeats forwards | Review | The destination has forgotten that branch | `source_that_returns_to_a_forgotten_branch_repeats_no_forward` |
 | A silent node that proxies a connection stalls its device for up to 170 s | Tester | The standby knows only the node at the connection's end, and [may share the proxy](silent-proxy.md) | `standby_takes_over_from_a_silent_node_that_proxies_the_connection` |
 | Any account can claim all of a device's one-time keys | Review | [No quota closes it](one-time-key-claims.md) | `one_account_cannot_claim_all_one_time_keys_of_another` |
 

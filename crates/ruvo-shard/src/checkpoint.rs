@@ -12,6 +12,7 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
 use crate::account::AccountCapture;
+use crate::archived_watermarks::copy_archive;
 use crate::backlog::split_backlogs;
 use crate::chunk::{ChunkChanges, delete_chunks, write_chunk_changes};
 use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
@@ -133,6 +134,7 @@ impl Shard {
             progress,
             backlogs,
             last_backlog_id,
+            feature_version: self.feature_version,
             destination_parts: self.destination_parts.to_records(),
             retention: Some(self.retention.clone()),
         };
@@ -231,6 +233,7 @@ impl CheckpointWrite {
             let ranges = [self.range, child_range];
             let backlogs =
                 split_backlogs(&mut self.shard.backlogs, ranges, state, &self.records, &mut self.shard_keys)?;
+            copy_archive(ranges, state, &self.records, writer)?;
             let child = ShardRecord { backlogs, ..self.shard.clone() };
             writer.put(&Table::Shard.build_shard_key(child_range, &[]), child.encode_to_vec());
         }

@@ -86,6 +86,7 @@ impl Shard {
         batch.destination_position.into_iter().for_each(|position| self.start_epoch_if_lost(position));
         let part_indexes = self.destination_parts.align(destination_range);
         for part_index in part_indexes.clone() {
+            self.restore_watermarks(part_index, source_range, header.branch_id)?;
             let reused_position = match self.destination_parts.0[part_index].1.admit_batch(source_range, &header, batch)
             {
                 Admission::Hole => return Ok(()),
@@ -106,7 +107,9 @@ impl Shard {
                     results.push(ItemResult { position: item.position, recipients });
                 }
             }
-            self.destination_parts.0[part_index].1.raise(source_range, &header);
+            for (range, watermark) in self.destination_parts.0[part_index].1.raise(source_range, &header) {
+                self.archive_watermark(part_index, range, watermark)?;
+            }
         }
         let position = self.history_position().filter(|_| header.branch_id != 0);
         let destination_position = position.map(|_| DestinationPosition { epoch: self.epoch, position });

@@ -42,6 +42,8 @@ pub enum Table {
     Backlog = 15,
     /// Shard: `EnvelopeLogRecord`.
     EnvelopeLog = 16,
+    /// Shard, branch ID: `ArchivedBranchRecord`.
+    ArchivedBranch = 17,
     /// Account: the last `SetAccountState` of an account that does not exist.
     UnknownAccount = 18,
 }

@@ -9,6 +9,7 @@ mod account_cache;
 mod account_log;
 mod account_settings;
 mod account_state;
+mod archived_watermarks;
 mod authorization;
 mod backlog;
 mod checkpoint;

@@ -1,5 +1,7 @@
 //! A map from the whole hash space to values.
 
+use std::ops::RangeInclusive;
+
 use ruvo_protocol::HashRange;
 
 use crate::format::Range;
@@ -37,6 +39,17 @@ impl<T: Clone + Default> Partition<T> {
 
     /// Divides ranges, copying their values, until `range` is a union of whole ones. Returns their values.
     pub fn align(&mut self, range: HashRange) -> &mut [T] {
+        let indexes = self.divide_ranges(range);
+        &mut self.values[indexes]
+    }
+
+    /// Like [`Self::align`], with the range of each value.
+    pub fn align_with_ranges(&mut self, range: HashRange) -> impl Iterator<Item = (HashRange, &mut T)> {
+        let indexes = self.divide_ranges(range);
+        indexes.clone().map(|index| get_range(&self.first_hashes, index)).zip(&mut self.values[indexes])
+    }
+
+    fn divide_ranges(&mut self, range: HashRange) -> RangeInclusive<usize> {
         for boundary in [Some(range.first), range.last.checked_add(1)].into_iter().flatten() {
             let index = self.find_index(boundary);
             if self.first_hashes[index] != boundary {
@@ -44,8 +57,7 @@ impl<T: Clone + Default> Partition<T> {
                 self.values.insert(index + 1, self.values[index].clone());
             }
         }
-        let indexes = self.find_index(range.first)..=self.find_index(range.last);
-        &mut self.values[indexes]
+        self.find_index(range.first)..=self.find_index(range.last)
     }
 
     fn find_index(&self, hash: u64) -> usize {

@@ -45,6 +45,8 @@ pub struct Shard {
     /// The epoch of the Raft group, if the shard has started another.
     pub(crate) replaced_epoch: Option<u64>,
     pub(crate) history: HistoryRecord,
+    /// The highest one that an applied entry has required.
+    pub(crate) feature_version: u32,
     /// Whether it has emitted [`ShardEvent::Diverged`].
     pub(crate) has_diverged: bool,
     /// Where each destination last applied a batch, by the first hash of its range.
@@ -168,6 +170,7 @@ impl Shard {
             range,
             epoch: record.epoch,
             replaced_epoch: record.replaced_epoch,
+            feature_version: record.feature_version,
             history: record.history.unwrap_or_default(),
             destination_positions: record.destination_positions,
             accounts: AccountCache::new(state.clone(), options.account_cache_capacity),
@@ -228,7 +231,7 @@ impl Shard {
                 Some(Kind::RequireFeatureVersion(version)) if version > FEATURE_VERSION => {
                     return Err(StorageError::UnsupportedVersion { version, supported_version: FEATURE_VERSION });
                 }
-                Some(Kind::RequireFeatureVersion(_)) => {}
+                Some(Kind::RequireFeatureVersion(version)) => self.feature_version = self.feature_version.max(version),
                 None => tracing::error!("ignoring a log command of an unknown kind"),
             }
         }

@@ -1,7 +1,7 @@
 //! What a destination has applied from each source range, which makes forwarding exactly-once and ordered.
 //!
 //! A branch and a position name one operation, whatever the source has lost. The watermarks of old branches are
-//! deleted, and the source's progress then stands for them.
+//! evicted to the store, and the source's progress then stands for them.
 
 use ruvo_protocol::HashRange;
 use smallvec::SmallVec;
@@ -89,10 +89,26 @@ impl Watermarks {
         }
     }
 
-    /// Records that an admitted batch was applied.
-    pub fn raise(&mut self, source_range: HashRange, header: &BatchHeader) {
+    /// Adds the watermark of `branch_id` from `find_position` to each part of `source_range` that has none.
+    pub fn add_missing_branch<E>(
+        &mut self,
+        source_range: HashRange,
+        branch_id: u64,
+        mut find_position: impl FnMut(HashRange) -> Result<Option<u64>, E>,
+    ) -> Result<(), E> {
+        for (range, SourceWatermarks { branches, .. }) in self.0.align_with_ranges(source_range) {
+            if branch_id != 0 && get_position(branches, branch_id) == 0 {
+                branches.extend(find_position(range)?.map(|position| Watermark { id: branch_id, position }));
+            }
+        }
+        Ok(())
+    }
+
+    /// Records that an admitted batch was applied. Returns the watermarks that this evicts, with their source ranges.
+    pub fn raise(&mut self, source_range: HashRange, header: &BatchHeader) -> Vec<(HashRange, Watermark)> {
+        let mut evicted = Vec::new();
         let kept_count = (WATERMARK_BUDGET / self.0.range_count()).clamp(MIN_KEPT_BRANCH_COUNT, MAX_BRANCH_COUNT);
-        for SourceWatermarks { epochs, branches } in self.0.align(source_range) {
+        for (range, SourceWatermarks { epochs, branches }) in self.0.align_with_ranges(source_range) {
             if header.branch_id == 0 {
                 raise_watermark(epochs, header.source_epoch, header.last_position);
                 continue;
@@ -101,9 +117,10 @@ impl Watermarks {
             let old_branches = &branches[..branches.len().saturating_sub(kept_count)];
             let is_passed = |branch: &Watermark| branch.position <= get_position(epochs, header.source_epoch);
             if let Some(index) = old_branches.iter().position(is_passed) {
-                branches.remove(index);
+                evicted.push((range, branches.remove(index)));
             }
         }
+        evicted
     }
 }
 

@@ -2,12 +2,10 @@
 
 use ruvo_protocol::wire::{ClaimPrekeys, ErrorCode, PublishPrekeys};
 
-use super::forwarding::Fixture;
 use super::requests::get_error_code;
 use super::*;
 use crate::format::shard_request::Kind;
 use crate::format::{AdvanceClock, RedeemToken};
-use crate::history::MAX_BRANCH_COUNT;
 
 const TIME_MS: u64 = 1_800_000_000_000;
 const DAY_MS: u64 = 86_400_000;
@@ -44,25 +42,6 @@ fn token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump() {
     }));
     let error_code = get_error_code(shard.request(second.build_origin(), redeem));
     assert_eq!(error_code, Some(ErrorCode::InvalidToken), "the token served a second account");
-}
-
-#[test]
-#[should_panic(expected = "the envelope is in the mailbox twice")]
-fn source_that_returns_to_a_forgotten_branch_repeats_no_forward() {
-    let mut fixture = Fixture::with_branches();
-    fixture.send(1, "first");
-    fixture.source.write_checkpoint();
-    fixture.forward_first_item();
-    for branch_id in 2..=MAX_BRANCH_COUNT as u64 + 2 {
-        fixture.source.start_branch(branch_id);
-        fixture.send(branch_id, "later");
-        fixture.forward_first_item();
-    }
-    fixture.source.roll_back(u64::MAX);
-    fixture.source.shard.apply_epoch(99);
-    (0..3).find(|_| fixture.forward_first_item().is_empty()).expect("the send completes");
-    let copy_count = fixture.read_bodies().iter().filter(|&body| body == "first").count();
-    assert!(copy_count < 2, "the envelope is in the mailbox twice");
 }
 
 #[test]

@@ -332,3 +332,36 @@ fn a_child_gets_the_position_of_its_parent_from_before_the_split_only() {
         assert_eq!(fixture.check_positions(), is_rolled_back);
     }
 }
+
+#[test]
+fn source_that_returns_to_an_evicted_branch_repeats_no_forward() {
+    for splits_destination in [false, true] {
+        let mut fixture = Fixture::with_branches();
+        fixture.destination.apply(command::Kind::RequireFeatureVersion(FEATURE_VERSION));
+        fixture.send(1, "first");
+        fixture.source.write_checkpoint();
+        fixture.forward_first_item();
+        for branch_id in 2..=crate::history::MAX_BRANCH_COUNT as u64 + 2 {
+            fixture.source.start_branch(branch_id);
+            fixture.send(branch_id, "later");
+            fixture.forward_first_item();
+        }
+        fixture.source.roll_back(u64::MAX);
+        fixture.source.shard.apply_epoch(99);
+        let mut range = fixture.destination.shard.range();
+        if splits_destination {
+            range.first = fixture.recipient.id().shard_hash();
+            fixture.destination.shard.begin_split_checkpoint(range);
+        } else {
+            fixture.destination.shard.begin_checkpoint();
+        }
+        fixture.destination.finish_checkpoint();
+        fixture.destination = TestShard::load(range, fixture.destination.store.clone());
+
+        fixture.source.shard.outbox_mut().set_destinations([0, range.first].into());
+        let batch = fixture.source.shard.build_forward_batch(range.first, 0, 1, ruvo_protocol::NodeId(0)).unwrap();
+        let ack = fixture.apply_batch(&batch);
+        assert_eq!(fixture.record_progress(ack), []);
+        assert_eq!(fixture.read_bodies().iter().filter(|&body| body == "first").count(), 1);
+    }
+}
