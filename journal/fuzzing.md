@@ -44,8 +44,8 @@ No input from a device or another account caused a failure. Each fix has a regre
 `log_entries` did not find the last one in the 80,721 executions before the fix, so a few minutes without a failure are
 weak evidence for defects that need several specific steps.
 
-Not fixed: a mailbox record that contradicts its chunks, for example a chunk beyond `last_sequence`, can make a reader
-resync without end. That needs wrong values with valid checksums. The target stops after 100 resyncs.
+A [chunk beyond `last_sequence`](chunk-beyond-its-mailbox.md) made a reader resync without end. That is now an error. The target still stops after 100
+resyncs, since it also draws histories that contradict themselves.
 
 One failure was the target's own: it confirmed a send that had completed before an earlier one, which
 `Session::confirm_sends` forbids.

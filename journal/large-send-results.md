@@ -31,4 +31,11 @@ The limits are replicated and results carry refusals and key backfills, so the s
 ## Cost
 
 Results drain at 256 KiB per tick, and again after each login until a send confirms them. Both ends of a snapshot hold the whole value
-in memory, and both need this build. A value above 4 GiB still cannot be backed up.
+in memory, and both need this build. A value above 4 GiB cannot be backed up.
+
+## Results above 4 GiB
+
+A model's review noted that each of 16 devices can fill the account's share of a backlog in turn, with recipients that all become results.
+A node now limits an account's backlog to 1 GiB, less 32 bytes per unconfirmed result, so the record stays near 2 GiB at most. It is a
+refusal before the log, and needs no feature version. Only the arithmetic is tested, in
+`results_of_all_devices_after_repeated_outages_fit_into_a_backup`. With default settings the share is below 1 GiB anyway, unless results exist.

@@ -24,7 +24,7 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
 | Before `finalize-upgrade`, a rollback makes a cursor skip envelopes | Tester | Feature version 1 has no branches | `rollback_before_the_upgrade_is_finalized_requires_a_resync` |
-| A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | The jump reclaimed its record | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
+| A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | [The jump reclaimed its record](token-reuse-after-a-clock-jump.md), and nothing tells it from an unused one | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
 | A silent node that proxies a connection stalls its device for up to 170 s | Tester | The standby knows only the node at the connection's end, and [may share the proxy](silent-proxy.md) | `standby_takes_over_from_a_silent_node_that_proxies_the_connection` |
 | Any account can claim all of a device's one-time keys | Review | [No quota closes it](one-time-key-claims.md) | `one_account_cannot_claim_all_one_time_keys_of_another` |
 
@@ -41,6 +41,4 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
 | A replica whose own data fills its disk misses the trims. Snapshots are unthrottled | Tester | They need a full file system and minutes. An ordinary test covers the rebuild |
-| An account's unconfirmed [results](large-send-results.md) can grow until a backup fails | Review | It needs 4 GiB |
-| A mailbox record that contradicts its chunks causes endless resyncs | Fuzzing | Not written. The fuzz target stops at 100 |
 | Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |

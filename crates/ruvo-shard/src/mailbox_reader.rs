@@ -131,7 +131,7 @@ impl Shard {
         }
         let mut flow = ControlFlow::Continue(());
         if let Some(page) = page.filter(|page| page.is_required && page.first_sequence == reader.next_sequence()) {
-            flow = reader.visit_page(&page, expired_period, &mut deliver)?;
+            flow = reader.visit_page(&page, mailbox.last_sequence(), expired_period, &mut deliver)?;
         }
         if flow.is_continue() {
             if reader.next_sequence() <= mailbox.find_released_sequence(&self.envelope_log) {
@@ -221,6 +221,7 @@ impl MailboxReader {
     fn visit_page(
         &mut self,
         page: &Page,
+        mailbox_sequence: u64,
         expired_period: u64,
         deliver: &mut impl FnMut(EnvelopeView<'_>) -> bool,
     ) -> Result<ControlFlow<()>, StorageError> {
@@ -230,6 +231,11 @@ impl MailboxReader {
             return Err(build_error(page.first_sequence));
         }
         for &(last_sequence, ref chunk) in &page.chunks {
+            if last_sequence > mailbox_sequence {
+                let detail =
+                    format!("a chunk of {device} ends at {last_sequence}, after last_sequence {mailbox_sequence}");
+                return Err(StorageError::corrupt(detail));
+            }
             let periods = &chunk.header.periods;
             if periods.is_empty() {
                 let gap = self.gap.get_or_insert_default();

@@ -229,12 +229,13 @@ impl Outbox {
             }
         }
         for range in self.resumed_ranges.drain(..) {
-            if let Some(backlog) = self.backlogs.find_backlog(range.first) {
-                first_hashes.extend(backlog.list_parts(&self.destinations).map(|part| part.first));
-                continue;
-            }
+            // A narrower backlog may have started since that of `range` ended.
+            let backlog = self.backlogs.find_backlog(range.first);
+            first_hashes.extend(backlog.iter().flat_map(|it| it.list_parts(&self.destinations)).map(|part| part.first));
+            let first_free_hash = backlog.map_or(Some(range.first), |backlog| backlog.range().last.checked_add(1));
+            let Some(first_free_hash) = first_free_hash.filter(|&hash| hash <= range.last) else { continue };
             let queues = self.queues.range_mut(..=range.last).rev();
-            for (&first_hash, queue) in queues.take_while(|(_, queue)| queue.last_hash >= range.first) {
+            for (&first_hash, queue) in queues.take_while(|(_, queue)| queue.last_hash >= first_free_hash) {
                 queue.idle_tick_count = 0;
                 first_hashes.push(first_hash);
             }

@@ -334,3 +334,24 @@ fn random_spills_restarts_and_repeated_messages_deliver_once_and_in_order() {
         assert_eq!(fixture.source.shard.epoch(), 0);
     }
 }
+
+#[test]
+fn queue_resumes_although_a_narrower_backlog_replaces_the_one_that_held_it() {
+    let (mut fixture, halves) = (Fixture::new(), halve_range(DESTINATION_RANGE));
+    fixture.send_operation(0, &[0, 1]);
+    fixture.spill_range(DESTINATION_RANGE);
+    fixture.load_pages(DESTINATION_RANGE.first, 1);
+    let ack = fixture.apply_batch(fixture.build_batches(DESTINATION_RANGE.first).remove(0));
+    let completion = fixture.handle_answer(ack).remove(0);
+    fixture.is_destination_split = true;
+    fixture.update_destinations();
+    fixture.send_operation(0, &[0, 1]);
+    fixture.source.shard.outbox_mut().take_extended_queues(&mut Vec::new());
+
+    // One entry can have both commands.
+    fixture.source.apply(command::Kind::CompleteBacklogPage(completion));
+    fixture.spill_range(halves[0]);
+    let mut first_hashes = Vec::new();
+    fixture.source.shard.outbox_mut().take_extended_queues(&mut first_hashes);
+    assert_eq!(first_hashes, halves.map(|half| half.first));
+}

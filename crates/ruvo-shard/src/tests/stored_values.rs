@@ -74,3 +74,22 @@ fn repeated_outbox_position_is_an_error() {
             .is_err()
     );
 }
+
+/// The marker's resync would name a cursor beyond the mailbox, whose own resync leads back to the marker.
+#[test]
+fn marker_beyond_the_mailbox_is_an_error() {
+    let (recipient, sender) = (TestAccount::new(1), TestAccount::new(2));
+    let mut fixture = TestShard::new(RANGE, &[&recipient, &sender]);
+    fixture.apply(sender.build_send(1, &[&recipient], "body"));
+    fixture.write_checkpoint();
+    let mut marker = Vec::new();
+    write_value_header(&mut marker, |_| ());
+    let batch = fixture.shard.state.build_batch(Box::new(move |_, writer| {
+        writer.delete(&build_chunk_key(recipient.device, 1));
+        writer.put(&build_chunk_key(recipient.device, 2), marker);
+        Ok(())
+    }));
+    fixture.store.commit(batch.unwrap()).unwrap();
+    let result = fixture.shard.count_expired_envelopes(recipient.device);
+    assert!(matches!(result, Err(StorageError::Corrupt { .. })), "{result:?}");
+}
