@@ -715,3 +715,14 @@ test no longer reads pages while acknowledgements arrive.
 Since holds exist, the two `convergence` tests store a group's operations offline, so no test killed an online group command.
 `devices_also_converge_if_online_group_commands_are_killed` is a third scenario that does; the other two are unchanged. Seeds 1 to 3 pass,
 with 24 to 48 killed sends each.
+
+## Two exceptions that now need outside evidence
+
+Both tests only gained an assertion. Neither workload changed.
+
+| Test | Was excused | Now |
+|---|---|---|
+| `expiry_hot_accounts_and_slow_readers_have_no_violations` | Any undelivered envelope | None, unless a send or a login took 1 s. Those do not depend on deliveries, and a stall that lets an envelope expire delays them too |
+| `shards_continue_without_one_full_disk_which_restarts_and_catches_up` | A refusal with a `NoQuorum` line for its shard | It also needs a stall of 200 ms, which a thread of the test measures by asking the two other nodes for their status |
+
+On a real machine no test can drop these exceptions, since the promises themselves allow expiry after a stall, and refusals without a quorum.

@@ -180,6 +180,11 @@ fn expiry_hot_accounts_and_slow_readers_have_no_violations() {
     let report =
         assert_check_passed(run_workload(&read_workload("tests/workloads/expiry.toml"), &["--generators", "3"]));
     assert_positive(&report, &["/resync_required_count", "/hot_account_delivery_ms/p50"]);
+    // An envelope expires for an online device only after a delay of 4 s. A stall of the machine also delays sends or logins.
+    let max_delay_ms = ["ack_ms", "login_ms"].map(|name| report[name]["max"].as_f64().unwrap());
+    if max_delay_ms.iter().all(|&delay_ms| delay_ms < 1_000.0) {
+        assert_eq!(report["undelivered_count"], 0, "the slowest send and login took {max_delay_ms:?} ms");
+    }
 }
 
 #[test]

@@ -3,7 +3,9 @@
 use std::io::Write;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use ruvo_cluster::{LocalCluster, LocalNode};
 use ruvo_protocol::ShardId;
@@ -90,6 +92,39 @@ fn count_suspended_replicas(cluster: &TestCluster) -> Option<usize> {
     cluster.get_node_state(0).map(|node| node.shards.iter().filter(|shard| shard.replica.is_suspended).count())
 }
 
+/// Measures the longest interval between answers of nodes 1 and 2, as evidence of a stall that does not rely on their own verdict.
+struct StallMonitor {
+    stop_sender: Option<mpsc::Sender<()>>,
+    thread: Option<JoinHandle<Duration>>,
+}
+
+impl StallMonitor {
+    fn start(cluster: Arc<TestCluster>) -> Self {
+        let (stop_sender, receiver) = mpsc::channel();
+        let thread = std::thread::spawn(move || {
+            let (mut longest_stall, mut answered_at) = (Duration::ZERO, Instant::now());
+            while receiver.recv_timeout(Duration::from_millis(50)) == Err(mpsc::RecvTimeoutError::Timeout) {
+                (1..3).for_each(|index| drop(cluster.get_node_status(index)));
+                longest_stall = longest_stall.max(std::mem::replace(&mut answered_at, Instant::now()).elapsed());
+            }
+            longest_stall.max(answered_at.elapsed())
+        });
+        Self { stop_sender: Some(stop_sender), thread: Some(thread) }
+    }
+
+    fn stop(&mut self) -> Option<Duration> {
+        self.stop_sender = None;
+        self.thread.take()?.join().ok()
+    }
+}
+
+/// The test's thread must drop the cluster, which prints the logs of a failure.
+impl Drop for StallMonitor {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
 fn fill_disk(filler_path: &Path) {
     let mut filler = std::fs::File::options().create(true).append(true).open(filler_path).unwrap();
     while filler.write_all(&[1; 4096]).is_ok() {}
@@ -97,7 +132,7 @@ fn fill_disk(filler_path: &Path) {
 
 #[tokio::test]
 async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
-    let Some(cluster) = start_cluster_on_tmpfs("1500m", 3) else { return };
+    let Some(cluster) = start_cluster_on_tmpfs("1500m", 3).map(Arc::new) else { return };
     let mut conversation = Conversation::create(&cluster).await;
     let node = separate_first_disk(&cluster);
     conversation.send_messages(100).await;
@@ -107,6 +142,7 @@ async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
     conversation.sender.body_bytes = 50_000;
     // Without the reserve, the sends before the suspension exhaust the WAL.
     std::fs::remove_file(node.data_directory().join("reserve")).unwrap();
+    let mut stall_monitor = StallMonitor::start(Arc::clone(&cluster));
     for restarts in [false, true] {
         fill_disk(&filler_path);
         if restarts {
@@ -119,10 +155,12 @@ async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
         conversation.assert_delivered().await;
     }
     // If a busy machine stalls another node for over a second, the quorum needs the full disk.
+    let longest_stall = stall_monitor.stop().unwrap();
     let logs = [1, 2].map(|index| std::fs::read_to_string(cluster.nodes()[index].log_path()).unwrap()).concat();
     for error in conversation.sender.deferrals.iter().filter(|error| error.code() == ErrorCode::DiskFull) {
         let shard_id = error.message.split(' ').nth(1).unwrap();
         assert!(logs.contains(&format!("shard={shard_id} quorum_space=NoQuorum")), "{error:?}");
+        assert!(longest_stall >= Duration::from_millis(200), "no node stalled beyond {longest_stall:?}: {error:?}");
     }
 
     std::fs::remove_file(filler_path).unwrap();
