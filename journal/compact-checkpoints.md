@@ -23,6 +23,9 @@ with each body once, and rebuilds the log in memory from that part. The copies s
 | Chunks that refer to shared bodies | Not built. Reads, deletions and salvage would all change, and a split would have to copy an unbounded number of bodies |
 | **Store the log itself** | Chosen. Memory bounds it, no read changes, and each checkpoint replaces it, so it needs no collection |
 
+The first version judged each checkpoint by its own copies. A test then failed on a loaded machine with 8 of 256 MiB free: by our reading, the
+first part of a burst had been written down to the minimum, and later traffic took the rest. The node's other pending copies now count too.
+
 **Tests.** `ruvo-shard/src/tests/compact_checkpoints.rs`, and in `full_disk.rs` `copies_that_exceed_the_disks_prevent_no_backup_and_outlast_a_restart`
 and `follower_whose_copies_exceed_its_disk_applies_traffic_a_split_and_gradual_trims`.
 

@@ -63,11 +63,13 @@ impl DiskBudget {
         envelope_bytes <= self.projected_bytes - (self.min_free_bytes / 4).min(self.projected_bytes / 2)
     }
 
-    /// Whether `copied_bytes` of chunks leave the disk normal, or not full if they free exhausted memory. A full disk
-    /// suspends its replicas, which then miss the trims of those chunks.
+    /// Whether all pending copies leave the disk normal, or `copied_bytes` of them leave it not full and free exhausted
+    /// memory. A full disk suspends its replicas.
     pub fn can_write_copies(&self, copied_bytes: u64) -> bool {
         let required_bytes = if self.is_memory_exhausted { self.min_free_bytes / 8 * 5 } else { self.min_free_bytes };
-        copied_bytes <= self.projected_bytes.saturating_sub(required_bytes)
+        // Part of a burst that does not fit would only use up the space of the WAL and of compact checkpoints.
+        let unstored_bytes = if self.is_memory_exhausted { copied_bytes } else { copied_bytes.max(self.pending_bytes) };
+        copied_bytes == 0 || unstored_bytes <= self.projected_bytes.saturating_sub(required_bytes)
     }
 
     pub fn start_write(&mut self, envelope_bytes: u64) {
@@ -113,6 +115,18 @@ mod tests {
         for (available_bytes, writing_bytes, expected_bytes) in [(700, 600, 400), (300, 600, 300), (900, 0, 900)] {
             budget.record_available_bytes(available_bytes, writing_bytes);
             assert_eq!(budget.get_remaining_bytes(), expected_bytes);
+        }
+    }
+
+    #[test]
+    fn part_of_a_burst_that_exceeds_the_disk_is_copied_only_to_free_memory() {
+        let mut budget = DiskBudget { min_free_bytes: 200, ..DiskBudget::new(Instant::now()) };
+        budget.record_available_bytes(1_000, 0);
+        for (pending_bytes, is_memory_exhausted, is_expected) in
+            [(800, false, true), (801, false, false), (801, true, true)]
+        {
+            (budget.pending_bytes, budget.is_memory_exhausted) = (pending_bytes, is_memory_exhausted);
+            assert_eq!(budget.can_write_copies(700), is_expected, "pending_bytes {pending_bytes}");
         }
     }
 
