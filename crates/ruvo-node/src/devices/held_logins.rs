@@ -60,8 +60,10 @@ impl DevicesView<'_> {
         };
         let leader_wait = MAX_LEADER_WAIT.min(Duration::from_millis(login.leader_wait_ms.into()));
         if let LoginOrigin::Standby(standby) = origin {
-            // This is no election: the replica is probably cut off, and the device has yet to try the others.
-            if self.shards.get_replica(shard_id).is_unavailable_for(leader_wait, self.context.now.instant) {
+            // This is no election: the replica or its whole node is probably cut off, and the device has yet to try the others.
+            if self.shards.get_replica(shard_id).is_unavailable_for(leader_wait, self.context.now.instant)
+                || self.shards.list_replicas().all(|(_, replica)| replica.leader().is_none())
+            {
                 return false;
             }
             self.state.standbys.remove(connection_id, standby.device, standby.primary_node_id);
