@@ -11,7 +11,7 @@ The node kept sending pre-votes, and any message counted as its answer to the he
 ## Fix
 
 A message that has only pre-votes is no answer. 1 of 400 seeds then failed, with a delivery after 5.1 s that also occurs without this
-change. Its cause is unknown.
+change. [Its cause](login-on-a-mute-node.md) was another one.
 
 Two wrong guesses came first, and neither changed the late deliveries: redirecting the devices of a leader that has lost its quorum one
 lease earlier, and ending a follower's lease at its leader's pre-vote.

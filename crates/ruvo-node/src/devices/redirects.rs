@@ -51,7 +51,7 @@ impl DevicesView<'_> {
 
     pub fn redirect_from_unavailable_replicas(&mut self) {
         let now = self.context.now.instant;
-        let logins = self.shards.take_stalled_logins(ELECTION_TIMEOUT, now);
+        let logins = self.shards.take_stalled_logins(ELECTION_TIMEOUT, self.context);
         for (connection_id, shard_id) in logins {
             if !self.hold_stalled_takeover(connection_id) {
                 self.redirect_connection(connection_id, shard_id, true);

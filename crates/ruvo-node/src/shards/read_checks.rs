@@ -1,12 +1,13 @@
 //! Read-index checks: a waiter resumes once the replica has applied everything that was committed when it asked.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_shard::format::ShardRequest;
 
 use super::{Shards, ShardsView};
+use crate::context::Context;
 use crate::effect::ConnectionId;
 
 /// The queries that wait in one shard. Further ones are dropped, and their nodes time out.
@@ -78,11 +79,14 @@ impl Shards {
         self.get_replica_mut(shard_id).read_checks.take_waiters()
     }
 
-    /// Removes and returns the logins that wait for a replica which has been unavailable for `duration`.
-    pub fn take_stalled_logins(&mut self, duration: Duration, now: Instant) -> Vec<(ConnectionId, ShardId)> {
+    /// Removes and returns the logins that wait for a replica which has been unavailable for `duration`, or cannot
+    /// reach its leader.
+    pub fn take_stalled_logins(&mut self, duration: Duration, context: &Context) -> Vec<(ConnectionId, ShardId)> {
         let mut logins = Vec::new();
         for (&shard_id, replica) in &mut self.replicas {
-            if replica.is_unavailable_for(duration, now) {
+            if replica.is_unavailable_for(duration, context.now.instant)
+                || context.replication.is_unresponsive_to_leader(shard_id)
+            {
                 logins.extend(replica.read_checks.take_logins().into_iter().map(|id| (id, shard_id)));
             }
         }

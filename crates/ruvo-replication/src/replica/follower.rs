@@ -59,6 +59,10 @@ impl Replica {
             self.suspension.quorum_space = heartbeat.quorum_space();
             self.lacks_fit_quorum = heartbeat.lacks_fit_quorum;
             self.unresponsive_nodes = heartbeat.unresponsive_nodes;
+            let is_responsive = |node: NodeId| !self.unresponsive_nodes.contains(&node.0);
+            // A leader that hears no quorum is itself cut off.
+            let is_unresponsive = !is_responsive(context.node_id) && self.membership.active.is_quorum(is_responsive);
+            self.unresponsive_term = is_unresponsive.then_some(term);
             self.unresponsive_nodes.retain(|&id| id != context.node_id.0);
         }
         let message = Message {

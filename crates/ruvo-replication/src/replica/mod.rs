@@ -96,6 +96,8 @@ pub(crate) struct Replica {
     lacks_fit_quorum: bool,
     /// The IDs of the other members that the last leader found unresponsive.
     unresponsive_nodes: Vec<u32>,
+    /// The term of the last heartbeat, if its leader heard a quorum, but not this node.
+    unresponsive_term: Option<u64>,
     needs_commit_notification: bool,
     /// The term and `can_lead` of the last heartbeat response.
     reported_can_lead: (u64, bool),
@@ -146,6 +148,7 @@ impl Replica {
             leadership: None,
             lacks_fit_quorum: false,
             unresponsive_nodes: Vec::new(),
+            unresponsive_term: None,
             needs_commit_notification: false,
             reported_can_lead: (0, false),
             reads: ReadQueue::default(),

@@ -20,6 +20,11 @@ impl Replica {
         self.is_withdrawn(node, context) || (!is_responsive(node) && self.membership.active.is_quorum(is_responsive))
     }
 
+    /// Whether the leader's heartbeats arrive, and say that this node's answers do not.
+    pub fn is_unresponsive_to_leader(&self) -> bool {
+        self.unresponsive_term == Some(self.raft.term()) && self.leader().is_some()
+    }
+
     /// Updates the verdicts in this leader's heartbeats. If they have changed, this tick's heartbeats do not wait.
     pub(super) fn update_withdrawals(&mut self, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };

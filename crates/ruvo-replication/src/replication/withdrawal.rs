@@ -23,6 +23,11 @@ impl Replication {
         self.replicas.get(&shard).is_some_and(|replica| replica.must_lose_devices(node, &self.context))
     }
 
+    /// Whether the leader of `shard` gets no answers from this node, whose read indexes therefore do not complete.
+    pub fn is_unresponsive_to_leader(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(|replica| replica.is_unresponsive_to_leader())
+    }
+
     /// Makes this node unfit for a `reason` that the caller has measured, until a call with `None`.
     pub fn set_external_withdrawal_reason(&mut self, reason: Option<WithdrawalReason>) {
         self.context.fitness.external_reason = reason;

@@ -4,6 +4,7 @@ use ruvo_node::NodeStatus;
 use ruvo_protocol::WithdrawalReason;
 
 use super::*;
+use crate::availability::Outage;
 use crate::devices::Activity;
 
 const DISK_LATENCY: Duration = Duration::from_millis(1);
@@ -66,4 +67,26 @@ fn node_with_a_cpu_quota_withdraws_and_returns() {
         assert_withdrawn(&simulation, node_index, WithdrawalReason::SlowCpu);
         simulation.wait_until(|it| get_status(it, node_index).leader_count > 0);
     }
+}
+
+#[test]
+fn login_leaves_a_node_that_only_receives_from_its_peers() {
+    let mut simulation = Simulation::new(0, |random| {
+        let mut scenarios = std::iter::repeat_with(|| Outage::generate(random).draw_scenario(random));
+        let mut scenario = scenarios.find(|it| it.cluster_map.nodes.len() == 3).unwrap();
+        // The links hold frames without a timeout, and only the node can end a login.
+        (scenario.outage, scenario.session_config.options.login_timeout) = (None, Duration::from_secs(60));
+        (scenario.activity_weights, scenario.activity_interval) =
+            (vec![(Activity::Restart, 1)], Duration::from_millis(10));
+        scenario
+    });
+    simulation.run_for(Duration::from_secs(10));
+    for peer_id in [1, 2] {
+        simulation.cluster.get_peer_link(NodeId(0), NodeId(peer_id)).partition_count += 1;
+    }
+    simulation.scheduler.schedule_after(Duration::ZERO, DeviceTask::PerformActivity);
+    simulation.run_for(Duration::from_secs(2));
+    simulation.devices.stop_workload(&mut simulation.cluster, &mut simulation.scheduler).unwrap();
+    simulation.run_for(Duration::from_secs(5));
+    assert_eq!(simulation.devices.find_busy_device(), None);
 }
