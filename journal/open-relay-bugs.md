@@ -37,7 +37,7 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | Forked maps are merged case by case | Seeds | No failing seed replays on this code |
 | Reverted disks repeat a term, up to 1 in 4,096 | Seeds | It needs a seed that any change shifts |
 | Forwards of several MB are [repeated on slow links](large-entry-on-slow-links.md) | The check of a fix | It only costs time, and no promise bounds that |
-| A second rollback [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
+| A second rollback to a recovered epoch [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
 | A replica whose own data fills its disk misses the trims. Snapshots are unthrottled | Tester | They need a full file system and minutes. An ordinary test covers the rebuild |

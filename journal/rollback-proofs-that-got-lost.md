@@ -34,3 +34,13 @@ recovery from nothing, and would start an epoch for each source that still has o
 9 bytes per destination in a shard's record, and about 25 for each of up to 8 former epochs, there and in the periodic check. Earlier builds
 ignore the fields. If answers of two epochs arrive in reverse order, the destination may start one more epoch than it needs. A position that an
 earlier build stored covers only its first hash, until the next answer.
+
+## A source that knows only the later epoch
+
+A model's review found that a source which first forwarded after the first rollback has no position of the epoch to which the shard
+returns. But a first epoch precedes all others, and its top bit tells it from them. So a leader in a first epoch now takes any answer
+from a recovered epoch as proof. It logs the existing command with a position that no history has, which earlier builds apply in the same way.
+`answer_from_a_recovered_epoch_ends_a_first_epoch_only` tests it.
+
+A return to a recovered epoch still needs a source that has an answer from that epoch. Two random epochs have no order, so a fix needs
+each answer to name its epoch's predecessors, which is a new format of the shard's state. I did not attempt that.

@@ -4,7 +4,9 @@
 
 use std::time::{Duration, Instant};
 
+use ruvo_protocol::wire::HistoryPosition;
 use ruvo_protocol::{NodeId, ShardId};
+use ruvo_replication::is_recovered_epoch;
 use ruvo_shard::format::{CheckPosition, DestinationPosition, command};
 
 use super::ShardsView;
@@ -12,6 +14,9 @@ use crate::peer_wire::{PositionCheck, peer_message};
 
 /// A node addresses one destination in this time, so its idle traffic does not grow with the cluster.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// No history includes this position.
+const UNREACHABLE_POSITION: HistoryPosition = HistoryPosition { branch_id: 0, index: u64::MAX };
 
 pub struct PositionChecks {
     /// The first hash of the last destination.
@@ -67,6 +72,12 @@ impl ShardsView<'_> {
         let shard = &self.state.replicas[&shard_id].shard;
         // Only a shard with a branch has the feature version of that command.
         let positions = check.positions.into_iter().filter(|_| shard.history_position().is_some());
+        // A first epoch precedes every other, so any answer from a recovered one is lost, even if the source knows no other.
+        let positions = positions.map(|answer| {
+            let is_later_epoch = is_recovered_epoch(answer.epoch) && !is_recovered_epoch(shard.epoch());
+            let proof = DestinationPosition { epoch: shard.epoch(), position: Some(UNREACHABLE_POSITION) };
+            if is_later_epoch { proof } else { answer }
+        });
         for position in positions.filter(|&position| shard.has_lost_answer(position)) {
             let check = CheckPosition { shard_hash: check.first_hash, answer: Some(position) };
             self.state.submissions.submit(key, command::Kind::CheckPosition(check), self.context.now.instant);
@@ -78,7 +89,6 @@ impl ShardsView<'_> {
 mod tests {
     use ruvo_controller::{ClusterMap, Policy};
     use ruvo_protocol::{ClusterId, Now};
-    use ruvo_replication::is_recovered_epoch;
     use ruvo_storage::SimulatedDisk;
 
     use super::*;
@@ -104,9 +114,8 @@ mod tests {
         }
     }
 
-    #[test]
-    fn replica_with_another_branch_at_the_same_log_position_starts_an_epoch_and_rejoins() {
-        let (mut now, shard_id) = (Now { instant: Instant::now(), wall_time_ms: 1 << 40 }, ShardId(0));
+    fn start_nodes() -> ([Node; 3], Now) {
+        let mut now = Now { instant: Instant::now(), wall_time_ms: 1 << 40 };
         let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(86_400));
         let map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
         let mut nodes = [0, 1, 2].map(|index| {
@@ -116,6 +125,28 @@ mod tests {
             Node::open(config, disk.open().unwrap(), now, [index as u8; 32]).unwrap()
         });
         run_nodes(&mut nodes, &mut now);
+        (nodes, now)
+    }
+
+    #[test]
+    fn answer_from_a_recovered_epoch_ends_a_first_epoch_only() {
+        let ((mut nodes, mut now), shard_id) = (start_nodes(), ShardId(0));
+        let mut epochs = Vec::new();
+        for _ in 0..2 {
+            let mut leader =
+                nodes.iter_mut().map(Node::shards).find(|it| it.state.replicas[&shard_id].is_leader).unwrap();
+            let position = leader.state.replicas[&shard_id].shard.history_position();
+            let positions = vec![DestinationPosition { epoch: u64::MAX, position }];
+            leader.handle_position_check(NodeId(1), PositionCheck { first_hash: 0, positions });
+            run_nodes(&mut nodes, &mut now);
+            epochs.push(nodes[0].shards().state.replicas[&shard_id].shard.epoch());
+        }
+        assert!(is_recovered_epoch(epochs[0]) && epochs[1] == epochs[0], "{epochs:x?}");
+    }
+
+    #[test]
+    fn replica_with_another_branch_at_the_same_log_position_starts_an_epoch_and_rejoins() {
+        let ((mut nodes, mut now), shard_id) = (start_nodes(), ShardId(0));
         let follower = nodes.iter_mut().map(Node::shards).find(|it| !it.state.replicas[&shard_id].is_leader).unwrap();
         follower.state.get_shard_mut(shard_id).apply_entry(encode_entry([command::Kind::StartBranch(7)])).unwrap();
         let mut leader = nodes.iter_mut().map(Node::shards).find(|it| it.state.replicas[&shard_id].is_leader).unwrap();
