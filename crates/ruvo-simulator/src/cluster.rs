@@ -219,7 +219,7 @@ impl Cluster {
         self.scenario.severity
     }
 
-    /// Describes a range that is still at risk, or a node that runs a replica unaware of its removal, if there is one.
+    /// Describes a range that is still at risk, or a running node that is unaware of its removal, if there is one.
     pub fn find_remnant(&self) -> Option<String> {
         if self.oracle.list_risks().any(|risk| risk.loss_time == Some(Time::MAX)) {
             return Some("the end of a range's risk".to_owned());
@@ -227,11 +227,8 @@ impl Cluster {
         let map = self.find_newest_map()?;
         let removed_nodes = map.nodes.iter().filter(|node| !map.has_member(node.node_id));
         let mut processes = removed_nodes.flat_map(|node| &self.hosts[node.node_id.0 as usize].process);
-        let status = processes.find_map(|process| {
-            let status = process.node.status();
-            (!status.shards.is_empty() && !process.node.is_removed()).then_some(status)
-        })?;
-        Some(format!("the exit of the removed node {}", status.node_id))
+        let process = processes.find(|process| !process.node.is_removed())?;
+        Some(format!("the exit of the removed node {}", process.node.status().node_id))
     }
 
     /// Describes a node that is not ready or has operations to forward, or a change in progress, if there is one.
@@ -274,7 +271,7 @@ impl Cluster {
         for risk in self.oracle.list_risks().filter(|_| self.scenario.severity.may_lose_data()) {
             let name = match risk.loss_time {
                 None => "ranges.kept_majority",
-                Some(_) if !risk.has_lost_majority => "ranges.kept_majority_beside_outdated_quorum",
+                Some(_) if !risk.has_lost_majority() => "ranges.kept_majority_beside_outdated_quorum",
                 Some(_) if risk.is_undetectable => "ranges.lost_majority_undetectably",
                 Some(_) => "ranges.lost_majority",
             };

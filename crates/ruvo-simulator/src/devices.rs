@@ -304,6 +304,7 @@ impl Devices {
             current_epoch: 0,
             exists_at_end: false,
             risk: Risk::default(),
+            recovered_version: None,
             has_devices: token_expiry_ms.is_some(),
             mailboxes: BTreeMap::new(),
             blocks: BTreeMap::new(),

@@ -49,9 +49,11 @@ pub struct ReplicaView {
 pub struct Risk {
     /// What was sent until this time may be lost. It is `Time::MAX` until the range has one history again.
     pub loss_time: Option<Time>,
-    /// Whether a majority of the current voters was damaged. Otherwise only a former quorum has run beside them, and what
-    /// was complete before that must survive.
-    pub has_lost_majority: bool,
+    /// The `loss_time` of the last risk in which a majority of the current voters was damaged. In any other, only a former
+    /// quorum has run beside them, and what they alone completed must survive.
+    pub majority_loss_time: Option<Time>,
+    /// The rounds during a risk in which a leader may have had another history than the surviving one.
+    pub rival_round_count: u64,
     /// Whether a quorum went back in time unnoticed, so that the epoch may have stayed the same despite a loss.
     pub is_undetectable: bool,
     /// Whether a majority of the first replicas was bootstrapped again, and may serve an empty shard.
@@ -84,6 +86,10 @@ struct RangeModel {
     /// The term of the latest leader, and its commit index.
     term: u64,
     commit_index: u64,
+    /// The term of the entry at `commit_index`.
+    commit_term: u64,
+    /// During a risk, the undamaged voters that had the latest configuration at its start, and their leaders.
+    survivor_ids: BTreeSet<NodeId>,
     /// The sets of which a commit needs a majority: two in a joint configuration.
     voter_sets: Vec<Vec<NodeId>>,
     first_voters: Vec<NodeId>,
@@ -93,8 +99,6 @@ struct RangeModel {
     undetected_ids: BTreeSet<NodeId>,
     /// Whether old disks have restored a quorum of a former configuration. The risk starts once that has a leader.
     has_outdated_quorum: bool,
-    /// Whether the latest cause of the risk is a permitted discard. `risk.has_lost_majority` is then from an earlier risk.
-    is_at_risk_from_discard: bool,
     risk: Risk,
 }
 
@@ -105,6 +109,15 @@ impl Damage {
 }
 
 impl Risk {
+    pub fn has_lost_majority(self) -> bool {
+        self.majority_loss_time.is_some()
+    }
+
+    /// Whether a majority was damaged after `time`, or had not recovered by then.
+    pub fn has_lost_majority_since(self, time: Time) -> bool {
+        self.majority_loss_time.is_some_and(|loss_time| time <= loss_time)
+    }
+
     /// Whether a rollback may have gone unnoticed by the nodes.
     pub fn may_roll_back_silently(self) -> bool {
         self.loss_time.is_some() && self.is_undetectable
@@ -122,12 +135,13 @@ impl DurabilityOracle {
                 epoch: 0,
                 term: 0,
                 commit_index: 0,
+                commit_term: 0,
+                survivor_ids: BTreeSet::new(),
                 voter_sets: vec![shard.replicas.clone()],
                 first_voters: shard.replicas.clone(),
                 damages: BTreeMap::new(),
                 undetected_ids: BTreeSet::new(),
                 has_outdated_quorum: false,
-                is_at_risk_from_discard: false,
                 risk: Risk::default(),
             };
             (shard.first_hash, model)
@@ -189,6 +203,7 @@ impl DurabilityOracle {
         for (&hash, model) in &mut self.ranges {
             model.damages.insert(node_id, (damage, model.commit_index));
             model.undetected_ids.remove(&node_id);
+            model.survivor_ids.remove(&node_id);
             let is_bootstrapped = |id| model.find_damage(id) == Some(Damage::Bootstrapped);
             model.risk.has_second_bootstrap |= is_majority(&model.first_voters, is_bootstrapped);
             // A voter that has forgotten its acknowledgements elects a leader that lacks them.
@@ -205,7 +220,9 @@ impl DurabilityOracle {
                     Time::MAX,
                     if is_lost { "a damaged majority" } else { "an image of a lost history" },
                 );
-                model.risk.has_lost_majority |= is_lost;
+                if is_lost || model.risk.has_lost_majority() && revives_history {
+                    model.risk.majority_loss_time = Some(Time::MAX);
+                }
             }
         }
         self.find_outdated_quorums();
@@ -221,6 +238,7 @@ impl DurabilityOracle {
                 (view.status.shard_id, view.status.epoch) == (model.shard_id, model.epoch)
                     && (view.status.configuration_version >= model.version || has_leader_log)
                     && view.status.replica.last_index >= model.commit_index
+                    && view.status.replica.last_term >= model.commit_term
             };
             let has_copy = |id| list_views(&self.views, id, hash).any(|view| has_committed_entries(id, view));
             model.voter_sets.iter().all(|voters| {
@@ -236,8 +254,7 @@ impl DurabilityOracle {
             let model = self.ranges.get_mut(&hash).expect("damage removes no range");
             if is_redundant {
                 // The completed sends must still survive, and the discard of their last copy must still fail.
-                model.risk.has_lost_majority = previous_risk.has_lost_majority;
-                model.is_at_risk_from_discard = true;
+                model.risk.majority_loss_time = previous_risk.majority_loss_time;
             }
             ensure!(
                 is_redundant || model.has_surviving_majority() || has_rival_majority,
@@ -286,11 +303,32 @@ impl DurabilityOracle {
         views.iter().for_each(|view| self.split_ranges(view.range));
         let risk_count = self.count_risks();
         for view in &views {
-            for model in self.ranges.range_mut(view.range.first..=view.range.last).map(|(_, model)| model) {
+            for (&hash, model) in self.ranges.range_mut(view.range.first..=view.range.last) {
                 model.max_version = model.max_version.max(view.status.configuration_version);
-                model.detect_fork(node_id, view, &self.rolled_back_ids);
                 if !model.is_at_risk() {
+                    let has_configuration = |id| {
+                        find_view(&self.views, id, hash)
+                            .is_some_and(|it| it.status.configuration_version >= model.version)
+                    };
+                    let voter_ids = model.voter_sets.iter().flatten().copied();
+                    model.survivor_ids =
+                        voter_ids.filter(|&id| model.has_intact_voter(id) && has_configuration(id)).collect();
+                }
+                model.detect_fork(node_id, view, &self.rolled_back_ids);
+                let follows_node = |&id: &NodeId| {
+                    list_views(&self.views, id, hash).any(|it| {
+                        let ShardStatus { shard_id, replica, .. } = it.status;
+                        (shard_id, replica.term, replica.leader)
+                            == (view.status.shard_id, view.status.replica.term, Some(node_id))
+                    })
+                };
+                if model.survivor_ids.iter().any(follows_node) {
+                    model.survivor_ids.insert(node_id);
+                }
+                if !model.is_at_risk() || model.has_survivor(node_id) {
                     model.record_view(node_id, view)?;
+                } else if view.status.replica.is_leader {
+                    model.risk.rival_round_count += 1;
                 }
             }
         }
@@ -310,7 +348,7 @@ impl DurabilityOracle {
             // A shard keeps its first hash in every split.
             let model = &self.ranges[&view.range.first];
             let is_needed = model.shard_id == shard_id
-                && !model.is_at_risk()
+                && (!model.is_at_risk() || model.has_survivor(node_id) && model.version == model.max_version)
                 && !model.damages.contains_key(&node_id)
                 && model.voter_sets.iter().all(|voters| voters.contains(&node_id));
             ensure!(
@@ -356,9 +394,10 @@ impl DurabilityOracle {
             if has_one_history && model.is_at_risk() {
                 model.adopt_configuration(leader);
                 (model.epoch, model.term) = (leader.status.epoch, leader.status.replica.term);
-                model.commit_index = leader.status.replica.commit_index;
+                model.adopt_commit_index(leader);
                 model.damages.retain(|node_id, _| !has_view(node_id));
                 model.damages.values_mut().for_each(|(_, commit_index)| *commit_index = 0);
+                model.risk.majority_loss_time = model.risk.majority_loss_time.map(|time| time.min(now));
                 model.set_loss_time(now, "one history");
             }
         }
@@ -431,7 +470,6 @@ impl RangeModel {
     }
 
     fn set_loss_time(&mut self, time: Time, cause: &str) {
-        self.is_at_risk_from_discard = false;
         if self.risk.loss_time.replace(time) != Some(time) {
             tracing::debug!(shard_id = %self.shard_id, cause, is_at_risk = self.is_at_risk(), "the risk has changed");
         }
@@ -450,7 +488,22 @@ impl RangeModel {
     }
 
     fn has_surviving_majority(&self) -> bool {
-        self.is_at_risk_from_discard || !(self.is_at_risk() && self.risk.has_lost_majority)
+        !self.risk.has_lost_majority_since(Time::MAX)
+    }
+
+    /// Whether the node has the history that must survive the present risk.
+    fn has_survivor(&self, node_id: NodeId) -> bool {
+        self.has_surviving_majority()
+            && !self.has_majority(|id| self.damages.contains_key(&id))
+            && self.survivor_ids.contains(&node_id)
+    }
+
+    fn adopt_commit_index(&mut self, leader: &ReplicaView) {
+        let replica = &leader.status.replica;
+        // A leader that has yet to apply the entry has just committed it, so the entry has its term.
+        self.commit_term =
+            if replica.applied_index == replica.commit_index { replica.applied_term } else { replica.term };
+        self.commit_index = replica.commit_index;
     }
 
     fn has_majority(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
@@ -512,7 +565,10 @@ impl RangeModel {
                 self.voter_sets,
                 self.commit_index
             );
-            (self.term, self.commit_index) = (replica.term, self.commit_index.max(replica.commit_index));
+            self.term = replica.term;
+            if replica.commit_index > self.commit_index {
+                self.adopt_commit_index(view);
+            }
         }
         if view.status.configuration_version < self.version || !self.shard_range.contains_range(view.range) {
             return Ok(());
@@ -521,7 +577,8 @@ impl RangeModel {
         let is_child_leader = !is_same_shard && replica.is_leader && (!is_damaged || view.status.epoch == self.epoch);
         if (is_latest_leader || is_child_leader) && view.status.voters.contains(&node_id) {
             if is_child_leader {
-                (self.term, self.commit_index) = (replica.term, replica.commit_index);
+                self.term = replica.term;
+                self.adopt_commit_index(view);
                 self.damages.values_mut().for_each(|(_, commit_index)| *commit_index = 0);
             }
             self.adopt_configuration(view);

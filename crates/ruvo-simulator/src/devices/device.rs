@@ -258,8 +258,8 @@ impl Device {
             Event::Response { request_id, result } => {
                 let expectation = process.expectations.remove(&request_id).expect("each request has one response");
                 match result {
-                    Err(error) if is_access_error_justified(&error, self.mailbox, ledger) => {}
-                    result => expectation.check_response(result, ledger, scheduler)?,
+                    Err(error) if is_access_error_justified(&error, self.mailbox, process.connect_time, ledger) => {}
+                    result => expectation.check_response(result, process.connect_time, ledger, scheduler)?,
                 }
             }
             Event::Disconnected(_) | Event::DeviceListChanged { .. } | Event::Stopped(_) => {}
@@ -271,8 +271,9 @@ impl Device {
         let min_version = self.process.as_ref().map_or(0, |process| process.min_device_list_version);
         let revoked_version = context.ledger.get_mailbox(self.mailbox).revoked_version;
         ensure!(revoked_version.is_none_or(|version| version > min_version), "a revoked device logged in");
-        let version = welcome.device_list_version;
-        let min_version = context.ledger.accounts[self.mailbox.account_index].limit_min_version(min_version);
+        let (version, connect_time) = (welcome.device_list_version, self.get_connect_time());
+        let min_version =
+            context.ledger.accounts[self.mailbox.account_index].limit_min_version(min_version, connect_time);
         ensure!(version >= min_version, "Welcome has device_list_version {version}, expected at least {min_version}");
 
         let correct_time_ms = read_correct_wall_time_ms(context.scheduler);
@@ -296,7 +297,7 @@ impl Device {
             let first_epoch = account.find_first_epoch().unwrap_or(epoch);
             ensure!(epoch == first_epoch && epoch != 0, "Welcome has the first epoch {epoch}, expected {first_epoch}");
         }
-        let connect_time = self.process.as_ref().map_or(Time::ZERO, |process| process.connect_time);
+        account.record_recovered_version(version, connect_time..context.scheduler.now);
         account.record_epoch(epoch, connect_time..context.scheduler.now);
         account.confirmed_version = account.confirmed_version.max(1);
         let credentials = &mut self.store.credentials;
@@ -307,9 +308,14 @@ impl Device {
         Ok(())
     }
 
+    fn get_connect_time(&self) -> Time {
+        self.process.as_ref().map_or(Time::ZERO, |process| process.connect_time)
+    }
+
     fn handle_stop(&mut self, reason: &StopReason, context: &mut Context<'_>) -> CheckResult {
         tracing::debug!(device = self.number, %reason, "stopped");
         self.store_events(context.scheduler);
+        let connect_time = self.get_connect_time();
         self.process = None;
         let own_incarnation = self.store.credentials.incarnation;
         let (counter_name, replaced_incarnation) = match reason {
@@ -338,20 +344,23 @@ impl Device {
             StopReason::CloneDetected { .. } if context.ledger.get_mailbox(self.mailbox).is_cloned => {
                 ("stops.CloneDetected", Some(own_incarnation))
             }
-            StopReason::Refused(error) if is_access_error_justified(error, self.mailbox, context.ledger) => match error
-                .code()
+            StopReason::Refused(error)
+                if is_access_error_justified(error, self.mailbox, connect_time, context.ledger) =>
             {
-                ErrorCode::DeviceSuperseded => {
-                    ("stops.Superseded", context.scheduler.random.draw_bool(0.6).then_some(error.current_incarnation))
+                match error.code() {
+                    ErrorCode::DeviceSuperseded => (
+                        "stops.Superseded",
+                        context.scheduler.random.draw_bool(0.6).then_some(error.current_incarnation),
+                    ),
+                    ErrorCode::UnknownAccount => {
+                        self.awaits_retry = true;
+                        context.scheduler.schedule_after(RETRY_DELAY, DeviceTask::Retry(self.number as usize));
+                        ("stops.UnknownAccount", None)
+                    }
+                    ErrorCode::AccountDeleted => ("stops.Deleted", None),
+                    _ => ("stops.Revoked", None),
                 }
-                ErrorCode::UnknownAccount => {
-                    self.awaits_retry = true;
-                    context.scheduler.schedule_after(RETRY_DELAY, DeviceTask::Retry(self.number as usize));
-                    ("stops.UnknownAccount", None)
-                }
-                ErrorCode::AccountDeleted => ("stops.Deleted", None),
-                _ => ("stops.Revoked", None),
-            },
+            }
             _ => return Err(format!("the session stopped without cause: {reason}")),
         };
         context.scheduler.add_count(counter_name, 1);
@@ -371,13 +380,13 @@ impl Device {
 }
 
 /// Whether `error` says that the device was revoked, superseded, deleted or lost, and that may be so.
-fn is_access_error_justified(error: &wire::Error, key: MailboxKey, ledger: &mut Ledger) -> bool {
+fn is_access_error_justified(error: &wire::Error, key: MailboxKey, connect_time: Time, ledger: &mut Ledger) -> bool {
     let mailbox = ledger.get_mailbox(key);
     match error.code() {
         ErrorCode::DeviceRevoked => mailbox.revoked_version.is_some(),
         ErrorCode::DeviceSuperseded => mailbox.is_cloned,
         ErrorCode::Unauthenticated => {
-            ledger.accounts[key.account_index].limit_min_version(key.device_index.0) < key.device_index.0
+            ledger.accounts[key.account_index].limit_min_version(key.device_index.0, connect_time) < key.device_index.0
         }
         ErrorCode::UnknownAccount => {
             let risk = ledger.accounts[key.account_index].risk;

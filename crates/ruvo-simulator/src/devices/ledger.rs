@@ -66,6 +66,8 @@ pub struct AccountModel {
     pub exists_at_end: bool,
     /// What the faults so far may have done to the home shard.
     pub risk: Risk,
+    /// The device list version of a login that followed the last risk, with the time of its `Welcome`.
+    pub recovered_version: Option<(u32, Time)>,
     /// False for an account that never signs up.
     pub has_devices: bool,
     pub mailboxes: BTreeMap<DeviceIndex, MailboxModel>,
@@ -120,8 +122,10 @@ pub struct RecipientModel {
     pub is_excluded: bool,
     /// Neither had been requested when the operation completed.
     pub completed_before_exclusion: bool,
-    /// Neither its shard nor the sender's had been at risk when the operation completed.
-    pub completed_before_risk: bool,
+    /// The sum of [`Risk::rival_round_count`] for its shard and the sender's when the operation was created.
+    pub rival_round_count: u64,
+    /// Only the surviving histories of both shards can have completed the operation.
+    pub completed_on_survivors: bool,
     /// Whether the operation's result said that the account exists, once it has been checked.
     pub is_reported_existing: Option<bool>,
 }
@@ -140,6 +144,12 @@ pub struct FinalRecord {
     pub record: MailboxRecord,
 }
 
+impl OperationModel {
+    fn get_send_time(&self) -> Time {
+        Time::from_millis(self.operation.sent_ms.into())
+    }
+}
+
 impl Delivery {
     pub fn compute_latency(&self) -> Duration {
         self.receipt_time - self.send_time
@@ -151,10 +161,21 @@ impl AccountModel {
         self.identity.device_list().version()
     }
 
-    /// Returns the least device list version that the shard has, if it once confirmed `version`. After the loss of a
-    /// majority, the best copy may be a snapshot from before any link.
-    pub fn limit_min_version(&self, version: u32) -> u32 {
-        if self.risk.has_lost_majority { version.min(1) } else { version }
+    /// Returns the least device list version that the shard has at `time`, if it once confirmed `version`. After the loss
+    /// of a majority, the best copy may be a snapshot from before any link, and the next login shows which.
+    pub fn limit_min_version(&self, version: u32, time: Time) -> u32 {
+        let is_valid =
+            |&(_, welcome_time): &(u32, Time)| self.risk.loss_time < Some(welcome_time) && welcome_time < time;
+        let recovered_version = self.recovered_version.filter(is_valid).map_or(1, |(version, _)| version);
+        if self.risk.has_lost_majority() { version.min(recovered_version) } else { version }
+    }
+
+    /// Records the `version` in the `Welcome` of a login, if it is the first that began after the last risk.
+    pub fn record_recovered_version(&mut self, version: u32, login_times: Range<Time>) {
+        let follows_risk = |time| self.risk.loss_time < Some(time);
+        if follows_risk(login_times.start) && !self.recovered_version.is_some_and(|(_, time)| follows_risk(time)) {
+            self.recovered_version = Some((version, login_times.end));
+        }
     }
 
     /// Returns the epoch of the home shard before any recovery started one, once a device has seen it.
@@ -253,12 +274,14 @@ impl Ledger {
         if std::mem::replace(&mut model.is_complete, true) || model.is_invalid {
             return Ok(());
         }
+        let send_time = model.get_send_time();
         for recipient in &mut model.recipients {
             let account = &self.accounts[recipient.account_index];
             recipient.max_version = account.requested_version();
             recipient.completed_before_exclusion = account.find_exclusion(model.sender.account_index).is_none();
-            recipient.completed_before_risk =
-                account.risk.loss_time.or(self.accounts[model.sender.account_index].risk.loss_time).is_none();
+            let source_risk = self.accounts[model.sender.account_index].risk;
+            recipient.completed_on_survivors = !source_risk.has_lost_majority_since(send_time)
+                && recipient.rival_round_count == account.risk.rival_round_count + source_risk.rival_round_count;
         }
         for (key, obligation) in self.list_addressees(operation_id) {
             self.get_mailbox(key).acknowledged_count +=
@@ -303,7 +326,7 @@ impl Ledger {
     }
 
     pub fn record_delivery(&mut self, operation_id: OperationId, device_number: DeviceNumber, receipt_time: Time) {
-        let send_time = Time::from_millis(self.operations[operation_id as usize].operation.sent_ms.into());
+        let send_time = self.operations[operation_id as usize].get_send_time();
         self.deliveries.push(Delivery { operation_id, device_number, send_time, receipt_time });
     }
 
@@ -325,12 +348,12 @@ impl Ledger {
             for (key, obligation) in &mut addressees {
                 let destination = &self.accounts[key.account_index];
                 let may_destination_lose = destination.may_have_lost(sent_ms);
-                let is_on_surviving_majority = !destination.risk.has_lost_majority
+                let is_on_surviving_majority = !destination.risk.has_lost_majority_since(model.get_send_time())
                     && !destination.mailboxes[&key.device_index].has_unverifiable_cursor
                     && model
                         .recipients
                         .iter()
-                        .any(|it| it.account_index == key.account_index && it.completed_before_risk);
+                        .any(|it| it.account_index == key.account_index && it.completed_on_survivors);
                 if !is_on_surviving_majority && (may_destination_lose || (may_source_lose && depends_on_source)) {
                     *obligation = Obligation::Optional;
                 }
@@ -397,6 +420,7 @@ impl Ledger {
             result.refusal.is_some() == model.is_invalid,
             "operation {operation_id} has the wrong result {result:?}"
         );
+        let send_time = model.get_send_time();
         for recipient in model.recipients.iter_mut().filter(|_| !model.is_invalid) {
             let account = &self.accounts[recipient.account_index];
             let reports =
@@ -404,7 +428,7 @@ impl Ledger {
             let is_reported_deleted = reports.clone().any(|report| report.is_deleted);
             let versions: Vec<_> = reports.map(|report| report.device_list_version).collect();
             recipient.is_reported_existing = Some(versions != [0]);
-            let min_version = account.limit_min_version(recipient.min_version);
+            let min_version = account.limit_min_version(recipient.min_version, send_time);
             let is_right = match versions[..] {
                 [_] if is_reported_deleted => account.deletion.is_some(),
                 // `check_reported_existence` decides whether the account was lost.

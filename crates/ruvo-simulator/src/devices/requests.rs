@@ -9,7 +9,7 @@ use ruvo_protocol::wire::{
 
 use super::DeviceTask;
 use super::ledger::{Exclusion, Ledger, MailboxKey};
-use crate::scheduler::Scheduler;
+use crate::scheduler::{Scheduler, Time};
 use crate::{CheckResult, ensure};
 
 /// Keeps an account within what a short seed can exercise.
@@ -112,6 +112,7 @@ impl Expectation {
     pub fn check_response(
         self,
         result: Result<Option<response::Kind>, wire::Error>,
+        connect_time: Time,
         ledger: &mut Ledger,
         scheduler: &mut Scheduler,
     ) -> CheckResult {
@@ -131,7 +132,7 @@ impl Expectation {
             }
             (Self::DeviceList { account_index, min_version }, Ok(Some(response::Kind::DeviceList(list)))) => {
                 let account = &ledger.accounts[account_index];
-                let versions = account.limit_min_version(min_version)..=account.requested_version();
+                let versions = account.limit_min_version(min_version, connect_time)..=account.requested_version();
                 let is_right = versions.contains(&list.version) && list.entries.len() == list.version as usize;
                 ensure!(
                     is_right,

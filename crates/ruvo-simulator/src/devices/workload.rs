@@ -247,7 +247,8 @@ fn draw_recipient(account_index: usize, sender_index: usize, ledger: &Ledger, ra
         max_version: u32::MAX,
         is_excluded: account.find_exclusion(sender_index) == Some(Exclusion::Confirmed),
         completed_before_exclusion: false,
-        completed_before_risk: false,
+        rival_round_count: account.risk.rival_round_count + ledger.accounts[sender_index].risk.rival_round_count,
+        completed_on_survivors: false,
         is_reported_existing: None,
     }
 }

@@ -20,7 +20,7 @@ fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, lea
         has_quorum_with_space: false,
         is_commit_stalled: false,
         last_index,
-        last_term: 0,
+        last_term: leader_term.unwrap_or(1),
         commit_index: last_index.min(COMMIT_INDEX),
         applied_index: 0,
         applied_term: 0,
@@ -72,7 +72,7 @@ fn discard_of_the_last_complete_log_fails_after_that_of_a_lagging_voter() {
     let mut map = Scenario::generate(&mut Random::new(0)).cluster_map;
     map.shards.truncate(1);
     let [complete_id, lagging_id, empty_id] = map.shards[0].replicas[..] else { panic!("expected 3 replicas") };
-    let earlier_loss = Risk { loss_time: Some(Time::ZERO), has_lost_majority: true, ..Risk::default() };
+    let earlier_loss = Risk { loss_time: Some(Time::ZERO), majority_loss_time: Some(Time::ZERO), ..Risk::default() };
     for risk in [Risk::default(), earlier_loss] {
         let mut oracle = DurabilityOracle::new(&map, map.nodes.len(), true);
         oracle.ranges.get_mut(&0).unwrap().risk = risk;
@@ -81,7 +81,7 @@ fn discard_of_the_last_complete_log_fails_after_that_of_a_lagging_voter() {
         oracle.record_damage(empty_id, Damage::Empty, Vec::new());
 
         oracle.record_discard(lagging_id).unwrap();
-        assert_eq!(oracle.get_risk(0).has_lost_majority, risk.has_lost_majority);
+        assert_eq!(oracle.get_risk(0).majority_loss_time, risk.majority_loss_time);
         assert!(oracle.record_discard(complete_id).is_err(), "{risk:?}");
     }
 }
@@ -105,7 +105,7 @@ fn log_with_an_outdated_configuration_is_complete_only_on_an_undamaged_voter_in_
 
     let mut oracle = build_oracle(COMMIT_INDEX, 1);
     oracle.record_discard(lagging_id).unwrap();
-    assert!(!oracle.get_risk(0).has_lost_majority);
+    assert!(!oracle.get_risk(0).has_lost_majority());
     assert!(oracle.record_discard(leader_id).is_err(), "the last complete log");
 
     assert!(build_oracle(COMMIT_INDEX - 1, 1).record_discard(lagging_id).is_err(), "a short log");
@@ -115,4 +115,47 @@ fn log_with_an_outdated_configuration_is_complete_only_on_an_undamaged_voter_in_
     oracle.record_views(lagging_id, vec![build_view(&map, 3, COMMIT_INDEX, None)]).unwrap();
     oracle.record_damage(empty_id, Damage::OldImage, vec![build_view(&map, 2, COMMIT_INDEX, None)]);
     assert!(oracle.record_discard(leader_id).is_err(), "a majority that includes an old disk");
+}
+
+#[test]
+fn uncommitted_entries_of_an_earlier_term_do_not_complete_a_log() {
+    let mut map = Scenario::generate(&mut Random::new(0)).cluster_map;
+    map.shards.truncate(1);
+    let [leader_id, former_leader_id, other_id] = map.shards[0].replicas[..] else { panic!("expected 3 replicas") };
+    for (last_term, is_complete) in [(1, false), (2, true)] {
+        let mut oracle = DurabilityOracle::new(&map, map.nodes.len(), true);
+        oracle.record_views(leader_id, vec![build_view(&map, 2, COMMIT_INDEX, Some(2))]).unwrap();
+        let mut view = build_view(&map, 2, COMMIT_INDEX, None);
+        (view.status.replica.term, view.status.replica.last_term) = (2, last_term);
+        oracle.record_views(former_leader_id, vec![view.clone()]).unwrap();
+        oracle.record_damage(other_id, Damage::OldImage, vec![view]);
+        assert_eq!(oracle.record_discard(leader_id).is_ok(), is_complete, "last_term {last_term}");
+    }
+}
+
+#[test]
+fn intact_majority_is_followed_and_checked_beside_a_fork() {
+    let mut map = Scenario::generate(&mut Random::new(0)).cluster_map;
+    map.shards.truncate(1);
+    let (voters, former_ids) = (map.shards[0].replicas.clone(), [20, 21, 22].map(NodeId));
+    let mut oracle = DurabilityOracle::new(&map, 24, true);
+    let build_view_with = |voters: &[NodeId], version, last_index, leader_term| {
+        let mut view = build_view(&map, version, last_index, leader_term);
+        view.status.voters = voters.to_vec();
+        vec![view]
+    };
+    for (index, &node_id) in voters.iter().enumerate() {
+        oracle.record_views(node_id, build_view_with(&voters, 3, COMMIT_INDEX, (index == 0).then_some(1))).unwrap();
+    }
+    for node_id in former_ids {
+        oracle.record_damage(node_id, Damage::OldSnapshot, build_view_with(&former_ids, 1, 9, None));
+    }
+    oracle.record_views(former_ids[0], build_view_with(&former_ids, 1, 10, Some(9))).unwrap();
+    assert_eq!((oracle.get_risk(0).loss_time, oracle.get_risk(0).rival_round_count), (Some(Time::MAX), 1));
+
+    let next_voters = [voters[0], voters[1], NodeId(23)];
+    oracle.record_views(voters[0], build_view_with(&next_voters, 7, COMMIT_INDEX, Some(1))).unwrap();
+    assert!(oracle.is_voter(NodeId(23)) && !oracle.is_voter(voters[2]));
+    assert_eq!(oracle.get_risk(0).rival_round_count, 1);
+    assert!(oracle.record_views(voters[1], Vec::new()).is_err(), "a voter destroyed its replica");
 }
