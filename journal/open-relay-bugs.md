@@ -8,7 +8,7 @@ Models found all of these. "Tester" is an independent model on real processes, "
 ## A recovery lacks the evidence
 
 A disk cannot show that it is old. Each remedy that was considered trades acknowledged data for availability, or the reverse
-([relay-limits.md](relay-limits.md), [recovery-review.md](recovery-review.md)).
+([old-disks.md](old-disks.md), [relay-limits.md](relay-limits.md), [recovery-review.md](recovery-review.md)).
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
@@ -35,7 +35,7 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | Bug | Found by | Why it has none |
 |---|---|---|
 | Forked maps are merged case by case | Seeds | No failing seed replays on this code |
-| Reverted disks repeat a term, up to 1 in 4,096 | Seeds | It needs a seed that any change shifts |
+| Reverted disks [repeat a term](old-disks.md), up to 1 in 4,096 | Seeds | It needs a seed that any change shifts |
 | Forwards of several MB are [repeated on slow links](large-entry-on-slow-links.md) | The check of a fix | It only costs time, and no promise bounds that |
 | A second rollback to a recovered epoch [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
