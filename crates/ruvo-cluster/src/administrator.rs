@@ -206,10 +206,24 @@ impl Administrator {
         Ok(nodes.iter().try_for_each(|node| self.client.rebuild_replica(node, shard_id))?)
     }
 
-    /// Makes each of `node_ids` give up its conflicting replicas of `shard_ids`, or without any its conflicting disk.
+    /// Makes each of `node_ids` give up its conflicting replicas of `shard_ids`, or without any its conflicting disk. From
+    /// that, it later takes back the shards of which no other node has a copy.
     pub fn discard_history(&self, node_ids: &[NodeId], shard_ids: &[ShardId]) -> Result<NodeResults<DiscardedHistory>> {
-        Ok(query_nodes(&self.select_members(node_ids)?, |node| {
-            (node.node_id, self.client.discard_history(node, shard_ids))
+        let survey = self.survey_cluster(None)?;
+        check_members(&survey.cluster_map, node_ids)?;
+        let only_copies =
+            survey.create_advisor().list_only_copies(node_ids).into_iter().filter(|_| shard_ids.is_empty());
+        let kept_ids = BTreeSet::from_iter(only_copies);
+        let nodes = select_nodes(&survey.cluster_map, |node_id| node_ids.contains(&node_id));
+        Ok(query_nodes(&nodes, |node| {
+            let result = match self.client.discard_history(node, shard_ids, kept_ids.clone()) {
+                // A node of an earlier release leaves the salvage to the operator.
+                Err(AdminError::Refused { message, .. }) if message.starts_with("invalid request") => {
+                    self.client.discard_history(node, shard_ids, BTreeSet::new())
+                }
+                result => result,
+            };
+            (node.node_id, result)
         }))
     }
 
@@ -231,12 +245,6 @@ impl Administrator {
     pub(crate) fn read_authority(&self) -> Result<CertificateAuthority> {
         let key_path = require_path(&self.config.ca_private_key, "ca_private_key")?;
         Ok(CertificateAuthority::from_credential(Credential::read(&self.config.tls.ca_certificate, key_path)?)?)
-    }
-
-    fn select_members(&self, node_ids: &[NodeId]) -> Result<Vec<AdminNode>> {
-        let cluster_map = self.fetch_cluster_map();
-        check_members(&cluster_map, node_ids)?;
-        Ok(select_nodes(&cluster_map, |node_id| node_ids.contains(&node_id)))
     }
 
     fn select_replicas(&self, shard_id: ShardId) -> Result<Vec<AdminNode>> {

@@ -2,6 +2,7 @@
 
 mod creation;
 mod downloads;
+mod pending_loads;
 mod restoration;
 mod sources;
 
@@ -19,6 +20,7 @@ use ruvo_replication::{SalvagedReplica, ShardBackup};
 use ruvo_storage::DamagedDisk;
 use serde::{Deserialize, Serialize};
 
+pub use self::pending_loads::load_due_shards;
 pub use self::restoration::{RestoredNode, restore_node};
 use crate::error::{ClusterError, IoContext, Result};
 
@@ -46,6 +48,15 @@ impl BackupManifest {
         self.shards.iter().any(|shard| shard.shard == shard_id)
     }
 
+    /// Opens the files of those of `shard_ids` that some replica could supply.
+    fn open_shards(
+        &self,
+        directory: &Path,
+        shard_ids: impl IntoIterator<Item = ShardId>,
+    ) -> Result<Vec<BufReader<File>>> {
+        shard_ids.into_iter().filter_map(|shard_id| self.open_shard(directory, shard_id).transpose()).collect()
+    }
+
     /// Opens the file of `shard_id` in `directory`. Returns `None` if no replica could supply one.
     fn open_shard(&self, directory: &Path, shard_id: ShardId) -> Result<Option<BufReader<File>>> {
         let is_expected = self.has_shard(shard_id) || !self.leaderless_shards.contains(&shard_id);
@@ -70,7 +81,7 @@ pub fn salvage_node(
     let sources = directories.iter().map(|directory| DamagedDisk::open(directory, &config.data_directory));
     let sources = sources.collect::<Result<Vec<_>, _>>()?;
     let node_config = NodeConfig { node_id: config.node_id, cluster_map, options: config.node.clone() };
-    Ok(ruvo_node::salvage_disk(node_config, &storage, &sources, incomplete_shards)?)
+    Ok(ruvo_node::salvage_disk(node_config, &storage, &sources, None, incomplete_shards)?)
 }
 
 /// Returns `cluster_map` without the rows of children that do not exist yet, whose hashes their parents have.

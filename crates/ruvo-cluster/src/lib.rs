@@ -36,7 +36,7 @@ mod status;
 mod tokens;
 
 pub use administrator::{Administrator, NodeResults};
-pub use backup::{BackupManifest, RestoredNode, restore_node, salvage_node};
+pub use backup::{BackupManifest, RestoredNode, load_due_shards, restore_node, salvage_node};
 pub use error::ClusterError;
 pub use health::{ClusterHealth, ClusterSurvey, HealthState, LeaderConflict, Leadership, Problem};
 pub use local_cluster::{ClusterOptions, LocalCluster};

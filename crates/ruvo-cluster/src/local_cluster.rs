@@ -10,6 +10,7 @@ use ruvo_protocol::{ClientConfig, NodeId};
 use ruvo_relay::admin::AdminNode;
 use ruvo_relay::{RelayConfig, read_toml_file};
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 use crate::administrator::Administrator;
 use crate::error::{ClusterError, IoContext, Result};
@@ -17,7 +18,7 @@ use crate::files::{create_directory, lock_directory, remove_directory};
 use crate::local_node::LocalNode;
 use crate::other_version::provision_with_program;
 use crate::partition::PeerProxies;
-use crate::ports::reserve_ports;
+use crate::ports::{bind_port, reserve_ports};
 use crate::provisioning::{
     ADMIN_CONFIG_NAME, CLIENT_CONFIG_NAME, CLUSTER_MAP_NAME, ClusterSpec, NodeSpec, RELAY_CONFIG_NAME,
     format_node_directory_name, provision_cluster,
@@ -25,6 +26,8 @@ use crate::provisioning::{
 use crate::status::{ClusterStatus, LocalNodeStatus, query_nodes};
 
 /// The file that exists once every node is bootstrapped. A node is never bootstrapped again.
+/// Each takes 4 file descriptors of the owning process.
+const MAX_GUARDED_NODE_COUNT: usize = 9;
 const CREATION_MARKER_NAME: &str = "local-cluster";
 const MAX_NODE_COUNT: usize = 1000;
 const ZONE_COUNT: usize = 3;
@@ -79,6 +82,8 @@ pub struct LocalCluster {
     options: ClusterOptions,
     proxies: Option<PeerProxies>,
     temporary_directory: Option<TempDir>,
+    /// They keep other programs from choosing the ports of a temporary cluster's stopped nodes.
+    port_guards: Vec<TcpSocket>,
 }
 
 impl LocalCluster {
@@ -122,6 +127,7 @@ impl LocalCluster {
             .context("create a directory in", parent_directory)?;
         let mut cluster = Self::create_or_open(directory.path(), ClusterOptions { is_detached: false, ..options })?;
         cluster.temporary_directory = Some(directory);
+        (0..cluster.nodes.len()).for_each(|index| cluster.guard_ports(index));
         Ok(cluster)
     }
 
@@ -161,7 +167,9 @@ impl LocalCluster {
         )?)?;
         self.cluster_map = self.administrator.fetch_cluster_map();
         for index in first_index..first_index + node_count {
-            self.nodes.push_mut(load_node(&self.directory, index, &self.options)?).start()?;
+            self.nodes.push(load_node(&self.directory, index, &self.options)?);
+            self.guard_ports(index);
+            self.nodes[index].start()?;
         }
         Ok(())
     }
@@ -252,6 +260,15 @@ impl LocalCluster {
         proxies.block_links(|(source_index, target_index)| is_blocked(source_index, target_index));
     }
 
+    /// Call it before the node with `index` first starts. A port that is taken by then fails that start.
+    fn guard_ports(&mut self, index: usize) {
+        if self.temporary_directory.is_some() && index < MAX_GUARDED_NODE_COUNT {
+            let listen = &self.nodes[index].config.listen;
+            let addresses = [listen.device, listen.peer, listen.admin].into_iter().chain(listen.monitoring);
+            self.port_guards.extend(addresses.filter_map(|address| bind_port(address).ok()));
+        }
+    }
+
     fn list_admin_nodes(&self) -> Vec<AdminNode> {
         self.cluster_map.nodes.iter().map(AdminNode::from).collect()
     }
@@ -270,6 +287,7 @@ impl LocalCluster {
             proxies: proxies.context("start proxies for", &directory)?,
             directory,
             temporary_directory: None,
+            port_guards: Vec::new(),
         })
     }
 }

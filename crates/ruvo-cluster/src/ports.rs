@@ -4,7 +4,7 @@
 //! are excluded by a registry: one symbolic link per port, which is valid while the directory that it names exists.
 
 use std::fs;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::Path;
 
@@ -35,7 +35,7 @@ pub(crate) fn reserve_ports(registry_directory: &Path, owner_directory: &Path, p
     candidates.shuffle(&mut rand::rng());
     candidates.sort_by_key(|port| ephemeral_ports.contains(port));
     let try_reserve = |port: &u16| {
-        probe_port(*port).is_ok()
+        bind_port((Ipv4Addr::LOCALHOST, *port).into()).is_ok()
             && std::os::unix::fs::symlink(owner_directory, registry_directory.join(port.to_string())).is_ok()
     };
     let ports: Vec<u16> = candidates.into_iter().filter(try_reserve).take(port_count).collect();
@@ -45,12 +45,14 @@ pub(crate) fn reserve_ports(registry_directory: &Path, owner_directory: &Path, p
     Ok(ports)
 }
 
-/// Fails if a node could not listen on `port`. The socket does not listen, or a node's `bind` would fail while it is open: the
+/// Fails if a node could not listen at `address`. The socket does not listen, or a node's `bind` would fail while it is open: the
 /// port may be another cluster's, and a process that another thread has just forked keeps the socket until its `exec`.
-fn probe_port(port: u16) -> std::io::Result<()> {
+///
+/// While it is open, a program that ignores the registry finds the port taken, unless that sets `SO_REUSEADDR` too.
+pub(crate) fn bind_port(address: SocketAddr) -> std::io::Result<TcpSocket> {
     let socket = TcpSocket::new_v4()?;
     socket.set_reuseaddr(true)?;
-    socket.bind((Ipv4Addr::LOCALHOST, port).into())
+    socket.bind(address).map(|()| socket)
 }
 
 fn read_ephemeral_ports() -> Result<RangeInclusive<u16>> {

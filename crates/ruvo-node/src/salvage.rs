@@ -15,10 +15,12 @@ use crate::error::NodeError;
 
 /// Gives each shard without a better copy in `storage` what `sources` have for its range. A state that is not completely
 /// readable is loaded only for `incomplete_shards`. The replicas start as lost, like those of a restored backup.
+/// With `included_shards`, no other replica of `sources` is loaded.
 pub fn salvage_disk(
     config: NodeConfig,
     storage: &Storage,
     sources: &[DamagedDisk],
+    included_shards: Option<&BTreeSet<ShardId>>,
     incomplete_shards: &BTreeSet<ShardId>,
 ) -> Result<Vec<SalvagedReplica>, NodeError> {
     let NodeConfig { node_id, mut cluster_map, .. } = config;
@@ -44,7 +46,10 @@ pub fn salvage_disk(
     let is_on_other_nodes = |shard_id| {
         cluster_map.shards.iter().any(|shard| shard.shard_id == shard_id && !shard.replicas.contains(&node_id))
     };
-    let is_excluded = |shard_id| is_discarded && (shard_id == CONTROLLER_SHARD_ID || is_on_other_nodes(shard_id));
+    let is_excluded = |shard_id| {
+        included_shards.is_some_and(|ids| !ids.contains(&shard_id))
+            || (is_discarded && (shard_id == CONTROLLER_SHARD_ID || is_on_other_nodes(shard_id)))
+    };
     set_map_confirmed(&*storage.store, false)?;
     let request = SalvageRequest {
         node_id,

@@ -37,6 +37,8 @@ pub(crate) enum ControlMessage {
     ProbeFailed(StorageError),
     InvalidPushToken(DeviceAddress, String),
     Shutdown,
+    /// Ends the process with [`RelayError::LoadRequired`].
+    LoadRequired,
 }
 
 pub(crate) struct EventLoop {
@@ -48,6 +50,7 @@ pub(crate) struct EventLoop {
     pub push: Option<Dispatcher>,
     pub control_receiver: mpsc::Receiver<ControlMessage>,
     pub shutdown_deadline: Option<Instant>,
+    pub is_load_required: bool,
     pub max_drain_duration: Duration,
     pub max_connection_count: usize,
     pub certificate: Reloadable<CertificateStatus>,
@@ -70,6 +73,9 @@ impl EventLoop {
             self.node.flush(now)?;
             self.execute_effects();
             self.write_to_devices(now)?;
+            if self.is_load_required {
+                return Err(RelayError::LoadRequired);
+            }
             if self.node.is_removed() {
                 self.begin_shutdown("the node was removed from the cluster", now);
             }
@@ -171,6 +177,7 @@ impl EventLoop {
                 ControlMessage::InvalidPushToken(device, token) => {
                     self.node.handle_invalid_push_token(device, token, now)
                 }
+                ControlMessage::LoadRequired => self.is_load_required = self.shutdown_deadline.is_none(),
                 ControlMessage::Shutdown => self.begin_shutdown("a signal", now),
             }
         }
@@ -215,7 +222,7 @@ impl EventLoop {
                     .force_recovery(shard_id, scope.unwrap_or_default(), dry_run, now)
                     .map_err(|error| error.to_string())?,
             ),
-            AdminRequest::DiscardHistory { ref shard_ids } => {
+            AdminRequest::DiscardHistory { ref shard_ids, .. } => {
                 serde_json::to_value(self.node.discard_conflicting_history(shard_ids))
             }
             AdminRequest::RebuildReplica { shard_id } => {

@@ -13,6 +13,7 @@ mod event_loop;
 mod jobs;
 mod monitoring;
 mod node_tls;
+mod pending_load;
 mod push;
 mod reloadable;
 mod startup;
@@ -27,6 +28,7 @@ pub use config::{
     ConfigError, ListenAddresses, LoadBalancerOptions, LogFormat, LogOptions, RelayConfig, TlsFiles, TransportOptions,
     read_toml_file,
 };
+pub use pending_load::{LoadSource, PendingLoad};
 pub use ruvo_node::{NodeError, NodeOptions, RateLimits};
 pub use ruvo_push::PushConfig;
 pub use startup::{RelayError, bootstrap_node, check_config, run_relay};

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use ruvo_node::{Node, NodeConfig, NodeError};
+use ruvo_node::{Node, NodeConfig, NodeError, NodeStatus};
 use ruvo_protocol::{ClusterId, Now};
 use ruvo_storage::{Storage, StorageError, Wal, read_disk_space, read_store_size};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -20,6 +20,7 @@ use crate::event_loop::{ControlMessage, EventLoop};
 use crate::jobs::JobRunner;
 use crate::monitoring::{Durations, spawn_monitoring_server};
 use crate::node_tls::NodeTls;
+use crate::pending_load::{PendingLoad, prepare_discard};
 use crate::push::start_dispatcher;
 use crate::threads::{lower_thread_priority, spawn_thread};
 use crate::transport::{Transport, TransportSettings, WakingSender, bind_listener};
@@ -51,6 +52,8 @@ pub enum RelayError {
     Bind { key: &'static str, address: SocketAddr, source: io::Error },
     #[error("{} exists, so this node has been used; only a new node can be bootstrapped", path.display())]
     UsedDisk { path: PathBuf },
+    #[error("a shard has no copy but the one that pending-load.json names, which the next start loads")]
+    LoadRequired,
     #[error("cannot list {}", path.display())]
     ListDirectory { path: PathBuf, source: io::Error },
     #[error("cannot create a thread or use an epoll instance")]
@@ -133,10 +136,17 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         let disk_watchdog = disk_watchdog.clone();
         let (reload_certificates, control_sender) = (reload_certificates.clone(), control_sender.clone());
         let (client_config, server_name) = (tls.client_config.clone(), config.server_name.clone());
+        let (storage, data_directory) = (storage.clone(), config.data_directory.clone());
         move |request| {
             match request {
                 AdminRequest::ReloadCertificates => reload_certificates()?,
                 AdminRequest::GetStatus => disk_watchdog.probe_disk(),
+                AdminRequest::DiscardHistory { ref shard_ids, ref kept_ids }
+                    if shard_ids.is_empty()
+                        && get_node_status(&control_sender).is_some_and(|it| it.bootstrap_conflict.is_some()) =>
+                {
+                    prepare_discard(&storage, &data_directory, kept_ids.clone()).map_err(|error| error.to_string())?
+                }
                 AdminRequest::ProbePeers { .. } => {
                     let addresses = serde_json::from_value(forward_admin_request(request, &control_sender)?);
                     let addresses = addresses.map_err(|error| error.to_string())?;
@@ -173,6 +183,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
     let jobs = spawn_thread("admin", move || admin_server.serve(&admin_listener))
         .and_then(|()| monitoring_listener.map_or(Ok(()), spawn_monitoring))
         .and_then(|()| restored_accounts.map_or(Ok(()), spawn_account_changes))
+        .and_then(|()| spawn_load_monitor(config.data_directory.clone(), storage.clone(), control_sender.clone()))
         .and_then(|()| spawn_disk_monitor(config.data_directory.clone(), control_sender.clone()))
         .and_then(|()| spawn_disk_probe(storage.wal.clone(), disk_watchdog.clone(), control_sender.clone()))
         .and_then(|()| spawn_signal_handler(signals, control_sender, move || drop(reload_certificates())))
@@ -189,6 +200,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         push,
         control_receiver,
         shutdown_deadline: None,
+        is_load_required: false,
         max_drain_duration: config.node.max_drain_duration,
         max_connection_count,
         certificate: tls.certificate,
@@ -237,6 +249,27 @@ fn forward_admin_request(request: AdminRequest, control_sender: &WakingSender<Co
     let (response_sender, response_receiver) = mpsc::channel();
     control_sender.send(ControlMessage::Admin(request, response_sender));
     response_receiver.recv().map_err(|_| "the node has stopped".to_owned())?
+}
+
+fn get_node_status(control_sender: &WakingSender<ControlMessage>) -> Option<NodeStatus> {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    control_sender.send(ControlMessage::GetStatus(sender));
+    Some(receiver.blocking_recv().ok()?.node)
+}
+
+fn spawn_load_monitor(
+    data_directory: PathBuf,
+    storage: Storage,
+    control_sender: WakingSender<ControlMessage>,
+) -> io::Result<()> {
+    let Some(load) = PendingLoad::read(&data_directory) else { return Ok(()) };
+    spawn_thread("admin", move || {
+        match load.wait_until_due(&storage, &data_directory, || get_node_status(&control_sender)) {
+            Ok(true) => _ = control_sender.send(ControlMessage::LoadRequired),
+            Ok(false) => {}
+            Err(error) => tracing::warn!(%error, "cannot update pending-load.json"),
+        }
+    })
 }
 
 fn spawn_disk_monitor(data_directory: PathBuf, control_sender: WakingSender<ControlMessage>) -> io::Result<()> {

@@ -1,4 +1,4 @@
-//! Files in the data directory that are for the operator, and that no node reads or deletes.
+//! Files in the data directory beside the WAL and the store, which this crate never reads or deletes.
 
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;

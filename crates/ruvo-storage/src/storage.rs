@@ -109,8 +109,8 @@ impl Storage {
         self.state.record_failure(error);
     }
 
-    /// Durably creates the file `name` in the data directory, with the output of `write`. It blocks. Only an operator
-    /// reads or deletes the file, and a reset of the disk leaves it.
+    /// Durably creates the file `name` in the data directory, with the output of `write`. It blocks. A reset of the
+    /// disk leaves the file.
     pub fn write_auxiliary_file<E: From<StorageError> + From<std::io::Error>>(
         &self,
         name: &str,

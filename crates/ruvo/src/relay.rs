@@ -33,8 +33,15 @@ pub fn run_command(arguments: &RelayArguments, output: Output) -> Result<ExitCod
     } else if arguments.bootstrap {
         ruvo_relay::bootstrap_node(&config).map(|()| "bootstrapped")
     } else {
+        match ruvo_cluster::load_due_shards(&config) {
+            Ok(replicas) if replicas.is_empty() => {}
+            Ok(replicas) => tracing::info!(?replicas, "loaded the shards that had no other copy"),
+            Err(error) => {
+                tracing::error!(error = ruvo_relay::format_error_chain(&error), "cannot load a shard's only copy")
+            }
+        }
         let result = ruvo_relay::run_relay(&config).map(|()| "stopped");
-        if let Err(RelayError::Node(error @ NodeError::HistoryDiscarded)) = &result {
+        if let Err(error @ (RelayError::Node(NodeError::HistoryDiscarded) | RelayError::LoadRequired)) = &result {
             tracing::warn!(%error, "restarting");
             return Err(restart_process().context("cannot restart; start the node again").into());
         }

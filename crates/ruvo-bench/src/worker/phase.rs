@@ -185,7 +185,11 @@ impl Worker<'_> {
             Ok(is_settled || deadline.is_some_and(|deadline| Instant::now() >= deadline))
         };
         self.run_until(poll_settlement).await?;
-        anyhow::ensure!(self.peek_event().is_none(), "the relay stopped acknowledging sends outside the timed traffic");
+        anyhow::ensure!(
+            self.peek_event().is_none(),
+            "the relay stopped acknowledging sends outside the timed traffic: {} are unconfirmed in phase {phase:?}",
+            self.unconfirmed_send_count
+        );
         Ok(self.finish_phase(awaited_count))
     }
 

@@ -7,14 +7,14 @@ use std::time::Duration;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, ShardInfo};
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::{AdminConfig, write_account_changes};
-use ruvo_relay::{RelayConfig, read_toml_file};
+use ruvo_relay::{LoadSource, PendingLoad, RelayConfig, read_toml_file};
 use ruvo_replication::{Configuration, ShardBackup, restore_backup, restore_children};
 use serde::Serialize;
 
 use super::{BackupManifest, MANIFEST_NAME, remove_pending_shards};
 use crate::account_changes::read_account_changes;
 use crate::administrator::Administrator;
-use crate::error::{ClusterError, Result};
+use crate::error::{ClusterError, IoContext, Result};
 use crate::provisioning::CLUSTER_MAP_NAME;
 
 /// The result of [`restore_node`].
@@ -119,8 +119,10 @@ impl RestorePlan {
         manifest: &BackupManifest,
         config: &RelayConfig,
     ) -> Result<Vec<ShardBackup>> {
-        let inputs = self.shard_ids.into_iter().map(|shard_id| manifest.open_shard(directory, shard_id));
-        let inputs = inputs.collect::<Result<Vec<_>>>()?.into_iter().flatten().map(Ok);
+        let inputs = manifest.open_shards(directory, self.shard_ids.iter().copied())?.into_iter().map(Ok);
+        let child_ids = self.children_by_source.values().flatten().map(|&(shard_id, _)| shard_id);
+        let pending_load = PendingLoad::new(directory, LoadSource::Backup, child_ids.chain(self.shard_ids).collect());
+        let pending_load = pending_load.context("resolve", directory)?;
         let account_changes = read_account_changes(directory)?;
         config.check_runtime_directory()?;
         let storage = config.open_storage(self.cluster_map.cluster_id)?;
@@ -136,6 +138,7 @@ impl RestorePlan {
             write_account_changes(&*storage.store, &account_changes)?;
         }
         ruvo_node::write_restored_map(&*storage.store, &self.cluster_map.build_delta(0))?;
+        pending_load.write(&storage).map_err(convert_error)?;
         Ok(shards)
     }
 }

@@ -9,8 +9,7 @@ use ruvo_replication::RecoveryScope;
 use super::ClusterSurvey;
 
 const EMPTY_REPLICAS_ADVICE: &str = "every replica is empty. Mount the disks, run `ruvo admin salvage --from data/quarantine-N` on \
-    its nodes, with the directory of any node that had its range or its parent's, or restore a backup, with the \
-    cluster.toml from `ruvo admin get-map` if any node has survived; \
+    its nodes, with the directory of any node that had its range or its parent's, or restore a backup on one of them; \
     if the cluster is new, its nodes were started before `ruvo relay --bootstrap`";
 
 impl ClusterSurvey {
@@ -99,7 +98,7 @@ pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'
         HistoryConflict::Cluster { node_ids, .. } => {
             let only_copies = advisor.list_only_copies(&node_ids).into_iter().join(" ");
             let salvage = (!only_copies.is_empty()).then(|| {
-                format!(". They have the only copies of shards {only_copies}: `ruvo admin salvage` those afterwards")
+                format!(". They have the only copies of shards {only_copies}: they keep those, or before version 0.2.0 need `ruvo admin salvage`")
             });
             format!(
                 "{}. Keep one side: `ruvo admin discard-history {}` moves the data of those nodes aside. First give them the other side's \

@@ -1,5 +1,6 @@
 //! The `admin.toml` file and the blocking client of the admin API.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufReader, Read};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
@@ -174,13 +175,15 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::RecoverShard { shard_id, scope, dry_run })
     }
 
-    /// Makes `node` give up its conflicting replicas of `shard_ids`, or without any its conflicting disk.
+    /// Makes `node` give up its conflicting replicas of `shard_ids`, or without any its conflicting disk, except
+    /// for the replicas of `kept_ids`.
     pub fn discard_history(
         &self,
         node: &AdminNode,
         shard_ids: &[ShardId],
+        kept_ids: BTreeSet<ShardId>,
     ) -> Result<super::DiscardedHistory, AdminError> {
-        self.send_request(node, &AdminRequest::DiscardHistory { shard_ids: shard_ids.to_vec() })
+        self.send_request(node, &AdminRequest::DiscardHistory { shard_ids: shard_ids.to_vec(), kept_ids })
     }
 
     /// Makes `node` delete its damaged replica of `shard_id`, and copy it from the others.

@@ -10,6 +10,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::io::{self, BufRead, Read, Write};
 use std::time::Duration;
 
@@ -61,7 +62,12 @@ pub enum AdminRequest {
         dry_run: bool,
     },
     /// Answered with a [`DiscardedHistory`].
-    DiscardHistory { shard_ids: Vec<ShardId> },
+    DiscardHistory {
+        shard_ids: Vec<ShardId>,
+        /// The shards that a discarded disk gives back, since no other has them. A node of an earlier release refuses the field.
+        #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+        kept_ids: BTreeSet<ShardId>,
+    },
     /// Answered with null, if the replica is among [`RelayStatus::damaged_shards`]. It is deleted, and copied again.
     RebuildReplica { shard_id: ShardId },
     /// Answered with null, before the checkpoint is written.

@@ -93,6 +93,6 @@ fn node_certificate_reads_the_map_and_changes_nothing() {
     let client = create_client(cluster.issue_node_files(1));
     let error = client.get_map_delta(&node, 0).unwrap_err();
     assert!(error.to_string().ends_with("handled"), "{error:?}");
-    let error = client.discard_history(&node, &[]).unwrap_err();
+    let error = client.discard_history(&node, &[], BTreeSet::new()).unwrap_err();
     assert!(error.to_string().contains("permission denied"), "{error:?}");
 }

@@ -174,3 +174,32 @@ async fn backup_does_not_wait_for_a_leader_whose_disk_has_stalled() {
     let manifest = create_backup(&cluster, &cluster.directory().join("backup"));
     assert!(manifest.leaderless_shards.is_empty() && manifest.shards[0].key_count > 1, "{manifest:?}");
 }
+
+#[tokio::test]
+async fn restored_nodes_load_the_shards_that_returning_nodes_reveal() {
+    let cluster = TestCluster::start_with(|options| {
+        (options.node_count, options.spec.policy.shards_per_node) = (6, 1);
+        options.spec.policy.is_balancing_enabled = false;
+    });
+    let (first_nodes, later_nodes) = cluster.nodes().split_at(3);
+    let is_on_first_nodes = |&shard_id: &ShardId| cluster.list_replicas(shard_id).iter().all(|&index| index < 3);
+    let shard_id = cluster.list_shard_ids().into_iter().find(is_on_first_nodes).unwrap();
+    let (mut sender, mut recipient) = (cluster.create_device(shard_id).await, cluster.create_device(shard_id).await);
+    recipient.disconnect().await;
+    sender.send_messages(&[recipient.account_id()], 0..10).await;
+    sender.disconnect().await;
+    let backup_path = cluster.directory().join("backup");
+    create_backup(&cluster, &backup_path);
+    cluster.run_admin(&["drain-node", "0", "1", "2", "--wait", "2m"]);
+    // Another change and another command give the first nodes time to store that map.
+    cluster.run_admin(&["set-retention", "14d"]);
+    cluster.run_admin(&["status", "--wait", "2m"]);
+
+    first_nodes.iter().for_each(|node| node.stop().unwrap());
+    kill_nodes(later_nodes);
+    restore_backup(&cluster, later_nodes, backup_path.to_str().unwrap());
+    cluster.start_stopped_nodes();
+    recipient.allows_epoch_change = true;
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..10));
+}

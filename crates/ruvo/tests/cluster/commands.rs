@@ -109,3 +109,13 @@ fn init_writes_one_directory_per_node_and_replaces_nothing() {
     assert_eq!(run_command(&arguments).0, 1);
     assert_eq!(std::fs::read(output_path.join("ca.key")).unwrap(), ca_key);
 }
+
+#[test]
+fn port_of_a_stopped_node_is_not_free_for_another_program() {
+    let cluster = crate::fixture::TestCluster::start();
+    cluster.nodes()[0].kill().unwrap();
+    // Nothing has connected to it, so no closed connection keeps it taken.
+    let address = cluster.cluster_map().nodes[0].device_address.parse().unwrap();
+    assert!(tokio::net::TcpSocket::new_v4().unwrap().bind(address).is_err());
+    cluster.start_stopped_nodes();
+}

@@ -441,13 +441,7 @@ fn salvaged_fork_from_before_a_split_waits_for_the_operator() {
         std::fs::write(node.config_path().with_file_name("cluster.toml"), &kept_map).unwrap();
     }
     cluster.run_admin(&["discard-history", "0", "1", "2"]);
-    wait_until("three empty replicas of shard 0", || {
-        let shards = (0..3).filter_map(|index| cluster.get_node_state(index)).flat_map(|node| node.shards);
-        shards.filter(|it| it.shard_id.0 == 0 && it.replica.last_index == 0).count() == 3
-    });
-    kill_nodes(first_nodes);
-    first_nodes.iter().for_each(|node| _ = salvage_quarantine(&cluster, node));
-    start_nodes(first_nodes);
+    // They have the only copies of shard 0, and take those back.
     wait_until("shard 0 to wait because of its split", || {
         let shards = cluster.get_node_state(0).into_iter().flat_map(|node| node.shards);
         let mut reasons = shards.filter(|it| it.shard_id.0 == 0).flat_map(|it| it.replica.recovery_wait_reason);
