@@ -37,6 +37,10 @@ its running replacement in 5 of 5 runs on real processes; it now keeps the numbe
 bootstrapped again fenced a machine of the first bootstrap, as in the first design; a node without a `bootstrap_id` now passes no numbers on, and
 forgets them when it gets one. Forgetting alone failed, since a slower peer sent them back.
 
+A model tester then downgraded three nodes until they had recycled their WAL, and started a drained fourth one after their upgrade. It
+still had their numbers, which they had lost, so two intact disks counted as lost and every shard stopped. The store now has a copy of the
+node's own number, for which nothing waits: `claim_outlasts_an_earlier_release_that_recycles_the_wal`.
+
 ## Tests
 
 `tests/simulation/incarnations.rs` in `ruvo-replication` runs two machines as one node. `replacements.rs` has the cases on real processes.
@@ -50,5 +54,5 @@ last claim waits 3 s, and then counts as lost.
 ## What remains
 
 - A replacement that ends between its claim and its first vote still fences the original. No peer can know which of the two it reached.
-- A peer that was down during a node's whole downgrade still has its number. If the earlier release has released the WAL record with
-  that number, the upgraded disk counts as lost once, which loses nothing.
+- A disk that was emptied during a downgrade counts as lost once after its upgrade, if a node that knew the earlier disk got no message
+  from it meanwhile. That node cannot tell it from a replaced one.

@@ -16,8 +16,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use prost::{Enumeration, Message};
 use rand::{Rng, RngExt};
 use ruvo_protocol::NodeId;
-use ruvo_storage::{DiskCondition, WalPosition};
+use ruvo_storage::{DiskCondition, StorageError, Store, WalPosition, WriteBatch};
 
+/// Has a copy of the node's last claim, since an earlier release may release every WAL record that has it.
+const CLAIM_KEY: &[u8] = b"incarnation";
 /// The incarnation of a disk that has voted in a release without incarnations.
 const FIRST_INCARNATION: u64 = 1;
 /// The random part of a claim is below this, so two disks that claim at once get different numbers.
@@ -128,9 +130,14 @@ pub(crate) struct Incarnations {
 
 impl IncarnationTable {
     /// Adapts the table to a disk that an earlier release has written since. That release neither claims nor sees claims.
-    pub fn adapt_to_earlier_release(&mut self, has_voted: bool) {
-        let number = if has_voted { self.own.number.max(FIRST_INCARNATION) } else { 0 };
+    pub fn adapt_to_earlier_release(&mut self, has_voted: bool, store: &dyn Store) -> Result<(), StorageError> {
+        let copy = store.get(CLAIM_KEY)?.map(Incarnation::decode).transpose();
+        let copy =
+            copy.map_err(|error| StorageError::corrupt(format!("the stored claim cannot be decoded: {error}")))?;
+        let number = self.own.number.max(copy.map_or(FIRST_INCARNATION, |claim| claim.number));
+        let number = if has_voted { number } else { 0 };
         *self = Self { own: Incarnation { number, is_claimed: has_voted }, peers: BTreeMap::new() };
+        Ok(())
     }
 
     /// Gives up the claim unless the disk is current, and its number too if the disk has lost writes.
@@ -253,6 +260,13 @@ impl Incarnations {
         (self.durable_table, self.durable_record) = (table, record);
         let own = self.table.own;
         self.durable_table.own == own && std::mem::replace(&mut self.header.incarnation, own) != own
+    }
+
+    /// Returns the write of the claim's copy. Nothing waits for it.
+    pub fn build_claim_copy(&self) -> WriteBatch {
+        let mut batch = WriteBatch::new();
+        batch.put(CLAIM_KEY, self.header.incarnation.encode_to_vec());
+        batch
     }
 
     /// The WAL record that a restart needs.

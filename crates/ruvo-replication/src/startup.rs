@@ -110,7 +110,7 @@ pub(crate) fn load_node(storage: &Storage) -> Result<StoredNode, StorageError> {
 
     if !has_current_table {
         let has_voted = |replica: &StoredReplica| replica.hard_state.condition() <= ReplicaCondition::Recovering;
-        incarnations.adapt_to_earlier_release(replicas.values().any(has_voted));
+        incarnations.adapt_to_earlier_release(replicas.values().any(has_voted), &*storage.store)?;
     }
     incarnations.apply_disk_condition(storage.condition());
     let disk_condition = match storage.condition() {

@@ -190,6 +190,7 @@ impl Replication {
                 self.context.wal_latency.record_completion(now.instant);
                 let (header, mut cursor) = self.context.wal_writer.finish_append(position);
                 if self.context.incarnations.finish_append(header.incarnations, position) {
+                    self.context.commit_records(self.context.incarnations.build_claim_copy(), Vec::new());
                     self.update_all_replicas(Replica::handle_durable_claim);
                 }
                 for update in header.updates {

@@ -214,3 +214,13 @@ fn resumed_original_stops_although_a_leader_proves_its_loss_first() {
     alternate_machines(&mut cluster, &mut other);
     assert!(is_replaced(&other) && !is_replaced(&cluster.machines[0]));
 }
+
+#[test]
+fn claim_outlasts_an_earlier_release_that_recycles_the_wal() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.stop_node(0, true);
+    // A record header with only an empty table of incarnations, and without `keeps_incarnations`.
+    cluster.machines[0].disk.open().unwrap().wal.append(&[[2, 0x12, 0]]).unwrap();
+    cluster.start_node(0);
+    cluster.run_until(2000, |cluster| cluster.is_converged());
+}
