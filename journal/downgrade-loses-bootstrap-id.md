@@ -17,12 +17,18 @@ ID, and that node stopped with a conflict.
 
 **Cause.** The ID 0 meant both "this cluster has none" and "this disk has never seen it".
 
-**Fix.** Before `finalize-upgrade`, a node with 0 takes the ID of any member, until all of its replication peers have sent 0 too. Until
-then some of them run 0.1.0, which checks no ID anyway. A delta with such a 0 applies to a map with any ID, since that node may have led the controller.
+**Fix.** Before `finalize-upgrade`, a node with 0 takes the ID of a member whose own disk 0.1.0 has written since it got that ID. A delta
+with such a 0 applies to a map with any ID, since that node may have led the controller.
+
+**A regression.** My first fix took the ID of any member, until all replication peers had sent 0. I reasoned that 0.1.0 checks no ID anyway.
+A model tester bootstrapped such a cluster again by mistake during its upgrade, and then mounted the real disks one by one. Each joined the
+empty cluster and was overwritten, while `status` said HEALTHY.
 
 Drawing no ID at feature version 1 was rejected again on paper. The files of a 0.1.0 cluster keep that version after `finalize-upgrade`,
 so no such cluster would ever notice a second bootstrap.
 
-**Tests.** `node_that_has_only_run_the_first_release_takes_the_id_of_its_cluster` and `id_0_is_final_once_all_replication_peers_have_it`.
+**Test.** `node_that_has_only_run_the_first_release_takes_the_id_of_its_cluster`.
 
-**Cost.** One store key. A disk that missed the whole upgrade joins a second bootstrap that its map lists, as it would under 0.1.0.
+**Cost.** One store key, and 2 bytes in the frames of such a node. A second bootstrap that is itself downgraded and upgraded again passes for the first.
+
+**Open.** If no other node was downgraded while its map changed, the added node still reports the conflict. Nothing then tells its cluster from a second bootstrap.

@@ -96,11 +96,6 @@ impl Conflicts {
             || self.foreign_nodes.values().any(|node| node.has_requested_stop && !(node.is_listed && is_larger_side))
     }
 
-    /// Whether the last `bootstrap_id` in a frame of `node_id` was this node's.
-    pub fn has_same_bootstrap_id(&self, node_id: NodeId) -> bool {
-        self.peers.contains(&node_id)
-    }
-
     pub fn describe(&self, map: &ClusterMap) -> Option<BootstrapConflict> {
         let nodes =
             Vec::from_iter(self.foreign_nodes.keys().copied().chain(self.stale_recoveries.list_conflicting_nodes()));
@@ -193,7 +188,7 @@ impl ControlView<'_> {
 
     /// Returns whether the messages of `frame` may be handled. A node without a `bootstrap_id` adopts the frame's.
     pub fn check_bootstrap_id(&mut self, source: NodeId, frame: &PeerFrame) -> bool {
-        self.learn_bootstrap_id(source, frame.bootstrap_id);
+        self.learn_bootstrap_id(source, frame);
         let own_id = self.context.output.bootstrap_id;
         let (conflicts, now) = (&mut self.state.conflicts, self.context.now.instant);
         if frame.bootstrap_id.is_none() || frame.bootstrap_id == own_id {

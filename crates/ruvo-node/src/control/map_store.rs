@@ -10,6 +10,7 @@ use ruvo_storage::{DiskClaim, DiskOwner, Job, JobQueue, StorageError, Store, Sto
 use super::{Control, ControlView};
 use crate::effect::{Effect, JobOutput, JobResult};
 use crate::error::NodeError;
+use crate::peer_wire::PeerFrame;
 
 /// The key of the changes since bootstrap. The keys of replication start with other bytes.
 pub const MAP_KEY: &[u8] = b"map";
@@ -19,8 +20,8 @@ const CONFIRMED_KEY: &[u8] = b"map-confirmed";
 const RESTORED_KEY: &[u8] = b"map-restored";
 /// The `bootstrap_id`, which a peer's frame can bring long before the map.
 const BOOTSTRAP_ID_KEY: &[u8] = b"map-bootstrap-id";
-/// Exists once all replication peers have had the `bootstrap_id` 0 too, so it is no ID that version 0.1.0 has dropped.
-const ZERO_ID_CONFIRMED_KEY: &[u8] = b"map-zero-id-confirmed";
+/// Exists once version 0.1.0 has stored a map beside a `bootstrap_id`, and this version has replaced that map.
+const DOWNGRADED_KEY: &[u8] = b"map-downgraded";
 /// Each write has the whole map, so a large map is written less often.
 const WRITE_INTERVAL_PER_SHARD: Duration = Duration::from_millis(2);
 
@@ -33,7 +34,8 @@ pub struct MapStore {
     pub is_restored: bool,
     /// The `bootstrap_id` with which the node would restart.
     pub durable_bootstrap_id: Option<u64>,
-    is_zero_id_confirmed: bool,
+    /// Whether version 0.1.0 has run on the disk since it got that ID.
+    pub was_downgraded: bool,
     next_write_at: Instant,
 }
 
@@ -46,6 +48,9 @@ impl MapStore {
         let stored_id = store.get(BOOTSTRAP_ID_KEY)?.map(|value| decode_json(&value)).transpose();
         let stored_id = stored_id
             .map_err(|error| StorageError::corrupt(format!("the stored bootstrap_id cannot be decoded: {error}")))?;
+        let has_dropped_id =
+            stored_id.is_some() && !is_restored && delta.as_ref().is_some_and(|it| it.bootstrap_id.is_none());
+        let was_downgraded = has_dropped_id || store.get(DOWNGRADED_KEY)?.is_some();
         // Version 0.1.0 drops the ID from the stored map and from `cluster.toml`, and keeps its key.
         if let Some(stored_id) = stored_id.filter(|_| !is_restored) {
             if may_be_dropped_bootstrap_id(cluster_map.bootstrap_id, cluster_map.feature_version) {
@@ -60,12 +65,11 @@ impl MapStore {
         }
         delta.map(|delta| cluster_map.apply_delta(delta));
         let durable_bootstrap_id = cluster_map.find_bootstrap_id().or(stored_id);
-        let is_zero_id_confirmed = store.get(ZERO_ID_CONFIRMED_KEY)?.is_some();
         Ok(Self {
             is_confirmed,
             is_restored,
             durable_bootstrap_id,
-            is_zero_id_confirmed,
+            was_downgraded,
             store,
             stored_version,
             next_write_at: now,
@@ -110,38 +114,22 @@ impl ControlView<'_> {
         })));
     }
 
-    /// Whether the node's `bootstrap_id` is 0 only because it, or the peer that it came from, has run version 0.1.0.
-    fn may_lack_bootstrap_id(&self) -> bool {
-        let feature_version = self.context.cluster_map.feature_version;
-        self.context.output.bootstrap_id.is_some_and(|id| may_be_dropped_bootstrap_id(id, feature_version))
-            && !self.state.map_store.is_zero_id_confirmed
-    }
-
-    /// Takes the `bootstrap_id` of the member `source` if this node has none, or may lack the cluster's.
-    pub(super) fn learn_bootstrap_id(&mut self, source: NodeId, bootstrap_id: Option<u64>) {
-        if self.context.output.bootstrap_id.is_none() {
-            self.adopt_bootstrap_id(bootstrap_id);
-        } else if self.may_lack_bootstrap_id() && self.context.cluster_map.has_member(source) {
-            self.context.cluster_map.bootstrap_id = bootstrap_id.unwrap_or(0);
-            self.adopt_bootstrap_id(bootstrap_id);
+    /// Takes the `bootstrap_id` of `frame` if this node has none. A disk that only version 0.1.0 has written has 0, and
+    /// takes that of a member which has run that version too. Any other ID may be that of a second bootstrap.
+    pub(super) fn learn_bootstrap_id(&mut self, source: NodeId, frame: &PeerFrame) {
+        let map = &mut self.context.cluster_map;
+        match self.context.output.bootstrap_id {
+            None => {}
+            Some(id)
+                if may_be_dropped_bootstrap_id(id, map.feature_version)
+                    && frame.was_downgraded
+                    && map.has_member(source) =>
+            {
+                map.bootstrap_id = frame.bootstrap_id.unwrap_or(0);
+            }
+            Some(_) => return,
         }
-    }
-
-    /// Makes the ID 0 final once every replication peer has sent it. Those of version 0.1.0 send none.
-    pub(super) fn confirm_zero_bootstrap_id(&mut self) {
-        let mut peers = self.context.replication.list_peers().peekable();
-        if self.may_lack_bootstrap_id()
-            && peers.peek().is_some()
-            && peers.all(|node_id| self.state.conflicts.has_same_bootstrap_id(node_id))
-        {
-            self.state.map_store.is_zero_id_confirmed = true;
-            let store = Arc::clone(&self.state.map_store.store);
-            self.context.output.effects.push_back(Effect::RunJob(Job::new(JobQueue::StoreWrite, move || {
-                let mut batch = WriteBatch::new();
-                batch.put(ZERO_ID_CONFIRMED_KEY, Vec::new());
-                store.commit(batch).map(|()| JobResult(JobOutput::MapStored))
-            })));
-        }
+        self.adopt_bootstrap_id(frame.bootstrap_id);
     }
 
     pub(super) fn store_map(&mut self) {
@@ -157,8 +145,14 @@ impl ControlView<'_> {
             *next_write_at =
                 self.context.now.instant + WRITE_INTERVAL_PER_SHARD * self.context.cluster_map.shards.len() as u32;
             let (store, delta) = (Arc::clone(store), self.context.cluster_map.build_delta(0));
+            let was_downgraded = self.context.output.was_downgraded;
             let job = Job::new(JobQueue::StoreWrite, move || {
-                write_map(&*store, &delta)?;
+                let mut batch = WriteBatch::new();
+                batch.put(MAP_KEY, encode_json(&delta));
+                if was_downgraded {
+                    batch.put(DOWNGRADED_KEY, Vec::new());
+                }
+                store.commit(batch)?;
                 if is_newly_confirmed { set_map_confirmed(&*store, true) } else { Ok(()) }
             });
             self.context.output.effects.push_back(Effect::RunJob(job.map(|()| JobResult(JobOutput::MapStored))));
@@ -219,7 +213,6 @@ mod tests {
     use ruvo_storage::SimulatedDisk;
 
     use super::*;
-    use crate::peer_wire::PeerFrame;
     use crate::{Node, NodeConfig, NodeOptions};
 
     #[test]
@@ -265,11 +258,13 @@ mod tests {
         // Version 0.1.0 stores a later map without the ID.
         let delta = MapDelta { version: 5, bootstrap_id: None, ..map.build_delta(0) };
         write_map(&*receiver_disk.open().unwrap().store, &delta).unwrap();
-        assert_eq!(open_node(3, &receiver_disk).status().history_id, Some(7));
+        let mut receiver = open_node(3, &receiver_disk);
+        assert_eq!(receiver.status().history_id, Some(7));
+        assert!(receiver.context().output.was_downgraded);
     }
 
     /// Opens node 3, whose disk only version 0.1.0 has written, and returns its ID after the frames of `senders`.
-    fn open_with_frames(disk: &SimulatedDisk, senders: &[(u32, u64)]) -> Option<u64> {
+    fn open_with_frames(disk: &SimulatedDisk, senders: &[(u32, u64, bool)]) -> Option<u64> {
         let build_node =
             |id| NodeInfo::new(NodeId(id), format!("z{}", id % 3), [1, 2, 3].map(|port| format!("h{id}:{port}")));
         let operator_key = ed25519_dalek::SigningKey::from_bytes(&[2; 32]).verifying_key().to_bytes();
@@ -286,8 +281,8 @@ mod tests {
         drop(storage);
         let now = Now::read_system_clocks();
         let mut node = Node::open(config, disk.open().unwrap(), now, [0; 32]).unwrap();
-        for &(sender, bootstrap_id) in senders {
-            let frame = PeerFrame { bootstrap_id: Some(bootstrap_id), ..PeerFrame::default() };
+        for &(sender, bootstrap_id, was_downgraded) in senders {
+            let frame = PeerFrame { bootstrap_id: Some(bootstrap_id), was_downgraded, ..PeerFrame::default() };
             node.handle_peer_frame(NodeId(sender), frame.encode_to_vec().into(), now);
         }
         node.handle_timeout(now);
@@ -303,15 +298,9 @@ mod tests {
     #[test]
     fn node_that_has_only_run_the_first_release_takes_the_id_of_its_cluster() {
         let disk = SimulatedDisk::new(1);
-        assert_eq!(open_with_frames(&disk, &[(1, 0), (9, 8)]), Some(0), "node 9 is no member");
-        assert_eq!(open_with_frames(&disk, &[(1, 0), (2, 7)]), Some(7));
-        assert_eq!(open_with_frames(&disk, &[(1, 0), (2, 8)]), Some(7));
-    }
-
-    #[test]
-    fn id_0_is_final_once_all_replication_peers_have_it() {
-        let disk = SimulatedDisk::new(1);
-        assert_eq!(open_with_frames(&disk, &[(1, 0), (2, 0)]), Some(0));
-        assert_eq!(open_with_frames(&disk, &[(2, 7)]), Some(0));
+        assert_eq!(open_with_frames(&disk, &[(9, 8, true)]), Some(0), "node 9 is no member");
+        assert_eq!(open_with_frames(&disk, &[(1, 8, false), (2, 8, false)]), Some(0), "a second bootstrap");
+        assert_eq!(open_with_frames(&disk, &[(2, 7, true)]), Some(7));
+        assert_eq!(open_with_frames(&disk, &[(2, 8, true)]), Some(7));
     }
 }
