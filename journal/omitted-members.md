@@ -16,6 +16,9 @@
 | Any device of the account sends it | Not built. Each would send a copy, and a newly linked device would examine the whole history |
 | **The author's device sends a full copy** | Chosen. Restored devices already send copies with different audiences, so every version merges them. Version 0.1.0 reports them as a conflict |
 
+My first version also sent supplements after an ordinary race, in which the add was in flight when the message was created. No promise asks for those, and they reach the
+new member after the sender's later messages. An add that the mailbox delivers now causes none, unless a hold has ended since its time.
+
 An add counts with the greatest timestamp among its ancestors. Otherwise an admin's modified client could backdate an add, and make the members
 send their messages from before that admin joined.
 

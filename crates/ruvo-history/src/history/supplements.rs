@@ -61,10 +61,18 @@ impl History<'_> {
         }
         let is_due = !self.plan_supplements(id)?.is_empty();
         if !is_due {
+            self.discard_supplement_search(id)?;
+        }
+        Ok(is_due)
+    }
+
+    /// Makes [`Self::may_need_supplements`] false until the next add.
+    pub fn discard_supplement_search(&mut self, id: ConversationId) -> Result<(), HistoryError> {
+        if self.may_need_supplements(id)? {
             self.edit_conversation(id)?.supplement_timestamp = 0;
             self.flush()?;
         }
-        Ok(is_due)
+        Ok(())
     }
 
     /// Makes the next search examine the local device's messages from `timestamp` on.

@@ -1,10 +1,12 @@
 //! Reveals concurrent membership operations to the members that they omitted. Those would otherwise keep sending to the
 //! wrong accounts, without a gap on either side.
 
-use ruvo_history::{Change, ConversationId, Draft};
+use std::collections::{BTreeMap, BTreeSet};
+
+use ruvo_history::{Action, AuthenticOperation, Change, ConversationId, Draft};
 
 use super::member_changes::review_after_answers;
-use super::{HistorySync, resolve_peers};
+use super::{HistorySync, Source, resolve_peers};
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::outbox;
@@ -71,4 +73,32 @@ impl HistorySync {
         }
         Ok(true)
     }
+}
+
+/// Returns the groups whose adds among `operations` need no supplement, and that await none. The mailbox has delivered them in
+/// order, so they were not acknowledged when the messages that omit their accounts were created. A supplement would reach those
+/// accounts after later messages.
+pub(super) fn list_groups_with_timely_adds(
+    context: &mut Context,
+    operations: &[AuthenticOperation],
+    source: Source,
+) -> Result<BTreeSet<ConversationId>> {
+    let (mut add_times_ms, mut group_ids) = (BTreeMap::new(), BTreeSet::new());
+    for header in operations.iter().filter(|_| source == Source::Mailbox).map(|it| &it.operation().header) {
+        if matches!(&header.payload.action, Action::ChangeMembers { add_members, .. } if !add_members.is_empty()) {
+            let time_ms = add_times_ms.entry(header.payload.conversation_id).or_insert(u64::MAX);
+            *time_ms = header.time_ms().unwrap_or(0).min(*time_ms);
+        }
+    }
+    for (id, time_ms) in add_times_ms {
+        // An envelope that waited for its key has held the group.
+        let is_timely = context.store.group_checks().load(id)?.confirmed_at < context.progress.read_sync_time(time_ms)
+            && context.history.run(&context.store, |history| {
+                Ok(!history.has_unknown_members(id)?
+                    && !history.get_conversation(id)?.has_gap
+                    && !history.may_need_supplements(id)?)
+            })?;
+        group_ids.extend(is_timely.then_some(id));
+    }
+    Ok(group_ids)
 }

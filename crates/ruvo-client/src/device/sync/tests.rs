@@ -165,3 +165,27 @@ fn periodic_review_finds_a_resignation_that_was_due_before_the_session() {
     sync.run_periodic_tasks(context, false).unwrap();
     assert!(sync.changed_conversations.contains(&group_id));
 }
+
+#[test]
+fn message_that_raced_with_an_add_gets_a_supplement_only_if_a_hold_followed_the_add() {
+    for is_released in [false, true] {
+        let mut fixture = Fixture::new();
+        let (id, context) = (fixture.group_id, &mut fixture.scripted.device.context);
+        let draft =
+            Draft::Change { conversation_id: id, change: Change::Send(ruvo_history::Content::from_text("text")) };
+        let seal_message = |history: &mut ruvo_history::History<'_>| {
+            let handle = history.create(draft, 30, &mut rand::rng())?.handles[0];
+            history.seal(handle, 30, |_| [0; 64])
+        };
+        context.history.run(&context.store, seal_message).unwrap();
+        if is_released {
+            fixture.sync.accept_members(context, id).unwrap();
+        }
+        let add = fixture.admin.publish(id, Change::AddMembers(vec![TestDevice::derive_account_id(3)]), 20);
+        fixture.deliver_operations(add);
+
+        let context = &mut fixture.scripted.device.context;
+        let is_due = context.history.run(&context.store, |history| history.must_supplement_messages(id)).unwrap();
+        assert_eq!(is_due, is_released);
+    }
+}
