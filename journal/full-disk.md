@@ -100,7 +100,7 @@ although nearly all of the data had been trimmed on the leaders.
 | Suspend without a delay | Not built. Accepted entries still go to the store, and the log showed 8 MB at the first full reading |
 | **Drop a catch-up's appends while the entries outside of checkpoints exceed half of the headroom** | Chosen: 0 of 20 runs timed out. To Raft it is message loss, and it applies only while a quorum commits without the replica |
 
-Still open: a snapshot is not throttled, nor is a catch-up whose shard has no quorum with space. A replica whose own data fills its disk
+[Open until later](suspended-replica-missed-trims.md): a snapshot is not throttled, nor is a catch-up whose shard has no quorum with space. A replica whose own data fills its disk
 misses the trims, and needs an operator if no other node can take it. `status` says so, and a test follows the documented rebuild.
 
 ### Replacement

@@ -42,5 +42,5 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A second rollback to a recovered epoch [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
-| A replica whose own data fills its disk misses the trims. Snapshots are unthrottled | Tester | They need a full file system and minutes. An ordinary test covers the rebuild |
+| A disk without its last few MiB [frees nothing](suspended-replica-missed-trims.md#limits), and a [new journal](flush-without-space.md) without space ends the node | Review | Not written. The first is how `disk_that_another_program_fills_delivers_and_then_recovers` starts |
 | Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ruvo_protocol::wire::MailboxSenders;
 use ruvo_protocol::{AccountId, DeviceAddress, NodeId, ShardId};
+use ruvo_shard::format::TrimPage;
 use ruvo_shard::{BacklogPages, Page, Peek, WakeUp};
 use ruvo_storage::Job;
 
@@ -45,6 +46,7 @@ pub(crate) enum JobOutput {
     PeekPage { pending: Box<PendingPeek>, page: Page },
     MailboxSenders { source: QuerySource, senders: MailboxSenders },
     BacklogPages { shard_id: ShardId, read_id: u64, pages: BacklogPages },
+    TrimPage { node_id: NodeId, page: Box<TrimPage> },
     LoginsPrefetched(Vec<ConnectionId>),
     MapStored,
     BootstrapIdStored(u64),

@@ -16,7 +16,7 @@ use crate::record::{Checkpoint, ReplicaRecord};
 use crate::state::StateId;
 use crate::wal_latency::WalLatency;
 use crate::wal_writer::WalWriter;
-use crate::{Configuration, Counters, Event, JobResult, Options};
+use crate::{Configuration, Counters, DiskReserve, Event, JobResult, Options};
 
 pub(crate) struct Context {
     pub node_id: NodeId,
@@ -39,6 +39,7 @@ pub(crate) struct Context {
     pub is_disk_full: bool,
     /// The bytes that can be written before the disk is full.
     pub disk_headroom_bytes: u64,
+    pub disk_reserve: DiskReserve,
     /// The entries of all shards that are in no checkpoint. Appends increase it, and each tick recomputes it.
     pub uncheckpointed_bytes: u64,
     pub peers: Peers,

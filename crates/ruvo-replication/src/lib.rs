@@ -8,6 +8,7 @@ mod backup;
 mod configuration;
 mod context;
 mod disk_claim;
+mod disk_reserve;
 mod error;
 mod event;
 mod fitness;
@@ -37,6 +38,7 @@ pub use backup::{
 };
 pub use configuration::{Configuration, MAX_VOTER_COUNT};
 pub use disk_claim::find_other_owner;
+pub use disk_reserve::DiskReserve;
 pub use error::{ForceRecoveryError, OpenError, PeerMessageError, ProposeError, SplitError};
 pub use event::{Event, JobResult};
 pub use offline_split::StateSplit;

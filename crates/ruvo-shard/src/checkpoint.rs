@@ -18,7 +18,7 @@ use crate::chunk::{ChunkChanges, delete_chunks, write_chunk_changes};
 use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
 use crate::compact_checkpoint::EnvelopeRun;
 use crate::envelope_log::{EnvelopeLog, UnstoredBytes};
-use crate::format::{AccountRecord, EnvelopeLogRecord, ShardRecord};
+use crate::format::{AccountRecord, EnvelopeLogRecord, RetentionRecord, ShardRecord};
 use crate::keys::Table;
 use crate::record_expiry::reclaim_records;
 use crate::record_overlay::RecordChanges;
@@ -56,6 +56,8 @@ pub struct CheckpointWrite {
     /// The hashes that the checkpoint gives to a child.
     pub(crate) child_range: Option<HashRange>,
     shard: ShardRecord,
+    /// Decides which envelopes are deleted. It may be later than the one in `shard`.
+    latest_retention: RetentionRecord,
     accounts: Vec<(AccountId, AccountRecord)>,
     chunks: Vec<(DeviceAddress, ChunkChanges)>,
     /// The new envelopes if the checkpoint is compact. `chunks` then has only deletions.
@@ -103,7 +105,7 @@ impl Shard {
     }
 
     fn has_capture_expired(&self) -> bool {
-        self.checkpoint.captured.is_some() && self.has_period_expired(self.checkpoint.last_period)
+        self.checkpoint.captured.is_some() && self.checkpoint.last_period <= self.get_latest_retention().expired_period
     }
 
     /// Whether another checkpoint would free more of the store.
@@ -142,6 +144,7 @@ impl Shard {
             range: self.range,
             child_range: None,
             shard,
+            latest_retention: self.get_latest_retention().clone(),
             accounts: Vec::with_capacity(self.checkpoint.account_ids.len()),
             chunks: Vec::new(),
             logged_runs: None,
@@ -226,7 +229,7 @@ impl CheckpointWrite {
         // Reclamation sees only the previous checkpoint, so it comes first and the changes below override it.
         if let Some(retention) = &self.shard.retention {
             let has_record_backlog = reclaim_records(state, writer, self.range, retention.get_earliest_time_ms())?;
-            let has_chunk_backlog = sweep_chunks(state, writer, self.range, retention, MAX_STEP_COST)?;
+            let has_chunk_backlog = sweep_chunks(state, writer, self.range, &self.latest_retention, MAX_STEP_COST)?;
             self.has_reclamation_backlog.store(has_record_backlog || has_chunk_backlog, Ordering::Relaxed);
         }
         if let Some(child_range) = self.child_range {
@@ -263,11 +266,10 @@ impl CheckpointWrite {
             }
             return;
         };
-        let expired_period = self.shard.retention.as_ref().map_or(0, |retention| retention.expired_period);
         let last = self.child_range.map_or(self.range.last, |child_range| child_range.first - 1);
         for range in [HashRange { last, ..self.range }].into_iter().chain(self.child_range) {
             let runs = runs.iter().copied().filter(|(device, _)| range.contains(device.account_id.shard_hash()));
-            let record = EnvelopeLogRecord::build(&self.envelope_log, expired_period, runs);
+            let record = EnvelopeLogRecord::build(&self.envelope_log, self.latest_retention.expired_period, runs);
             writer.put(&build_key(range), record.encode_to_vec());
         }
     }

@@ -109,10 +109,10 @@ pub fn write_chunk_changes(
     Ok(())
 }
 
-/// Returns the envelope at `address` and its period, as a chunk stores them.
-fn read_stored_envelope(log: &EnvelopeLog, address: LogAddress, has_expired: bool) -> (EnvelopeView<'_>, u64) {
+/// Returns the envelope at `address` and its period, as a checkpoint stores them.
+pub fn read_stored_envelope(log: &EnvelopeLog, address: LogAddress, has_expired: bool) -> (EnvelopeView<'_>, u64) {
     let (envelope, period) = log.read_envelope(address);
-    if has_expired { (envelope.without_contents(), EXPIRED_PERIOD) } else { (envelope, period) }
+    if has_expired { (EnvelopeView { body: &[], header: &[], ..envelope }, EXPIRED_PERIOD) } else { (envelope, period) }
 }
 
 fn encode_chunk(log: &EnvelopeLog, addresses: &[LogAddress], has_expired: bool, chunk: &mut Vec<u8>) {

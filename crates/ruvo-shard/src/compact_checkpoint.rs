@@ -13,6 +13,7 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
 use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
 
+use crate::chunk::read_stored_envelope;
 use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress};
 use crate::format::{EnvelopeLogRecord, LoggedMailboxRecord, LoggedOperationRecord};
 use crate::keys::{Table, decode_value};
@@ -40,7 +41,8 @@ impl Shard {
         let revoked_runs =
             self.revoked_mailboxes.iter().map(|(device, mailbox)| (*device, mailbox.find_unstored_run()));
         let runs = self.list_unstored_runs(&account_ids).chain(revoked_runs);
-        EnvelopeLogRecord::build(&self.envelope_log, self.retention.expired_period, runs).encoded_len() as u64
+        EnvelopeLogRecord::build(&self.envelope_log, self.get_latest_retention().expired_period, runs).encoded_len()
+            as u64
     }
 
     /// Keeps only the untrimmed envelopes that no chunk has, and the bodies of those that have not expired. Each belongs
@@ -50,7 +52,7 @@ impl Shard {
             self.accounts.modify(account_id).expect("an account stays cached until its checkpoint completes");
         }
         let runs = self.list_unstored_runs(self.accounts.get_modified_ids());
-        let record = EnvelopeLogRecord::build(&self.envelope_log, self.retention.expired_period, runs);
+        let record = EnvelopeLogRecord::build(&self.envelope_log, self.get_latest_retention().expired_period, runs);
         self.envelope_log.clear();
         self.restore_envelope_log(&record).expect("the record was built from these cached mailboxes");
     }
@@ -114,8 +116,8 @@ impl EnvelopeLogRecord {
             };
             let mut headers = Vec::new();
             for address in Vec::from_iter(log.walk_back(run.last_address, run.envelope_count)).into_iter().rev() {
-                let (envelope, period) = log.read_envelope(address);
-                let envelope = if period <= expired_period { envelope.without_contents() } else { envelope };
+                let (envelope, period) =
+                    read_stored_envelope(log, address, log.read_envelope(address).1 <= expired_period);
                 mailbox.operation_indexes.push(match operation_indexes.entry(log.locate_operation(address)) {
                     Entry::Occupied(entry) => *entry.get(),
                     Entry::Vacant(entry) => {

@@ -204,11 +204,6 @@ impl EnvelopeView<'_> {
         compute_credit_bytes(self.body, self.header)
     }
 
-    /// Returns what remains of it after its expiry.
-    pub(crate) fn without_contents(self) -> Self {
-        Self { body: &[], header: &[], ..self }
-    }
-
     /// Appends the envelope as the field `tag` of a Protobuf message, without building an [`Envelope`].
     pub fn encode_field(&self, tag: u32, buffer: &mut Vec<u8>) {
         let slices = [(1, self.sender_account_id), (3, self.body), (4, self.header)];

@@ -19,6 +19,7 @@ mod chunk_view;
 mod compact_checkpoint;
 mod destination_parts;
 mod destination_positions;
+mod early_trims;
 mod envelope_log;
 mod forwards;
 mod history;
@@ -53,6 +54,7 @@ pub use authorization::{
 pub use backlog::{Backlog, BacklogPages, BacklogRead, Backlogs};
 pub use checkpoint::CheckpointWrite;
 pub use compact_checkpoint::COMPACT_CHECKPOINT_FEATURE_VERSION;
+pub use early_trims::TrimScan;
 pub use envelope_log::{EnvelopeView, UnstoredBytes};
 pub use history::PositionStatus;
 pub use identity::LoginKeys;

@@ -9,6 +9,8 @@ use crate::format::MailboxRecord;
 /// others in chunks.
 pub struct Mailbox {
     tail: Tail,
+    /// The highest sequence that an applied entry, the loaded checkpoint or another replica has trimmed.
+    trimmed_sequence: u64,
     /// What the store holds once the checkpoint being written, if any, completes.
     stored: MailboxRecord,
     /// The address of the last envelope in `stored`. It leaves the log when that checkpoint completes.
@@ -45,6 +47,7 @@ impl Mailbox {
         let tail = Tail { sequence: stored.last_sequence, applied_trim_sequence, ..Tail::default() };
         Self {
             tail,
+            trimmed_sequence: stored.trimmed_sequence,
             stored,
             stored_address: tail.address,
             previous_stored_sequence: stored.last_sequence,
@@ -55,11 +58,11 @@ impl Mailbox {
 
     /// The highest sequence that this replica knows to be acknowledged. It has no envelopes through it.
     pub fn trimmed_sequence(&self) -> u64 {
-        self.tail.applied_trim_sequence.max(self.stored.trimmed_sequence)
+        self.trimmed_sequence
     }
 
     /// The highest sequence that the applied entries have trimmed, which is the same on every replica. It is below
-    /// [`Self::trimmed_sequence`] if the loaded checkpoint has a trim that is not replayed yet, or that the log has lost.
+    /// [`Self::trimmed_sequence`] if this replica knows of a trim that is not applied yet, or that the log has lost.
     pub fn applied_trim_sequence(&self) -> u64 {
         self.tail.applied_trim_sequence
     }
@@ -115,13 +118,19 @@ impl Mailbox {
     }
 
     pub(crate) fn trim(&mut self, log: &mut EnvelopeLog, sequence: u64) {
+        self.trim_early(log, sequence);
+        self.tail.applied_trim_sequence = self.tail.applied_trim_sequence.max(sequence);
+    }
+
+    /// Like [`Self::trim`], for a trim whose entry this replica has not applied.
+    pub(crate) fn trim_early(&mut self, log: &mut EnvelopeLog, sequence: u64) {
         assert!(
             sequence <= self.tail.sequence,
             "trim sequence {sequence} exceeds last_sequence {}",
             self.tail.sequence
         );
         let trimmed_count = sequence.saturating_sub(self.trimmed_sequence());
-        self.tail.applied_trim_sequence = self.tail.applied_trim_sequence.max(sequence);
+        self.trimmed_sequence += trimmed_count;
 
         // The remaining envelopes are measured only if that reads no more than were trimmed, so trims take linear time.
         let count_trimmed_bytes = |start_sequence: u64, (end_sequence, end_address): (u64, LogAddress), bytes: u64| {

@@ -34,7 +34,7 @@ impl Shard {
             let trims = Vec::from_iter(devices.filter_map(|it| Some((it.index, it.mailbox.find_unstored_trim()?))));
             (!trims.is_empty()).then_some((account_id, trims))
         });
-        ReclamationWrite { range: self.range, retention: self.retention.clone(), trims: trims.collect() }
+        ReclamationWrite { range: self.range, retention: self.get_latest_retention().clone(), trims: trims.collect() }
     }
 }
 

@@ -21,7 +21,8 @@ use crate::destination_parts::DestinationParts;
 use crate::envelope_log::EnvelopeLog;
 use crate::format::command::Kind;
 use crate::format::{
-    AnsweredRange, EnvelopeLogRecord, ForwardAck, HistoryRecord, LogEntry, Origin, RetentionRecord, ShardRecord,
+    AnsweredRange, DestinationPosition, EnvelopeLogRecord, ForwardAck, HistoryRecord, LogEntry, Origin,
+    RetentionRecord, ShardRecord,
 };
 use crate::keys::{Table, decode_value};
 use crate::mailbox::Mailbox;
@@ -58,6 +59,8 @@ pub struct Shard {
     pub(crate) outbox: Outbox,
     pub(crate) destination_parts: DestinationParts,
     pub(crate) retention: RetentionRecord,
+    /// The record of a replica that has expired more, and the position at which this one learned it.
+    pub(crate) later_retention: Option<(DestinationPosition, RetentionRecord)>,
     pub(crate) events: Vec<ShardEvent>,
     /// The mailboxes of the devices that were revoked since the last checkpoint began.
     pub(crate) revoked_mailboxes: Vec<(DeviceAddress, Mailbox)>,
@@ -180,6 +183,7 @@ impl Shard {
             outbox,
             destination_parts: DestinationParts::load(range, record.destination_parts)?,
             retention: record.retention.unwrap_or(RetentionRecord { period: 1, ..RetentionRecord::default() }),
+            later_retention: None,
             events: Vec::new(),
             revoked_mailboxes: Vec::new(),
             is_modified: false,

@@ -89,6 +89,10 @@ impl Node {
             Kind::Query(request) => self.shards().handle_query(source, request),
             Kind::Response(response) => self.devices().handle_shard_response(response),
             Kind::PositionCheck(check) => self.shards().handle_position_check(source, check),
+            Kind::TrimRequest(request) => self.shards().handle_trim_request(source, request),
+            Kind::TrimPage(page) => {
+                self.failure = self.failure.take().or_else(|| self.shards().handle_trim_page(page).err());
+            }
             Kind::FindLeader(find) => self.shards().send_leader_hint(source, RouteKey(find.first_hash)),
             Kind::LeaderHint(hint) => self.routing().handle_leader_hint(source, hint),
             Kind::Control(message) => self.control().handle_control_message(source, &message),

@@ -29,6 +29,7 @@ impl Node {
             Ok(JobResult(JobOutput::BacklogPages { shard_id, read_id, pages })) => {
                 self.shards().handle_backlog_pages(shard_id, read_id, pages)
             }
+            Ok(JobResult(JobOutput::TrimPage { node_id, page })) => self.shards().send_trim_page(node_id, *page),
             Ok(JobResult(JobOutput::LoginsPrefetched(ids))) => self.devices().complete_login_prefetch(ids),
             Ok(JobResult(JobOutput::MapStored)) => {}
             Ok(JobResult(JobOutput::BootstrapIdStored(id))) => self.control.handle_bootstrap_id_stored(id),
@@ -196,6 +197,7 @@ impl Node {
         self.shards().check_streams();
         self.shards().check_backlogs();
         self.shards().send_due_position_check();
+        self.shards().request_trims();
         self.devices().check_requests();
         self.shards.reset_query_usage();
         self.devices().redirect_from_unavailable_replicas();

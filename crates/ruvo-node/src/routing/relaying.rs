@@ -88,6 +88,8 @@ pub fn is_routed(kind: &Kind) -> bool {
         kind,
         Kind::Replication(_)
             | Kind::DiskLevel(_)
+            | Kind::TrimRequest(_)
+            | Kind::TrimPage(_)
             | Kind::Retention(_)
             | Kind::ClockReading(_)
             | Kind::Relayed(_)

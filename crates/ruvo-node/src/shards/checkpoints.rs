@@ -130,6 +130,7 @@ impl ShardsView<'_> {
         // sends, or the replica is suspended at the memory limit.
         let is_at_memory_limit = total_bytes >= limit * 3;
         if let Some(budget) = &mut self.state.disk_budget {
+            budget.has_waiting_checkpoint = lacks_disk_space;
             budget.is_memory_exhausted = retained_bytes + if lacks_disk_space { total_bytes } else { 0 } >= limit * 3;
         }
         self.update_disk_level();

@@ -102,6 +102,7 @@ impl ShardsView<'_> {
         let writable_bytes = if budget.is_memory_exhausted { remaining_bytes } else { budget.projected_bytes };
         budget.replication_level = compute_disk_level(writable_bytes, min_free_bytes, budget.replication_level);
         self.context.replication.set_disk_headroom(writable_bytes.saturating_sub(min_free_bytes / 2));
+        self.context.replication.set_disk_reserve(budget.get_reserve());
         self.context.replication.set_disk_full(budget.replication_level == DiskLevel::Full);
         self.state.usable_disk_bytes = remaining_bytes.saturating_sub(min_free_bytes);
         let previous_level = self.state.get_node_disk_level(self.context.node_id);

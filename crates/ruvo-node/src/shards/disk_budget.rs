@@ -5,6 +5,7 @@
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
+use ruvo_replication::DiskReserve;
 
 use crate::peer_wire::DiskLevel;
 
@@ -22,6 +23,8 @@ pub struct DiskBudget {
     pub pending_bytes: u64,
     /// Whether the checkpoints that are compact or wait for space have used all memory for unstored changes.
     pub is_memory_exhausted: bool,
+    /// Whether a checkpoint fits in no form.
+    pub has_waiting_checkpoint: bool,
     /// The level by which replicas are suspended. It ignores `pending_bytes`, unless `is_memory_exhausted`.
     pub replication_level: DiskLevel,
     /// The most that the group sends since `window_start` can add: the small ones, and the large ones.
@@ -36,6 +39,7 @@ impl DiskBudget {
             projected_bytes: u64::MAX,
             pending_bytes: 0,
             is_memory_exhausted: false,
+            has_waiting_checkpoint: false,
             replication_level: DiskLevel::Normal,
             admitted_bytes: [0; 2],
             window_start: now,
@@ -70,6 +74,12 @@ impl DiskBudget {
         // Part of a burst that does not fit would only use up the space of the WAL and of compact checkpoints.
         let unstored_bytes = if self.is_memory_exhausted { copied_bytes } else { copied_bytes.max(self.pending_bytes) };
         copied_bytes == 0 || unstored_bytes <= self.projected_bytes.saturating_sub(required_bytes)
+    }
+
+    /// Returns what replication leaves to the checkpoints that delete data.
+    pub fn get_reserve(&self) -> DiskReserve {
+        let Self { projected_bytes, min_free_bytes, has_waiting_checkpoint, .. } = *self;
+        DiskReserve { free_bytes: projected_bytes, reserved_bytes: min_free_bytes / 4, has_waiting_checkpoint }
     }
 
     pub fn start_write(&mut self, envelope_bytes: u64) {

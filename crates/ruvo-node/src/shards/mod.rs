@@ -8,6 +8,7 @@ mod backlogs;
 mod checkpoints;
 mod disk;
 mod disk_budget;
+mod early_trims;
 mod forwarding;
 mod leaders;
 mod log_writer;
@@ -64,6 +65,9 @@ pub struct Shards {
     submissions: Submissions,
     query_usage: QueryUsage,
     reading_peek_count: usize,
+    /// The last replica for which trims were requested, and the requests of other nodes that wait for the store.
+    last_trimmed_shard_id: ShardId,
+    trim_scan_count: usize,
 }
 
 /// The operations on [`Shards`] that need the lower layers.
@@ -89,6 +93,8 @@ impl Shards {
             submissions: Submissions::default(),
             query_usage: QueryUsage::default(),
             reading_peek_count: 0,
+            last_trimmed_shard_id: ShardId(0),
+            trim_scan_count: 0,
         }
     }
 

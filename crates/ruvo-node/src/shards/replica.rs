@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use ruvo_controller::LoadMeter;
 use ruvo_protocol::NodeId;
 use ruvo_replication::ReplicaStatus;
@@ -40,6 +41,8 @@ pub struct Replica {
     pub(super) checkpoint: CheckpointState,
     pub(super) is_checkpoint_required: bool,
     pub(super) log_writer: LogWriter,
+    /// Where the requests for trims continue.
+    pub(super) next_trimmed_account_id: Bytes,
 }
 
 /// Whether a replica can serve devices.
@@ -71,6 +74,7 @@ impl Replica {
             checkpoint: CheckpointState::Idle { began_at: now },
             is_checkpoint_required: false,
             log_writer: LogWriter::new(now),
+            next_trimmed_account_id: Bytes::new(),
         }
     }
 

@@ -38,19 +38,29 @@ struct IncomingSnapshot {
     next_key: Bytes,
     /// The parts so far of the first value from `next_key` on, if that exceeds a peer message.
     partial_value: Vec<u8>,
+    received_bytes: u64,
     phase: Phase,
     ticks_since_offer: u32,
 }
 
 impl IncomingSnapshot {
     fn new(term: u64, offer: SnapshotOffer, state_id: StateId, phase: Phase) -> Self {
-        Self { term, offer, state_id, next_key: Bytes::new(), partial_value: Vec::new(), phase, ticks_since_offer: 0 }
+        Self {
+            term,
+            offer,
+            state_id,
+            next_key: Bytes::new(),
+            partial_value: Vec::new(),
+            received_bytes: 0,
+            phase,
+            ticks_since_offer: 0,
+        }
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// Waits for the node's bandwidth budget or for a leader, possibly after an earlier request of the chunk.
+    /// Waits for the node's bandwidth budget, for disk space or for a leader, possibly after an earlier request of the chunk.
     Throttled,
     Requested {
         elapsed_ticks: u32,
@@ -153,8 +163,9 @@ impl Replica {
             return self.report_committed_position(context);
         }
 
-        context.budgets.snapshot_bytes -=
-            page.pairs.iter().map(|pair| (pair.key.len() + pair.value.len()) as i64).sum::<i64>();
+        let page_bytes = page.pairs.iter().map(|pair| pair.key.len() + pair.value.len()).sum::<usize>();
+        context.budgets.snapshot_bytes -= page_bytes as i64;
+        transfer.received_bytes += page_bytes as u64;
         if let Some(pair) = page.pairs.first_mut().filter(|_| is_value_incomplete || !transfer.partial_value.is_empty())
         {
             transfer.partial_value.extend_from_slice(&pair.value);
@@ -233,7 +244,9 @@ impl Replica {
         let leader = self.leader().filter(|_| context.budgets.snapshot_bytes >= 0);
         let Some(transfer) = &mut self.snapshot_receiver.transfer else { return };
         transfer.phase = Phase::Throttled;
-        if let Some(leader) = leader.filter(|_| transfer.term == self.raft.term()) {
+        if let Some(leader) = leader.filter(|_| transfer.term == self.raft.term())
+            && context.disk_reserve.permits_snapshot(transfer.received_bytes)
+        {
             transfer.phase = Phase::Requested { elapsed_ticks: 0 };
             let request = SnapshotRequest {
                 snapshot_id: transfer.offer.snapshot_id,

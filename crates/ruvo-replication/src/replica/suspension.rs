@@ -30,6 +30,10 @@ pub(super) struct Suspension {
 
 impl Replica {
     pub(super) fn tick_suspension(&mut self, context: &mut Context) {
+        // A throttled catch-up requests checkpoints only while the disk is not full.
+        if context.is_disk_full && context.disk_reserve.requires_checkpoints(context.uncheckpointed_bytes) {
+            self.checkpoint_applied_entries(context);
+        }
         let suspension = &mut self.suspension;
         suspension.full_ticks = if context.is_disk_full { suspension.full_ticks.saturating_add(1) } else { 0 };
         let is_permitted = match suspension.quorum_space {
@@ -59,10 +63,14 @@ impl Replica {
     /// Whether this follower drops appends until checkpoints complete. A catch-up can fill the disk before a suspension starts,
     /// and the checkpoint that would free the WAL then never fits. The verdict counts only current replicas.
     pub fn is_catch_up_throttled(&self, context: &Context) -> bool {
-        context.is_disk_overcommitted()
-            && !self.is_current()
-            && self.has_quorum_with_space()
-            && self.membership.active.range().is_some()
+        let lacks_space = if self.has_quorum_with_space() {
+            context.is_disk_overcommitted()
+        } else {
+            // The quorum may need this replica, so it waits only for a checkpoint of its own.
+            self.commit_index() > self.checkpoint.position.index
+                && context.disk_reserve.requires_checkpoints(context.uncheckpointed_bytes)
+        };
+        lacks_space && !self.is_current() && self.membership.active.range().is_some()
     }
 
     pub fn count_uncheckpointed_bytes(&self) -> u64 {

@@ -88,6 +88,7 @@ impl Replication {
             is_disk_behind: false,
             is_disk_full: false,
             disk_headroom_bytes: u64::MAX,
+            disk_reserve: crate::DiskReserve::UNLIMITED,
             uncheckpointed_bytes: 0,
             peers: Peers::default(),
             fitness: Default::default(),
@@ -297,6 +298,11 @@ impl Replication {
         build: CheckpointBuilder,
     ) {
         self.update_replica(shard, |replica, context| replica.rewrite_previous_checkpoint(position.0, build, context));
+    }
+
+    /// Limits snapshots, and the catch-ups that a quorum may need.
+    pub fn set_disk_reserve(&mut self, reserve: crate::DiskReserve) {
+        self.context.disk_reserve = reserve;
     }
 
     /// Restricts the log to the entries that `feature_version` has. It is initially [`FEATURE_VERSION`].

@@ -1,7 +1,7 @@
 //! Replicas on full disks stop storing entries, unless their quorums need them.
 
 use ruvo_protocol::WithdrawalReason;
-use ruvo_replication::Options;
+use ruvo_replication::{DiskReserve, Options};
 
 use crate::cluster::Cluster;
 use crate::scenarios::{SHARD, count_committed, run_load, start_cluster};
@@ -147,4 +147,49 @@ fn catch_up_stays_within_the_disk_headroom_and_completes() {
         assert!(total_bytes > 2 * HEADROOM_BYTES, "seed {seed}: the catch-up has only {total_bytes} bytes");
         assert!(peak_bytes <= HEADROOM_BYTES, "seed {seed}: {peak_bytes} bytes were in no checkpoint");
     }
+}
+
+#[test]
+fn catch_up_that_the_quorum_needs_leaves_space_for_its_checkpoints_and_completes() {
+    const FREE_BYTES: u64 = 256 << 10;
+    for seed in 0..10 {
+        let mut cluster = start_with_full_disk(seed, Options { max_append_bytes: 512, ..Options::default() });
+        run_load(&mut cluster, 1_000);
+        let count_wal_bytes = |cluster: &Cluster| cluster.get_process(0).replication.counters().wal_entry_bytes;
+        let get_status = |cluster: &Cluster| cluster.get_status(0, SHARD).unwrap();
+        let (start_bytes, start_index) = (count_wal_bytes(&cluster), get_status(&cluster).last_index);
+        let reserve = DiskReserve { free_bytes: FREE_BYTES, ..DiskReserve::UNLIMITED };
+        cluster.update_node(0, |process, _| process.replication.set_disk_reserve(reserve));
+        let leader = cluster.list_leaders(SHARD)[0];
+        let final_index = cluster.get_status(leader, SHARD).unwrap().last_index;
+        cluster.stop_node(3 - leader, false);
+        let max_entry_count = std::cell::Cell::new(0);
+        cluster.run_until(100_000, |cluster| {
+            let status = get_status(cluster);
+            max_entry_count.update(|count| count.max(status.last_index - status.checkpoint_index.max(start_index)));
+            status.applied_index >= final_index
+        });
+        let total_bytes = count_wal_bytes(&cluster) - start_bytes;
+        let peak_bytes = total_bytes * max_entry_count.get() / (get_status(&cluster).last_index - start_index);
+        assert!(total_bytes > FREE_BYTES, "seed {seed}: the catch-up has only {total_bytes} bytes");
+        assert!(peak_bytes <= FREE_BYTES / 2, "seed {seed}: {peak_bytes} bytes were in no checkpoint");
+    }
+}
+
+#[test]
+fn snapshot_pauses_at_the_reserve_and_completes_with_the_space() {
+    let options = Options { max_retained_entry_count: 10, snapshot_chunk_bytes: 256, ..Options::default() };
+    let mut cluster = start_with_full_disk(0, Options { checkpoint_distance_bytes: 64 << 10, ..options });
+    run_load(&mut cluster, 1_000);
+    let count_snapshots = |cluster: &Cluster| cluster.get_process(0).replication.counters().installed_snapshot_count;
+    let snapshot_count = count_snapshots(&cluster);
+    let reserve = DiskReserve { free_bytes: 1, reserved_bytes: 1 << 20, has_waiting_checkpoint: false };
+    cluster.update_node(0, |process, _| process.replication.set_disk_reserve(reserve));
+    set_disk_full(&mut cluster, 0, false);
+    cluster.run_for(5_000);
+    assert!(cluster.get_status(0, SHARD).unwrap().is_receiving_snapshot);
+    assert_eq!(count_snapshots(&cluster), snapshot_count);
+
+    cluster.update_node(0, |process, _| process.replication.set_disk_reserve(DiskReserve::UNLIMITED));
+    cluster.run_until(50_000, |cluster| cluster.is_converged());
 }

@@ -168,14 +168,13 @@ async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
     check_and_remove_nodes(&cluster);
 }
 
-#[tokio::test]
-async fn disk_that_its_own_backlog_fills_is_rebuilt_after_an_operator_empties_it() {
-    let Some(cluster) = start_cluster_on_tmpfs("3000m", 3) else { return };
-    let mut conversation = Conversation::create(&cluster).await;
-    let node = separate_first_disk(&cluster);
+/// Gives node 0 a small disk, fills it with envelopes until its replicas are suspended, and then trims those.
+async fn fill_first_disk_and_trim(cluster: &TestCluster) -> Conversation {
+    let mut conversation = Conversation::create(cluster).await;
+    separate_first_disk(cluster);
     conversation.sender.body_bytes = 50_000;
     let shard_count = cluster.list_shard_ids().len();
-    while count_suspended_replicas(&cluster) != Some(shard_count) {
+    while count_suspended_replicas(cluster) != Some(shard_count) {
         if cluster.get_node_state(0).is_some_and(|node| node.is_disk_low) {
             tokio::time::sleep(Duration::from_millis(300)).await;
         }
@@ -191,7 +190,22 @@ async fn disk_that_its_own_backlog_fills_is_rebuilt_after_an_operator_empties_it
             result["mailboxes"][0]["trimmed_sequence"] == conversation.sender.session.completed_sequence()
         })
     });
+    conversation
+}
 
+#[tokio::test]
+async fn disk_that_its_own_backlog_fills_recovers_when_the_other_replicas_trim_it() {
+    let Some(cluster) = start_cluster_on_tmpfs("3000m", 3) else { return };
+    let mut conversation = fill_first_disk_and_trim(&cluster).await;
+    assert_first_node_rejoins_quorum(&cluster, &mut conversation, "the trims").await;
+    check_and_remove_nodes(&cluster);
+}
+
+#[tokio::test]
+async fn disk_that_its_own_backlog_fills_is_rebuilt_after_an_operator_empties_it() {
+    let Some(cluster) = start_cluster_on_tmpfs("3000m", 3) else { return };
+    let mut conversation = fill_first_disk_and_trim(&cluster).await;
+    let node = &cluster.nodes()[0];
     node.kill().unwrap();
     let mut deletion = Command::new("find");
     assert!(deletion.arg(node.data_directory()).args(["-mindepth", "1", "-delete"]).status().unwrap().success());
