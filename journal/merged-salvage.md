@@ -18,7 +18,7 @@ The position of an incomplete state now encodes its damage before the node's ID,
 only its own. There are 10 bits for that, hence logarithms. Two members whose IDs are equal modulo 256 rank by ID, below the others, because
 equal positions would let Raft take two states for one.
 
-The envelopes of a compact checkpoint fill no other copy's holes, and count as missing in the rank.
+The envelopes of a compact checkpoint count like those of chunks, since a [later fix](salvage-ignored-compact-checkpoints.md).
 
 Merging among running nodes was not attempted: it needs a transfer from followers to the leader, before any of them may serve.
 

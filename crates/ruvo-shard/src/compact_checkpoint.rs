@@ -65,7 +65,7 @@ impl Shard {
             let view = EnvelopeView::from(&envelope);
             LoggedOperation { address: log.append_operation(view, operation.period), credit_bytes: view.credit_bytes() }
         }));
-        let build_error = || StorageError::corrupt("the stored envelope log contradicts itself or a mailbox");
+        let build_error = EnvelopeLogRecord::build_error;
         for logged in &record.mailboxes {
             let device = logged.parse_device().ok_or_else(build_error)?;
             let account = self.accounts.modify(device.account_id)?;
@@ -73,10 +73,9 @@ impl Shard {
                 &mut account.and_then(|it| it.find_device_mut(device.device_index)).ok_or_else(build_error)?.mailbox;
             let sequence = logged.find_preceding_sequence(mailbox.trimmed_sequence(), mailbox.last_sequence());
             mailbox.rewind(sequence.ok_or_else(build_error)?);
-            let mut headers = &logged.headers[..];
-            for (&index, &header_length) in logged.operation_indexes.iter().zip(&logged.header_lengths) {
-                let operation = *operations.get(index as usize).ok_or_else(build_error)?;
-                mailbox.append(log, operation, headers.split_off(..header_length as usize).ok_or_else(build_error)?);
+            for entry in logged.list_entries() {
+                let (index, header) = entry?;
+                mailbox.append(log, *operations.get(index).ok_or_else(build_error)?, header);
             }
         }
         self.checkpoint.retained_bytes = 1 + log.count_bytes(0) + self.accounts.modified_bytes();
@@ -98,6 +97,10 @@ impl EnvelopeLogRecord {
     /// Returns the record of the shard with `range`, if its checkpoint is compact.
     pub(crate) fn read(state: &StateReader, range: HashRange) -> Result<Option<Self>, StorageError> {
         state.get(&Table::EnvelopeLog.build_shard_key(range, &[]))?.map(decode_value).transpose()
+    }
+
+    pub(crate) fn build_error() -> StorageError {
+        StorageError::corrupt("the stored envelope log contradicts itself or a mailbox")
     }
 
     /// Copies `runs` from `log`. An envelope whose period is at most `expired_period` keeps only its sender.
@@ -139,6 +142,14 @@ impl LoggedMailboxRecord {
     pub(crate) fn parse_device(&self) -> Option<DeviceAddress> {
         let account_id = self.account_id[..].try_into().ok()?;
         Some(DeviceAddress { account_id, device_index: DeviceIndex(self.device_index) })
+    }
+
+    /// Lists the index of each envelope's operation, and its header.
+    pub(crate) fn list_entries(&self) -> impl Iterator<Item = Result<(usize, &[u8]), StorageError>> {
+        let mut headers = &self.headers[..];
+        self.operation_indexes.iter().zip(&self.header_lengths).map(move |(&index, &length)| {
+            Ok((index as usize, headers.split_off(..length as usize).ok_or_else(EnvelopeLogRecord::build_error)?))
+        })
     }
 
     /// Returns the sequence before its envelopes, if they are the last ones of a mailbox with these sequences.

@@ -193,7 +193,7 @@ impl Mailbox {
         if envelope_count > 0 && !is_compact {
             self.stored.has_single_chunk = !keeps_chunks && tail.recent_bytes < CHUNK_BYTES;
         }
-        let record = self.stored;
+        let record = MailboxRecord { logged_count: if is_compact { envelope_count } else { 0 }, ..self.stored };
         if is_compact {
             self.exclude_from_chunks(tail.sequence - envelope_count);
         }

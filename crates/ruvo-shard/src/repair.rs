@@ -1,6 +1,7 @@
 //! Makes a state consistent after a salvage has lost any of its keys or commits.
 
 mod merge;
+mod merge_log;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -170,7 +171,7 @@ fn repair_mailbox(
     if covered_sequence < last_chunk_sequence {
         writer.put(&build_chunk_key(device, last_chunk_sequence), marker);
     }
-    mailbox.has_single_chunk = false;
+    (mailbox.has_single_chunk, mailbox.logged_count) = (false, mailbox.last_sequence - last_chunk_sequence);
     Ok(())
 }
 

@@ -11,10 +11,12 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 use ruvo_replication::{StateDamage, StateReader, StateWriter};
 use ruvo_storage::{StorageError, write_value_header};
 
+use super::merge_log::{StoredLog, find_first_key, merge_log};
 use super::{has_identity, parse_account_id, scan_table};
 use crate::Shard;
 use crate::chunk::CHUNK_ENVELOPES_TAG;
 use crate::chunk_view::ChunkView;
+use crate::envelope_log::EnvelopeView;
 use crate::format::{AccountRecord, ChunkHeader, DeviceListRecord, MailboxRecord};
 use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
 use crate::sender_set::SenderSet;
@@ -31,6 +33,9 @@ impl Shard {
         state: &StateReader,
         writer: &mut StateWriter,
     ) -> Result<(), StorageError> {
+        if key.first() == Some(&(Table::EnvelopeLog as u8)) {
+            return merge_log(key, decode_value(value)?, state, writer);
+        }
         let tables = [Table::Account, Table::Chunk, Table::DeviceList, Table::Keys, Table::Recovery];
         let Some(table) = tables.into_iter().find(|&table| key.first() == Some(&(table as u8))) else { return Ok(()) };
         let Some(account) = read_account(state, parse_account_id(key))? else {
@@ -66,7 +71,7 @@ impl Shard {
 
     /// Returns what [`crate::repair_state`] would keep of `state`, and what it would find missing.
     pub fn measure_damage(state: &StateReader) -> Result<StateDamage, StorageError> {
-        let mut damage = StateDamage::default();
+        let (mut damage, log) = (StateDamage::default(), StoredLog::read(state)?);
         scan_table(state, Table::Account, |key, value| {
             let (account_id, account) = (parse_account_id(key), decode_value::<AccountRecord>(value)?);
             if !has_identity(state, account_id, &account)? {
@@ -76,7 +81,8 @@ impl Shard {
             damage.kept_count += 1;
             for (device, mailbox) in account.devices.iter().filter_map(|it| Some((it, it.mailbox.as_ref()?))) {
                 let address = DeviceAddress { account_id, device_index: DeviceIndex(device.device_index) };
-                let gaps = list_gaps(state, address, mailbox.trimmed_sequence + 1..=mailbox.last_sequence)?;
+                let last_sequence = log.find_last_chunk_sequence(address, mailbox);
+                let gaps = list_gaps(state, address, mailbox.trimmed_sequence + 1..=last_sequence)?;
                 damage.lost_count += gaps.iter().map(|gap| gap.end() - gap.start() + 1).sum::<u64>();
             }
             Ok(())
@@ -89,7 +95,7 @@ impl Shard {
     }
 }
 
-fn read_account(state: &StateReader, account_id: AccountId) -> Result<Option<AccountRecord>, StorageError> {
+pub(super) fn read_account(state: &StateReader, account_id: AccountId) -> Result<Option<AccountRecord>, StorageError> {
     state.get(&Table::Account.build_account_key(account_id))?.map(decode_value).transpose()
 }
 
@@ -103,22 +109,33 @@ fn merge_chunk(
 ) -> Result<(), StorageError> {
     let (device, last_sequence) = (parse_chunk_device(key), parse_chunk_sequence(key));
     let previous_sequence = last_sequence.saturating_sub(chunk.header.periods.len() as u64);
-    let sequences = previous_sequence.max(mailbox.trimmed_sequence) + 1..=last_sequence.min(mailbox.last_sequence);
+    let has_log = mailbox.logged_count > 0 && find_first_key(state, Table::EnvelopeLog)?.is_some();
+    let last_chunk_sequence = mailbox.last_sequence.saturating_sub(if has_log { mailbox.logged_count } else { 0 });
+    let sequences = previous_sequence.max(mailbox.trimmed_sequence) + 1..=last_sequence.min(last_chunk_sequence);
     for gap in list_gaps(state, device, sequences)? {
         let indexes = (gap.start() - previous_sequence - 1) as usize..(gap.end() - previous_sequence) as usize;
-        let list_envelopes = || chunk.iterate_envelopes().take(indexes.end).skip(indexes.start);
-        let (mut senders, mut value) = (SenderSet::default(), Vec::new());
-        list_envelopes().for_each(|envelope| senders.add_sender(envelope.sender_account_id));
-        let header = senders.into_header(chunk.header.periods[indexes.clone()].to_vec());
-        write_value_header(&mut value, |output| header.encode_raw(output));
-        list_envelopes().for_each(|envelope| envelope.encode_field(CHUNK_ENVELOPES_TAG, &mut value));
-        writer.put(&build_chunk_key(device, *gap.end()), value);
+        let envelopes = Vec::from_iter(chunk.iterate_envelopes().take(indexes.end).skip(indexes.start));
+        write_chunk(writer, device, *gap.end(), &envelopes, chunk.header.periods[indexes].to_vec());
     }
     Ok(())
 }
 
+pub(super) fn write_chunk(
+    writer: &mut StateWriter,
+    device: DeviceAddress,
+    last_sequence: u64,
+    envelopes: &[EnvelopeView<'_>],
+    periods: Vec<u64>,
+) {
+    let (mut senders, mut value) = (SenderSet::default(), Vec::new());
+    envelopes.iter().for_each(|envelope| senders.add_sender(envelope.sender_account_id));
+    write_value_header(&mut value, |output| senders.into_header(periods).encode_raw(output));
+    envelopes.iter().for_each(|envelope| envelope.encode_field(CHUNK_ENVELOPES_TAG, &mut value));
+    writer.put(&build_chunk_key(device, last_sequence), value);
+}
+
 /// Lists the runs of `sequences` that no chunk or marker of `device` covers.
-fn list_gaps(
+pub(super) fn list_gaps(
     state: &StateReader,
     device: DeviceAddress,
     sequences: RangeInclusive<u64>,

@@ -181,3 +181,50 @@ fn repair_keeps_the_stored_log_or_reports_its_loss() {
         assert!(result == if loses_log { Err(1) } else { Ok(vec![build_body(1)]) });
     }
 }
+
+#[test]
+fn salvage_merges_and_ranks_any_mix_of_compact_checkpoints_and_chunks() {
+    let accounts = [1, 2, 3].map(TestAccount::new);
+    let [sender, recipients @ ..] = accounts.each_ref();
+    let list_pairs = |fixture: &TestShard| {
+        let mut pairs = Vec::new();
+        let result = fixture.shard.state.scan(&[], &[0xff], &mut |key, value| {
+            pairs.push((key.to_vec(), value));
+            std::ops::ControlFlow::Continue(())
+        });
+        result.map(|()| pairs).unwrap()
+    };
+    let count_lost = |fixture: &TestShard| Shard::measure_damage(&fixture.shard.state).unwrap().lost_count;
+    // Each copy has its first envelopes in chunks, and the others in its log.
+    for (chunked_counts, loses_log) in (0..25).flat_map(|it| [false, true].map(|loses| ([it / 5, it % 5], loses))) {
+        let [mut base, other] = chunked_counts.map(|chunked_count| {
+            let mut fixture = TestShard::new(HashRange::FULL, &accounts.each_ref());
+            for sequence in 1..=4 {
+                fixture.apply(sender.build_send(sequence, &recipients, sequence.to_string()));
+                if sequence == chunked_count {
+                    fixture.write_checkpoint();
+                }
+            }
+            fixture.write_compact_checkpoint();
+            fixture
+        });
+        assert_eq!(count_lost(&base), 0);
+        let lost_table = if loses_log { Table::EnvelopeLog } else { Table::Chunk };
+        let lost_pairs = list_pairs(&base).into_iter().filter(move |(key, _)| key[0] == lost_table as u8);
+        base.commit_changes(Box::new(|_, writer| {
+            lost_pairs.for_each(|(key, _)| writer.delete(&key));
+            Ok(())
+        }));
+        assert_eq!(count_lost(&base), 2 * if loses_log { 4 - chunked_counts[0] } else { chunked_counts[0] });
+
+        for (key, value) in list_pairs(&other) {
+            base.commit_changes(Box::new(move |state, writer| Shard::merge_stored_pair(&key, value, state, writer)));
+        }
+        assert_eq!(count_lost(&base), 0, "{chunked_counts:?}");
+        base.commit_changes(Box::new(|state, writer| repair_state(HashRange::FULL, state, writer)));
+        base.restart();
+        for recipient in recipients {
+            assert_eq!(base.read_bodies(recipient, 0).unwrap(), ["1", "2", "3", "4"], "{chunked_counts:?}");
+        }
+    }
+}
