@@ -10,7 +10,7 @@ use ruvo_protocol::{DeviceAddress, DeviceList};
 use super::context::Context;
 use super::get_thread_pool;
 use super::outbox::record_shared_failure;
-use super::retired_keys::{Provenance, RetiredKeys, refuse_unexpected_operations};
+use super::retired_keys::{Provenance, RetiredKeys, refresh_revocations, refuse_unexpected_operations};
 use crate::directory::forks::list_abandoned_keys;
 use crate::directory::lookups::{Lookup, MAX_UNRESOLVED_ACCOUNT_COUNT};
 use crate::store::tables::unverified::SuppliedOperation;
@@ -33,6 +33,7 @@ struct AuthorKey {
 /// others. The supplier may know a later version.
 pub fn screen_new_operations(context: &mut Context, supplied_operations: &mut [SuppliedOperation]) -> Result<()> {
     refuse_unexpected_operations(context, supplied_operations)?;
+    refresh_revocations(context, supplied_operations)?;
     for &(supplier, ref operation) in supplied_operations.iter() {
         let Ok(operation) = operation else { continue };
         if operation.check_route(context.account_id(), supplier.account_id).is_err() {

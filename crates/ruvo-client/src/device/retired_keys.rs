@@ -1,8 +1,8 @@
 //! Decides whether a third account may supply an operation of a retired key: one that is revoked, or only in an
 //! abandoned device list. A thief may have that key, so its signature does not tell when it was made.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_history::{ConversationId, Header, Lane, OperationError};
 use ruvo_protocol::{AccountId, DeviceAddress};
@@ -105,6 +105,33 @@ fn is_inherited(context: &mut Context, supplier: DeviceAddress, header: &Header)
         let is_joining = members.iter().all(|member| member.account_id != own_account_id);
         Ok((is_admin || is_joining) && !history.is_addressed_locally(header)?)
     })
+}
+
+/// Fetches the list of each author whose key may be retired without this device's knowledge, since only some members are
+/// told. That costs nothing for a stored operation, nor for one in a gap, whose requests reveal the list's version.
+pub fn refresh_revocations(context: &mut Context, operations: &[SuppliedOperation]) -> Result<()> {
+    let own_account_id = context.account_id();
+    let mut decided_ids = BTreeSet::from([own_account_id]);
+    for (supplier, operation) in operations {
+        let Ok(operation) = operation else { continue };
+        let (header, device) = (&operation.header, operation.header.device());
+        if !operation.requires_signature(own_account_id, supplier.account_id)
+            || decided_ids.contains(&device.account_id)
+        {
+            continue;
+        }
+        let list = context.directory.load_list(&context.store, device.account_id)?;
+        if list.version() == 0 || context.store.gaps().find(device.account_id)?.is_some() {
+            decided_ids.insert(device.account_id);
+        } else if list.find_device(device.device_index).is_none_or(|device| !device.revoked)
+            && !context.history.run(&context.store, |history| history.has_header(header))?
+            && !is_inherited(context, *supplier, header)?
+        {
+            context.directory.refresh_revocations(&context.store, device.account_id, context.relay_time_ms)?;
+            decided_ids.insert(device.account_id);
+        }
+    }
+    Ok(())
 }
 
 /// Refuses the newly received operations of revoked devices that no cutoff decides, if the mailbox must have delivered them.

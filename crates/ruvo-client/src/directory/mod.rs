@@ -21,6 +21,8 @@ use crate::{Error, Result};
 const MAX_CACHED_LIST_COUNT: usize = 20_000;
 /// The least time between two comparisons of an account's whole list, which other devices can cause.
 const MIN_COMPARISON_INTERVAL_MS: u64 = 10_000;
+/// The same between two requests for an account's new entries.
+const MIN_REFRESH_INTERVAL_MS: u64 = 1_000;
 
 /// Looks up device lists, and collects the requests for those that are missing or outdated.
 #[derive(Default)]
@@ -40,6 +42,8 @@ pub struct Directory {
     suspected_accounts: BTreeSet<AccountId>,
     /// When [`Self::compare_list`] last took effect, on the relay's clock.
     comparison_times_ms: BTreeMap<AccountId, u64>,
+    /// When [`Self::refresh_revocations`] last took effect, on the relay's clock.
+    refresh_times_ms: BTreeMap<AccountId, u64>,
     /// For each cached list that has any.
     lost_revocations: BTreeMap<AccountId, LostRevocations>,
     /// For each supplier, the accounts without a list that [`Self::admit_lookup`] has counted.
@@ -129,6 +133,19 @@ impl Directory {
             self.outdated_requests.insert(account_id);
         }
         self.resolve_list(store, account_id, version).map(drop)
+    }
+
+    /// Fetches the entries that a stored list may lack, before an operation is accepted for its signature alone.
+    pub fn refresh_revocations(&mut self, store: &Store, account_id: AccountId, relay_time_ms: u64) -> Result<()> {
+        let is_recent = |time_ms: &u64| time_ms.abs_diff(relay_time_ms) < MIN_REFRESH_INTERVAL_MS;
+        if self.refresh_times_ms.get(&account_id).is_some_and(is_recent)
+            || self.is_outdated(account_id)
+            || self.load_list(store, account_id)?.version() == 0
+        {
+            return Ok(());
+        }
+        self.refresh_times_ms.insert(account_id, relay_time_ms);
+        self.refresh_deletion(store, account_id)
     }
 
     /// Whether a newer version of the account's list is being fetched.

@@ -65,6 +65,22 @@ impl Fixture {
         context.history.run(&context.store, |history| history.add_reported_dots(id, None, &dots)).unwrap();
     }
 
+    /// Answers the requests for the author's list from the relay's `entries`.
+    fn answer_list_requests(&mut self, entries: &[DeviceListEntry]) {
+        let account_id = self.author.history.account_id().to_bytes();
+        for Request { request_id, kind } in std::mem::take(&mut self.scripted.requests) {
+            let Some(request::Kind::GetDeviceList(request)) = kind else { continue };
+            let Some(entries) =
+                entries.get(request.known_version as usize..).filter(|_| request.account_id == account_id)
+            else {
+                continue;
+            };
+            let list = ruvo_protocol::wire::DeviceListEntries { entries: entries.to_vec(), ..Default::default() };
+            let kind = Some(response::Kind::DeviceList(list));
+            self.scripted.receive(server_message::Kind::Response(Response { request_id, kind }));
+        }
+    }
+
     fn sign_text(&mut self, conversation_id: ConversationId, text: &str) -> Operation {
         sign_operation(&self.author.history.send_text(conversation_id, text, 1), &self.author.keys)
     }

@@ -6,12 +6,17 @@ use crate::device::key_cutoffs::sign_cutoff;
 impl Fixture {
     /// Lets a second device of the author revoke the first one and promise cutoffs. Returns its keys and the list.
     fn revoke_with_promise(&mut self) -> (Identity, Vec<DeviceListEntry>) {
+        let (keys, entries) = self.sign_revocation();
+        self.scripted.device.store_device_list(self.author.history.account_id(), &entries).unwrap();
+        (keys, entries)
+    }
+
+    fn sign_revocation(&self) -> (Identity, Vec<DeviceListEntry>) {
         let (account_id, keys) = (self.author.history.account_id(), Identity::generate(0));
         let mut entries = self.extend_author_list(&keys, false);
         let change = verify_list(account_id, &entries).unwrap().prepare_change(Some(DeviceIndex(2)));
         let change = DeviceListChange { revoke_device_index: 1, promises_cutoffs: true, ..change };
         entries.push(change.sign(|text| keys.sign_text(text)));
-        self.scripted.device.store_device_list(account_id, &entries).unwrap();
         (keys, entries)
     }
 
@@ -106,4 +111,18 @@ fn member_cannot_supply_a_forged_add_to_a_device_with_a_gap() {
     let add = fixture.author.history.publish(fixture.group_id, add, 2).remove(0);
     fixture.supply_from_member(&[sign_operation(&add, &fixture.author.keys)]);
     assert_eq!(fixture.scripted.device.list_members(fixture.group_id).unwrap().len(), 3);
+}
+
+#[test]
+fn new_operation_from_a_member_waits_for_the_current_list_of_its_author() {
+    for is_revoked in [false, true] {
+        let mut fixture = Fixture::new();
+        let messages = [fixture.sign_text(fixture.group_id, "text")];
+        fixture.report_dot(&messages[0]);
+        assert!(fixture.supply_from_member(&messages).is_empty());
+        let entries = if is_revoked { fixture.sign_revocation().1 } else { fixture.author.list_entries.clone() };
+        fixture.answer_list_requests(&entries);
+        assert_eq!(fixture.scripted.list_texts(fixture.group_id).is_empty(), is_revoked);
+        assert!(fixture.scripted.device.context.store.unverified().is_empty().unwrap());
+    }
 }
