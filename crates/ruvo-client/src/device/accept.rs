@@ -1,18 +1,21 @@
 //! Decides which received operations are authentic, and applies them.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use ruvo_history::{AuthenticOperation, Header, Lane, Operation, OperationError};
-use ruvo_protocol::{DeviceAddress, DeviceList};
+use ruvo_history::{AuthenticOperation, ConversationId, Header, Lane, Operation, OperationError};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceList};
 
 use super::context::Context;
 use super::get_thread_pool;
 use super::outbox::record_shared_failure;
 use super::retired_keys::{Provenance, RetiredKeys, refresh_revocations, refuse_unexpected_operations};
-use crate::directory::forks::list_abandoned_keys;
+use crate::directory::forks::{count_common_entries, keep_abandoned_list, load_usable_lists};
 use crate::directory::lookups::{Lookup, MAX_UNRESOLVED_ACCOUNT_COUNT};
+use crate::directory::{build_list, load_entries};
+use crate::store::tables::device_lists::{AbandonedList, ListScope};
 use crate::store::tables::unverified::SuppliedOperation;
 use crate::{Event, Result};
 
@@ -20,13 +23,18 @@ use crate::{Event, Result};
 const MIN_BACKGROUND_DROP_COUNT: usize = 128;
 
 /// A public key that an author device has or had.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct AuthorKey {
     signing_key: [u8; 32],
     /// False if the device is revoked, or is only in an abandoned list, which any former key of the account can sign.
     is_active: bool,
-    /// For a key of an abandoned list, the first version at which that differs from the account's list.
-    fork_version: Option<u32>,
+    fork: Option<Arc<Fork>>,
+}
+
+/// An abandoned list, and the first version at which it differs from the account's list.
+struct Fork {
+    abandoned: AbandonedList,
+    version: u32,
 }
 
 /// Refuses the newly received operations that cannot be missing, and fetches the device lists that lack an author of the
@@ -58,14 +66,16 @@ pub fn authenticate_operations(
 ) -> Result<Vec<AuthenticOperation>> {
     let account_id = context.account_id();
     let (mut results, mut signed_operations) = (Vec::with_capacity(supplied_operations.len()), Vec::new());
+    let mut abandoned_lists = AbandonedLists::new();
     for (supplier, operation) in supplied_operations {
         match operation.and_then(|it| it.check_route(account_id, supplier.account_id).map(|()| it)) {
             Ok(operation) if !check_deletion_notice(context, supplier, &operation)? => {}
             Ok(operation) if must_verify(context, supplier, &operation) => {
-                let (author, awaited_device) =
-                    (operation.header.device(), select_awaited_device(context, supplier, &operation)?);
+                let awaited_device = select_awaited_device(context, supplier, &operation)?;
                 if let Some(list) = resolve_or_store(context, supplier, awaited_device, &operation)? {
-                    signed_operations.push((supplier, operation, list_author_keys(context, &list, author)?));
+                    let source = (supplier.account_id, &*operation.header);
+                    let keys = list_author_keys(context, &mut abandoned_lists, source, &list)?;
+                    signed_operations.push((supplier, operation, keys));
                 }
             }
             operation => results.push((
@@ -151,29 +161,48 @@ fn must_verify(context: &Context, supplier: DeviceAddress, operation: &Operation
             && supplier.account_id != context.account_id())
 }
 
-/// Returns the key of `author` in its account's `list`, followed by those in abandoned lists.
-fn list_author_keys(context: &Context, list: &DeviceList, author: DeviceAddress) -> Result<Vec<AuthorKey>> {
-    let device = list.find_device(author.device_index);
-    let listed_key = device.map(|device| AuthorKey {
-        signing_key: device.signing_key,
-        is_active: !device.revoked,
-        fork_version: None,
-    });
-    let abandoned_keys = list_abandoned_keys(&context.store, author)?.into_iter();
-    Ok(listed_key
-        .into_iter()
-        .chain(abandoned_keys.map(|key| AuthorKey {
-            signing_key: key.signing_key,
-            is_active: false,
-            fork_version: Some(key.fork_version),
-        }))
-        .collect())
+/// The abandoned lists that one batch of operations has needed, by supplier, author and conversation.
+type AbandonedLists = BTreeMap<(AccountId, AccountId, ConversationId), Vec<(DeviceList, Arc<Fork>)>>;
+
+/// Returns the key of the author of `header` in its account's `list`, followed by those in abandoned lists.
+fn list_author_keys(
+    context: &Context,
+    abandoned_lists: &mut AbandonedLists,
+    (supplier, header): (AccountId, &Header),
+    list: &DeviceList,
+) -> Result<Vec<AuthorKey>> {
+    let (author, id, index) = (list.account_id(), header.payload.conversation_id, header.placement.device_index);
+    let forks = match abandoned_lists.entry((supplier, author, id)) {
+        Entry::Occupied(entry) => entry.into_mut(),
+        Entry::Vacant(entry) => {
+            let mut forks = Vec::new();
+            for abandoned in load_usable_lists(&context.store, (author, id), &[context.account_id(), supplier])? {
+                let common_count = count_common_entries(&abandoned.entries, &load_entries(&context.store, author)?);
+                let fork_list = build_list(author, &abandoned.entries)?;
+                forks.push((fork_list, Arc::new(Fork { version: common_count as u32 + 1, abandoned })));
+            }
+            entry.insert(forks)
+        }
+    };
+    let lists = [(list, None)].into_iter().chain(forks.iter().map(|(list, fork)| (list, Some(Arc::clone(fork)))));
+    let find_key = |(list, fork): (&DeviceList, Option<_>)| {
+        let device = list.find_device(index)?;
+        Some(AuthorKey { signing_key: device.signing_key, is_active: !device.revoked && fork.is_none(), fork })
+    };
+    Ok(lists.filter_map(find_key).collect())
+}
+
+/// Keeps the abandoned list of `key`, if any, for the conversation of the accepted `header`, whose suppliers need it too.
+fn keep_used_list(context: &Context, header: &Header, key: AuthorKey) -> Result<()> {
+    let Some(fork) = key.fork.filter(|fork| !fork.abandoned.is_from_relay) else { return Ok(()) };
+    let scope = ListScope::Conversation(header.payload.conversation_id);
+    keep_abandoned_list(&context.store, header.payload.identity.author, scope, &fork.abandoned).map(drop)
 }
 
 fn find_signer(header: &Header, keys: &[AuthorKey]) -> Result<AuthorKey, OperationError> {
     let mut result = Err(OperationError::UnknownSigningKey { device: header.device() });
-    for &key in keys {
-        result = result.or_else(|_| header.verify_signature(&key.signing_key).map(|()| key));
+    for key in keys {
+        result = result.or_else(|_| header.verify_signature(&key.signing_key).map(|()| key.clone()));
     }
     result
 }
@@ -192,13 +221,13 @@ fn judge_signer(
         Ok(key) if key.is_active || supplier.account_id == author => return Ok(Ok(())),
         Ok(key) => {
             let error = OperationError::RetiredKey { device: header.device() };
-            match retired_keys.find_provenance(context, supplier, header, key.fork_version)? {
-                Provenance::Genuine => return Ok(Ok(())),
+            match retired_keys.find_provenance(context, supplier, header, key.fork.as_ref().map(|fork| fork.version))? {
+                Provenance::Genuine => return keep_used_list(context, header, key).map(Ok),
                 Provenance::Forged => return Ok(Err(error)),
                 _ if !may_have_received(context, supplier, header)? => {
                     OperationError::UnrelatedSupplier { author, supplier: supplier.account_id }
                 }
-                Provenance::Unknown => return Ok(Ok(())),
+                Provenance::Unknown => return keep_used_list(context, header, key).map(Ok),
                 // The own account's gap stays open for the device with the cutoff in any case.
                 Provenance::Unconfirmed if author == context.account_id() => error,
                 Provenance::Unconfirmed => {

@@ -13,11 +13,12 @@ use ruvo_session::Session;
 use super::context::Context;
 use crate::Result;
 use crate::directory::ListRequest;
+use crate::directory::forks::load_usable_lists;
 use crate::store::Durability;
 use crate::store::tables::device_lists::encode_entries;
 use crate::wire::OperationBatch;
 use crate::wire::{Body, CipherSuite, MegolmKey, body, device_message};
-use ruvo_history::{MAX_OPERATION_BYTES, Operation};
+use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, Operation};
 
 /// The size of the sends that the relay has not accepted at which the device stops encrypting.
 const MAX_UNACCEPTED_BYTES: usize = 16 << 20;
@@ -284,15 +285,27 @@ impl<'a> Uplink<'a> {
         peers: &[DeviceAddress],
         operations: &[Operation],
     ) -> Result<()> {
-        let authors: BTreeSet<_> = operations.iter().map(|operation| operation.header.device().account_id).collect();
-        for account_id in authors {
-            let lists = context.store.device_lists().load_abandoned(account_id)?;
-            let lists = lists.iter().map(|list| encode_entries(&list.entries));
-            for list in lists.filter(|list| list.len() <= MAX_OPERATION_BYTES) {
-                let batch = OperationBatch { abandoned_device_list: Some(list.into()), ..OperationBatch::default() };
-                for &peer in peers {
-                    self.send_olm_message(context, peer, device_message::Kind::Operations(batch.clone()))?;
-                }
+        let payloads = operations.iter().map(|operation| &operation.header.payload);
+        let authors = payloads.map(|payload| (payload.identity.author, payload.conversation_id)).collect();
+        self.send_abandoned_lists(context, peers, authors)
+    }
+
+    /// Sends `peers` the abandoned device lists that count for each of `authors` in its conversation.
+    pub fn send_abandoned_lists(
+        &mut self,
+        context: &mut Context,
+        peers: &[DeviceAddress],
+        authors: BTreeSet<(AccountId, ConversationId)>,
+    ) -> Result<()> {
+        let mut encoded_lists = BTreeSet::new();
+        for author in authors {
+            let lists = load_usable_lists(&context.store, author, &[context.account_id()])?;
+            encoded_lists.extend(lists.iter().map(|list| encode_entries(&list.entries)));
+        }
+        for list in encoded_lists.into_iter().filter(|list| list.len() <= MAX_OPERATION_BYTES) {
+            let batch = OperationBatch { abandoned_device_list: Some(list.into()), ..OperationBatch::default() };
+            for &peer in peers {
+                self.send_olm_message(context, peer, device_message::Kind::Operations(batch.clone()))?;
             }
         }
         Ok(())

@@ -8,16 +8,19 @@
 use std::collections::BTreeSet;
 
 use prost::Message;
+use ruvo_history::ConversationId;
 use ruvo_protocol::wire::{DeviceListChange, DeviceListEntries, DeviceListEntry};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList};
+use ruvo_protocol::{AccountId, DeviceIndex, DeviceList};
 
 use super::{build_list, verify_list};
 use crate::Result;
 use crate::store::Store;
-use crate::store::tables::device_lists::AbandonedList;
+use crate::store::tables::device_lists::{AbandonedList, ListScope};
 
-/// The abandoned lists of one account from the relay, and as many from other devices. Later ones are refused.
+/// The abandoned lists of one account from the relay, and as many for each conversation. Later ones are refused.
 const MAX_ABANDONED_LIST_COUNT: usize = 16;
+/// The latest abandoned lists of one account that are kept for each supplier.
+const MAX_SUPPLIED_LIST_COUNT: usize = 4 * MAX_ABANDONED_LIST_COUNT;
 
 /// What the abandoned lists of an account revoke, and its current list does not.
 #[derive(Clone, Default, PartialEq)]
@@ -34,58 +37,61 @@ pub fn count_common_entries(first: &[DeviceListEntry], second: &[DeviceListEntry
     first.iter().zip(second).take_while(|(first, second)| first.change == second.change).count()
 }
 
-/// Stores `list` unless a stored one covers it. Returns false if the account has too many.
-pub fn keep_abandoned_list(store: &Store, account_id: AccountId, list: &AbandonedList) -> Result<bool> {
-    let mut stored_lists = store.device_lists().load_abandoned(account_id)?;
-    let is_covering = |stored: &AbandonedList| {
-        stored.is_from_relay >= list.is_from_relay
-            && count_common_entries(&stored.entries, &list.entries) == list.entries.len()
-    };
-    if stored_lists.iter().any(is_covering) {
+/// Stores `list` in `scope`, unless a stored one covers it. Returns false if the scope has too many.
+pub fn keep_abandoned_list(
+    store: &Store,
+    account_id: AccountId,
+    scope: ListScope,
+    list: &AbandonedList,
+) -> Result<bool> {
+    let mut stored_lists = store.device_lists().load_abandoned(account_id, scope)?;
+    stored_lists.retain(|stored| stored.is_from_relay == list.is_from_relay);
+    if stored_lists.iter().any(|stored| count_common_entries(&stored.entries, &list.entries) == list.entries.len()) {
         return Ok(true);
     }
-    stored_lists.retain(|stored| stored.is_from_relay == list.is_from_relay);
-    if stored_lists.len() >= MAX_ABANDONED_LIST_COUNT {
+    if let ListScope::Supplier(_) = scope {
+        store.device_lists().evict_abandoned(account_id, scope, MAX_SUPPLIED_LIST_COUNT - 1)?;
+    } else if stored_lists.len() >= MAX_ABANDONED_LIST_COUNT {
         return Ok(false);
     }
-    store.device_lists().insert_abandoned(account_id, list).map(|()| true)
+    store.device_lists().insert_abandoned(account_id, scope, list).map(|()| true)
 }
 
-/// Stores the encoded `DeviceListEntries` that another device has supplied, if they are a valid list.
-pub fn keep_supplied_list(store: &Store, encoded_list: bytes::Bytes) -> Result<()> {
+/// Stores the encoded `DeviceListEntries` that a device of `supplier` has sent, if they are a valid list.
+pub fn keep_supplied_list(store: &Store, supplier: AccountId, encoded_list: bytes::Bytes) -> Result<()> {
     let entries = DeviceListEntries::decode(encoded_list).unwrap_or_default().entries;
     if let Some(account_id) = entries.first().map(DeviceListEntry::derive_account_id)
         && verify_list(account_id, &entries).is_ok()
     {
-        keep_abandoned_list(store, account_id, &AbandonedList { entries, is_from_relay: false })?;
+        let list = AbandonedList { entries, is_from_relay: false };
+        keep_abandoned_list(store, account_id, ListScope::Supplier(supplier), &list)?;
     }
     Ok(())
 }
 
-/// A device's key in an abandoned list.
-pub struct AbandonedKey {
-    pub signing_key: [u8; 32],
-    /// The first version at which that list differs from the stored one.
-    pub fork_version: u32,
-}
-
-/// Returns the signing keys that `device` has in abandoned lists.
-pub fn list_abandoned_keys(store: &Store, device: DeviceAddress) -> Result<Vec<AbandonedKey>> {
-    let mut keys = Vec::new();
-    for abandoned in store.device_lists().load_abandoned(device.account_id)? {
-        if let Some(listed) = build_list(device.account_id, &abandoned.entries)?.find_device(device.device_index) {
-            let entries = store.device_lists().load_entries(device.account_id)?;
-            let fork_version = count_common_entries(&abandoned.entries, &entries) as u32 + 1;
-            keys.push(AbandonedKey { signing_key: listed.signing_key, fork_version });
+/// Returns the abandoned lists of `author` that count in the conversation `id`: those from the relay, from that account
+/// and from `suppliers`, and those that have verified one of its operations.
+pub fn load_usable_lists(
+    store: &Store,
+    (author, id): (AccountId, ConversationId),
+    suppliers: &[AccountId],
+) -> Result<Vec<AbandonedList>> {
+    let supplier_scopes = suppliers.iter().copied().chain([author]).map(ListScope::Supplier);
+    let mut lists = Vec::<AbandonedList>::new();
+    for scope in [ListScope::Global, ListScope::Conversation(id)].into_iter().chain(supplier_scopes) {
+        for list in store.device_lists().load_abandoned(author, scope)? {
+            lists.extend(lists.iter().all(|other| other.entries != list.entries).then_some(list));
         }
     }
-    Ok(keys)
+    Ok(lists)
 }
 
 /// Compares `list`, which has `entries`, with the account's abandoned lists.
 pub fn find_lost_revocations(store: &Store, list: &DeviceList, entries: &[DeviceListEntry]) -> Result<LostRevocations> {
     let (account_id, mut lost_keys, mut expected_recovery_key) = (list.account_id(), BTreeSet::new(), None);
-    for abandoned in store.device_lists().load_abandoned(account_id)?.iter().filter(|list| list.is_from_relay) {
+    for abandoned in
+        store.device_lists().load_abandoned(account_id, ListScope::Global)?.iter().filter(|list| list.is_from_relay)
+    {
         let common_count = count_common_entries(&abandoned.entries, entries);
         let abandoned_list = build_list(account_id, &abandoned.entries)?;
         let revoked_devices = abandoned_list.devices().iter().filter(|device| device.revoked);

@@ -14,7 +14,7 @@ use ruvo_protocol::{AccountId, Device, DeviceAddress, DeviceIndex, DeviceList, D
 
 use crate::crypto::{olm, outbound_megolm};
 use crate::store::Store;
-use crate::store::tables::device_lists::AbandonedList;
+use crate::store::tables::device_lists::{AbandonedList, ListScope};
 use crate::{Error, Result};
 
 /// The lists that stay in memory. Beyond it, the cache is emptied.
@@ -229,7 +229,7 @@ impl Directory {
         let old_list = self.load_list(store, account_id)?;
         if common_count < old_entries.len() {
             let abandoned = AbandonedList { entries: old_entries, is_from_relay: true };
-            if !forks::keep_abandoned_list(store, account_id, &abandoned)? {
+            if !forks::keep_abandoned_list(store, account_id, ListScope::Global, &abandoned)? {
                 let (entry_version, list_version) = (common_count as u32 + 1, old_list.version());
                 return Err(DeviceListError::Conflict { entry_version, list_version }.into());
             }
@@ -318,7 +318,7 @@ pub fn list_revoked_after(store: &Store, account_id: AccountId, version: u32) ->
         .map(|device| device.index)
         .collect();
     let is_later = |abandoned: &AbandonedList| abandoned.entries.len() > version as usize;
-    indexes.extend(store.device_lists().load_abandoned(account_id)?.iter().any(is_later).then_some(DeviceIndex(0)));
+    indexes.extend(store.device_lists().load_all_abandoned(account_id)?.iter().any(is_later).then_some(DeviceIndex(0)));
     Ok(indexes)
 }
 
@@ -327,7 +327,7 @@ pub fn load_entries(store: &Store, account_id: AccountId) -> Result<Vec<DeviceLi
     store.device_lists().load_entries(account_id)
 }
 
-fn build_list(account_id: AccountId, entries: &[DeviceListEntry]) -> Result<DeviceList> {
+pub fn build_list(account_id: AccountId, entries: &[DeviceListEntry]) -> Result<DeviceList> {
     DeviceList::from_verified_entries(account_id, entries)
         .map_err(|error| Error::build_corruption("device list", error))
 }

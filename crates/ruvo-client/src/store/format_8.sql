@@ -22,3 +22,9 @@ CREATE TABLE key_cutoff_transfers (
     cutoff_id INTEGER NOT NULL,
     PRIMARY KEY (account_id, device_index, cutoff_id)
 ) WITHOUT ROWID;
+
+-- The account that supplied a list, or a conversation in which the list has verified an operation. NULL for a list from
+-- the relay, and for one that an earlier format stored.
+ALTER TABLE abandoned_device_lists ADD COLUMN scope BLOB;
+DROP INDEX abandoned_device_lists_by_account;
+CREATE INDEX abandoned_device_lists_by_scope ON abandoned_device_lists (account_id, scope);

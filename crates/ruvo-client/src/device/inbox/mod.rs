@@ -423,7 +423,7 @@ impl Inbox {
                 batch.key_cutoffs.iter().try_for_each(|part| store_part(context, peer, part).map(drop))
             }
             Some(device_message::Kind::Operations(batch)) => match batch.abandoned_device_list.clone() {
-                Some(encoded_list) => keep_supplied_list(&context.store, encoded_list),
+                Some(encoded_list) => keep_supplied_list(&context.store, peer.account_id, encoded_list),
                 None => sync.handle_supplied_operations(context, peer, batch),
             },
             Some(device_message::Kind::SyncComplete(complete)) => sync.handle_sync_complete(context, peer, complete),

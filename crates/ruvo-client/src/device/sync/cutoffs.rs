@@ -13,7 +13,6 @@ use crate::device::Device;
 use crate::device::context::Context;
 use crate::device::key_cutoffs::{list_valid_rows, sign_cutoff, store_part};
 use crate::device::uplink::Uplink;
-use crate::directory::forks::list_abandoned_keys;
 use crate::directory::retirements::{Retirements, RetiringEntry};
 use crate::store::tables::key_cutoffs::ALL_DEVICES;
 use crate::wire::{OperationBatch, SyncRequest, device_message};
@@ -270,15 +269,11 @@ fn store_own_cutoff(
     entry: RetiringEntry,
     retirements: &Retirements,
 ) -> Result<Vec<i64>> {
-    let (address, mut current_indexes) = (context.address(), BTreeSet::new());
-    for device in retirements.list.active_devices() {
-        // An abandoned list may have another key with the same index.
-        let keys = list_abandoned_keys(&context.store, DeviceAddress { device_index: device.index, ..address })?;
-        current_indexes.extend(keys.iter().all(|key| key.signing_key == device.signing_key).then_some(device.index));
-    }
-    let hashes = context
-        .history
-        .run(&context.store, |history| history.list_own_header_hashes(id, |index| !current_indexes.contains(&index)))?;
+    let address = context.address();
+    // An abandoned list may have another key under the index of an active device.
+    let is_forked = context.store.device_lists().list_forked_accounts()?.contains(&address.account_id);
+    let is_selected = |index| is_forked || !retirements.is_active(index);
+    let hashes = context.history.run(&context.store, |history| history.list_own_header_hashes(id, is_selected))?;
     let parts = sign_cutoff(&context.identity, (address.account_id, id), entry, hashes);
     parts.iter().filter_map(|part| store_part(context, address, part).transpose()).collect()
 }

@@ -138,21 +138,61 @@ fn group_that_a_revoked_device_created_is_fetched_from_any_supplier() {
     assert_eq!(fixture.scripted.list_texts(id), ["text"]);
 }
 
+/// Returns the batch that supplies a fork of the author's list, in which a second device has `keys`.
+fn build_fork(fixture: &Fixture, keys: &Identity) -> Option<device_message::Kind> {
+    let abandoned_device_list = Some(encode_entries(&fixture.extend_author_list(keys, false)).into());
+    Some(device_message::Kind::Operations(OperationBatch { abandoned_device_list, ..Default::default() }))
+}
+
+/// Revokes the author, and returns a message of the second device of a fork, which has `keys`.
+fn sign_in_fork(fixture: &mut Fixture, keys: &Identity) -> Operation {
+    fixture.revoke_author();
+    fixture.open_author_gap();
+    fixture.author.history.local_device.address.device_index = DeviceIndex(2);
+    sign_operation(&fixture.author.history.send_text(fixture.group_id, "text", 1), keys)
+}
+
 #[test]
 fn only_a_member_supplies_the_group_operations_of_an_abandoned_list() {
-    let mut fixture = Fixture::new();
-    let (id, keys) = (fixture.group_id, Identity::generate(0));
-    let abandoned_device_list = Some(encode_entries(&fixture.extend_author_list(&keys, false)).into());
-    let list = device_message::Kind::Operations(OperationBatch { abandoned_device_list, ..Default::default() });
-    fixture.revoke_author();
+    let (mut fixture, keys) = (Fixture::new(), Identity::generate(0));
+    let (id, list, entries) =
+        (fixture.group_id, build_fork(&fixture, &keys), fixture.extend_author_list(&Identity::generate(0), true));
+    fixture.scripted.device.store_device_list(fixture.author.history.account_id(), &entries).unwrap();
     fixture.author.history.local_device.address.device_index = DeviceIndex(2);
     let message = sign_operation(&fixture.author.history.send_text(id, "text", 1), &keys);
-    let envelopes = vec![fixture.stranger.encrypt_device_message(Some(list)), fixture.stranger.encrypt(&message)];
+    let envelopes = vec![fixture.stranger.encrypt_device_message(list.clone()), fixture.stranger.encrypt(&message)];
     fixture.scripted.deliver_envelopes(envelopes);
+    fixture.answer_list_requests(&entries);
+    assert!(fixture.scripted.device.context.store.unverified().is_empty().unwrap());
     assert!(fixture.scripted.list_texts(id).is_empty());
 
-    fixture.scripted.deliver_envelopes(vec![fixture.member.supply_operation(&message)]);
+    let envelopes = vec![fixture.member.encrypt_device_message(list), fixture.member.supply_operation(&message)];
+    fixture.scripted.deliver_envelopes(envelopes);
     assert_eq!(fixture.scripted.list_texts(id), ["text"]);
+}
+
+#[test]
+fn forks_of_a_thief_displace_no_list_that_a_member_supplies() {
+    let (mut fixture, keys) = (Fixture::new(), Identity::generate(0));
+    let [member, stranger] = [&fixture.member, &fixture.stranger].map(get_address);
+    let supply_forks = |fixture: &mut Fixture, supplier| {
+        for _ in 0..70 {
+            fixture.scripted.handle_device_message(supplier, 1, build_fork(fixture, &Identity::generate(0)));
+        }
+    };
+    supply_forks(&mut fixture, stranger);
+    fixture.scripted.handle_device_message(member, 1, build_fork(&fixture, &keys));
+    supply_forks(&mut fixture, stranger);
+    let message = sign_in_fork(&mut fixture, &keys);
+    fixture.supply_operations(member, std::slice::from_ref(&message));
+    assert_eq!(fixture.scripted.list_texts(fixture.group_id), ["text"]);
+
+    // The device supplies only that list to others, whatever it gets later.
+    supply_forks(&mut fixture, member);
+    let (context, author) =
+        (&fixture.scripted.device.context, (message.header.payload.identity.author, fixture.group_id));
+    let lists = crate::directory::forks::load_usable_lists(&context.store, author, &[context.account_id()]).unwrap();
+    assert_eq!(Vec::from_iter(lists.into_iter().map(|list| list.entries)), [fixture.extend_author_list(&keys, false)]);
 }
 
 /// Revokes the author, and lets the member supply `change` with the revoked key's signature.

@@ -1,11 +1,12 @@
 //! `device_lists` and `abandoned_device_lists`: the verified entries of each account's list, and of its other branches.
 
 use prost::Message;
+use ruvo_history::ConversationId;
 use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{DeviceListEntries, DeviceListEntry};
 
 use crate::Result;
-use crate::store::{Store, decode_message};
+use crate::store::{Store, decode_message, read_account_id};
 
 pub struct DeviceListTable<'a>(&'a Store);
 
@@ -14,6 +15,27 @@ pub struct AbandonedList {
     pub entries: Vec<DeviceListEntry>,
     /// False if another device supplied it. Its revocations then do not count, since any revoked key can sign a branch.
     pub is_from_relay: bool,
+}
+
+/// For which operations an abandoned list is used. Any retired key can sign many, so each scope has its own limit.
+#[derive(Clone, Copy)]
+pub enum ListScope {
+    /// All. It has the lists from the relay.
+    Global,
+    /// Those that this account supplies, as it did the list.
+    Supplier(AccountId),
+    /// Those of a conversation in which the list has verified one.
+    Conversation(ConversationId),
+}
+
+impl ListScope {
+    fn bind(self) -> Option<Vec<u8>> {
+        match self {
+            Self::Global => None,
+            Self::Supplier(account_id) => Some([&[0], &account_id.0[..]].concat()),
+            Self::Conversation(id) => Some([&[1], &id.0[..]].concat()),
+        }
+    }
 }
 
 impl Store {
@@ -54,17 +76,40 @@ impl DeviceListTable<'_> {
         self.0.execute(sql, ()).map(drop)
     }
 
-    pub fn load_abandoned(&self, account_id: AccountId) -> Result<Vec<AbandonedList>> {
-        let sql = "SELECT entries, is_from_relay FROM abandoned_device_lists WHERE account_id = ? ORDER BY rowid";
-        let rows: Vec<(Vec<u8>, bool)> = self.0.query_all(sql, [account_id.0], |row| row.try_into())?;
+    /// Returns the account's abandoned lists in `scope`, oldest first.
+    pub fn load_abandoned(&self, account_id: AccountId, scope: ListScope) -> Result<Vec<AbandonedList>> {
+        let sql = "SELECT entries, is_from_relay FROM abandoned_device_lists
+            WHERE account_id = ? AND scope IS ? ORDER BY rowid";
+        self.query_abandoned(sql, (account_id.0, scope.bind()))
+    }
+
+    /// Returns the account's abandoned lists in every scope.
+    pub fn load_all_abandoned(&self, account_id: AccountId) -> Result<Vec<AbandonedList>> {
+        let sql = "SELECT entries, is_from_relay FROM abandoned_device_lists WHERE account_id = ?";
+        self.query_abandoned(sql, [account_id.0])
+    }
+
+    pub fn list_forked_accounts(&self) -> Result<Vec<AccountId>> {
+        self.0.query_all("SELECT DISTINCT account_id FROM abandoned_device_lists", (), read_account_id)
+    }
+
+    pub fn insert_abandoned(&self, account_id: AccountId, scope: ListScope, list: &AbandonedList) -> Result<()> {
+        let sql = "INSERT INTO abandoned_device_lists (account_id, scope, is_from_relay, entries) VALUES (?, ?, ?, ?)";
+        self.0.execute(sql, (account_id.0, scope.bind(), list.is_from_relay, encode_entries(&list.entries))).map(drop)
+    }
+
+    /// Deletes the account's abandoned lists in `scope`, apart from the latest `kept_count`.
+    pub fn evict_abandoned(&self, account_id: AccountId, scope: ListScope, kept_count: usize) -> Result<()> {
+        let sql = "DELETE FROM abandoned_device_lists WHERE rowid IN (SELECT rowid FROM abandoned_device_lists
+            WHERE account_id = ? AND scope IS ? ORDER BY rowid DESC LIMIT -1 OFFSET ?)";
+        self.0.execute(sql, (account_id.0, scope.bind(), kept_count)).map(drop)
+    }
+
+    fn query_abandoned(&self, sql: &str, parameters: impl rusqlite::Params) -> Result<Vec<AbandonedList>> {
+        let rows: Vec<(Vec<u8>, bool)> = self.0.query_all(sql, parameters, |row| row.try_into())?;
         let decode_row =
             |(entries, is_from_relay)| Ok(AbandonedList { entries: decode_entries(entries)?, is_from_relay });
         rows.into_iter().map(decode_row).collect()
-    }
-
-    pub fn insert_abandoned(&self, account_id: AccountId, list: &AbandonedList) -> Result<()> {
-        let sql = "INSERT INTO abandoned_device_lists (account_id, is_from_relay, entries) VALUES (?, ?, ?)";
-        self.0.execute(sql, (account_id.0, list.is_from_relay, encode_entries(&list.entries))).map(drop)
     }
 }
 
