@@ -14,7 +14,8 @@ because an add comes without those lists. Sending them would not have helped wit
 trusted as before until the device is a member, and an admin also afterwards for its other devices. An admin, or a member that knows who will be
 added, can thus still plant a bad signature. `admin_supplies_the_control_operations_of_its_abandoned_list` shows it.
 The tester then showed that an add by another admin had always failed that way. An add now also sends the authors' abandoned lists to each device of the new
-member that has an Olm session by then (`new_member_gets_the_abandoned_list_of_the_groups_creator`).
+member that has an Olm session by then (`new_member_gets_the_abandoned_list_of_the_groups_creator`). Any other device showed no message of the group until it had synced,
+as the tester showed next. A backfill now sends the lists before its key (`omitted_device_of_a_new_member_gets_the_abandoned_list_of_the_groups_creator`).
 
 **Tests.** `device::tests::admission::control_operation_of_a_group_needs_a_valid_signature_from_its_author_too` and
 `unsigned_change_is_accepted_from_its_author_once_another_member_builds_on_it`. Two other tests had supplied control operations without a listed

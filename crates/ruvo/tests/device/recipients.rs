@@ -98,6 +98,15 @@ fn account_that_never_existed_does_not_succeed_an_admin_whose_device_has_not_sen
 
 #[test]
 fn new_member_gets_the_abandoned_list_of_the_groups_creator() {
+    check_add_to_group_of_forked_list(false);
+}
+
+#[test]
+fn omitted_device_of_a_new_member_gets_the_abandoned_list_of_the_groups_creator() {
+    check_add_to_group_of_forked_list(true);
+}
+
+fn check_add_to_group_of_forked_list(is_device_omitted: bool) {
     let cluster = TestCluster::start();
     let (phone, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
     let [admin, new_member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
@@ -110,6 +119,8 @@ fn new_member_gets_the_abandoned_list_of_the_groups_creator() {
     restore_relay(&cluster);
     let tablet = SdkDevice::recover_account(&cluster, &recovery_key);
     (0..2).for_each(|_| run_sync_rounds(&[&phone, &tablet, &admin, &new_member]));
+    admin.verify_accounts(&[new_member.account_id()], TIMEOUT).unwrap();
+    let new_member = if is_device_omitted { new_member.link_device(&cluster) } else { new_member };
 
     admin.publish(group_id, Change::AddMembers(vec![new_member.account_id()]));
     admin.send(group_id, "welcome");

@@ -6,7 +6,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_history::{MAX_OPERATION_BYTES, Operation, OperationHandle};
+use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, Operation, OperationHandle};
 use ruvo_protocol::wire::{Send, SendResult};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
@@ -58,6 +58,9 @@ pub fn upload_backfills(context: &mut Context, uplink: &mut Uplink<'_>) -> Resul
                 continue;
             }
             let previous_sequence = uplink.last_sequence();
+            // The key may be that of the control operations with which a new member starts.
+            let authors = list_forked_authors(context, account_id)?;
+            uplink.send_abandoned_lists(context, &peers, authors)?;
             match key.map(|key| encrypt_key(context, &key, &peers)).transpose()? {
                 Some(headers) if headers.is_empty() => {}
                 Some(headers) => {
@@ -76,6 +79,22 @@ pub fn upload_backfills(context: &mut Context, uplink: &mut Uplink<'_>) -> Resul
         }
     }
     Ok(())
+}
+
+/// Returns the accounts with an abandoned device list, each with the groups that it shares or shared with `account_id`.
+fn list_forked_authors(context: &mut Context, account_id: AccountId) -> Result<BTreeSet<(AccountId, ConversationId)>> {
+    let (forked_ids, mut authors) = (context.store.device_lists().list_forked_accounts()?, BTreeSet::new());
+    if forked_ids.is_empty() {
+        return Ok(authors);
+    }
+    context.history.run(&context.store, |history| {
+        for id in history.list_shared_conversations(account_id)?.into_iter().filter(|id| id.is_group()) {
+            for &author in &forked_ids {
+                authors.extend(history.is_shared(id, author)?.then_some((author, id)));
+            }
+        }
+        Ok(authors)
+    })
 }
 
 /// Returns one of `account_ids` that may be a reader of the operation `handle`.
