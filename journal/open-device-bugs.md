@@ -54,11 +54,9 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
 | `sync` and `flush` time out while another account's shard is down | A tester; the tests of overtaken answers | They wait for requests to that shard | The documents allow it for `flush`, and nothing is lost |
 | An admin's modified client plants a bad signature, after which later members cannot send | A tester | [Its other devices are trusted](unsigned-control-operations.md) | An ordinary test, `admin_supplies_the_control_operations_of_its_abandoned_list`, shows that trust |
-| A thief's 16 forks of a device list displace a genuine one; thousands of invalid claims slow a device | Reading; a tester | A limit without a supplier; [one evaluation per claim](membership-claims-cost.md) | Not written |
+| Thousands of invalid claims slow a device | A tester | [One evaluation per claim](membership-claims-cost.md) | Not written |
 | Kotlin's `withTimeout` discards a recovery key | Reading | [It cancels after the SDK has returned](kotlin-flow-cancellation.md) | Not written; it needs the Kotlin suite and a race |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
-| A file's only block with data is unreadable, and the device stops | A tester | [No other block tells damage from an outage](unreadable-blocks.md) | Not written |
 | Repeated probes during an outage disable the next one | A tester | [The required silence doubles](abandoned-connections.md), also if the link is down and not slow | Not written; found after the last fixes |
 | A send after a cancelled deletion fails with `account_deleted` | A tester | The relay may already have the request, as after a timeout | The failure is reported |
 | Python aborts at exit if it imports `ruvo` in an exit handler, or retains every object | A tester | [The handler](python-exit.md) is then never called, or never released | Not written; found after the last fixes |
-| A new member's omitted device gets no abandoned device lists | A tester | A backfill sends only the key | Not written; found after the last fixes |

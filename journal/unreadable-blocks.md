@@ -16,7 +16,9 @@ erasure replaces an unreadable block whole, and also the file's last block, whic
 "no other block" for proof that the disk works, and probed only once, so an outage that ended before the probe discarded items too. A probe
 of another file was rejected, because a fault can affect one file. Holes prove nothing, and on Linux the probe first evicts the file from
 the page cache; no test covers that eviction. Evenly spaced probes alone found only holes in a pruned file, as the tester then showed, so a scan from the end follows them.
-A file whose only block is really lost keeps failing its calls.
+A file whose only block was lost still stopped the device. If no other block is readable, the probe now writes one beyond the committed length and reads
+it back (`unreadable_only_block_is_a_gap_until_sync_supplies_it`). Only the preloaded library has tested that: a file system that reads the last block to
+extend a file keeps failing the call.
 
 **Test.** `unreadable_blocks` in the device tests, with a preloaded library that fails reads.
 

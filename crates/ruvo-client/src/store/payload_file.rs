@@ -249,7 +249,7 @@ impl PayloadFile {
         for _ in 0..READ_ATTEMPT_COUNT {
             match self.read_range(range.clone()) {
                 Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
-                Err(error) if is_medium_error(&error) && self.is_disk_readable() => {}
+                Err(error) if is_medium_error(&error) && (self.is_disk_readable() || self.can_read_new_block()) => {}
                 result => return result.map(Some),
             }
         }
@@ -258,9 +258,7 @@ impl PayloadFile {
 
     /// Whether the disk returns a block of the file. Zeros prove nothing, because a hole is read without the disk.
     fn is_disk_readable(&self) -> bool {
-        // A cached block stays readable during an outage.
-        #[cfg(any(target_os = "linux", target_os = "android"))]
-        if rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed).is_err() {
+        if self.evict_cached_blocks().is_err() {
             return false;
         }
         let last_index = self.committed_length.saturating_sub(1) / BLOCK_BYTES;
@@ -270,6 +268,22 @@ impl PayloadFile {
         let blocks = offsets.map(|offset| self.read_range(offset..self.committed_length.min(offset + BLOCK_BYTES)));
         let data_blocks = blocks.filter(|block| !block.as_ref().is_ok_and(|bytes| bytes.iter().all(|&byte| byte == 0)));
         data_blocks.take(2 * PROBED_BLOCK_COUNT as usize).any(|block| block.is_ok())
+    }
+
+    /// Whether the disk returns a block that is written beyond the items, for a file that has no other one with data.
+    fn can_read_new_block(&self) -> bool {
+        let (offset, block) = (self.compute_length().next_multiple_of(BLOCK_BYTES), [u8::MAX; BLOCK_BYTES as usize]);
+        write_durably(&self.file, offset, &block)
+            .and_then(|()| self.evict_cached_blocks())
+            .and_then(|()| self.read_range(offset..offset + BLOCK_BYTES))
+            .is_ok_and(|bytes| bytes == block)
+    }
+
+    /// A cached block stays readable during an outage.
+    fn evict_cached_blocks(&self) -> io::Result<()> {
+        #[cfg(any(target_os = "linux", target_os = "android"))]
+        rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?;
+        Ok(())
     }
 
     fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {

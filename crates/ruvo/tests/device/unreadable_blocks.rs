@@ -91,3 +91,16 @@ fn unreadable_last_block_is_a_gap_also_in_a_file_that_is_mostly_erased() {
     let (_, history) = read_history(&cluster, phone, conversation_id, UNREADABLE_TEXT, u16::MAX);
     assert_eq!(history["has_gap"], true, "{history}");
 }
+
+#[test]
+fn unreadable_only_block_is_a_gap_until_sync_supplies_it() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&phone);
+    friend.send(conversation_id, UNREADABLE_TEXT);
+    phone.sync_once();
+    let (phone, history) = read_history(&cluster, phone, conversation_id, UNREADABLE_TEXT, u16::MAX);
+    assert_eq!(history["has_gap"], true, "{history}");
+    run_sync_rounds(&[&phone, &friend]);
+    assert_converged(&[&phone, &friend], conversation_id, &[UNREADABLE_TEXT]);
+}
