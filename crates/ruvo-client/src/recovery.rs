@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use ruvo_protocol::AccountId;
 use vodozemac::Ed25519SecretKey;
+use zeroize::Zeroize;
 
 use crate::crypto::checksum::{append_checksum, strip_checksum};
 use crate::crypto::sealing::derive_key;
@@ -24,6 +25,12 @@ pub struct RecoveryKey {
 /// The secret part of a [`RecoveryKey`]. It exists before the account ID, which depends on its public key.
 #[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub(crate) struct RecoverySecret(#[serde(with = "hex")] [u8; 32]);
+
+impl Drop for RecoverySecret {
+    fn drop(&mut self) {
+        self.0.zeroize();
+    }
+}
 
 impl RecoverySecret {
     pub fn generate() -> Self {

@@ -11,7 +11,7 @@ use vodozemac::megolm::{InboundGroupSession, SessionConfig, SessionKey};
 
 use super::outbound_megolm::MAX_SESSION_AGE_MS;
 use crate::Result;
-use crate::store::{Store, decode_json, encode_json};
+use crate::store::{SecretBytes, Store, decode_json, encode_json};
 use crate::wire::MegolmKey;
 
 /// Well beyond the time for which a sender uses a session.
@@ -39,7 +39,7 @@ pub struct InboundSession {
 
 impl InboundSessionId {
     pub fn load(self, store: &Store) -> Result<Option<InboundSession>> {
-        let row: Option<(u32, Vec<u8>)> = store.query_optional(
+        let row: Option<(u32, SecretBytes)> = store.query_optional(
             "SELECT first_index, state FROM inbound_megolm_sessions
              WHERE account_id = ? AND device_index = ? AND session_id = ?",
             self.bind(),

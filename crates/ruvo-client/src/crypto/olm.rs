@@ -5,10 +5,11 @@ use ruvo_protocol::DeviceAddress;
 use ruvo_protocol::wire::Prekey;
 use vodozemac::Curve25519PublicKey;
 use vodozemac::olm::{OlmMessage, PreKeyMessage, Session, SessionConfig};
+use zeroize::Zeroizing;
 
 use super::identity::{Identity, PublicKeys, verify_prekey};
 use crate::Result;
-use crate::store::{Store, bind_address, decode_json, encode_json};
+use crate::store::{SecretBytes, Store, bind_address, decode_json, encode_json};
 use crate::wire::{DeliveryReceipt, DeviceMessage, OlmCiphertext, device_message};
 
 /// The sessions kept per peer besides those to which it may still switch. Beyond it, the least recently used is deleted.
@@ -55,7 +56,7 @@ impl OlmChannel<'_> {
 
     /// Encrypts with the most recently used session. Returns `None` if there is no usable one.
     pub fn encrypt(&self, kind: impl Into<Option<device_message::Kind>>) -> Result<Option<OlmCiphertext>> {
-        let row: Option<(i64, Vec<u8>)> = self.store.query_optional(
+        let row: Option<(i64, SecretBytes)> = self.store.query_optional(
             "SELECT id, state FROM olm_sessions WHERE account_id = ? AND device_index = ? AND NOT is_retired
              ORDER BY use_order DESC LIMIT 1",
             bind_address(self.peer),
@@ -64,7 +65,7 @@ impl OlmChannel<'_> {
         let Some((id, state)) = row else { return Ok(None) };
         let mut session = decode_session(&state)?;
         let plaintext = DeviceMessage { route: encode_route(self.own_address, self.peer).into(), kind: kind.into() };
-        let Ok(message) = session.encrypt(plaintext.encode_to_vec()) else {
+        let Ok(message) = session.encrypt(Zeroizing::new(plaintext.encode_to_vec())) else {
             // The peer sent a weak ratchet key.
             return self.retire_sessions().map(|()| None);
         };
@@ -109,7 +110,7 @@ impl OlmChannel<'_> {
     }
 
     fn parse_plaintext(&self, plaintext: Vec<u8>) -> Option<DeviceMessage> {
-        let message = DeviceMessage::decode(bytes::Bytes::from(plaintext)).ok();
+        let message = DeviceMessage::decode(bytes::Bytes::from_owner(Zeroizing::new(plaintext))).ok();
         message.filter(|message| message.route == encode_route(self.peer, self.own_address))
     }
 
@@ -152,7 +153,7 @@ impl OlmChannel<'_> {
     }
 
     /// Returns the ID and the encoded state of each session, the most recently used first.
-    fn load_states(&self) -> Result<Vec<(i64, Vec<u8>)>> {
+    fn load_states(&self) -> Result<Vec<(i64, SecretBytes)>> {
         self.store.query_all(
             "SELECT id, state FROM olm_sessions WHERE account_id = ? AND device_index = ? ORDER BY use_order DESC",
             bind_address(self.peer),

@@ -5,12 +5,14 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use ruvo_protocol::{AccountId, DeviceAddress};
 use sha2::{Digest, Sha256};
 use vodozemac::megolm::{GroupSession, SessionConfig};
+use zeroize::Zeroizing;
 
 use crate::Result;
-use crate::store::{Store, bind_address, decode_json, encode_json, read_address};
+use crate::store::{SecretBytes, Store, bind_address, decode_json, encode_json, read_address};
 use crate::wire::{MegolmCiphertext, MegolmKey};
 
 /// With [`MAX_MESSAGE_COUNT`], bounds what a stolen key decrypts.
@@ -32,7 +34,7 @@ impl OutboundSession {
         let oldest_time_ms = relay_time_ms.saturating_sub(MAX_SESSION_AGE_MS);
         // A later session was created while the relay's clocks were ahead.
         let newest_time_ms = relay_time_ms.saturating_add(MAX_SESSION_AGE_MS);
-        let row: Option<(i64, Vec<u8>)> = store.query_optional(
+        let row: Option<(i64, SecretBytes)> = store.query_optional(
             "SELECT id, state FROM outbound_megolm_sessions WHERE audience_hash = ? AND created_at_ms BETWEEN ? AND ?",
             (audience_hash, oldest_time_ms, newest_time_ms),
             |row| row.try_into(),
@@ -73,7 +75,7 @@ impl OutboundSession {
 
     /// Returns the key that decrypts the next message and all later ones.
     pub fn export_key(&self) -> MegolmKey {
-        MegolmKey { session_id: self.id, key: self.ratchet.session_key().to_bytes().into() }
+        MegolmKey { session_id: self.id, key: Bytes::from_owner(Zeroizing::new(self.ratchet.session_key().to_bytes())) }
     }
 
     pub fn encrypt(&mut self, plaintext: &[u8]) -> MegolmCiphertext {

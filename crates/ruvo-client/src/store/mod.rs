@@ -10,6 +10,7 @@ mod open;
 mod options;
 mod payload_file;
 mod salt;
+mod secret_bytes;
 pub(crate) mod tables;
 #[cfg(test)]
 pub mod tests;
@@ -22,6 +23,7 @@ pub(crate) use payload_file::Location;
 use payload_file::PayloadFile;
 use rusqlite::{Connection, OptionalExtension, Params, Row};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+pub(crate) use secret_bytes::SecretBytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use transaction::Durability;
@@ -90,7 +92,7 @@ impl Store {
 
     /// Returns the value that [`Self::save_state`] stored under `name`.
     pub(crate) fn load_state<T: DeserializeOwned>(&self, name: &'static str) -> Result<Option<T>> {
-        let value: Option<Vec<u8>> =
+        let value: Option<SecretBytes> =
             self.query_optional("SELECT value FROM state WHERE name = ?", [name], |row| row.get(0))?;
         value.map(|value| decode_json(name, &value)).transpose()
     }
@@ -105,8 +107,10 @@ impl Store {
 }
 
 /// Serializes stored state. vodozemac's Olm state needs a self-describing format.
-pub(crate) fn encode_json(value: &impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(value).expect("stored state has only string and integer map keys")
+pub(crate) fn encode_json(value: &impl Serialize) -> SecretBytes {
+    let mut bytes = SecretBytes::default();
+    serde_json::to_writer(&mut bytes, value).expect("stored state has only string and integer map keys");
+    bytes
 }
 
 pub(crate) fn decode_json<T: DeserializeOwned>(record: &'static str, bytes: &[u8]) -> Result<T> {
