@@ -28,6 +28,10 @@ device's key, and was in a conversation with another account, supplied what that
 A first version supplied only the cutoffs that it could verify. A member that got a cutoff and a request in one batch was still fetching the
 device list, and answered without it. `members_supply_the_valid_history_of_a_revoked_device_although_its_account_never_returns` found that.
 
+Members of a large group get no cutoff unasked, and took the revoked key for active. A device now fetches the author's list before it accepts an unexplained
+operation. Without a timeout, that kept members from supplying each other while the author's shard was down, which
+`sync_answer_keeps_the_order_of_a_third_device_across_conversations` showed.
+
 **Tests.** `device::tests::admission`, of which two were expected failures, and `retired_keys` in the device tests.
 
 **Cost.** Store format 8. Each retirement sends 16 bytes per operation of a retired key to each device of the members, and its call downloads the

@@ -14,6 +14,7 @@ use super::outbox::record_shared_failure;
 use super::retired_keys::{Provenance, RetiredKeys, refresh_revocations, refuse_unexpected_operations};
 use crate::directory::forks::{count_common_entries, keep_abandoned_list, load_usable_lists};
 use crate::directory::lookups::{Lookup, MAX_UNRESOLVED_ACCOUNT_COUNT};
+use crate::directory::refreshes::CURRENT_LIST_INDEX;
 use crate::directory::{build_list, load_entries};
 use crate::store::tables::device_lists::{AbandonedList, ListScope};
 use crate::store::tables::unverified::SuppliedOperation;
@@ -71,7 +72,7 @@ pub fn authenticate_operations(
         match operation.and_then(|it| it.check_route(account_id, supplier.account_id).map(|()| it)) {
             Ok(operation) if !check_deletion_notice(context, supplier, &operation)? => {}
             Ok(operation) if must_verify(context, supplier, &operation) => {
-                let awaited_device = select_awaited_device(context, supplier, &operation)?;
+                let awaited_device = select_awaited_device(context, supplier, &operation);
                 if let Some(list) = resolve_or_store(context, supplier, awaited_device, &operation)? {
                     let source = (supplier.account_id, &*operation.header);
                     let keys = list_author_keys(context, &mut abandoned_lists, source, &list)?;
@@ -105,6 +106,9 @@ pub fn authenticate_operations(
 /// refuses them.
 pub fn resolve_awaited_device(context: &mut Context, supplier: DeviceAddress, device: DeviceAddress) -> Result<bool> {
     match context.directory.admit_lookup(&context.store, supplier.account_id, device.account_id)? {
+        Lookup::Allowed | Lookup::Repeated if device.device_index == CURRENT_LIST_INDEX => {
+            context.directory.resolve_revocations(&context.store, device.account_id, context.relay_time_ms)
+        }
         Lookup::Allowed | Lookup::Repeated => Ok(context.directory.resolve_device(&context.store, device)?.is_some()),
         Lookup::Postponed => Ok(false),
         Lookup::Refused => {
@@ -120,19 +124,12 @@ pub fn resolve_awaited_device(context: &mut Context, supplier: DeviceAddress, de
     }
 }
 
-/// Returns the author of `operation`, or a later address while a newer list is being fetched, which may revoke it.
-fn select_awaited_device(
-    context: &mut Context,
-    supplier: DeviceAddress,
-    operation: &Operation,
-) -> Result<DeviceAddress> {
+/// Returns the author of `operation`, or its account's current list while that is awaited.
+fn select_awaited_device(context: &Context, supplier: DeviceAddress, operation: &Operation) -> DeviceAddress {
     let author = operation.header.device();
-    if !operation.requires_signature(context.account_id(), supplier.account_id)
-        || !context.directory.is_outdated(author.account_id)
-    {
-        return Ok(author);
-    }
-    Ok(author.max(context.directory.compute_next_device(&context.store, author.account_id)?))
+    let awaits_list = operation.requires_signature(context.account_id(), supplier.account_id)
+        && context.directory.is_awaiting_revocations(author.account_id);
+    if awaits_list { DeviceAddress { device_index: CURRENT_LIST_INDEX, ..author } } else { author }
 }
 
 /// Returns the list that decides about `device`. Without it, `operation` waits in the store or is refused.

@@ -85,6 +85,7 @@ pub fn store_part(context: &mut Context, supplier: DeviceAddress, signed_part: &
         Lookup::Repeated | Lookup::Postponed => {}
         Lookup::Refused => return Ok(None),
     }
+    directory.await_revocations(row.account_id, context.relay_time_ms);
     store.key_cutoffs().insert(row, signed_part).map(|()| Some(row.id))
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use ruvo_protocol::Now;
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
@@ -99,7 +99,9 @@ impl Device {
             return Some(now);
         }
         let review_at = self.sync.next_review_at().filter(|review_at| *review_at > now);
-        [self.inbox.stall_deadline(), self.outbox.poll_timeout(), review_at].into_iter().flatten().min()
+        let refresh_timeout_ms = self.context.directory.compute_refresh_timeout(self.context.relay_time_ms);
+        let refresh_at = refresh_timeout_ms.map(|timeout_ms| now + Duration::from_millis(timeout_ms));
+        [refresh_at, self.inbox.stall_deadline(), self.outbox.poll_timeout(), review_at].into_iter().flatten().min()
     }
 
     /// Whether the relay has accepted everything that the device can send, and has answered all of its requests.
@@ -157,6 +159,10 @@ impl Device {
             }
         }
         outcome.require(self.confirm_sends(session)?);
+        if self.context.directory.expire_refreshes(self.context.relay_time_ms) {
+            self.inbox.schedule_verification();
+            self.sync.schedule_review();
+        }
         self.inbox.add_decrypted_batches(input.decrypted_batches);
         let has_waiting_caller = || input.waiting_caller_count.load(Ordering::Relaxed) > 0;
         outcome.require(self.inbox.download(&mut self.context, &mut self.sync, session, now, &has_waiting_caller)?);

@@ -2,6 +2,7 @@
 
 pub mod forks;
 pub mod lookups;
+pub mod refreshes;
 pub mod retirements;
 
 use std::collections::btree_map::Entry;
@@ -21,8 +22,6 @@ use crate::{Error, Result};
 const MAX_CACHED_LIST_COUNT: usize = 20_000;
 /// The least time between two comparisons of an account's whole list, which other devices can cause.
 const MIN_COMPARISON_INTERVAL_MS: u64 = 10_000;
-/// The same between two requests for an account's new entries.
-const MIN_REFRESH_INTERVAL_MS: u64 = 1_000;
 
 /// Looks up device lists, and collects the requests for those that are missing or outdated.
 #[derive(Default)]
@@ -42,8 +41,7 @@ pub struct Directory {
     suspected_accounts: BTreeSet<AccountId>,
     /// When [`Self::compare_list`] last took effect, on the relay's clock.
     comparison_times_ms: BTreeMap<AccountId, u64>,
-    /// When [`Self::refresh_revocations`] last took effect, on the relay's clock.
-    refresh_times_ms: BTreeMap<AccountId, u64>,
+    refreshes: refreshes::Refreshes,
     /// For each cached list that has any.
     lost_revocations: BTreeMap<AccountId, LostRevocations>,
     /// For each supplier, the accounts without a list that [`Self::admit_lookup`] has counted.
@@ -135,24 +133,6 @@ impl Directory {
         self.resolve_list(store, account_id, version).map(drop)
     }
 
-    /// Fetches the entries that a stored list may lack, before an operation is accepted for its signature alone.
-    pub fn refresh_revocations(&mut self, store: &Store, account_id: AccountId, relay_time_ms: u64) -> Result<()> {
-        let is_recent = |time_ms: &u64| time_ms.abs_diff(relay_time_ms) < MIN_REFRESH_INTERVAL_MS;
-        if self.refresh_times_ms.get(&account_id).is_some_and(is_recent)
-            || self.is_outdated(account_id)
-            || self.load_list(store, account_id)?.version() == 0
-        {
-            return Ok(());
-        }
-        self.refresh_times_ms.insert(account_id, relay_time_ms);
-        self.refresh_deletion(store, account_id)
-    }
-
-    /// Whether a newer version of the account's list is being fetched.
-    pub fn is_outdated(&self, account_id: AccountId) -> bool {
-        self.required_versions.contains_key(&account_id)
-    }
-
     /// Returns whether the relay reports the account as deleted, or `None` until it has answered a request for the list.
     pub fn resolve_deletion(&mut self, store: &Store, account_id: AccountId) -> Result<Option<bool>> {
         let next_device = self.compute_next_device(store, account_id)?;
@@ -205,6 +185,7 @@ impl Directory {
             self.unavailable_versions.insert(account_id, required_version);
         }
         self.required_versions.remove(&account_id);
+        self.refreshes.end_wait(account_id);
         Ok(list != old_list)
     }
 
