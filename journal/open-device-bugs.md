@@ -11,16 +11,16 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A revoked key forges operations through a member during a recovery | A tester | The only copy of the valid history [looks the same](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | D `member_supplies_no_forgery_to_an_account_that_has_lost_all_of_its_devices` |
 | A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains) | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
 | A released add gives overwritten state | The simulator | [The adder cannot tell that the value is overwritten](indistinguishable-executions.md#a-released-add) | D `released_add_gives_no_overwritten_state` |
-| A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
+| A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count: [impossible](limits-of-evidence.md#a-restore-in-place-during-a-new-epoch) | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
 | A rollback before `finalize-upgrade` skips messages | Reading | That log has no branches | D `rollback_before_the_upgrade_is_finalized_skips_no_message` |
 | A former member hides its own message | A review | [It has the same operations as after a valid confirmation](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_ignores_the_confirmation_of_a_removed_admin` |
-| Damage to a plain database hides a message | The simulator | Its pages have no checksum | D `damage_to_an_unencrypted_database_is_detected` |
 | A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
 | The relay loses a leaving | The simulator | [The device that left looks like any absent one](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
 | A leaving misses an add of a blocked admin if no other member can supply it | The simulator; a tester | [Nobody can be asked](blocked-admins.md#a-leaving) | D `account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one` |
 | An add races with a leaving | The simulator | [The added account has what it would have without the leaving](indistinguishable-executions.md#an-add-that-races-with-a-leaving) | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
-| A relay restore reverts a revocation | Reading | Only devices have the later entry | D `revoked_device_stays_revoked_after_a_relay_restore` |
-| A modified client backdates operations | Reading | Its author chooses an operation's time and view, so it looks concurrent | M `creator_that_left_cannot_backdate_a_removal`, `removed_member_cannot_insert_a_backdated_message_before_the_cutoff_is_complete`, `deleted_admin_cannot_undo_the_changes_of_its_successor` |
+| A relay restore reverts a revocation | Reading | Only devices have the later entry: [impossible](limits-of-evidence.md#a-revoked-device-after-a-relay-restore) | D `revoked_device_stays_revoked_after_a_relay_restore` |
+| An admin's modified client plants a bad signature, after which later members cannot send | A tester | It [looks like an admin of version 0.1.0](limits-of-evidence.md#an-admins-bad-signature) | `device::tests::admission::admin_cannot_plant_a_change_that_later_members_cannot_verify` of `ruvo-client` |
+| A modified client backdates operations | Reading | Its author chooses an operation's time and view, so it looks concurrent: [impossible](limits-of-evidence.md#backdated-operations) | M `creator_that_left_cannot_backdate_a_removal`, `removed_member_cannot_insert_a_backdated_message_before_the_cutoff_is_complete`, `deleted_admin_cannot_undo_the_changes_of_its_successor` |
 
 ## Wrong answers, holds and hangs
 
@@ -46,14 +46,13 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Devices of earlier versions ignore a successor, hide or misorder messages, evict sessions, and leave no evidence of a removal | Reviews; testers | Their released rules | The suites build no earlier version, and only an upgrade helps |
 | An earlier version's backup over a killed app mixes two states; its header damage is undetected | A tester; the simulator | It has no log file and no checksums | The same |
 | A preview shows a message that a later confirmation voids | A review | The confirmation is not in the mailbox yet | In my attempt the confirmation spared the message, which an answer had supplied. It takes a race with the confirming device |
-| A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and its header is signed | The message precedes the removal, so no promise is there to assert |
+| A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and [its header is signed](limits-of-evidence.md#a-retry-to-a-removed-member) | The message precedes the removal, so no promise is there to assert |
 | A blocked admin delays the confirmation of its removal | Reading | [Confirming at once voided an add](blocked-admins.md#a-confirmation) | It matters only with a modified client, whose backdating has tests above |
 | A restored third member confirms that an account has not left | Reading | [It accepts the denial of any device of that account](new-device-denied-leaving.md) | Not reproduced |
 | A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
 | `sync` and `flush` time out while another account's shard is down | A tester; the tests of overtaken answers | They wait for requests to that shard | The documents allow it for `flush`, and nothing is lost |
-| An admin's modified client plants a bad signature, after which later members cannot send | A tester | [Its other devices are trusted](unsigned-control-operations.md) | An ordinary test, `admin_supplies_the_control_operations_of_its_abandoned_list`, shows that trust |
 | Thousands of invalid claims slow a device | A tester | [One evaluation per claim](membership-claims-cost.md) | Not written |
 | Kotlin's `withTimeout` discards a recovery key | Reading | [It cancels after the SDK has returned](kotlin-flow-cancellation.md) | Not written; it needs the Kotlin suite and a race |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |

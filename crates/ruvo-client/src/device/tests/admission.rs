@@ -314,3 +314,21 @@ fn admin_supplies_the_control_operations_of_its_abandoned_list() {
     fixture.supply_operations(admin, &[sign_operation(&write, &abandoned_keys)]);
     assert!(fixture.scripted.device.get_state(id, StateScope::Conversation, "title").unwrap().is_some());
 }
+
+/// A known bug: see `journal/limits-of-evidence.md`.
+#[test]
+#[should_panic(expected = "the change with a bad signature took effect")]
+fn admin_cannot_plant_a_change_that_later_members_cannot_verify() {
+    let mut fixture = Fixture::new();
+    let (id, admin) = (fixture.group_id, get_address(&fixture.author));
+    let entries = fixture.extend_author_list(&Identity::generate(0), false);
+    fixture.scripted.device.store_device_list(admin.account_id, &entries).unwrap();
+    fixture.author.history.local_device.address.device_index = DeviceIndex(2);
+    let add = fixture.author.history.publish(id, Change::AddMembers(vec![fixture.stranger.history.account_id()]), 2);
+    fixture.supply_operations(admin, &[sign_operation(&add[0], &fixture.stranger.keys)]);
+    assert_eq!(
+        fixture.scripted.device.list_members(id).unwrap().len(),
+        3,
+        "the change with a bad signature took effect"
+    );
+}
