@@ -138,7 +138,8 @@ impl Error {
     /// A stable identifier of the cause, in snake case.
     pub fn code(&self) -> &'static str {
         match self {
-            Self::Io { .. } | Self::Thread(_) | Self::Database(_) => "io_failure",
+            Self::Database(error) => classify_database_error(error),
+            Self::Io { .. } | Self::Thread(_) => "io_failure",
             Self::CorruptStore { .. } => "corrupt_store",
             Self::UnsupportedStoreVersion { .. } => "unsupported_store_version",
             Self::Timeout { .. } if self.find_rate_limit_delay().is_some() => "rate_limited",
@@ -215,6 +216,10 @@ impl Error {
     }
 }
 
+fn classify_database_error(error: &rusqlite::Error) -> &'static str {
+    if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DatabaseCorrupt) { "corrupt_store" } else { "io_failure" }
+}
+
 fn classify_history_error(error: &HistoryError) -> &'static str {
     match error {
         HistoryError::UnknownConversation { .. } => "unknown_conversation",
@@ -227,7 +232,10 @@ fn classify_history_error(error: &HistoryError) -> &'static str {
         HistoryError::NotGroup { .. } => "not_group",
         HistoryError::MissingMembership { .. } => "missing_membership",
         HistoryError::LimitExceeded { .. } => "limit_exceeded",
-        HistoryError::Store(error) => error.cause().downcast_ref().map_or("io_failure", Error::code),
+        HistoryError::Store(error) => match error.cause().downcast_ref() {
+            Some(error) => classify_database_error(error),
+            None => error.cause().downcast_ref().map_or("io_failure", Error::code),
+        },
         _ => "io_failure",
     }
 }

@@ -8,6 +8,7 @@ mod lock;
 mod migration;
 mod open;
 mod options;
+mod page_checksums;
 mod payload_file;
 mod salt;
 mod secret_bytes;

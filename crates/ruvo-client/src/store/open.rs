@@ -10,6 +10,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use super::lock::DirectoryLock;
 use super::migration::OLDEST_FORMAT_VERSION;
+use super::page_checksums::{add_checksums, register_vfs, reserve_checksums};
 use super::salt::{prepare_salt, read_salt};
 use super::{
     CONTENT_FILE_NAME, DATABASE_FILE_NAME, FORMAT_VERSION, HEADER_FILE_NAME, PayloadFile, Store, StoreOptions,
@@ -21,6 +22,8 @@ use crate::{Error, Result};
 const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The part of the database's header that shows its format, its journal mode and its size.
 const PLAINTEXT_HEADER_BYTES: u32 = 32;
+/// The migration to this format rewrites a database without encryption, so that its pages have room for a checksum.
+const FIRST_CHECKSUM_FORMAT_VERSION: u32 = 8;
 const STATEMENT_CACHE_CAPACITY: usize = 256;
 
 /// [`Store::begin`] lowers `synchronous` for a deferred transaction, and [`Store::commit`] schedules the checkpoints.
@@ -82,6 +85,9 @@ impl Store {
         }
         prepare_salt(&options)?;
         let mut connection = open_database(&options, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        if options.key.is_none() && connection.pragma_query_value(None, "page_count", |row| row.get(0)) == Ok(0) {
+            reserve_checksums(&connection, c"main")?;
+        }
         connection.execute_batch(PRAGMAS)?;
         let version = read_format_version(&connection)?;
         if version.is_none() {
@@ -89,6 +95,12 @@ impl Store {
         }
         let mut store = Self::open_payload_files(options, connection, Some(lock))?;
         store.migrate(version.unwrap_or(OLDEST_FORMAT_VERSION))?;
+        if version.is_some_and(|version| version < FIRST_CHECKSUM_FORMAT_VERSION)
+            && store.options.key.is_none()
+            && let Err(error) = add_checksums(&mut store.connection)
+        {
+            tracing::warn!(%error, "cannot rewrite the database, whose pages therefore get no checksums");
+        }
         // A process that was killed may have left erased text, and commits that have not reached the disk.
         store.log.borrow_mut().is_unsynced = !store.is_log_empty()?;
         // The history must stay readable on a full or damaged disk.
@@ -141,7 +153,11 @@ pub(super) fn open_database(options: &StoreOptions, access: OpenFlags) -> Result
 fn try_open_database(options: &StoreOptions, access: OpenFlags) -> Result<Option<Connection>> {
     // A relative path could otherwise pass for a URI.
     let path = Path::new(".").join(&options.directory).join(DATABASE_FILE_NAME);
-    let connection = Connection::open_with_flags(path, access | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
+    let flags = access | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = match options.key {
+        Some(_) => Connection::open_with_flags(path, flags)?,
+        None => Connection::open_with_flags_and_vfs(path, flags, register_vfs()?)?,
+    };
     connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     connection.busy_timeout(BUSY_TIMEOUT)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;

@@ -207,3 +207,49 @@ fn backup_of_a_closed_store_overwrites_the_log_of_a_killed_process() {
     let restored = Store::open(killed.path(), Duration::ZERO).unwrap();
     assert_eq!(restored.load_required_state::<String>("name").unwrap(), "backup");
 }
+
+/// Returns a closed store with a state value of many pages. If `is_migrated`, version 0.1.0 has created it.
+fn create_store_with_long_value(is_migrated: bool) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    if is_migrated {
+        copy_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/store-5/plain"), directory.path());
+    }
+    let store = Store::create_or_open(directory.path(), Duration::ZERO).unwrap();
+    store.run_transaction(|| store.save_state("value", &"x".repeat(50_000))).unwrap();
+    directory
+}
+
+#[test]
+fn flipped_bit_in_any_page_of_a_plain_database_fails_its_read() {
+    for is_migrated in [false, true] {
+        let directory = create_store_with_long_value(is_migrated);
+        let path = directory.path().join(DATABASE_FILE_NAME);
+        let bytes = fs::read(&path).unwrap();
+        let check_store = || {
+            let store = Store::open(directory.path(), Duration::ZERO)?;
+            store.load_required_state::<String>("value")?;
+            store.query_value::<String>("PRAGMA integrity_check", ())
+        };
+        assert_eq!(check_store().unwrap(), "ok");
+        for (page_index, page) in bytes.chunks(4_096).enumerate().filter(|(_, page)| page[0] != 0 || page[2_000] != 0) {
+            let mut damaged_bytes = bytes.clone();
+            damaged_bytes[page_index * 4_096 + 2_000] = page[2_000] ^ 1;
+            fs::write(&path, damaged_bytes).unwrap();
+            let is_detected = check_store().map_or_else(|error| error.is_corruption(), |report| report != "ok");
+            assert!(is_detected, "page {page_index}, is_migrated {is_migrated}");
+        }
+    }
+}
+
+#[test]
+fn other_program_may_checkpoint_the_log_of_a_killed_process() {
+    let (directory, copy) = (create_store_with_long_value(false), tempfile::tempdir().unwrap());
+    let store = Store::open(directory.path(), Duration::ZERO).unwrap();
+    store.run_transaction(|| store.save_state("value", &"y".repeat(50_000))).unwrap();
+    copy_files(directory.path(), copy.path());
+    let connection = Connection::open(copy.path().join(DATABASE_FILE_NAME)).unwrap();
+    connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    drop(connection);
+    let store = Store::open(copy.path(), Duration::ZERO).unwrap();
+    assert_eq!(store.load_required_state::<String>("value").unwrap(), "y".repeat(50_000));
+}

@@ -462,3 +462,20 @@ fn read_title(device: &SdkDevice, group_id: ConversationId) -> Option<String> {
     let title = device.get_state(group_id, StateScope::Conversation, "title").unwrap();
     title.map(|title| String::from_utf8(title.to_vec()).unwrap())
 }
+
+#[test]
+fn damage_to_an_unencrypted_database_is_detected() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = friend.open_conversation(&phone);
+    friend.send(conversation_id, "text");
+    phone.sync_once();
+    assert_eq!(phone.read_texts(conversation_id), ["text"]);
+
+    // Clears one bit of the message's status, and leaves the checksum of its page.
+    let directory = phone.close();
+    let sql = "UPDATE history_operations SET resolution = resolution - 64 WHERE resolution >= 80";
+    rusqlite::Connection::open(directory.join("device.sqlite")).unwrap().execute_batch(sql).unwrap();
+    let result = SdkDevice::open(directory).read_messages(conversation_id, ruvo_client::Direction::Forward, None, 9);
+    assert_eq!(result.map(|messages| messages.len()).map_err(|error| error.code()), Err("corrupt_store"));
+}

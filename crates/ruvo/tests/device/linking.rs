@@ -22,7 +22,7 @@ fn expired_code_links_nothing_and_is_replaced() {
     let expire_code = || {
         let sql = "UPDATE state SET value = CAST(json_set(CAST(value AS TEXT), '$.enrollment.Linking.expires_at_ms', 1) AS BLOB)
                    WHERE name = 'profile'";
-        rusqlite::Connection::open(directory.join("device.sqlite")).unwrap().execute_batch(sql).unwrap();
+        crate::sdk_device::edit_database(&directory, sql);
     };
     expire_code();
     let expired_code = request_link();

@@ -90,10 +90,10 @@ impl SdkDevice {
         receipt
     }
 
-    /// Damages the store with `sql`.
+    /// Damages the store with `sql`, in a way that the checksums of its pages do not reveal.
     pub fn corrupt_store(self, sql: &str) -> Self {
         let directory = self.close();
-        rusqlite::Connection::open(directory.join("device.sqlite")).unwrap().execute_batch(sql).unwrap();
+        edit_database(&directory, sql);
         Self::open(directory)
     }
 
@@ -162,6 +162,12 @@ impl Deref for SdkDevice {
     fn deref(&self) -> &Client {
         &self.client
     }
+}
+
+/// Runs `sql` in a closed store, through the VFS that the SDK has registered, which updates the checksums of the pages.
+pub fn edit_database(directory: &Path, sql: &str) {
+    let (path, flags) = (directory.join("device.sqlite"), rusqlite::OpenFlags::default());
+    rusqlite::Connection::open_with_flags_and_vfs(path, flags, "ruvo-checksums").unwrap().execute_batch(sql).unwrap();
 }
 
 pub fn start_cluster_with_short_retention() -> TestCluster {

@@ -337,7 +337,7 @@ fn audit_finds_and_repairs_different_histories_with_equal_version_vectors() {
     laptop.send(conversation_id, "first use of the dot");
     let current_path = laptop.close().join("device.sqlite");
     let laptop = old_copy.corrupt_store(&format!(
-        "ATTACH '{}' AS current; REPLACE INTO state SELECT * FROM current.state;
+        "ATTACH '{}' AS current KEY ''; REPLACE INTO state SELECT * FROM current.state;
          REPLACE INTO outbound_megolm_sessions SELECT * FROM current.outbound_megolm_sessions",
         current_path.display()
     ));

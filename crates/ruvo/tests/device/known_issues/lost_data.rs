@@ -39,23 +39,6 @@ fn member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away() {
 }
 
 #[test]
-#[should_panic(expected = "the message is missing without a gap")]
-fn damage_to_an_unencrypted_database_is_detected() {
-    let cluster = TestCluster::start();
-    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let conversation_id = friend.open_conversation(&phone);
-    friend.send(conversation_id, "text");
-    phone.sync_once();
-    assert_eq!(phone.read_texts(conversation_id), ["text"]);
-
-    // Clears one bit of the message's status.
-    let phone =
-        phone.corrupt_store("UPDATE history_operations SET resolution = resolution - 64 WHERE resolution >= 80");
-    run_sync_rounds(&[&phone, &friend]);
-    assert!(shows_text_or_gap(&phone, conversation_id, "text"), "the message is missing without a gap");
-}
-
-#[test]
 #[should_panic(expected = "the message with a reused sequence was skipped without a gap")]
 fn rollback_before_the_upgrade_is_finalized_skips_no_message() {
     let (cluster, _owner) = start_unfinalized_cluster();
