@@ -5,7 +5,7 @@ use std::time::Duration;
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{
     self, AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, GetLinkRecord,
-    GetRecoveryRecord, ListMailboxSenders, Prekey, PutLinkRecord, PutRecoveryRecord, request, response,
+    GetRecoveryRecord, ListMailboxSenders, PeekEnvelope, Prekey, PutLinkRecord, PutRecoveryRecord, request, response,
 };
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, DeviceList};
 
@@ -79,6 +79,25 @@ impl Client {
         })
     }
 
+    /// Call it after a login. It does not read the mailbox, which would answer the requests of a device that is about to be
+    /// revoked. Envelopes expire in order, so the first unread one tells whether any has.
+    fn can_promise_cutoffs(&self, deadline: &Deadline) -> Result<bool> {
+        let unread_sequence = self.shared.lock_device()?.find_unread_sequence();
+        if let Some(sequence) = unread_sequence {
+            match self
+                .send_request(request::Kind::PeekEnvelope(PeekEnvelope { sequence, preceding_count: 0 }), deadline)
+            {
+                // A subscribed connection may have stored and acknowledged it meanwhile.
+                Err(Error::Refused(_)) if self.shared.lock_device()?.find_unread_sequence() == unread_sequence => {
+                    return Ok(false);
+                }
+                Ok(_) | Err(Error::Refused(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.shared.lock_device()?.can_promise_cutoffs()
+    }
+
     /// Lets the device sign and send its key cutoffs. The retirement has taken effect in any case, and the next sync
     /// continues what this leaves.
     fn wait_for_cutoffs(&self, deadline: &Deadline) {
@@ -148,9 +167,8 @@ impl Client {
 
     fn edit_own_list<T>(&self, deadline: &Deadline, edit: impl FnOnce(&ListEditor<'_>) -> Result<T>) -> Result<T> {
         let signer = self.shared.lock_device()?.identity().build_login(self.membership.address).signer;
-        let promises_cutoffs = self.shared.lock_device()?.can_promise_cutoffs()?;
         edit(&ListEditor {
-            promises_cutoffs,
+            can_promise_cutoffs: &|| self.can_promise_cutoffs(deadline),
             signer_index: Some(self.membership.address.device_index),
             recovery_record_key: self.membership.recovery_record_key,
             sign_text: &*signer,
@@ -176,7 +194,7 @@ pub(super) struct ListEditor<'a> {
     /// `None` for the recovery key.
     pub signer_index: Option<DeviceIndex>,
     /// Whether the signer can sign key cutoffs by itself, which an entry that retires a key then promises.
-    pub promises_cutoffs: bool,
+    pub can_promise_cutoffs: &'a dyn Fn() -> Result<bool>,
     pub recovery_record_key: [u8; 32],
     pub sign_text: &'a dyn Fn(&[u8]) -> [u8; 64],
     pub fetch_list: &'a dyn Fn() -> Result<DeviceList>,
@@ -216,7 +234,7 @@ impl ListEditor<'_> {
             if device.revoked {
                 return Ok(());
             }
-            let change = DeviceListChange { revoke_device_index: device.index.0, ..self.prepare_retirement(&list) };
+            let change = DeviceListChange { revoke_device_index: device.index.0, ..self.prepare_retirement(&list)? };
             self.append_change(&list, &change, None)?;
         }
     }
@@ -231,12 +249,15 @@ impl ListEditor<'_> {
                 return Ok(secret);
             }
             let recovery_key = public_key.to_vec().into();
-            self.append_change(&list, &DeviceListChange { recovery_key, ..self.prepare_retirement(&list) }, None)?;
+            self.append_change(&list, &DeviceListChange { recovery_key, ..self.prepare_retirement(&list)? }, None)?;
         }
     }
 
-    fn prepare_retirement(&self, list: &DeviceList) -> DeviceListChange {
-        DeviceListChange { promises_cutoffs: self.promises_cutoffs, ..list.prepare_change(self.signer_index) }
+    fn prepare_retirement(&self, list: &DeviceList) -> Result<DeviceListChange> {
+        Ok(DeviceListChange {
+            promises_cutoffs: (self.can_promise_cutoffs)()?,
+            ..list.prepare_change(self.signer_index)
+        })
     }
 
     /// Adds the senders of the envelopes that a revocation may delete to the recovery record. A device that replaces

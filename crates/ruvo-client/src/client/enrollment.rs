@@ -245,7 +245,7 @@ impl Client {
         };
         let editor = ListEditor {
             signer_index: None,
-            promises_cutoffs: false,
+            can_promise_cutoffs: &|| Ok(false),
             recovery_record_key: recovery_key.derive_record_key(),
             sign_text: &*signer,
             fetch_list: &|| Ok(verify_list(account_id, &fetch_list_entries(account_id, send_request)?)?),

@@ -79,7 +79,7 @@ fn has_signed_all_cutoffs(context: &Context, retirements: &Retirements, retired_
 }
 
 /// Whether another device will supply the cutoff or the operation itself. A device that was recovered since the promise
-/// may be the account's only one.
+/// may be the account's only one, and two that have promised must not wait for each other.
 fn can_await_cutoff(context: &Context, retirements: &Retirements, retired_version: u32) -> Result<bool> {
     let (account_id, own_address) = (retirements.list.account_id(), context.address());
     let mut promises = retirements.list_promises(retired_version);
@@ -87,7 +87,8 @@ fn can_await_cutoff(context: &Context, retirements: &Retirements, retired_versio
         let recovered_devices = retirements.list.devices().iter().filter(|device| device.is_recovered);
         let indexes = recovered_devices.map(|device| device.index).filter(|&index| index <= own_address.device_index);
         let recovery_version = indexes.max().map_or(0, |index| index.0);
-        promises.retain(|&(index, version)| index != own_address.device_index && version > recovery_version);
+        let has_promised = promises.iter().any(|&(index, _)| index == own_address.device_index);
+        promises.retain(|&(_, version)| !has_promised && version > recovery_version);
     }
     Ok(!promises.is_empty() && !context.store.sync_peers().is_deleted(account_id)?)
 }

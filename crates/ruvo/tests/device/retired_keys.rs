@@ -1,10 +1,13 @@
 //! A member supplies what a thief has signed with a revoked device's key, beside what that device validly wrote.
 
 use ruvo_client::{Change, Content, ConversationId, RecoveryKey};
+use ruvo_cluster::Administrator;
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::relay_rollbacks::{roll_back_disks, save_disks};
-use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+use crate::sdk_device::{
+    SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry,
+};
 
 const VALID_TEXTS: [&str; 1] = ["pay to account 1111"];
 
@@ -103,4 +106,45 @@ fn members_supply_the_valid_history_of_a_revoked_device_although_its_account_nev
     accomplice.send(*group_id, "welcome");
     added.sync_once();
     assert_converged(&[&added], *group_id, &["welcome"]);
+}
+
+#[test]
+fn cutoff_includes_a_message_that_the_first_member_to_answer_never_got() {
+    let cluster = start_cluster_with_short_retention();
+    let [phone, removed, admin] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let laptop = phone.link_device(&cluster);
+    let group_id = admin.upload(admin.create_group(&[phone.account_id(), removed.account_id()])).conversation_id;
+    run_sync_rounds(&[&phone, &laptop, &removed, &admin]);
+    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
+    run_sync_rounds(&[&phone, &admin]);
+    phone.send(group_id, "last");
+    admin.sync_once();
+    wait_for_expiry();
+    Administrator::open(&cluster.admin_config_path(), TIMEOUT).unwrap().set_retention(TIMEOUT * 100).unwrap();
+
+    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    laptop.disconnect();
+    run_sync_rounds(&[&removed, &laptop]);
+    run_sync_rounds(&[&laptop, &removed, &admin]);
+    assert_eq!(laptop.read_texts(group_id), ["last"]);
+}
+
+#[test]
+fn devices_that_retire_keys_before_they_learn_of_an_expiry_get_the_valid_history() {
+    let cluster = start_cluster_with_short_retention();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let [laptop, tablet] = [(); 2].map(|()| phone.link_device(&cluster));
+    let conversation_id = phone.open_conversation(&friend);
+    run_sync_rounds(&[&phone, &laptop, &tablet, &friend]);
+    phone.send(conversation_id, "last");
+    friend.sync_once();
+    wait_for_expiry();
+    Administrator::open(&cluster.admin_config_path(), TIMEOUT).unwrap().set_retention(TIMEOUT * 100).unwrap();
+
+    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    laptop.disconnect();
+    tablet.replace_recovery_key(TIMEOUT).unwrap();
+    tablet.disconnect();
+    run_sync_rounds(&[&laptop, &tablet, &friend]);
+    assert_eq!([laptop, tablet].map(|device| device.read_texts(conversation_id)), [["last"]; 2]);
 }

@@ -15,6 +15,7 @@ use crate::device::key_cutoffs::{list_valid_rows, sign_cutoff, store_part};
 use crate::device::uplink::Uplink;
 use crate::directory::retirements::{Retirements, RetiringEntry};
 use crate::store::tables::key_cutoffs::ALL_DEVICES;
+use crate::store::tables::sync_peers::Peers;
 use crate::wire::{OperationBatch, SyncRequest, device_message};
 use crate::{GapCause, Result};
 
@@ -41,7 +42,13 @@ pub struct CutoffState {
 }
 
 impl Device {
-    /// Whether the device can sign the cutoffs of a new retiring entry without any other device's answer.
+    /// Returns the first envelope that the mailbox held at the login and that is not stored, if any.
+    pub fn find_unread_sequence(&self) -> Option<u64> {
+        Some(self.context.progress.stored_sequence() + 1).filter(|&sequence| sequence <= self.backlog.end)
+    }
+
+    /// Whether the device can sign the cutoffs of a new retiring entry without any other device's answer, provided that
+    /// the mailbox has lost no unread envelope.
     pub fn can_promise_cutoffs(&self) -> Result<bool> {
         has_all_own_operations(&self.context)
     }
@@ -111,6 +118,9 @@ impl HistorySync {
             entry.signer_index == context.address().device_index || !retirements.is_active(entry.signer_index);
         let own_key = context.identity.public_keys().to_wire().signing_key;
         let (view, has_unknown_authors) = (GapView::load(context)?, has_unknown_authors(context)?);
+        let own_gap = context.store.gaps().find(context.account_id())?;
+        let own_gap = own_gap.filter(|gap| view.list_gap_accounts().contains(&gap.account_id));
+        let peers = if own_gap.is_some() { context.store.sync_peers().load_all()? } else { Peers::new() };
         let (mut is_complete, mut signed_count) = (has_all_own_operations(context)?, 0);
         for id in context.history.run(&context.store, |history| history.list_conversation_ids())? {
             let rows = list_valid_rows(context, id, &retirements)?;
@@ -121,8 +131,15 @@ impl HistorySync {
                 continue;
             }
             let may_lack_operations = context.history.run(&context.store, |history| {
-                Ok(view.may_lack_own_operations(history, id)?
-                    || (has_unknown_authors && view.affects_conversation(history, id)?))
+                // One member's answer ends the gap of a group, but it may rest on outdated members, or on a lossy relay.
+                let has_silent_supplier = match own_gap.filter(|_| id.is_group()) {
+                    Some(gap) => list_suppliers(&history.list_known_members(id)?)
+                        .any(|supplier| supplier != gap.account_id && !gap.is_supplied_by(&peers, supplier)),
+                    None => false,
+                };
+                Ok(has_silent_supplier
+                    || view.may_lack_own_operations(history, id)?
+                    || ((has_unknown_authors || own_gap.is_some()) && view.affects_conversation(history, id)?))
             })?;
             if may_lack_operations || !self.has_own_operations(context, id)? {
                 is_complete = false;
