@@ -19,16 +19,21 @@ The operator then passes `--keep parent` or `--keep child`. An ordinary restore 
 Those rules compared only indexes and versions, and erred both ways. A fork whose log was shorter than the split's index passed for an ancestor.
 An incomplete salvaged copy, whose index is above 2^42, passed for a fork, as an independent model tester's script showed.
 
-So the command now also asks the replica with the best log for the branch position of its last applied entry, and looks that up in each child,
+So the command now also asks the replica with the best log for the branch position of its last entry, and looks that up in each child,
 which has inherited the branches. A child that lacks it needs `--keep`, whatever the indexes and versions are. If every child has it, the copy is an
 ancestor and needs none. The rules above remain for earlier releases, and for a copy older than the child's 1,024 branches.
+
+The first version used the last applied entry. An independent model tester showed that this was a regression: a salvaged copy has applied nothing after its
+checkpoint, so a fork of up to 30 s passed for an ancestor, and overrode the rule on indexes. The replica now derives the position from its unapplied entries,
+by counting them and reading their branch IDs. An entry that was never committed can thus cause a needless `--keep`.
 
 ## What remains
 
 The side that is not kept is not delivered, and stays in its file. Both sides have given the same sequences, device indexes and one-time keys
-different meanings, so no mailbox continues both. A fork that consists only of entries which its best replica has not applied has no position yet.
+different meanings, so no mailbox continues both.
 
 ## Tests
 
-`forced_recovery_is_refused_until_the_operator_selects_a_history`, `fork_that_ends_before_the_index_of_the_split_is_no_ancestor` and
+`forced_recovery_is_refused_until_the_operator_selects_a_history`, `fork_that_ends_before_the_index_of_the_split_is_no_ancestor`,
+`fork_that_only_a_salvaged_log_has_is_no_ancestor` and
 `child_whose_split_the_row_of_its_parent_lacks_needs_the_operators_choice`.

@@ -10,7 +10,7 @@ use crate::status::query_nodes;
 /// What the [branches](ruvo_node::BranchPosition) of a copy and of its children show.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ancestry {
-    /// Each child has every entry that the copy has applied.
+    /// Each child has every entry of the copy.
     Ancestor,
     /// This child lacks some of them.
     Forked(ShardId),
@@ -19,7 +19,7 @@ pub(crate) enum Ancestry {
 }
 
 impl Administrator {
-    /// Looks up the last applied entry of the replica of `shard_id` on `source_id` in each shard that has some of its hashes.
+    /// Looks up the last logged entry of the replica of `shard_id` on `source_id` in each shard that has some of its hashes.
     pub(crate) fn check_ancestry(&self, cluster_map: &ClusterMap, shard_id: ShardId, source_id: NodeId) -> Ancestry {
         let source = select_nodes(cluster_map, |node_id| node_id == source_id).pop();
         let history = source.and_then(|node| self.client.inspect_history(&node, shard_id, None).ok());

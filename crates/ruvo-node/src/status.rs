@@ -117,12 +117,13 @@ pub struct BranchPosition {
     pub index: u64,
 }
 
-/// The history that one replica has applied.
+/// The history of one replica.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct HistoryStatus {
     /// The hashes of its state, which may precede a split.
     pub range: HashRange,
-    /// Its last entry. An empty replica has none, and neither does any before feature version 2.
+    /// The last entry in its log with those hashes, applied or not. It is unknown for an empty replica, for one that lags
+    /// far behind its log, and before feature version 2.
     pub position: Option<BranchPosition>,
     /// Whether it includes the position in the request, if there is one and its branches reach back that far.
     pub has_requested_position: Option<bool>,

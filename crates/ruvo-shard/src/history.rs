@@ -4,9 +4,12 @@
 //! positions. But its next leader draws a new branch ID, so whoever saw a lost entry can prove it, and nobody else is
 //! affected. `journal/rollback-detection.md` has the alternatives.
 
+use bytes::Bytes;
+use prost::Message;
 use ruvo_protocol::wire::HistoryPosition;
 
-use crate::format::{Branch, DestinationPosition, HistoryRecord};
+use crate::format::command::Kind;
+use crate::format::{Branch, DestinationPosition, HistoryRecord, LogEntry};
 use crate::shard::{Shard, ShardEvent};
 
 /// Older branches are forgotten, once the outbox has nothing of them.
@@ -43,6 +46,20 @@ impl Shard {
     /// The position of the last applied entry; `None` before the first branch.
     pub fn history_position(&self) -> Option<HistoryPosition> {
         self.history.branches.last().map(|branch| HistoryPosition { branch_id: branch.id, index: self.history.index })
+    }
+
+    /// Returns what [`Self::history_position`] would be after the next `entries`, without applying them.
+    pub fn predict_history_position(&self, entries: Vec<Bytes>) -> Option<HistoryPosition> {
+        let (mut branch_id, mut index) = (self.history.branches.last().map(|branch| branch.id), self.history.index);
+        for data in entries {
+            index += u64::from(branch_id.is_some());
+            for command in LogEntry::decode(data).unwrap_or_default().commands {
+                if let Some(Kind::StartBranch(id)) = command.kind {
+                    branch_id = Some(id);
+                }
+            }
+        }
+        Some(HistoryPosition { branch_id: branch_id?, index })
     }
 
     /// Lists the IDs of the remembered branches, newest first.

@@ -82,14 +82,18 @@ impl Node {
         self.control().force_recovery(shard_id, scope, dry_run, now)
     }
 
-    /// Returns the applied history of the replica of `shard_id`, and looks up `requested` in it. The controller has none.
+    /// Returns the end of the history of the replica of `shard_id`, and looks up `requested` in its applied part.
+    /// The controller has none.
     pub fn inspect_history(&self, shard_id: ShardId, requested: Option<BranchPosition>) -> Option<HistoryStatus> {
         let shard = self.shards.list_replicas().find(|&(id, _)| id == shard_id)?.1.shard();
-        let position = shard.history_position().map(|it| BranchPosition { branch_id: it.branch_id, index: it.index });
-        let has_requested_position = position.and(requested).and_then(|BranchPosition { branch_id, index }| {
-            let status = shard.check_position(HistoryPosition { branch_id, index });
-            (status != PositionStatus::Unknown).then_some(status == PositionStatus::Included)
-        });
+        let entries = self.context.replication.copy_unapplied_entries(shard_id);
+        let position = entries.and_then(|entries| shard.predict_history_position(entries));
+        let position = position.map(|it| BranchPosition { branch_id: it.branch_id, index: it.index });
+        let has_requested_position =
+            shard.history_position().and(requested).and_then(|BranchPosition { branch_id, index }| {
+                let status = shard.check_position(HistoryPosition { branch_id, index });
+                (status != PositionStatus::Unknown).then_some(status == PositionStatus::Included)
+            });
         Some(HistoryStatus { range: shard.range(), position, has_requested_position })
     }
 

@@ -135,7 +135,7 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::InspectShard { shard_id })
     }
 
-    /// Returns the history that the replica of `shard_id` on `node` has applied, and looks up `position` in it.
+    /// Returns the history of the replica of `shard_id` on `node`, and looks up `position` in it.
     pub fn inspect_history(
         &self,
         node: &AdminNode,

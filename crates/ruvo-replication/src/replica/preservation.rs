@@ -1,11 +1,13 @@
 //! A replica whose history has been superseded copies its state to a file, before a snapshot, its removal or a repeated
 //! split deletes any of it.
 
+use bytes::Bytes;
 use ruvo_storage::JobQueue;
 
 use super::Replica;
 use crate::context::Context;
 use crate::event::ReplicaCompletion;
+use crate::message::LogEntry;
 use crate::position::extract_generation;
 use crate::{BackupError, LogPosition, LogSuffix, write_backup};
 
@@ -96,6 +98,17 @@ impl Replica {
         let (log, previous) = (self.log(), self.checkpoint.position);
         let entries = (previous.index + 1..=log.last_index()).map(|index| log.get_cached_entry(index));
         Some(LogSuffix { previous, entries: entries.collect::<Option<_>>()? })
+    }
+
+    /// Returns the data of the entries that the node has yet to apply, up to the next split, unless some are not in memory.
+    pub fn copy_unapplied_entries(&self) -> Option<Vec<Bytes>> {
+        let (log, applied_index) = (self.log(), self.polled.position.index);
+        let entries = (applied_index + 1..=log.last_index()).map(|index| log.get_cached_entry(index));
+        let range = self.find_configuration(applied_index).range();
+        let precedes_split =
+            |entry: &LogEntry| entry.control.as_ref().is_none_or(|it| it.configuration.range() == range);
+        let entries = entries.collect::<Option<Vec<_>>>()?.into_iter().take_while(precedes_split);
+        Some(entries.map(|entry| entry.data).filter(|data| !data.is_empty()).collect())
     }
 
     /// `position` is `None` if the copy has failed.

@@ -68,6 +68,12 @@ impl Replication {
         self.update_replica(shard, Replica::discard_damaged_state);
     }
 
+    /// Returns the data of the entries of `shard` that no polled event has had, up to its next split, unless some of them
+    /// are no longer in memory. They may be uncommitted.
+    pub fn copy_unapplied_entries(&self, shard: ShardId) -> Option<Vec<bytes::Bytes>> {
+        self.replicas.get(&shard)?.copy_unapplied_entries()
+    }
+
     /// Returns the entries of `shard` after its checkpoint, for a backup, unless some of them are no longer in memory.
     pub fn copy_log_suffix(&self, shard: ShardId) -> Option<LogSuffix> {
         self.replicas.get(&shard)?.copy_log_suffix()

@@ -136,7 +136,7 @@ fn salvage_node(node: &LocalNode, arguments: &[&str]) -> Value {
 }
 
 /// Returns the outcome for each shard.
-fn salvage_directory(node: &LocalNode, source_path: &Path, arguments: &[&str]) -> BTreeMap<ShardId, Value> {
+pub fn salvage_directory(node: &LocalNode, source_path: &Path, arguments: &[&str]) -> BTreeMap<ShardId, Value> {
     let (config_path, original_files) = (node.config_path(), read_files(source_path));
     let command =
         ["admin", "salvage", "--relay-config", config_path.to_str().unwrap(), "--from", source_path.to_str().unwrap()];
@@ -224,14 +224,14 @@ async fn salvage_of_damaged_envelopes_reports_exactly_those() {
 }
 
 /// Copies the data directory of `node` to `output_directory`, while the node is killed.
-fn copy_data_directory(cluster: &TestCluster, node: &LocalNode, output_directory: &Path) {
+pub fn copy_data_directory(cluster: &TestCluster, node: &LocalNode, output_directory: &Path) {
     node.kill().unwrap();
     assert!(Command::new("cp").arg("-a").args([node.data_directory(), output_directory]).status().unwrap().success());
     cluster.start_stopped_nodes();
 }
 
 /// Gives `node` the backup without the shards in `omitted_ids`, which stay omitted from it.
-fn restore_without_shards(cluster: &TestCluster, node: &LocalNode, backup_path: &Path, omitted_ids: &[ShardId]) {
+pub fn restore_without_shards(cluster: &TestCluster, node: &LocalNode, backup_path: &Path, omitted_ids: &[ShardId]) {
     let manifest_path = backup_path.join("backup.toml");
     let mut manifest: BackupManifest = toml::from_str(&fs::read_to_string(&manifest_path).unwrap()).unwrap();
     manifest.shards.retain(|shard| !omitted_ids.contains(&shard.shard));

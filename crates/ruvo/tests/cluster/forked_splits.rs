@@ -1,28 +1,41 @@
 //! A shard has split in one history, and has acknowledged sends for the same accounts in another.
 
+use std::time::Duration;
+
 use ruvo_cluster::LocalNode;
 use ruvo_protocol::ShardId;
 use ruvo_session::test_identity::TestAccount;
 
 use crate::conflicts::restore_backup;
 use crate::device::Device;
+use crate::disks::{copy_data_directory, restore_without_shards, salvage_directory};
 use crate::fixture::{TestCluster, run_command, wait_until};
 
 const MESSAGE_COUNT: u64 = 50;
 
 #[tokio::test]
 async fn forced_recovery_is_refused_until_the_operator_selects_a_history() {
-    assert_fork_needs_a_selection(0).await;
+    assert_fork_needs_a_selection(0, false).await;
 }
 
 #[tokio::test]
 async fn fork_that_ends_before_the_index_of_the_split_is_no_ancestor() {
-    assert_fork_needs_a_selection(3 * MESSAGE_COUNT).await;
+    assert_fork_needs_a_selection(3 * MESSAGE_COUNT, false).await;
 }
 
-/// The history with the split has `padding_count` sends before it.
-async fn assert_fork_needs_a_selection(padding_count: u64) {
-    let cluster = TestCluster::start_with(|options| options.spec.policy.is_balancing_enabled = false);
+#[tokio::test]
+async fn fork_that_only_a_salvaged_log_has_is_no_ancestor() {
+    assert_fork_needs_a_selection(3 * MESSAGE_COUNT, true).await;
+}
+
+/// The history with the split has `padding_count` sends before it. The other one returns from a backup, or if `is_salvaged`
+/// from a disk that has its sends only in the WAL.
+async fn assert_fork_needs_a_selection(padding_count: u64, is_salvaged: bool) {
+    let cluster = TestCluster::start_with(|options| {
+        options.spec.policy.is_balancing_enabled = false;
+        options.spec.node.max_checkpoint_interval = Duration::from_secs(3600);
+    });
+    let disk_copy = cluster.directory().join("disk-copy");
     let [early_backup, late_backup] = ["early", "late"].map(|name| cluster.directory().join(name));
     let [early_backup, late_backup] = [&early_backup, &late_backup].map(|path| path.to_str().unwrap());
     let mut recipient = create_device_in_upper_half(&cluster).await;
@@ -33,6 +46,10 @@ async fn assert_fork_needs_a_selection(padding_count: u64) {
         sender.send_messages(&[recipient.account_id()], number..number + 1).await;
     }
     sender.disconnect().await;
+    // A node that is ready after a restart has every committed entry on its disk.
+    cluster.nodes()[0].kill().unwrap();
+    cluster.start_stopped_nodes();
+    copy_data_directory(&cluster, &cluster.nodes()[0], &disk_copy);
     cluster.run_admin(&["backup", "--output", late_backup]);
 
     cluster.apply_to_nodes(LocalNode::kill).unwrap();
@@ -50,7 +67,11 @@ async fn assert_fork_needs_a_selection(padding_count: u64) {
     cluster.run_admin(&["backup", "--output", split_backup.to_str().unwrap()]);
     std::fs::copy(format!("{late_backup}/shard-0"), split_backup.join("shard-0")).unwrap();
     cluster.apply_to_nodes(LocalNode::kill).unwrap();
-    restore_backup(&cluster, cluster.nodes(), split_backup.to_str().unwrap());
+    let omitted_ids = Vec::from_iter(is_salvaged.then_some(ShardId(0)));
+    cluster.nodes().iter().for_each(|node| restore_without_shards(&cluster, node, &split_backup, &omitted_ids));
+    if is_salvaged {
+        assert_eq!(salvage_directory(&cluster.nodes()[0], &disk_copy, &[])[&ShardId(0)], "complete");
+    }
     cluster.start().unwrap();
     cluster.wait_for_advice("recover-shard 0");
 
