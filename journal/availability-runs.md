@@ -76,7 +76,7 @@ These were found by reading, and none is measured:
 - `append_branch_ids` copies each log entry on the leader. It precedes 405a82d.
 - `FjallSnapshot::get` builds a range iterator for each point read, which probably bypasses the Bloom filters. It follows b96d1a1.
 
-## A failure that no fix explains
+## A failure under extreme load
 
 `failover_workload_has_no_violations` failed once at a load average near 130, with "the relay stopped acknowledging sends". It passed
-afterwards without a fix, so its cause is still present.
+afterwards without a fix. [Overlapping recoveries](overlapping-disk-faults.md) are the likely cause.

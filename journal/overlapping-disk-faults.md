@@ -1,0 +1,20 @@
+# The benchmark lost a majority of disks on a slow machine
+
+## Problem
+
+`failover_workload_has_no_violations` failed once at a load average near 130, with "the relay stopped acknowledging sends". No log was kept.
+
+That message needs a full window of unconfirmed sends, and events that are left. In this workload only the final upload has both, so some shard had
+refused sends for a minute. The workload empties, reverts and corrupts three disks, 6 s apart by the clock, whether or not the previous one has recovered.
+
+With those faults 1 s apart, both of 2 runs left the cluster unavailable, and the one that ran to its end had the same message. In the other, `status` said that the controller had lost a majority of its
+disks and waited for `recover-shard`. That is the documented behavior. It shows that slow recoveries suffice, but not that they caused the first failure.
+
+## Fix
+
+Such a fault now waits until the earlier ones that have ended have also recovered, and warns. A run in which they recover in time is unchanged.
+The message names the phase and the number of sends.
+
+## Test
+
+`disk_faults_in_sequence_do_not_overlap`.
