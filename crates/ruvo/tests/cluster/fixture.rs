@@ -140,9 +140,14 @@ pub fn build_preload_library(directory: &Path, source: &str) -> PathBuf {
 /// Returns a cluster whose upgrade is not finalized, and the owner of its directory.
 pub fn start_with_feature_version_1(create_options: impl Fn() -> ClusterOptions) -> (TestCluster, LocalCluster) {
     let owner = LocalCluster::create_temporary(create_options()).unwrap();
-    let old_map = ClusterMap { feature_version: 1, ..owner.cluster_map().clone() };
-    std::fs::write(owner.directory().join("cluster.toml"), toml::to_string(&old_map).unwrap()).unwrap();
+    write_feature_version(&owner, 1);
     (TestCluster::start_cluster(LocalCluster::open(owner.directory(), create_options()).unwrap()), owner)
+}
+
+/// Changes the map from which `cluster` is bootstrapped. Open it again before its first start.
+pub fn write_feature_version(cluster: &LocalCluster, feature_version: u32) {
+    let cluster_map = ClusterMap { feature_version, ..cluster.cluster_map().clone() };
+    std::fs::write(cluster.directory().join("cluster.toml"), toml::to_string(&cluster_map).unwrap()).unwrap();
 }
 
 pub fn create_options() -> ClusterOptions {

@@ -8,12 +8,12 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use ruvo_cluster::{LocalCluster, LocalNode};
-use ruvo_protocol::ShardId;
 use ruvo_protocol::wire::ErrorCode;
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, FEATURE_VERSION, ShardId};
 use ruvo_relay::RelayConfig;
 
 use crate::device::Device;
-use crate::fixture::{TestCluster, create_options, wait_until};
+use crate::fixture::{TestCluster, create_options, wait_until, write_feature_version};
 use crate::membership::{count_replicas, send_until};
 use crate::operations::try_admin;
 use crate::restarts::Conversation;
@@ -23,7 +23,12 @@ const MOUNT_PATH_VARIABLE: &str = "RUVO_TEST_MOUNT_PATH";
 
 /// Returns a cluster on a small tmpfs. Outside of its mount namespace, runs the calling test inside and returns `None`.
 fn start_cluster_on_tmpfs(size: &str, node_count: usize) -> Option<TestCluster> {
-    start_cluster_with_checkpoints(size, node_count, 4 << 20, Duration::from_secs(1))
+    start_cluster_with_checkpoints(size, node_count, 4 << 20, Duration::from_secs(1), FEATURE_VERSION)
+}
+
+/// Like [`start_cluster_on_tmpfs`] with three nodes, whose checkpoints wait if their copies do not fit.
+fn start_cluster_without_compact_checkpoints(size: &str) -> Option<TestCluster> {
+    start_cluster_with_checkpoints(size, 3, 4 << 20, Duration::from_secs(1), BRANCH_FEATURE_VERSION)
 }
 
 fn start_cluster_with_checkpoints(
@@ -31,6 +36,7 @@ fn start_cluster_with_checkpoints(
     node_count: usize,
     checkpoint_bytes: usize,
     max_checkpoint_interval: Duration,
+    feature_version: u32,
 ) -> Option<TestCluster> {
     if let Some(mount_path) = std::env::var_os(MOUNT_PATH_VARIABLE) {
         let mut options = create_options();
@@ -38,9 +44,9 @@ fn start_cluster_with_checkpoints(
         options.spec.node.checkpoint_bytes = checkpoint_bytes;
         options.spec.node.max_checkpoint_interval = max_checkpoint_interval;
         // Other processes see no subdirectory of the tmpfs, and would end the port reservations of a cluster in one.
-        return Some(TestCluster::start_cluster(
-            LocalCluster::create_or_open(Path::new(&mount_path), options).unwrap(),
-        ));
+        let open_cluster = || LocalCluster::create_or_open(Path::new(&mount_path), options.clone()).unwrap();
+        write_feature_version(&open_cluster(), feature_version);
+        return Some(TestCluster::start_cluster(open_cluster()));
     }
     let directory = tempfile::tempdir().unwrap();
     let create_command = || {
@@ -359,7 +365,9 @@ async fn group_messages_whose_copies_exceed_the_disks_are_refused_until_the_trim
 
 #[tokio::test]
 async fn copies_that_exceed_one_disk_suspend_no_replica_before_their_trims() {
-    let Some(cluster) = start_cluster_with_checkpoints("3000m", 3, 48 << 20, Duration::from_secs(3_600)) else {
+    let Some(cluster) =
+        start_cluster_with_checkpoints("3000m", 3, 48 << 20, Duration::from_secs(3_600), FEATURE_VERSION)
+    else {
         return;
     };
     let node = separate_first_disk(&cluster);
@@ -378,7 +386,7 @@ async fn copies_that_exceed_one_disk_suspend_no_replica_before_their_trims() {
 
 #[tokio::test]
 async fn checkpoint_that_waits_for_space_gets_it_from_the_trims_of_stored_envelopes() {
-    let Some(cluster) = start_cluster_on_tmpfs("500m", 3) else { return };
+    let Some(cluster) = start_cluster_without_compact_checkpoints("500m") else { return };
     let (mut sender, mut recipients) = block_checkpoints(&cluster).await;
     let account_ids = Vec::from_iter(recipients.iter().map(Device::account_id));
     acknowledge_envelopes(&mut recipients[..20]).await;
@@ -389,7 +397,7 @@ async fn checkpoint_that_waits_for_space_gets_it_from_the_trims_of_stored_envelo
 
 #[tokio::test]
 async fn split_waits_for_the_trims_that_its_checkpoint_needs() {
-    let Some(cluster) = start_cluster_on_tmpfs("500m", 3) else { return };
+    let Some(cluster) = start_cluster_without_compact_checkpoints("500m") else { return };
     let (sender, mut recipients) = block_checkpoints(&cluster).await;
     let (shard_ids, replica_count) = (cluster.list_shard_ids(), cluster.get_node_state(0).unwrap().shards.len());
     // The wait times out, and exceeds the delay of a split's proposal.
@@ -449,7 +457,7 @@ async fn send_excess_copies(cluster: &TestCluster) -> (Device, Vec<Device>) {
     (sender, recipients)
 }
 
-/// Makes the first shard's checkpoint wait for space on every node. Returns the sender and its recipients, of which the first 20
+/// Makes the copies of the first shard's checkpoint exceed every disk. Returns the sender and its recipients, of which the first 20
 /// have the stored envelopes.
 async fn block_checkpoints(cluster: &TestCluster) -> (Device, Vec<Device>) {
     cluster.nodes().iter().for_each(|node| separate_disk(cluster, node));
