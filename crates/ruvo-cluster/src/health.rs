@@ -78,6 +78,8 @@ pub struct ClusterHealth {
     pub connection_count: usize,
     /// The number of nodes with each version.
     pub versions: BTreeMap<String, usize>,
+    /// Whether the cluster has the feature version of this build.
+    pub is_upgrade_finalized: bool,
     /// The shards, and the controller, that have two leaders.
     pub critical_problems: Vec<Problem<ShardId>>,
     /// The shards that refuse sends, grouped by what they wait for.
@@ -143,6 +145,7 @@ impl ClusterSurvey {
             degraded_shard_count,
             connection_count: statuses.iter().map(|status| status.node.connection_count).sum(),
             versions: statuses.iter().map(|status| status.version.clone()).counts().into_iter().collect(),
+            is_upgrade_finalized: self.cluster_map.feature_version >= ruvo_protocol::FEATURE_VERSION,
             critical_problems,
             shard_problems: group_problems(outages),
             controller_problem,

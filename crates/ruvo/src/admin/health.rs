@@ -92,6 +92,9 @@ fn format_status(survey: &ClusterSurvey, health: &ClusterHealth) -> String {
         ),
         format!("devices  {connection_count} connected"),
     ];
+    if !health.is_upgrade_finalized {
+        lines.push("upgrade  not finalized: once every node is upgraded, run `ruvo admin finalize-upgrade`".to_owned());
+    }
     let mut problems = format_problems(&health.critical_problems, format_shard_ids);
     problems.extend(format_problems(&health.shard_problems, format_shard_ids));
     problems.extend(health.controller_problem.iter().map(|description| format!("  the controller: {description}")));
