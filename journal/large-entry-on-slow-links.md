@@ -24,4 +24,12 @@ Another model tester showed that an empty node on a link of 2 Mbit/s installed n
 
 **Cost.** If only a leader's link is slow, but above about 700 kbit/s, its shards now wait for a large frame instead of electing another leader.
 
-**Open.** That run exchanged 77 MiB, against 16 MiB for the same bytes in 20 sends. By reading, the forwards are repeated after at most 4 s without an answer.
+## Retransmissions
+
+That run exchanged 77 MiB, because a node repeated its forwards after 1 to 4 s, and asked for a device's sends again after 1.5 s. Both timeouts are
+now 30 s while a large frame to or from the node has made progress within 2 s. The script then ends after 10 s and 15 MiB. Only the signal has a test,
+`both_ends_of_a_slow_link_are_congested_only_during_a_large_message`, since the node's simulator has no partial frames.
+
+**Open.** A third model tester sent the same bytes as 30 bodies at once. Those frames are too short to count as progress: 290 MiB before, and 238 MiB
+after. I tried to count progress across frames, which gave 116 MiB, and stalls of 26 s instead of 46. I dropped that: a node that is merely behind with
+its reads would count as congested, and a send that an overloaded leader has dropped would then wait 30 s.

@@ -36,9 +36,9 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 |---|---|---|
 | Forked maps are merged case by case | Seeds | No failing seed replays on this code |
 | Reverted disks [repeat a term](old-disks.md), up to 1 in 4,096 | Seeds | It needs a seed that any change shifts |
-| Forwards of several MB are [repeated on slow links](large-entry-on-slow-links.md) | The check of a fix | It only costs time, and no promise bounds that |
 | A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if this version first started that cluster and no other node was downgraded | Review | It needs an earlier release's executable |
 | A disk that was emptied during a downgrade [counts as lost](fence-by-claims.md#what-remains) once a node returns that missed the downgrade | Review | The same |
+| A burst of several MB is [repeated on slow links](large-entry-on-slow-links.md#retransmissions), and stalls other devices | Tester | It needs shaped links, which take root, and 100 s |
 | A second rollback to a recovered epoch [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |

@@ -24,6 +24,8 @@ pub(crate) struct Peers {
     due_nodes: Vec<NodeId>,
     /// Part of each message.
     own_fitness: FitnessReport,
+    /// The remaining ticks for which a link to or from this node counts as congested.
+    congested_ticks: usize,
 }
 
 #[derive(Default)]
@@ -127,6 +129,7 @@ impl Peers {
 
     /// Makes the next flush send the messages that have waited long enough. Two followers of one leader exchange none.
     pub fn tick(&mut self) {
+        self.congested_ticks = self.congested_ticks.saturating_sub(1);
         for (&node, peer) in &mut self.peers {
             // Each leader is about to queue a newer one.
             peer.messages.retain(|message| peer.is_due || !matches!(message.body, Some(Body::Heartbeat(_))));
@@ -223,6 +226,15 @@ impl Peers {
             (peer.last_contact, peer.sent_at_ms) = (Some(now.instant), wall_time_ms);
             peer.clock.record_reading(wall_time_ms, now.instant);
         }
+    }
+
+    /// Records that a large message to or from this node is arriving slowly.
+    pub fn record_congestion(&mut self) {
+        self.congested_ticks = 2 * LEASE_TICKS;
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.congested_ticks > 0
     }
 
     /// Returns the wall time of `node` in its last message.

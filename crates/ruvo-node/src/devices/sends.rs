@@ -18,7 +18,7 @@ use super::rate_limits::Usage;
 use crate::effect::ConnectionId;
 use crate::peer_wire::DiskLevel;
 use crate::shards::build_disk_error;
-use crate::timing::{ELECTION_TIMEOUT, RETRANSMIT_TIMEOUT, STALL_TIMEOUT};
+use crate::timing::{CONGESTED_RETRY_TIMEOUT, ELECTION_TIMEOUT, RETRANSMIT_TIMEOUT, STALL_TIMEOUT};
 
 /// The submitted sends of one shard that this node waits for.
 const MAX_UNACCEPTED_BYTES: usize = 16 << 20;
@@ -299,6 +299,8 @@ impl DevicesView<'_> {
     pub fn check_sending_connections(&mut self) {
         self.schedule_deferred_results();
         let now = self.context.now.instant;
+        let timeout =
+            if self.context.replication.is_congested() { CONGESTED_RETRY_TIMEOUT } else { RETRANSMIT_TIMEOUT };
         let mut connection_ids = std::mem::take(&mut self.state.sending_connections);
         connection_ids.retain(|&connection_id| {
             let Some(session) = self.state.connections.get_session(connection_id) else { return false };
@@ -309,7 +311,7 @@ impl DevicesView<'_> {
             let (shard_id, stall) = (session.shard_id, now - session.sends.progressed_at.unwrap_or(now));
             if self.shards.get_replica(shard_id).is_unavailable_for(ELECTION_TIMEOUT, now) {
                 self.redirect_connection(connection_id, shard_id, true);
-            } else if stall >= RETRANSMIT_TIMEOUT {
+            } else if stall >= timeout {
                 self.context.counters.send_timeout_count += 1;
                 self.abandon_unaccepted_sends(connection_id, None);
             } else if stall >= STALL_TIMEOUT {

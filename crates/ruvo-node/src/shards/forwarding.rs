@@ -10,7 +10,9 @@ use ruvo_shard::format::{ForwardAck, command};
 use super::{Shards, ShardsView};
 use crate::peer_wire::peer_message;
 use crate::routing::RouteKey;
-use crate::timing::{MAX_STALL_TIMEOUT, MAX_STREAM_RETRY_TIMEOUT, MIN_STREAM_RETRY_TIMEOUT, STALL_TIMEOUT};
+use crate::timing::{
+    CONGESTED_RETRY_TIMEOUT, MAX_STALL_TIMEOUT, MAX_STREAM_RETRY_TIMEOUT, MIN_STREAM_RETRY_TIMEOUT, STALL_TIMEOUT,
+};
 
 /// A batch ends with the item that reaches this size.
 const BATCH_BYTES: usize = 256 << 10;
@@ -161,6 +163,8 @@ impl ShardsView<'_> {
     /// Ends the streams that are complete, and repairs the stalled ones.
     pub fn check_streams(&mut self) {
         let (now, stall_timeout) = (self.context.now.instant, self.state.compute_stall_timeout());
+        let min_timeout =
+            if self.context.replication.is_congested() { CONGESTED_RETRY_TIMEOUT } else { Duration::ZERO };
         let (mut rewound, mut stalled_keys) = (Vec::new(), Vec::new());
         let mut routing = self.routes.as_view(self.context);
         for (&shard_id, replica) in &mut self.state.replicas {
@@ -170,7 +174,7 @@ impl ShardsView<'_> {
                 if progress != stream.progress {
                     (stream.progress, stream.progressed_at, stream.retry_timeout) =
                         (progress, now, MIN_STREAM_RETRY_TIMEOUT);
-                } else if now >= stream.progressed_at + stream.retry_timeout {
+                } else if now >= stream.progressed_at + stream.retry_timeout.max(min_timeout) {
                     if let Some(leader) = leader.filter(|_| stream.is_waiting()) {
                         routing.avoid_hop(leader, stream.intermediate_node.unwrap_or(leader));
                     }

@@ -25,7 +25,8 @@ impl Replica {
     }
 
     /// Unlike a heartbeat's response, this makes raft-rs repeat no append.
-    pub(super) fn handle_delayed_heartbeat(&mut self, from: NodeId, context: &Context) {
+    pub(super) fn handle_delayed_heartbeat(&mut self, from: NodeId, context: &mut Context) {
+        context.peers.record_congestion();
         if let Some(follower) = self.find_follower(from) {
             follower.response_sent_at_ms = context.peers.get_send_time_ms(from);
             self.excuse_follower(from);

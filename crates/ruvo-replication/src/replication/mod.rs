@@ -168,7 +168,13 @@ impl Replication {
     /// Reports that another part of a large message from `node` has arrived. Timeouts then wait for the messages behind it.
     pub fn handle_peer_progress(&mut self, node: NodeId) {
         self.context.peers.record_answer(node);
+        self.context.peers.record_congestion();
         self.update_shared_replicas(node, |replica, context| replica.handle_peer_progress(node, context));
+    }
+
+    /// Whether a large message to or from this node has lately arrived slowly. A retransmission would wait behind it.
+    pub fn is_congested(&self) -> bool {
+        self.context.peers.is_congested()
     }
 
     /// Repeats at once what `node` may have missed, instead of at the next timeout.

@@ -26,6 +26,22 @@ fn large_entry_on_slow_links_causes_no_election() {
 }
 
 #[test]
+fn both_ends_of_a_slow_link_are_congested_only_during_a_large_message() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.network.slow_links.insert(1, (1_250, 0));
+    let list_congested_nodes = |cluster: &Cluster| {
+        Vec::from_iter(
+            (0..3).filter(|&node| cluster.machines[node].process.as_ref().unwrap().replication.is_congested()),
+        )
+    };
+    cluster.propose(SHARD, 3_800_000);
+    cluster.run_for(2_000);
+    assert_eq!(list_congested_nodes(&cluster), [0, 1]);
+    cluster.run_for(10_000);
+    assert_eq!(list_congested_nodes(&cluster), [0; 0]);
+}
+
+#[test]
 fn large_messages_of_a_node_do_not_conceal_that_it_no_longer_leads() {
     let mut cluster = start_cluster(1, Options::default());
     cluster.partition_nodes(&[0], &[1, 2]);
