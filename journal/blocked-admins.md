@@ -28,7 +28,11 @@ in another group, and waiting would last as long as the block. The admin's next 
 | Cause | The confirmation waited only until all members had answered, even if all of them lacked the admin's operations too |
 | Fix | If the gap shows that the admin has sent something, the confirmation needs that admin's answer, or that of a member which lacks no control operation |
 | Test | `add_survives_a_later_removal_of_its_author_by_devices_that_lack_it` |
-| Cost | While every member has that gap and the admin does not answer, the removal stays provisional. It ends the roles all the same, but a modified client could still act |
+| Cost | While every member has that gap and the admin does not answer, the removal stays provisional: during a block, and for a day after any other gap opened. It ends the roles all the same, but a modified client could still act |
+
+An independent model tester found a regression of the first version, which waited without a limit. Only the confirmation had ended the hold of the group's later operations, so they waited too,
+for good if the admin never returned. That hold now ends on the answers that used to allow the confirmation (`members_send_while_the_confirmation_waits_for_a_blocked_admin`). The limit of a day
+has no test of its own. An add is still voided, and reported as failed, if its author returns later than that.
 
 A later confirmation that descends from the add would also spare it, without a new wait. I did not build that: a removed admin's modified client could then backdate an add
 whenever its remover had blocked it, even if every other member knew better.

@@ -53,3 +53,22 @@ fn add_survives_a_later_removal_of_its_author_by_devices_that_lack_it() {
     assert!(is_member(&creator, group_id, &added), "the acknowledged add was voided");
     assert!(admin.list_failed_operations(group_id).unwrap().is_empty());
 }
+
+#[test]
+fn members_send_while_the_confirmation_waits_for_a_blocked_admin() {
+    let cluster = TestCluster::start();
+    let ([creator, admin, member], group_id) = create_group(&cluster);
+    let added = SdkDevice::create_account(&cluster);
+    creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
+    run_sync_rounds(&[&creator, &admin, &member]);
+    [&creator, &member].into_iter().for_each(|device| set_blocked(device, &admin, true));
+    admin.publish(group_id, Change::AddMembers(vec![added.account_id()]));
+    creator.publish(group_id, Change::RemoveMembers(vec![admin.account_id()]));
+
+    for (device, text) in [(&creator, "first"), (&member, "second")] {
+        device.send_text(group_id, text).unwrap();
+        run_sync_rounds(&[&creator, &member]);
+    }
+    assert_eq!(creator.read_texts(group_id), ["first", "second"]);
+    assert!([&creator, &member].iter().all(|device| device.sync_once().pending_count == 0));
+}

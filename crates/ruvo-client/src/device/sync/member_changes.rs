@@ -7,7 +7,7 @@ use ruvo_protocol::AccountId;
 
 use super::group_suppliers::{find_answered_suppliers, list_answering_accounts};
 use super::holes::{is_outsider, update_holes};
-use super::{HistorySync, advance_sync_clock, resolve_peers};
+use super::{HistorySync, RETRY_INTERVAL_MS, advance_sync_clock, compute_past_time, resolve_peers};
 use crate::device::context::Context;
 use crate::device::outbox::load_header;
 use crate::store::tables::conversation_gaps::{GroupCheck, REVIEW_ONLY};
@@ -116,7 +116,9 @@ impl HistorySync {
             // The account that the operation removes or demotes need not answer, but its answer counts.
             if is_change_missing
                 || !(is_witnessed(context, id, &all_members, &peers, suspect)?
-                    || is_exhausted(context, id, &members, &peers, suspect)?)
+                    || is_exhausted(context, id, &members, &peers, suspect)?
+                    // The confirmation, which would end this suspect, may wait for longer.
+                    || (suspect.is_unconfirmed_admin && are_answered(context, id, &all_members, &peers, &[suspect])?))
             {
                 let lacks_counted_changes = lacks_counted_changes(context, id, &peers, suspect.gap)?;
                 tracing::debug!(%id, account_id = %suspect.gap.account_id, is_change_missing, lacks_counted_changes, "a gap holds the group");
@@ -423,6 +425,8 @@ fn are_answered(
 
 /// Whether a former admin among `suspects` has sent something that this device lacks, and neither it nor a member that has
 /// all of its control operations has answered. Members with the same gap do not show that it has added nobody.
+///
+/// Unless the admin is blocked, it has `RETRY_INTERVAL_MS` to answer. A modified client could otherwise keep its power.
 fn lacks_changes_of_former_admin(
     context: &Context,
     id: ConversationId,
@@ -434,6 +438,7 @@ fn lacks_changes_of_former_admin(
         let (gap, suspect) = (suspect.gap, Suspect { coverage: Coverage::State, ..suspect });
         suspect.is_unconfirmed_admin
             && suspect.has_sent()
+            && (gap.cause == GapCause::Block || gap.opened_at > compute_past_time(context, RETRY_INTERVAL_MS))
             && gap.list_answers(peers, gap.account_id).next().is_none()
             && !members.iter().any(|member| suspect.has_witness(peers, id, member.account_id))
     };
