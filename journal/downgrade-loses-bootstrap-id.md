@@ -22,7 +22,8 @@ with such a 0 applies to a map with any ID, since that node may have led the con
 
 **A regression.** My first fix took the ID of any member, until all replication peers had sent 0. I reasoned that 0.1.0 checks no ID anyway.
 A model tester bootstrapped such a cluster again by mistake during its upgrade, and then mounted the real disks one by one. Each joined the
-empty cluster and was overwritten, while `status` said HEALTHY.
+empty cluster and was overwritten, while `status` said HEALTHY. That fix also preferred the stored ID to an explicit 0 in the map, so an
+upgraded node conflicted with peers whose earlier release had continued with 0. Only a map without the field takes the stored ID again.
 
 Drawing no ID at feature version 1 was rejected again on paper. The files of a 0.1.0 cluster keep that version after `finalize-upgrade`,
 so no such cluster would ever notice a second bootstrap.

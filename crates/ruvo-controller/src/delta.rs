@@ -84,7 +84,8 @@ impl ClusterMap {
     /// Applies what is newer in `delta`, unless the map lacks its base or is from another bootstrap. Returns whether the
     /// map has changed. A delta that is not newer as a whole changes it only if the two have forked.
     pub fn apply_delta(&mut self, mut delta: MapDelta) -> bool {
-        delta.bootstrap_id = delta.find_bootstrap_id();
+        // A leader that has only run version 0.1.0 writes 0 until it learns the ID.
+        delta.bootstrap_id.take_if(|id| may_be_dropped_bootstrap_id(*id, delta.feature_version));
         if self.is_from_other_bootstrap(&delta) {
             return false;
         }
@@ -138,11 +139,6 @@ impl ClusterMap {
 }
 
 impl MapDelta {
-    /// Returns `bootstrap_id`, unless version 0.1.0 may have dropped the real one.
-    pub fn find_bootstrap_id(&self) -> Option<u64> {
-        self.bootstrap_id.filter(|&id| !may_be_dropped_bootstrap_id(id, self.feature_version))
-    }
-
     /// Returns the next version of `map`, without changes so far.
     pub(crate) fn start(map: &ClusterMap) -> Self {
         Self { version: map.version + 1, ..map.build_delta(map.version) }

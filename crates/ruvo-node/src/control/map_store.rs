@@ -51,13 +51,12 @@ impl MapStore {
         let has_dropped_id =
             stored_id.is_some() && !is_restored && delta.as_ref().is_some_and(|it| it.bootstrap_id.is_none());
         let was_downgraded = has_dropped_id || store.get(DOWNGRADED_KEY)?.is_some();
-        // Version 0.1.0 drops the ID from the stored map and from `cluster.toml`, and keeps its key.
+        // Version 0.1.0 drops the ID from the stored map and from `cluster.toml`, and keeps its key. A map with the ID 0 is
+        // from a later version, whose cluster has continued with that.
         if let Some(stored_id) = stored_id.filter(|_| !is_restored) {
+            let bootstrap_id = delta.as_mut().map_or(stored_id, |delta| *delta.bootstrap_id.get_or_insert(stored_id));
             if may_be_dropped_bootstrap_id(cluster_map.bootstrap_id, cluster_map.feature_version) {
-                cluster_map.bootstrap_id = stored_id;
-            }
-            if let Some(delta) = delta.as_mut().filter(|delta| delta.find_bootstrap_id().is_none()) {
-                delta.bootstrap_id = Some(stored_id);
+                cluster_map.bootstrap_id = bootstrap_id;
             }
         }
         if delta.as_ref().is_some_and(|delta| cluster_map.is_other_history(delta)) {
@@ -302,5 +301,12 @@ mod tests {
         assert_eq!(open_with_frames(&disk, &[(1, 8, false), (2, 8, false)]), Some(0), "a second bootstrap");
         assert_eq!(open_with_frames(&disk, &[(2, 7, true)]), Some(7));
         assert_eq!(open_with_frames(&disk, &[(2, 8, true)]), Some(7));
+
+        // An earlier release has continued with the ID 0 since.
+        let store = disk.open().unwrap().store;
+        let delta = decode_stored_delta(&store.get(MAP_KEY).unwrap().unwrap()).unwrap();
+        write_map(&*store, &MapDelta { bootstrap_id: Some(0), ..delta }).unwrap();
+        drop(store);
+        assert_eq!(open_with_frames(&disk, &[]), Some(0));
     }
 }
