@@ -32,12 +32,13 @@ Members of a large group get no cutoff unasked, and took the revoked key for act
 operation. Without a timeout, that kept members from supplying each other while the author's shard was down, which
 `sync_answer_keeps_the_order_of_a_third_device_across_conversations` showed.
 
-**Regressions,** which an independent model tester found within half an hour. Both made an account refuse its own valid message.
+**Regressions,** which an independent model tester found within half an hour. Each refused valid history.
 
 | Cause | Fix |
 |---|---|
 | A device signed a group's cutoff after one member's answer. Both had missed that member's removal, after which the revoked device had written | With a gap in its account, it waits for all suppliers and for the group's other gaps |
 | Two devices promised before they learned that envelopes had expired, and then waited for each other | A device peeks at its first unread envelope before it promises, and one that has promised waits for no other. Syncing first would have answered the stolen device |
+| After the promising account was deleted, only the daily retry asked a supplier that lacked the cutoff | The device stores that supplier, and asks it once the account is deleted or its list changes |
 
 **Tests.** `device::tests::admission`, of which two were expected failures, and `retired_keys` in the device tests.
 

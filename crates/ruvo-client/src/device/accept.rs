@@ -228,7 +228,7 @@ fn judge_signer(
                 // The own account's gap stays open for the device with the cutoff in any case.
                 Provenance::Unconfirmed if author == context.account_id() => error,
                 Provenance::Unconfirmed => {
-                    context.unconfirmed_devices.insert((header.device(), header.payload.conversation_id));
+                    context.unconfirmed_devices.insert((header.device(), header.payload.conversation_id, supplier));
                     return Ok(Err(error));
                 }
             }

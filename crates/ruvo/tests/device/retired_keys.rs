@@ -148,3 +148,21 @@ fn devices_that_retire_keys_before_they_learn_of_an_expiry_get_the_valid_history
     run_sync_rounds(&[&laptop, &tablet, &friend]);
     assert_eq!([laptop, tablet].map(|device| device.read_texts(conversation_id)), [["last"]; 2]);
 }
+
+#[test]
+fn member_without_the_cutoff_supplies_the_history_once_the_promise_has_ended() {
+    let Theft { cluster, group_id, laptop, stolen, victim, victim_key, accomplice, .. } = Theft::new();
+    laptop.revoke_device(stolen.device_id(), TIMEOUT).unwrap();
+    laptop.disconnect();
+    accomplice.sync_once();
+    // An earlier version discards cutoffs.
+    let member = accomplice.corrupt_store("DELETE FROM key_cutoffs");
+    let recovered = SdkDevice::recover_account(&cluster, &victim_key);
+    recovered.revoke_device(victim.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered, &member]);
+    assert!(recovered.read_texts(group_id).is_empty() && recovered.has_gap(group_id));
+
+    crate::deleted_admins::delete_account(&cluster, &laptop);
+    run_sync_rounds(&[&recovered, &member]);
+    assert_eq!(recovered.read_texts(group_id), VALID_TEXTS);
+}

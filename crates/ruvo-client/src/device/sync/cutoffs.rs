@@ -9,6 +9,7 @@ use ruvo_protocol::DeviceAddress;
 use super::gap_view::GapView;
 use super::group_suppliers::list_suppliers;
 use super::{HistorySync, Reachability, check_reachability, resolve_peers};
+use crate::Result;
 use crate::device::Device;
 use crate::device::context::Context;
 use crate::device::key_cutoffs::{list_valid_rows, sign_cutoff, store_part};
@@ -17,7 +18,6 @@ use crate::directory::retirements::{Retirements, RetiringEntry};
 use crate::store::tables::key_cutoffs::ALL_DEVICES;
 use crate::store::tables::sync_peers::Peers;
 use crate::wire::{OperationBatch, SyncRequest, device_message};
-use crate::{GapCause, Result};
 
 /// The cutoffs that one step signs, and the devices to which it sends any, which bounds how long other callers wait.
 const MAX_STEP_COUNT: usize = 32;
@@ -37,8 +37,6 @@ pub struct CutoffState {
     is_signing_due: bool,
     /// True once the store is known to have no transfer.
     has_no_transfers: bool,
-    /// The devices and conversations for which [`HistorySync::open_unconfirmed_gaps`] has opened a gap.
-    unconfirmed_devices: BTreeSet<(DeviceAddress, ConversationId)>,
 }
 
 impl Device {
@@ -86,21 +84,6 @@ impl HistorySync {
             }
         }
         self.upload_cutoffs(context, uplink)
-    }
-
-    /// Opens a gap for each retired device whose operations lacked their cutoff, so that its account is asked. It is not
-    /// opened again after that account's answer, which may start another exchange with the supplier.
-    pub(in crate::device) fn open_unconfirmed_gaps(&mut self, context: &mut Context) -> Result<()> {
-        for (device, id) in std::mem::take(&mut context.unconfirmed_devices) {
-            let gaps = context.store.gaps().load_all()?;
-            if self.cutoffs.unconfirmed_devices.insert((device, id))
-                || gaps.iter().any(|gap| gap.account_id == device.account_id && gap.cause != GapCause::Block)
-            {
-                self.open_envelope_gap(context, device, GapCause::Expiry)?;
-                context.has_more_work = true;
-            }
-        }
-        Ok(())
     }
 
     /// Makes the next step look for conversations whose gaps have closed.

@@ -15,7 +15,7 @@
 //! The exchange:
 //! - `requester` sends requests and takes their answers.
 //! - `responder` sends the missing operations, without those of `delivered`, and ends with a `report` of its own gaps.
-//! - `cutoffs` signs and sends the lists of what retired keys wrote.
+//! - `cutoffs` signs and sends the lists of what retired keys wrote, and `unconfirmed` asks for those that are missing.
 //! - `group_answers` updates the answers that have become outdated.
 //! - `damage` adds the dots of damaged headers to that, which become holes on the requester.
 
@@ -41,6 +41,7 @@ mod review;
 mod send_counts;
 #[cfg(test)]
 mod tests;
+mod unconfirmed;
 mod withheld_changes;
 
 use std::collections::BTreeSet;
@@ -85,6 +86,7 @@ pub struct HistorySync {
     block_checks: withheld_changes::BlockChecks,
     send_counts: send_counts::SendCounts,
     cutoffs: cutoffs::CutoffState,
+    unconfirmed_gaps: unconfirmed::OpenedGaps,
 }
 
 /// Whether a sync message can be sent to a device.
@@ -123,6 +125,7 @@ impl HistorySync {
         if self.must_review {
             self.review_gaps(context, uplink)?;
             self.repeat_unconfirmed_answers(context)?;
+            self.review_unconfirmed_suppliers(context)?;
             self.schedule_cutoffs();
             self.must_review = false;
         }
