@@ -185,12 +185,16 @@ pub(super) fn open_database(
     result.or_else(|error| journals.restore_files().map_err(fjall::Error::from).and(Err(error)))
 }
 
-/// Separates failures of the environment, which a restart may cure, from damaged contents.
+/// Separates failures of the environment, which a restart may cure, from damaged contents. Only the kind counts, since
+/// `tempfile` drops the error number. No error number has the kind `Other`.
 pub(super) fn convert_error(operation: &'static str, path: &Path, error: fjall::Error) -> StorageError {
-    use io::ErrorKind::{AlreadyExists, InvalidInput, NotFound};
+    use io::ErrorKind::{AlreadyExists, InvalidData, InvalidInput, NotFound, Other, UnexpectedEof};
     match error {
         fjall::Error::Io(cause) | fjall::Error::Storage(LsmError::Io(cause))
-            if cause.raw_os_error().is_some() && !matches!(cause.kind(), AlreadyExists | InvalidInput | NotFound) =>
+            if !matches!(
+                cause.kind(),
+                AlreadyExists | InvalidData | InvalidInput | NotFound | Other | UnexpectedEof
+            ) =>
         {
             StorageError::io(operation, path, cause)
         }
@@ -203,6 +207,17 @@ pub(super) fn convert_error(operation: &'static str, path: &Path, error: fjall::
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn error_of_a_temporary_file_is_no_corruption() {
+        let convert = |error: io::Error| convert_error("flush", Path::new("store"), LsmError::Io(error).into());
+        let error = convert(tempfile::NamedTempFile::new_in("/dev/null").unwrap_err());
+        assert!(matches!(error, StorageError::Io { .. }), "{error}");
+        let wrap = |errno: rustix::io::Errno| convert(io::Error::new(errno.kind(), "at path .tmp"));
+        assert!(wrap(rustix::io::Errno::NOSPC).is_disk_full() && wrap(rustix::io::Errno::DQUOT).is_disk_full());
+        assert!(matches!(wrap(rustix::io::Errno::MFILE), StorageError::Io { .. }));
+        assert!(matches!(convert(io::Error::other("fails its checksum")), StorageError::Corrupt { .. }));
+    }
 
     #[test]
     fn reads_do_not_wait_for_a_change_of_the_version() {
