@@ -15,6 +15,7 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 | A disk that is reverted with its sync counter votes, and entries are lost in the same epoch | Review | The voter that has them is silent for 1 s | `voter_that_is_reverted_with_its_sync_counter_loses_no_entry_silently` |
 | All voters reboot with old disks, and keep the epoch | Review | That looks like a power loss until a witness connects | `voters_that_all_reboot_with_old_disks_start_a_new_epoch` |
 | A disk image of that lost history wins the next recovery | Seeds | Logs of one epoch are ranked by term | `disk_image_of_a_lost_history_does_not_win_a_recovery` |
+| A second rollback to a recovered epoch [escapes its proof](rollback-proofs-that-got-lost.md) | Review | The source never had an answer from that epoch | `return_to_a_recovered_epoch_that_the_source_never_saw_starts_an_epoch` |
 | Former or reinstalled nodes serve as a second cluster. If they were removed and exit, `status` shows no conflict | Tester | Their map lacks the current nodes, so [their inputs equal a new cluster's](second-cluster-is-undetectable.md) | `nodes_that_are_bootstrapped_again_acknowledge_nothing_that_the_cluster_lacks` |
 | One dead and one rebooted replica stop a shard | Tester | The dead one may have the only copy of a send | `shard_serves_with_one_dead_and_one_rebooted_replica` |
 | After a total power loss, one dead node of the controller stops every shard | Review | The same for the controller, which must confirm each rebooted majority | `shard_serves_after_a_power_loss_while_the_controller_waits` |
@@ -39,7 +40,6 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if this version first started that cluster and no other node was downgraded | Review | It needs an earlier release's executable |
 | A disk that was emptied during a downgrade [counts as lost](fence-by-claims.md#what-remains) once a node returns that missed the downgrade | Review | The same |
 | A burst of several MB is [repeated on slow links](large-entry-on-slow-links.md#retransmissions), and stalls other devices | Tester | It needs shaped links, which take root, and 100 s |
-| A second rollback to a recovered epoch [escapes its proof](rollback-proofs-that-got-lost.md) | Review | Not written |
 | A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
 | A disk without its last few MiB [frees nothing](suspended-replica-missed-trims.md#limits), and a [new journal](flush-without-space.md) without space ends the node | Review | Not written. The first is how `disk_that_another_program_fills_delivers_and_then_recovers` starts |

@@ -71,7 +71,7 @@ No fix explains their passing runs, so the causes are still present.
 
 | Test | Failure | Evidence |
 |---|---|---|
-| `reinstalled_controller_waits_for_the_map_of_slow_nodes` | Two shards get no leader | 1 of 6 runs, and 0 of 8 with the second patch. 0 of 40 in the third review, at a load average of about 100. 0 of 303 later, with 3 to 5 runs per core. The cause is unknown |
+| `reinstalled_controller_waits_for_the_map_of_slow_nodes` | Two shards get no leader | 1 of 6 runs, and 0 of 8 with the second patch. 0 of 40 in the third review, at a load average of about 100. 0 of 303 later, with 3 to 5 runs per core. 0 of 44 on version 0.2.0, while random nodes were paused for up to 0.8 s. The cause is unknown |
 | A full btrfs disk | A node was down before the disk filled | 1 of 12 runs, without a log. Of 62 later runs, one ended with other output, which was not kept, and the next 52 passed. 20 more passed on one contended core. The script reserves no ports, and draws one twice in 0.3% of its runs, which `init` refuses. While such scripts ran, a node of 1 of 100 test clusters found its port taken; without them, of 0 of 203 |
 
 ## Second review

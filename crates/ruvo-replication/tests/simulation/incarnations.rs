@@ -175,7 +175,7 @@ fn voter_that_never_hears_the_replacement_fences_the_original() {
     set_target(&mut cluster, SHARD, &[1, 0, 3]);
     cluster.run_until(20_000, |cluster| cluster.get_status(2, SHARD).is_none());
 
-    cluster.stop_node(1, true);
+    [1, 2].into_iter().for_each(|node| cluster.stop_node(node, true));
     cluster.swap_machine(0, &mut original);
     cluster.network.cut_links.clear();
     cluster.run_for(10_000);

@@ -47,7 +47,7 @@ impl Fixture {
     }
 
     /// Gives the destination the source's positions for it, and returns whether it starts an epoch.
-    fn check_positions(&mut self) -> bool {
+    pub(super) fn check_positions(&mut self) -> bool {
         let (shard_hash, epoch) = (self.destination.shard.range().first, self.destination.shard.epoch());
         for answer in self.source.shard.list_destination_positions(shard_hash).map(Some) {
             self.destination.apply(command::Kind::CheckPosition(CheckPosition { shard_hash, answer }));
