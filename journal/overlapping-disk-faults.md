@@ -7,7 +7,7 @@
 That message needs a full window of unconfirmed sends, and events that are left. In this workload only the final upload has both, so some shard had
 refused sends for a minute. The workload empties, reverts and corrupts three disks, 6 s apart by the clock, whether or not the previous one has recovered.
 
-With those faults 1 s apart, both of 2 runs left the cluster unavailable, and the one that ran to its end had the same message. In the other, `status` said that the controller had lost a majority of its
+With those faults 1 s apart, 2 of 2 runs ended with the same message. During one, `status` said that the controller had lost a majority of its
 disks and waited for `recover-shard`. That is the documented behavior. It shows that slow recoveries suffice, but not that they caused the first failure.
 
 ## Fix
