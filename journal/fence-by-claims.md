@@ -56,3 +56,7 @@ last claim waits 3 s, and then counts as lost.
 - A replacement that ends between its claim and its first vote still fences the original. No peer can know which of the two it reached.
 - A disk that was emptied during a downgrade counts as lost once after its upgrade, if a node that knew the earlier disk got no message
   from it meanwhile. That node cannot tell it from a replaced one.
+- A model tester started nodes without their disks, and then mounted those. After another reboot they keep their epochs, which the first
+  design did not. After a mere restart the sync counter has the empty disk's ID, so they count as lost. Treating any other ID as a reboot
+  would hide a majority of old disks, and a counter that says whether its disk has voted is a new format, which I did not attempt.
+- The claim is the node's, so a replacement that has joined one shard makes the original's disk count as lost in all of them.

@@ -48,6 +48,29 @@ fn alternate_machines(cluster: &mut Cluster, other: &mut Machine) {
     }
 }
 
+/// Starts all nodes without their disks after a reboot, and then with them. Returns the epoch.
+pub fn mount_disks_late(reboots_again: bool) -> u64 {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
+    for node in 0..3 {
+        wipe_node(&mut cluster, node);
+        cluster.machines[node].disk.reboot();
+    }
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.run_for(5000);
+    for (node, image) in images.iter().enumerate() {
+        cluster.stop_node(node, true);
+        cluster.machines[node].disk.restore_image(image);
+        if reboots_again {
+            cluster.machines[node].disk.reboot();
+        }
+    }
+    let (epoch, entry_count) = restart_and_converge(&mut cluster);
+    assert_eq!(entry_count, 20);
+    epoch
+}
+
 fn is_replaced(machine: &Machine) -> bool {
     machine.process.as_ref().unwrap().is_replaced
 }
@@ -223,4 +246,9 @@ fn claim_outlasts_an_earlier_release_that_recycles_the_wal() {
     cluster.machines[0].disk.open().unwrap().wal.append(&[[2, 0x12, 0]]).unwrap();
     cluster.start_node(0);
     cluster.run_until(2000, |cluster| cluster.is_converged());
+}
+
+#[test]
+fn disks_that_are_mounted_before_another_reboot_keep_the_epoch() {
+    assert_eq!(mount_disks_late(true), 0);
 }

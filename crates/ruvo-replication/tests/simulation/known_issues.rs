@@ -88,3 +88,9 @@ fn shard_serves_after_a_power_loss_while_the_controller_waits() {
     }
     assert!(commits_entries(&mut cluster), "three running replicas with all entries commit nothing");
 }
+
+#[test]
+#[should_panic(expected = "current disks count as lost")]
+fn disks_that_are_mounted_before_a_restart_keep_the_epoch() {
+    assert_eq!(crate::incarnations::mount_disks_late(false), 0, "current disks count as lost");
+}
