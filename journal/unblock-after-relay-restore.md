@@ -19,6 +19,7 @@ The same tester restored a relay that thereby lost one unblock. A tablet had cou
 The device now stores the accounts of the last 16 unblocks, and counts as seen only what precedes the first difference from the relay's log.
 Resetting the count was my first idea, but an old unblock would then cancel a later block that the relay has lost.
 Test: `returning_device_sees_an_unblock_at_the_position_of_one_that_the_relay_has_lost`.
+A third model tester showed the rest: a new unblock of the same account at the same position still counts as seen. The relay would have to give each entry an identity.
 
 ## Open: only another device knows the block
 

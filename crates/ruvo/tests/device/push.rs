@@ -172,7 +172,7 @@ fn fetch_last_text(cluster: &TestCluster, device: &SdkDevice) -> String {
     fetch_text(device, count_envelopes(cluster, device))
 }
 
-fn fetch_text(device: &SdkDevice, sequence: u64) -> String {
+pub fn fetch_text(device: &SdkDevice, sequence: u64) -> String {
     match fetch_notification(&device.directory, sequence, TIMEOUT).unwrap() {
         Notification::Message { content, .. } => content.as_text().unwrap().to_owned(),
         notification => format!("{notification:?}"),

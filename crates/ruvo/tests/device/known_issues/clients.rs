@@ -1,0 +1,47 @@
+//! Blocks and notifications.
+
+use ruvo_client::Change;
+
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::hold_evidence::set_blocked;
+use crate::push::fetch_text;
+use crate::restores::{back_up_relay, restore_relay};
+use crate::sdk_device::{SdkDevice, count_envelopes, generate_texts, run_sync_rounds};
+
+#[test]
+#[should_panic(expected = "the returning device blocked the account again")]
+fn returning_device_sees_an_unblock_that_repeats_one_that_the_relay_has_lost() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let tablet = laptop.link_device(&cluster);
+    set_blocked(&laptop, &friend, true);
+    run_sync_rounds(&[&tablet, &laptop]);
+    back_up_relay(&cluster);
+    [false, true].into_iter().for_each(|is_blocked| set_blocked(&laptop, &friend, is_blocked));
+    tablet.sync_once();
+    restore_relay(&cluster);
+
+    set_blocked(&laptop, &friend, false);
+    run_sync_rounds(&[&tablet, &laptop]);
+    assert_eq!(laptop.list_blocked_accounts(TIMEOUT).unwrap(), [], "the returning device blocked the account again");
+}
+
+#[test]
+#[should_panic(expected = "the notification shows the deleted text")]
+fn notification_behind_a_large_backlog_hides_a_restored_copy_that_follows_its_delete() {
+    let cluster = TestCluster::start();
+    let [laptop, phone, other] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let [conversation_id, other_id] = [&laptop, &other].map(|sender| sender.open_conversation(&phone));
+    run_sync_rounds(&[&phone, &laptop]);
+    other.send_all(other_id, &generate_texts(&"x".repeat(50_000), 6));
+    let message_id = laptop.send_text(conversation_id, "deleted text").unwrap().operation_id;
+    let restored = laptop.copy(&cluster);
+    laptop.sync_once();
+    laptop.publish(conversation_id, Change::Delete { message_id });
+    laptop.close();
+    let delete_sequence = count_envelopes(&cluster, &phone);
+    restored.sync_once();
+
+    let mut sequences = delete_sequence + 1..=count_envelopes(&cluster, &phone);
+    assert!(sequences.all(|it| fetch_text(&phone, it) != "deleted text"), "the notification shows the deleted text");
+}
