@@ -22,6 +22,10 @@ The envelopes of a compact checkpoint count like those of chunks, since a [later
 
 Merging among running nodes was not attempted: it needs a transfer from followers to the leader, before any of them may serve.
 
+An independent model tester flipped 2 or 3 bits in the newest tables of each of three stores, 20 times. One merge repeated envelopes, one kept no account, and three
+found no readable replica. In 6 runs of that set-up, I also salvaged each disk alone, and looked up 37 accounts. 11 of the 18 disks had no readable replica record, and
+the merge always kept as many accounts as the best single disk. Those runs did not repeat the loss of every account, and did not count envelopes.
+
 ## Cost
 
 The operator copies the directories to one node, which needs space for one more copy of the shard per directory.
