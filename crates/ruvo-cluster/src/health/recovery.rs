@@ -69,6 +69,14 @@ impl ClusterSurvey {
             RecoveryWait::UnlistedNode { awaited_id } => format!(
                 "waiting for node {awaited_id}, which the map does not list. Start it if it exists, or run {command}"
             ),
+            RecoveryWait::Voter { awaited_id, .. }
+                if self.find_status(awaited_id).is_some_and(|it| it.version == "0.1.0") =>
+            {
+                format!(
+                    "waiting for node {awaited_id}, whose version 0.1.0 may not report that it has no replica. Upgrade that \
+                 node, or check its peer port"
+                )
+            }
             RecoveryWait::Voter { node_id, awaited_id, is_running: true } => format!(
                 "waiting for node {awaited_id}, since the disk of node {node_id} may be old. Node {awaited_id} runs: \
                  resolve its own problem first, or check its peer port"

@@ -459,3 +459,18 @@ fn child_whose_split_the_row_of_its_parent_lacks_needs_the_operators_choice() {
         prost::Message::encode_to_vec(&ruvo_replication::Configuration::new(Some(range), &parent.replicas));
     assert_eq!(find_forked_child(&survey), Some(ShardId(102)));
 }
+
+#[test]
+fn wait_for_a_node_of_the_first_release_names_its_upgrade() {
+    let mut survey = build_survey(3);
+    get_status(&mut survey, 2).node.shards.remove(0);
+    for node_id in [0, 1] {
+        let replica = &mut get_status(&mut survey, node_id).node.shards[0].replica;
+        (replica.is_leader, replica.condition, replica.waiting_for) = (false, ReplicaCondition::Lost, Some(NodeId(2)));
+    }
+    let names_upgrade =
+        |survey: &ClusterSurvey| survey.assess_health().shard_problems[0].description.contains("Upgrade");
+    assert!(!names_upgrade(&survey));
+    get_status(&mut survey, 2).version = "0.1.0".to_owned();
+    assert!(names_upgrade(&survey));
+}
