@@ -306,6 +306,27 @@ impl ClusterSurvey {
         format!("node {node_id} {state}")
     }
 
+    /// Names a damaged replica of the node with `status` that can be rebuilt, or else one whose shard needs it.
+    fn describe_damage(&self, status: &RelayStatus) -> Option<String> {
+        let has_undamaged_majority = |&shard_id: &ShardId| {
+            let is_damaged =
+                |&&id: &&NodeId| self.find_status(id).is_some_and(|it| it.damaged_shards.contains(&shard_id));
+            let group = self.cluster_map.find_group(shard_id);
+            group.is_none_or(|it| it.replicas.iter().filter(is_damaged).count() * 2 < it.replicas.len())
+        };
+        let shard_id = status.damaged_shards.iter().copied().max_by_key(has_undamaged_majority)?;
+        let (shard, node_id) = (format_shard_argument(shard_id), status.node_id);
+        Some(match has_undamaged_majority(&shard_id) {
+            true => {
+                format!("a backup found a damaged replica; run `ruvo admin rebuild-replica {shard} --node {node_id}`")
+            }
+            false => format!(
+                "a backup found a damaged replica of shard {shard} on a majority of its nodes, so none can be rebuilt \
+                 safely. Keep that backup. A node that reads the damage exits: start it again"
+            ),
+        })
+    }
+
     fn describe_node_problem(&self, node: &NodeInfo, advisor: &RecoveryAdvisor<'_>) -> Option<String> {
         let status = match self.statuses.get(&node.node_id)? {
             Ok(status) => status,
@@ -321,14 +342,9 @@ impl ClusterSurvey {
             .or_else(|| describe_conflict(&status.node, advisor))
             .or_else(|| status.describe_unreadiness())
             .or_else(|| describe_withdrawal(&status.node))
-            .or_else(|| describe_damage(status))
+            .or_else(|| self.describe_damage(status))
             .or(problem)
     }
-}
-
-fn describe_damage(status: &RelayStatus) -> Option<String> {
-    let (shard, node_id) = (format_shard_argument(*status.damaged_shards.first()?), status.node_id);
-    Some(format!("a backup found a damaged replica; run `ruvo admin rebuild-replica {shard} --node {node_id}`"))
 }
 
 fn describe_withdrawal(node: &NodeStatus) -> Option<String> {
