@@ -26,6 +26,9 @@ with each body once, and rebuilds the log in memory from that part. The copies s
 The first version judged each checkpoint by its own copies. A test then failed on a loaded machine with 8 of 256 MiB free: by our reading, the
 first part of a burst had been written down to the minimum, and later traffic took the rest. The node's other pending copies now count too.
 
+The same test then failed in 2 of 9 runs on four contended cores, with a suspension of under a second. The retained memory included acknowledged
+envelopes whose trims take 1 s. It now counts as exhausted only after 10 s and a second measurement, or at twice the limit.
+
 **Tests.** `ruvo-shard/src/tests/compact_checkpoints.rs`, and in `full_disk.rs` `copies_that_exceed_the_disks_prevent_no_backup_and_outlast_a_restart`
 and `follower_whose_copies_exceed_its_disk_applies_traffic_a_split_and_gradual_trims`.
 
@@ -33,5 +36,5 @@ and `follower_whose_copies_exceed_its_disk_applies_traffic_a_split_and_gradual_t
 
 - Feature version 3, and shard format 6 while a checkpoint is compact. Before `finalize-upgrade`, checkpoints wait as before.
 - On a low disk, each checkpoint writes the retained envelopes again, and the event loop copies them three times. Not timed.
-- They take up to three times `checkpoint_bytes` of memory, in addition to the limit for other changes.
+- They take up to three times `checkpoint_bytes` of memory, or six for 10 s, in addition to the limit for other changes.
 - Expired ones stop counting at the next checkpoint, within 30 s, instead of at once.

@@ -17,6 +17,9 @@ const CHECKPOINT_STEP_COUNT: usize = 512;
 const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
 /// A checkpoint is compact only if that divides the size of its envelopes by this much, since the next one repeats them.
 const MIN_COMPACTION_RATIO: u64 = 2;
+/// A compact checkpoint also retains the envelopes whose trims are still on their way. So its memory counts as exhausted only
+/// after this long above the limit, and a checkpoint measures it again halfway.
+const RETENTION_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 pub enum CheckpointState {
     Idle {
@@ -58,6 +61,9 @@ impl ShardsView<'_> {
         let modified_bytes: usize = shards().map(|shard| shard.modified_bytes()).sum();
         let total_bytes = modified_bytes + shards().map(|shard| shard.checkpoint_bytes()).sum::<usize>();
         let retained_bytes: usize = shards().map(|shard| shard.get_retained_bytes()).sum();
+        let excess_start = (retained_bytes >= limit * 3).then(|| self.state.retention_excess_start.unwrap_or(now));
+        self.state.retention_excess_start = excess_start;
+        let remeasured_at = excess_start.map(|start| start + RETENTION_GRACE_PERIOD / 2).filter(|&time| time <= now);
         let is_compaction_enabled = self.context.cluster_map.feature_version >= COMPACT_CHECKPOINT_FEATURE_VERSION;
         // Taking only the largest shard staggers the checkpoints and makes their chunks large.
         let largest_shard = self.state.replicas.iter().filter(|_| modified_bytes >= limit);
@@ -74,6 +80,7 @@ impl ShardsView<'_> {
                 && (largest_shard == Some(shard_id)
                     || replica.is_checkpoint_required
                     || shard.has_reclamation_backlog()
+                    || (shard.get_retained_bytes() > 0 && remeasured_at > Some(began_at))
                     || (shard.modified_bytes() > 0 && now >= began_at + self.context.options.max_checkpoint_interval))
             {
                 replica.is_checkpoint_required = false;
@@ -131,7 +138,9 @@ impl ShardsView<'_> {
         let is_at_memory_limit = total_bytes >= limit * 3;
         if let Some(budget) = &mut self.state.disk_budget {
             budget.has_waiting_checkpoint = lacks_disk_space;
-            budget.is_memory_exhausted = retained_bytes + if lacks_disk_space { total_bytes } else { 0 } >= limit * 3;
+            budget.is_memory_exhausted = (lacks_disk_space && retained_bytes + total_bytes >= limit * 3)
+                || excess_start.is_some_and(|start| now >= start + RETENTION_GRACE_PERIOD)
+                || retained_bytes >= limit * 6;
         }
         self.update_disk_level();
         let is_apply_paused = is_at_memory_limit && !lacks_disk_space;

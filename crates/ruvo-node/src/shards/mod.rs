@@ -24,7 +24,7 @@ mod submissions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ruvo_controller::ClusterMap;
 use ruvo_protocol::{NodeId, ShardId};
@@ -48,6 +48,8 @@ use crate::routing::{RouteKey, Routes, RoutingView};
 pub struct Shards {
     replicas: BTreeMap<ShardId, Replica>,
     is_apply_paused: bool,
+    /// Since when compact checkpoints have retained more than their limit of memory.
+    retention_excess_start: Option<Instant>,
     /// The nodes whose disks are not at the normal level: this one and its replication peers.
     disk_levels: BTreeMap<NodeId, DiskLevel>,
     /// `None` until the disk has been measured.
@@ -82,6 +84,7 @@ impl Shards {
         Self {
             replicas: BTreeMap::new(),
             is_apply_paused: false,
+            retention_excess_start: None,
             disk_levels: BTreeMap::new(),
             disk_budget: None,
             peer_retentions: BTreeMap::new(),
