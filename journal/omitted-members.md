@@ -18,6 +18,8 @@
 
 My first version also sent supplements after an ordinary race, in which the add was in flight when the message was created. No promise asks for those, and they reach the
 new member after the sender's later messages. An add that the mailbox delivers now causes none, unless a hold has ended since its time.
+That change at first discarded whatever the add's whole batch had scheduled, such as the supplement of another device's delete, which an independent model tester found. Such adds are now applied before the
+rest of their batch (`delete_of_another_device_reaches_the_member_although_an_add_arrives_with_it`).
 
 An add counts with the greatest timestamp among its ancestors. Otherwise an admin's modified client could backdate an add, and make the members
 send their messages from before that admin joined.

@@ -17,6 +17,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
 | The relay loses a leaving | The simulator | [The device that left looks like any absent one](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
 | A leaving misses an add of a blocked admin if no other member can supply it | The simulator; a tester | [Nobody can be asked](blocked-admins.md#a-leaving) | D `account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one` |
+| A member reads on if a former admin had removed it, and every member lacks that | A tester | [Waiting for that admin held the group for good](blocked-admins.md#a-confirmation) | D `removal_by_a_former_admin_that_every_member_lacks_protects_later_messages` |
 | An add races with a leaving | The simulator | [The added account has what it would have without the leaving](indistinguishable-executions.md#an-add-that-races-with-a-leaving) | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
 | A relay restore reverts a revocation | Reading | Only devices have the later entry: [impossible](limits-of-evidence.md#a-revoked-device-after-a-relay-restore) | D `revoked_device_stays_revoked_after_a_relay_restore` |
 | An admin's modified client plants a bad signature, after which later members cannot send | A tester | It [looks like an admin of version 0.1.0](limits-of-evidence.md#an-admins-bad-signature) | `device::tests::admission::admin_cannot_plant_a_change_that_later_members_cannot_verify` of `ruvo-client` |

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use ruvo_history::{Action, AuthenticOperation, Header};
 use ruvo_protocol::AccountId;
 
-use super::membership_merge::list_groups_with_timely_adds;
+use super::membership_merge::apply_timely_adds;
 use super::{GapView, HistorySync};
 use crate::Result;
 use crate::device::accept;
@@ -45,11 +45,8 @@ impl HistorySync {
             }
         }
         self.forward_late_operations(context, &operations, source)?;
-        let timely_ids = list_groups_with_timely_adds(context, &operations, source)?;
+        let operations = apply_timely_adds(context, operations, source)?;
         accept::apply_operations(context, operations)?;
-        for id in timely_ids {
-            context.history.run(&context.store, |history| history.discard_supplement_search(id))?;
-        }
         self.extend_gap_to_members(context, relay_loss_ids)
     }
 }

@@ -3,13 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_history::{Action, AuthenticOperation, Change, ConversationId, Draft};
+use ruvo_history::{Action, AuthenticOperation, Change, ConversationId, Draft, Header};
 
 use super::member_changes::review_after_answers;
 use super::{HistorySync, Source, resolve_peers};
 use crate::Result;
 use crate::device::context::Context;
-use crate::device::outbox;
+use crate::device::{accept, outbox};
 use crate::store::tables::sync_transfers::ConversationTransfer;
 
 impl HistorySync {
@@ -75,17 +75,22 @@ impl HistorySync {
     }
 }
 
-/// Returns the groups whose adds among `operations` need no supplement, and that await none. The mailbox has delivered them in
-/// order, so they were not acknowledged when the messages that omit their accounts were created. A supplement would reach those
-/// accounts after later messages.
-pub(super) fn list_groups_with_timely_adds(
+/// Applies the adds among `operations` that need no supplement, and returns the other operations, which may need one. The mailbox
+/// has delivered those adds in order, so they were not acknowledged when the messages that omit their accounts were created. A
+/// supplement would reach those accounts after later messages.
+pub(super) fn apply_timely_adds(
     context: &mut Context,
-    operations: &[AuthenticOperation],
+    mut operations: Vec<AuthenticOperation>,
     source: Source,
-) -> Result<BTreeSet<ConversationId>> {
+) -> Result<Vec<AuthenticOperation>> {
+    let own_account_id = context.account_id();
+    let adds_other_accounts = |header: &Header| {
+        matches!(&header.payload.action, Action::ChangeMembers { add_members, .. }
+            if !add_members.is_empty() && !add_members.contains(&own_account_id))
+    };
     let (mut add_times_ms, mut group_ids) = (BTreeMap::new(), BTreeSet::new());
-    for header in operations.iter().filter(|_| source == Source::Mailbox).map(|it| &it.operation().header) {
-        if matches!(&header.payload.action, Action::ChangeMembers { add_members, .. } if !add_members.is_empty()) {
+    for header in operations.iter().map(|it| &it.operation().header) {
+        if source == Source::Mailbox && adds_other_accounts(header) {
             let time_ms = add_times_ms.entry(header.payload.conversation_id).or_insert(u64::MAX);
             *time_ms = header.time_ms().unwrap_or(0).min(*time_ms);
         }
@@ -100,5 +105,13 @@ pub(super) fn list_groups_with_timely_adds(
             })?;
         group_ids.extend(is_timely.then_some(id));
     }
-    Ok(group_ids)
+    let is_timely_add = |operation: &mut AuthenticOperation| {
+        let header = &operation.operation().header;
+        group_ids.contains(&header.payload.conversation_id) && adds_other_accounts(header)
+    };
+    accept::apply_operations(context, operations.extract_if(.., is_timely_add).collect())?;
+    for id in group_ids {
+        context.history.run(&context.store, |history| history.discard_supplement_search(id))?;
+    }
+    Ok(operations)
 }

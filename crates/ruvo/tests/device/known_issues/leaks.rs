@@ -84,3 +84,19 @@ fn revoked_device_stays_revoked_after_a_relay_restore() {
     assert!(matches!(result, Ok(_) | Err(Error::DeviceRevoked)), "{result:?}");
     assert!(result.is_err(), "the revoked device has synced");
 }
+
+#[test]
+#[should_panic(expected = "the member that the former admin had removed stores a later message")]
+fn removal_by_a_former_admin_that_every_member_lacks_protects_later_messages() {
+    let cluster = TestCluster::start();
+    let ([creator, admin, removed], group_id) = create_group(&cluster);
+    creator.publish(group_id, ruvo_client::Change::AddAdmins(vec![admin.account_id()]));
+    run_sync_rounds(&[&creator, &admin, &removed]);
+    [&creator, &removed].into_iter().for_each(|device| set_blocked(device, &admin, true));
+    admin.publish(group_id, build_removal(&removed));
+    creator.publish(group_id, build_removal(&admin));
+
+    creator.send_text(group_id, "secret").unwrap();
+    run_sync_rounds(&[&creator, &removed]);
+    assert!(!stores_text(&removed, "secret"), "the member that the former admin had removed stores a later message");
+}
