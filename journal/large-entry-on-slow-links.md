@@ -33,3 +33,6 @@ now 30 s while a large frame to or from the node has made progress within 2 s. T
 **Open.** A third model tester sent the same bytes as 30 bodies at once. Those frames are too short to count as progress: 290 MiB before, and 238 MiB
 after. I tried to count progress across frames, which gave 116 MiB, and stalls of 26 s instead of 46. I dropped that: a node that is merely behind with
 its reads would count as congested, and a send that an overloaded leader has dropped would then wait 30 s.
+
+A fourth model tester traced the rest by counters: neither timeout fired. The slow link counts as a silent leader after 0.75 s, and each resulting change
+of path sends the whole queue again. A fix must skip that only for the congested peer.
