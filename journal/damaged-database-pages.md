@@ -2,8 +2,10 @@
 
 **Found by** the device simulator. One flipped bit in a row's status hid its message, without a gap or an error. SQLite has no checksums.
 
-**Fix.** A VFS around the system's one keeps a CRC-32 in 4 reserved bytes of each page, and a mismatch is `corrupt_store`. SQLite's own errors of
-corruption had the code `io_failure`, although the manual said otherwise.
+**Fix.** A VFS around the system's one keeps a CRC-32 in 4 reserved bytes of each page, and a mismatch is `corrupt_store`.
+
+An independent model tester found two mistakes in the first version. It gave SQLite's own errors of corruption that code too, but those include a transient `EIO`, for which
+an app would have abandoned an intact store. And only the open that changed the format added the checksums, so a kill in between left them out for good.
 
 | Rejected | Why |
 |---|---|

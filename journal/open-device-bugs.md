@@ -9,6 +9,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
 | A revoked key forges operations through a member during a recovery | A tester | The only copy of the valid history [looks the same](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | D `member_supplies_no_forgery_to_an_account_that_has_lost_all_of_its_devices` |
+| A revoked key forges changes of members for a device that fetches the group | A tester | [It cannot tell which were addressed to it](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | `device::tests::admission::key_cutoffs::member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group` of `ruvo-client` |
 | A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains) | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
 | A released add gives overwritten state | The simulator | [The adder cannot tell that the value is overwritten](indistinguishable-executions.md#a-released-add) | D `released_add_gives_no_overwritten_state` |
 | A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count: [impossible](limits-of-evidence.md#a-restore-in-place-during-a-new-epoch) | D `restore_in_place_during_a_new_epoch_shows_a_gap` |

@@ -56,3 +56,9 @@ since a forgery can replace a real message of the same dot. The window ends when
 That revocation promises nothing, so another account's device that has a gap and lacks the cutoff stays exposed. Replacing the recovery key afterwards promises it.
 
 A new member cannot tell an admin's forged control operations from those of an author that left before its revocation, whose cutoff reaches no later member.
+The same tester showed that any member can do so to a device that is still fetching the group, after a recovery too. That is open
+(`member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group`). Judging a page by the membership within it was rejected on paper: the supplier would
+send the forgery in a page of its own. Refusing would make the group of an author that has left and never returns unusable.
+
+A recovered device, or one of an earlier version, also passed its forgeries to devices that had the cutoff, since those trusted their own and the author's account.
+They now apply it to every supplier but the revoked device itself. The devices of one account can therefore differ after an attack.

@@ -217,7 +217,12 @@ impl Error {
 }
 
 fn classify_database_error(error: &rusqlite::Error) -> &'static str {
-    if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DatabaseCorrupt) { "corrupt_store" } else { "io_failure" }
+    // SQLite reports a failed read as corruption too, so only a wrong checksum proves damage.
+    if error.sqlite_error().is_some_and(|error| error.extended_code.get() == rusqlite::ffi::SQLITE_IOERR_DATA) {
+        "corrupt_store"
+    } else {
+        "io_failure"
+    }
 }
 
 fn classify_history_error(error: &HistoryError) -> &'static str {

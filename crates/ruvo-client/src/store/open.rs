@@ -22,8 +22,6 @@ use crate::{Error, Result};
 const BUSY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The part of the database's header that shows its format, its journal mode and its size.
 const PLAINTEXT_HEADER_BYTES: u32 = 32;
-/// The migration to this format rewrites a database without encryption, so that its pages have room for a checksum.
-const FIRST_CHECKSUM_FORMAT_VERSION: u32 = 8;
 const STATEMENT_CACHE_CAPACITY: usize = 256;
 
 /// [`Store::begin`] lowers `synchronous` for a deferred transaction, and [`Store::commit`] schedules the checkpoints.
@@ -95,11 +93,10 @@ impl Store {
         }
         let mut store = Self::open_payload_files(options, connection, Some(lock))?;
         store.migrate(version.unwrap_or(OLDEST_FORMAT_VERSION))?;
-        if version.is_some_and(|version| version < FIRST_CHECKSUM_FORMAT_VERSION)
-            && store.options.key.is_none()
+        if store.options.key.is_none()
             && let Err(error) = add_checksums(&mut store.connection)
         {
-            tracing::warn!(%error, "cannot rewrite the database, whose pages therefore get no checksums");
+            tracing::warn!(%error, "cannot add checksums to the database; the next process retries");
         }
         // A process that was killed may have left erased text, and commits that have not reached the disk.
         store.log.borrow_mut().is_unsynced = !store.is_log_empty()?;

@@ -53,17 +53,25 @@ pub fn register_vfs() -> Result<&'static CStr> {
 
 /// Makes an empty database reserve the bytes of the checksums.
 pub fn reserve_checksums(connection: &Connection, schema_name: &CStr) -> Result<()> {
-    let mut byte_count = CHECKSUM_BYTES as c_int;
+    replace_reserved_bytes(connection, schema_name, CHECKSUM_BYTES as c_int).map(drop)
+}
+
+/// Returns the bytes that each page reserves, and requests `byte_count` instead, unless that is negative.
+fn replace_reserved_bytes(connection: &Connection, schema_name: &CStr, mut byte_count: c_int) -> Result<c_int> {
     let argument = (&raw mut byte_count).cast();
     // SAFETY: the connection is open, and this control takes a pointer to an int.
-    check_code(unsafe {
+    let code = unsafe {
         ffi::sqlite3_file_control(connection.handle(), schema_name.as_ptr(), ffi::SQLITE_FCNTL_RESERVE_BYTES, argument)
-    })
+    };
+    check_code(code).map(|()| byte_count)
 }
 
 /// Rewrites a database of the current format atomically with room for the checksums, through a copy in memory. SQLCipher refuses a plain `VACUUM`
-/// that reserves bytes.
+/// that reserves bytes. It does nothing if the database has that room.
 pub fn add_checksums(connection: &mut Connection) -> Result<()> {
+    if replace_reserved_bytes(connection, c"main", -1)? == CHECKSUM_BYTES as c_int {
+        return Ok(());
+    }
     let uri = format!("file:/ruvo-{:x}?vfs=memdb", rand::random::<u128>());
     let copy = Connection::open(&uri)?;
     connection.execute("ATTACH ? AS copy KEY ''", [&uri])?;
@@ -184,7 +192,7 @@ unsafe extern "C" fn read_file(file: *mut sqlite3_file, buffer: *mut c_void, len
             let (checksum, stored_checksum) = compute_checksum(bytes, offset);
             let is_intact = *stored_checksum == checksum || *stored_checksum == [0; CHECKSUM_BYTES];
             stored_checksum.fill(0);
-            if is_intact { ffi::SQLITE_OK } else { ffi::SQLITE_CORRUPT }
+            if is_intact { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_DATA }
         }
         Ok(false) => ffi::SQLITE_OK,
         Err(code) => code,

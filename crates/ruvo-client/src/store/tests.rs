@@ -253,3 +253,25 @@ fn other_program_may_checkpoint_the_log_of_a_killed_process() {
     let store = Store::open(copy.path(), Duration::ZERO).unwrap();
     assert_eq!(store.load_required_state::<String>("value").unwrap(), "y".repeat(50_000));
 }
+
+#[test]
+fn open_adds_the_checksums_that_an_interrupted_migration_left_out() {
+    let (store, _source_directory) = create_store();
+    let directory = tempfile::tempdir().unwrap();
+    copy_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/store-8/plain"), directory.path());
+    let path = directory.path().join(DATABASE_FILE_NAME);
+    fs::remove_file(&path).unwrap();
+    store.connection.execute("ATTACH ? AS copy KEY ''", [path.to_str()]).unwrap();
+    let sql = format!("SELECT sqlcipher_export('copy'); PRAGMA copy.user_version = {FORMAT_VERSION}; DETACH copy");
+    store.connection.execute_batch(&sql).unwrap();
+    let read_reserved_bytes = || fs::read(&path).unwrap()[20];
+    assert_eq!(read_reserved_bytes(), 0);
+    drop(Store::open(directory.path(), Duration::ZERO).unwrap());
+    assert_eq!(read_reserved_bytes(), 4);
+}
+
+#[test]
+fn failed_read_of_the_database_is_no_damage() {
+    let error = rusqlite::Error::SqliteFailure(rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_CORRUPT), None);
+    assert_eq!(Error::from(error).code(), "io_failure");
+}

@@ -126,3 +126,30 @@ fn new_operation_from_a_member_waits_for_the_current_list_of_its_author() {
         assert!(fixture.scripted.device.context.store.unverified().is_empty().unwrap());
     }
 }
+
+#[test]
+fn cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on() {
+    let mut fixture = Fixture::new();
+    let messages = ["valid", "forged"].map(|text| fixture.sign_text(fixture.group_id, text));
+    let (keys, _) = fixture.revoke_with_promise();
+    fixture.supply_cutoff(Some(&keys), vec![messages[0].header.compute_hash()]);
+    for account_id in [fixture.author.history.account_id(), fixture.scripted.device.context.account_id()] {
+        fixture.supply_operations(DeviceAddress { account_id, device_index: DeviceIndex(2) }, &messages);
+        assert_eq!(fixture.scripted.list_texts(fixture.group_id), ["valid"]);
+    }
+}
+
+/// A known bug: see `journal/revoked-key-with-a-member.md`.
+#[test]
+#[should_panic(expected = "the forged add took effect")]
+fn member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group() {
+    let mut fixture = Fixture::new();
+    let members = vec![fixture.scripted.device.context.account_id(), fixture.member.history.account_id()];
+    let (id, mut operations) = fixture.author.history.publish_draft(Draft::CreateGroup { members }, 2);
+    fixture.revoke_with_promise();
+    let add = Change::AddMembers(vec![fixture.stranger.history.account_id()]);
+    operations.extend(fixture.author.history.publish(id, add, 3));
+    let operations: Vec<_> = operations.iter().map(|it| sign_operation(it, &fixture.author.keys)).collect();
+    fixture.supply_from_member(&operations);
+    assert_ne!(fixture.scripted.device.list_members(id).map_or(0, |it| it.len()), 4, "the forged add took effect");
+}
