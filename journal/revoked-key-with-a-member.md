@@ -39,6 +39,7 @@ operation. Without a timeout, that kept members from supplying each other while 
 | A device signed a group's cutoff after one member's answer. Both had missed that member's removal, after which the revoked device had written | With a gap in its account, it waits for all suppliers and for the group's other gaps |
 | Two devices promised before they learned that envelopes had expired, and then waited for each other | A device peeks at its first unread envelope before it promises, and one that has promised waits for no other. Syncing first would have answered the stolen device |
 | After the promising account was deleted, only the daily retry asked a supplier that lacked the cutoff | The device stores that supplier, and asks it once the account is deleted or its list changes |
+| Each answer with a refused message extended its gap, which held the group and asked for another answer, 100 envelopes per second | The gap keeps its time, and no member's answer clears it. Only a refused change of members holds the group, without asking members |
 
 **Tests.** `device::tests::admission`, of which two were expected failures, and `retired_keys` in the device tests.
 

@@ -228,7 +228,13 @@ fn judge_signer(
                 // The own account's gap stays open for the device with the cutoff in any case.
                 Provenance::Unconfirmed if author == context.account_id() => error,
                 Provenance::Unconfirmed => {
-                    context.unconfirmed_devices.insert((header.device(), header.payload.conversation_id, supplier));
+                    context.refusals.insert(super::sync::Refusal {
+                        device: header.device(),
+                        conversation_id: header.payload.conversation_id.0,
+                        supplier,
+                        list_version: context.directory.load_list(&context.store, author)?.version(),
+                        changes_members: header.payload.is_membership_operation(),
+                    });
                     return Ok(Err(error));
                 }
             }

@@ -37,8 +37,8 @@ pub struct Context {
     pub first_created_handle: Option<ruvo_history::OperationHandle>,
     /// The groups in which a call has failed with `not_admin`, until the relay is asked whether their admins are deleted.
     pub admin_check_group_ids: BTreeSet<ruvo_history::ConversationId>,
-    /// The retired devices whose operations were refused for lack of a key cutoff, with the supplier, until their gap is opened.
-    pub unconfirmed_devices: BTreeSet<(DeviceAddress, ruvo_history::ConversationId, DeviceAddress)>,
+    /// The operations that were refused for lack of a key cutoff, until their gap is opened.
+    pub refusals: BTreeSet<super::sync::Refusal>,
 }
 
 impl Context {

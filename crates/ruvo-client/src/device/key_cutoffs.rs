@@ -85,7 +85,9 @@ pub fn store_part(context: &mut Context, supplier: DeviceAddress, signed_part: &
         Lookup::Repeated | Lookup::Postponed => {}
         Lookup::Refused => return Ok(None),
     }
-    directory.await_revocations(row.account_id, context.relay_time_ms);
+    if directory.load_list(store, row.account_id)?.version() < row.list_version {
+        directory.await_revocations(row.account_id, context.relay_time_ms);
+    }
     store.key_cutoffs().insert(row, signed_part).map(|()| Some(row.id))
 }
 

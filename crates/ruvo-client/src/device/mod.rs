@@ -114,7 +114,7 @@ impl Device {
                 first_created_handle: None,
                 sent_receipts: Default::default(),
                 admin_check_group_ids: Default::default(),
-                unconfirmed_devices: Default::default(),
+                refusals: Default::default(),
             },
             config,
             session_number: 0,

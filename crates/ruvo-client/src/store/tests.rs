@@ -260,7 +260,7 @@ fn open_adds_the_checksums_that_an_interrupted_migration_left_out() {
     let directory = tempfile::tempdir().unwrap();
     copy_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/store-8/plain"), directory.path());
     let path = directory.path().join(DATABASE_FILE_NAME);
-    fs::remove_file(&path).unwrap();
+    fs::write(&path, []).unwrap();
     store.connection.execute("ATTACH ? AS copy KEY ''", [path.to_str()]).unwrap();
     let sql = format!("SELECT sqlcipher_export('copy'); PRAGMA copy.user_version = {FORMAT_VERSION}; DETACH copy");
     store.connection.execute_batch(&sql).unwrap();

@@ -166,3 +166,28 @@ fn member_without_the_cutoff_supplies_the_history_once_the_promise_has_ended() {
     run_sync_rounds(&[&recovered, &member]);
     assert_eq!(recovered.read_texts(group_id), VALID_TEXTS);
 }
+
+#[test]
+fn refused_message_is_a_gap_that_does_not_hold_the_group() {
+    let cluster = TestCluster::start();
+    let [(admin, _), (phone, _), (lost, recovery_key)] =
+        [(); 3].map(|()| SdkDevice::create_recoverable_account(&cluster));
+    let laptop = phone.link_device(&cluster);
+    let group_id = admin.upload(admin.create_group(&[phone.account_id(), lost.account_id()])).conversation_id;
+    run_sync_rounds(&[&phone, &laptop, &lost]);
+    phone.send(group_id, "refused");
+    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    laptop.disconnect();
+    admin.sync_once();
+    let admin = admin.corrupt_store("DELETE FROM key_cutoffs");
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered, &admin]);
+    recovered.send_text(group_id, "sent").unwrap();
+    run_sync_rounds(&[&recovered, &admin]);
+    assert_eq!(admin.read_texts(group_id), ["refused", "sent"]);
+    assert!(recovered.has_gap(group_id));
+
+    run_sync_rounds(&[&laptop, &recovered, &admin]);
+    assert_converged(&[&recovered], group_id, &["refused", "sent"]);
+}

@@ -233,7 +233,7 @@ impl GapView {
     ) -> Result<Option<GapRow>, HistoryError> {
         let (completed_at, mut latest_gap) = (self.find_completion_time(history, id)?, None::<GapRow>);
         for &gap in self.gaps.iter().filter(|gap| is_selected(gap)) {
-            if (gap.cause == GapCause::Block || gap.opened_at >= completed_at)
+            if (gap.cause == GapCause::Block || gap.is_unconfirmed() || gap.opened_at >= completed_at)
                 && latest_gap.is_none_or(|latest| gap.opened_at > latest.opened_at)
                 && (history.is_shared(id, gap.account_id)? || history.has_unknown_members(id)?)
             {

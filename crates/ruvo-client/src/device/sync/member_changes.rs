@@ -106,6 +106,9 @@ impl HistorySync {
         suspects.retain(|suspect| suspect.gap.opened_at > check.confirmed_at);
         let Some(opened_at) = suspects.iter().map(|suspect| suspect.gap.opened_at).max() else { return Ok(false) };
 
+        if super::unconfirmed::has_unconfirmed_change(context, id)? {
+            return Ok(true);
+        }
         // The listed members may have answered without the change, or be none but this account.
         if !context.history.run(&context.store, |history| history.list_members_behind_damage(id))?.is_empty() {
             return Ok(true);

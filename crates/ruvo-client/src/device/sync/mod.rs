@@ -53,6 +53,7 @@ pub(super) use late_groups::Source;
 use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 pub(super) use send_counts::{check_replacement_delay, record_replaced_copy};
+pub(super) use unconfirmed::Refusal;
 
 use super::context::Context;
 use super::decryption::DecryptedMessage;

@@ -1,34 +1,55 @@
 //! Follows up on the operations that were refused because their promised key cutoff was missing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ruvo_history::ConversationId;
-use ruvo_protocol::{AccountId, DeviceAddress};
+use ruvo_protocol::DeviceAddress;
+use serde::{Deserialize, Serialize};
 
 use super::HistorySync;
+use super::gaps::start_gap;
 use crate::device::context::Context;
+use crate::store::tables::gaps::GapRow;
 use crate::{GapCause, Result};
 
-const STATE_NAME: &str = "unconfirmed_suppliers";
+const STATE_NAME: &str = "unconfirmed_operations";
 
-/// Each author's account with a supplier of its refused operations, and the version that its device list had then.
-type Refusals = BTreeSet<(AccountId, DeviceAddress, u32)>;
+/// Refused operations of one retired device in one conversation.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Refusal {
+    pub device: DeviceAddress,
+    pub conversation_id: [u8; 16],
+    pub supplier: DeviceAddress,
+    /// That of the device's account when the supplier was last asked.
+    pub list_version: u32,
+    pub changes_members: bool,
+}
 
 /// The retired devices and conversations for which this session has opened a gap.
-pub type OpenedGaps = BTreeSet<(DeviceAddress, ConversationId)>;
+pub type OpenedGaps = BTreeSet<(DeviceAddress, [u8; 16])>;
+
+impl GapRow {
+    /// Whether a refusal has opened this gap. A third account's answer then clears it for no group.
+    pub(super) fn is_unconfirmed(self) -> bool {
+        self.cause == GapCause::Expiry && self.device_index.is_some()
+    }
+}
 
 impl HistorySync {
-    /// Opens a gap for each retired device whose operations lacked their cutoff, so that its account is asked. It is not
-    /// opened again after that account's answer, which may start another exchange with the supplier.
+    /// Opens a gap for each retired device whose operations lacked their cutoff, so that its account is asked. Each answer of
+    /// the supplier repeats them, so the gap is neither extended, nor opened again after that account's answer.
     pub(in crate::device) fn open_unconfirmed_gaps(&mut self, context: &mut Context) -> Result<()> {
-        for (device, id, supplier) in std::mem::take(&mut context.unconfirmed_devices) {
-            if self.unconfirmed_gaps.insert((device, id)) || has_repairable_gap(context, device.account_id)? {
-                self.open_envelope_gap(context, device, GapCause::Expiry)?;
-                let version = context.directory.load_list(&context.store, device.account_id)?.version();
-                let mut refusals = load_refusals(context)?;
-                refusals.insert((device.account_id, supplier, version));
-                context.store.save_state(STATE_NAME, &refusals)?;
+        for refusal in std::mem::take(&mut context.refusals) {
+            let is_new = self.unconfirmed_gaps.insert((refusal.device, refusal.conversation_id));
+            let mut refusals = load_refusals(context)?;
+            let is_open = find_gap(context, refusal.device)?.is_some();
+            // Earlier answers must not count for a group in which a change of members is refused now.
+            if (is_new && !is_open) || (is_open && refusal.changes_members && !refusals.contains(&refusal)) {
+                self.open_envelope_gap(context, refusal.device, GapCause::Expiry)?;
                 context.has_more_work = true;
+            }
+            if refusals.insert(refusal) {
+                context.store.save_state(STATE_NAME, &refusals)?;
             }
         }
         Ok(())
@@ -36,33 +57,45 @@ impl HistorySync {
 
     /// Asks the suppliers again once the promise may have ended: the account is deleted, or its device list has changed.
     pub(super) fn review_unconfirmed_suppliers(&mut self, context: &mut Context) -> Result<()> {
-        let (old_refusals, mut refusals) = (load_refusals(context)?, Refusals::new());
-        let (mut due_suppliers, mut states) = (BTreeSet::new(), BTreeMap::new());
-        for account_id in BTreeSet::from_iter(old_refusals.iter().map(|refusal| refusal.0)) {
-            if has_repairable_gap(context, account_id)? {
+        let (old_refusals, mut refusals) = (load_refusals(context)?, BTreeSet::new());
+        let (mut due_suppliers, mut deleted_devices) = (BTreeSet::new(), BTreeSet::new());
+        for &refusal in &old_refusals {
+            let account_id = refusal.device.account_id;
+            if find_gap(context, refusal.device)?.is_some() {
                 let is_deleted = context.directory.resolve_deletion(&context.store, account_id)? == Some(true);
-                states.insert(
-                    account_id,
-                    (is_deleted, context.directory.load_list(&context.store, account_id)?.version()),
-                );
+                let list_version = context.directory.load_list(&context.store, account_id)?.version();
+                due_suppliers.extend((is_deleted || list_version != refusal.list_version).then_some(refusal.supplier));
+                deleted_devices.extend(is_deleted.then_some(refusal.device));
+                refusals.insert(Refusal { list_version, ..refusal });
             }
         }
-        for &refusal @ (account_id, supplier, version) in &old_refusals {
-            match states.get(&account_id) {
-                Some(&state) if state == (false, version) => _ = refusals.insert(refusal),
-                Some(_) => _ = due_suppliers.insert(supplier),
-                None => {}
-            }
+        for device in deleted_devices {
+            // Its account will not answer, and the members' answers count again.
+            let account_gap = GapRow::new(device.account_id, GapCause::Expiry, start_gap(context, GapCause::Expiry)?);
+            self.open_gap(context, account_gap)?;
+            self.close_gap(context, GapRow { device_index: Some(device.device_index), ..account_gap })?;
         }
         due_suppliers.into_iter().try_for_each(|supplier| self.schedule_exchange(context, supplier).map(drop))?;
         if refusals == old_refusals { Ok(()) } else { context.store.save_state(STATE_NAME, &refusals) }
     }
 }
 
-fn load_refusals(context: &Context) -> Result<Refusals> {
+/// Whether a change of the members of the group `id` was refused, and its account has yet to answer.
+pub(super) fn has_unconfirmed_change(context: &Context, id: ConversationId) -> Result<bool> {
+    for refusal in load_refusals(context)?.into_iter().filter(|it| it.changes_members && it.conversation_id == id.0) {
+        if find_gap(context, refusal.device)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn load_refusals(context: &Context) -> Result<BTreeSet<Refusal>> {
     Ok(context.store.load_state(STATE_NAME)?.unwrap_or_default())
 }
 
-fn has_repairable_gap(context: &Context, account_id: AccountId) -> Result<bool> {
-    Ok(context.store.gaps().load_all()?.iter().any(|gap| gap.account_id == account_id && gap.cause != GapCause::Block))
+fn find_gap(context: &Context, device: DeviceAddress) -> Result<Option<GapRow>> {
+    let is_of_device =
+        |gap: &GapRow| (gap.account_id, gap.device_index) == (device.account_id, Some(device.device_index));
+    Ok(context.store.gaps().load_all()?.into_iter().find(|gap| gap.is_unconfirmed() && is_of_device(gap)))
 }
