@@ -726,3 +726,42 @@ Both tests only gained an assertion. Neither workload changed.
 | `shards_continue_without_one_full_disk_which_restarts_and_catches_up` | A refusal with a `NoQuorum` line for its shard | It also needs a stall of 200 ms, which a thread of the test measures by asking the two other nodes for their status |
 
 On a real machine no test can drop these exceptions, since the promises themselves allow expiry after a stall, and refusals without a quorum.
+
+## Review of the changes from 461c67b to 455b518b
+
+An independent model reviewer read each change to an existing test, harness or oracle, and ran none. The verdicts describe
+455b518b. A test that was expected to fail is compared with the promise that it asserted.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `failover_workload_has_no_violations` | After a failure with an unproven cause, a disk fault waits for the recovery of an earlier one | **Weaker.** A recovery of 5 to 180 s, or one that times out, no longer overlaps the next fault, and no assertion bounds it. Restore: assert that those faults' `recovery_s` exists and is below 5 |
+| `controller_from_a_backup_keeps_a_later_retention` | After a failure with an inferred cause, it forces a checkpoint on node 2 | **Weaker.** It misses the loss of a retention that the node has only in its WAL or stored map. Restore: wait for the stored map instead |
+| `original_serves_after_a_replacement_that_never_joined` | Now passes, with one attempt and without the sleep of 1 to 16 s | **Weaker.** The replacement can end before its frames count, which was the bug's trigger. The simulated test waits 5 s, but runs no real node and does not restart the original. Restore: sleep 1 s before `restore_original` |
+| `restore_directly_after_a_revocation_keeps_it_and_reports_a_gap` | The laptop revokes itself, since revoking another device now catches up | **Weaker.** No case restores directly after one device revokes another, and the laptop's list now has the revocation. Restore: a third case with the phone as revoker and no `sync_once` |
+| `new_member_gets_the_abandoned_list_of_the_groups_creator` | Shares a helper in which the admin first calls `verify_accounts` | **Weaker.** The admin no longer adds an account whose list it has yet to fetch. Restore: make that call only if `is_device_omitted` |
+| `source_that_returns_to_a_forgotten_branch_repeats_no_forward` | Now passes as `source_that_returns_to_an_evicted_branch_repeats_no_forward`, with a split, at feature version 3 | **Weaker** in one case, otherwise stricter. The destination always writes a checkpoint and reloads, so no lookup finds the evicted watermark only in memory. Restore: a third case without both |
+| `deletion_of_an_account_outlasts_a_restore` | Now passes. It waits for the state, and adds a suspension and a resumption | **Weaker.** The deleted account may be active for 120 s, although the reported interval is about 50 ms. Restore: a timeout of 5 s. The original assertion needs a node that applies the changes before it serves |
+| `salvage_keeps_every_envelope_that_any_disk_has` | Now passes, since one node gets all three directories | **Weaker.** Nodes that each salvage their own disk still lose envelopes that two disks have, and no test marks that as open. Restore: keep the old test as expected to fail |
+| `lowered_retention_applies_to_the_envelopes_of_the_open_period` | Replaced by a test of five retentions, with `ends_period` | Stricter for such readings, **weaker** before `finalize-upgrade`, where the late expiry remains and has no test. Restore: keep the old test as expected to fail |
+| Simulator: feature version of a seed | 1 or 3, where it was 1 or 2 | **Weaker.** No seed runs at version 2, that of 624efec, or finalizes from it. Restore: draw 1 or 2 |
+| Simulator: `durability.rs`, `ledger.rs`, `find_remnant`, their unit tests | A lost majority excuses only earlier sends. Logs are compared by term, and the surviving history is checked beside a fork | Stricter |
+| Three patches in `injected-bugs` | New context | As strict: the same faults. Nobody ran them since |
+| Device simulator's oracle | Released messages must be supplemented, and two exceptions are narrower | Stricter |
+| `expiry_hot_accounts_and_slow_readers_have_no_violations`, `shards_continue_without_one_full_disk_which_restarts_and_catches_up`, `command_without_a_new_operation_reports_a_held_one`, the downgrade test in `map_store.rs` | Added assertions | Stricter |
+| `checkpoint_that_waits_for_space_gets_it_from_the_trims_of_stored_envelopes`, `split_waits_for_the_trims_that_its_checkpoint_needs` | Pinned to feature version 2 | As strict: they ran at that version before |
+| The two backups of leaderless shards | A copy that may be incomplete must exit with code 1. A new test covers unapplied entries | As strict, for the changed rule |
+| `fork_every_shard` | Waits until all current nodes listen | As strict: only the setup, within the same timeout |
+| `salvaged_fork_from_before_a_split_waits_for_the_operator` | The nodes salvage their only copies without an operator | As strict, for the changed rule. `forked_splits.rs` covers a manual salvage |
+| `forced_recovery_is_refused_until_the_operator_selects_a_history` | Restarts node 0, has a long checkpoint interval, and gains two variants | Stricter |
+| `notice_has_no_effect_while_the_relay_has_the_account` | Deletes the backup's `account-changes.json` | As strict: it keeps its precondition |
+| `leaving_ends_an_earlier_add_that_a_block_withheld`, `repeated_add_of_the_sender_makes_no_omitted_member_a_witness` | They release the leaving, which is now held | As strict, for the changed rule |
+| The two expected failures of a leaving during a block | One passing test, in which a member syncs before the acknowledgement. A group of two stays expected to fail | As strict, for the changed rule |
+| `only_a_member_supplies_the_group_operations_of_a_revoked_device` | The dot is reported first | As strict, for the changed rule. Without a hole or gap the operation is now refused, which the forgery tests assert |
+| `only_a_member_supplies_the_group_operations_of_an_abandoned_list` | The member supplies the list too, and the stranger's operation must be dropped | As strict, for the changed rule |
+| `sync_answer_keeps_the_order_of_a_third_device_across_conversations`, `answers_that_have_overtaken_an_add_end_no_hold`, `released_message_reaches_a_member_that_its_sender_did_not_know` | Now pass, and no longer accept a gap | Stricter |
+| `damage_to_an_unencrypted_database_is_detected` | Now passes, and requires `corrupt_store` | Stricter |
+| The four unit tests of `control/incarnations.rs`, and `original_of_a_version_without_incarnations_is_fenced` | Simulated tests replace them, and the number is in the WAL | As strict, for the changed design |
+| Former expected failures: two operators' restarts, a postponed split, a large entry, a refused push token, an omitted value, a voided add | Now pass, with more assertions | Stricter |
+| Former expected failures: the admin port, a restore after moves, a cancelled wake-up, a backup's failure reason, two unknown successors, two forgeries of a revoked key | Now pass. The first uses the admin server without a node | As strict |
+| Models of the controller and of slow links | They report a postponed split and a transfer's progress, as a node does | As strict |
+| Port guards, `edit_database`, `convergence`, ranks in `position.rs`, the store's unit tests, extracted helpers | New interfaces and setup | As strict |
