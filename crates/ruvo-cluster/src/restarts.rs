@@ -18,9 +18,7 @@ impl Administrator {
     pub fn reserve_restart(&self, node_ids: &BTreeSet<NodeId>, duration: Duration) -> Result<Vec<Problem<ShardId>>> {
         let survey = self.survey_cluster(Some(node_ids))?;
         let mut blockers = survey.find_restart_blockers(node_ids);
-        if blockers.is_empty() {
-            blockers = self.find_link_blockers(&survey, node_ids);
-        }
+        blockers.extend(self.find_link_blockers(&survey, node_ids));
         if !blockers.is_empty() || duration.is_zero() {
             return Ok(blockers);
         }
@@ -42,8 +40,14 @@ impl Administrator {
         let peers_by_node = survey.list_idle_links(node_ids).into_iter().into_group_map();
         let nodes = select_nodes(&survey.cluster_map, |node_id| peers_by_node.contains_key(&node_id));
         let failures = query_nodes(&nodes, |node| {
-            // A node of an earlier release refuses the request.
-            let peer_ids = self.client.probe_peers(node, peers_by_node[&node.node_id].clone()).unwrap_or_default();
+            let probed_ids = &peers_by_node[&node.node_id];
+            let peer_ids = match self.client.probe_peers(node, probed_ids.clone()) {
+                Ok(peer_ids) => peer_ids,
+                // A node of an earlier release cannot probe.
+                Err(AdminError::Refused { message, .. }) if message.starts_with("invalid request") => Vec::new(),
+                // The probe of a broken link can outlast the request's timeout.
+                Err(_) => probed_ids.clone(),
+            };
             Vec::from_iter(peer_ids.into_iter().map(|peer_id| (node.node_id, peer_id)))
         });
         survey.find_link_blockers(node_ids, &failures.into_iter().flatten().collect())

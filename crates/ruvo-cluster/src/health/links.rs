@@ -20,8 +20,11 @@ struct RemainingVoters {
 impl ClusterSurvey {
     /// Lists both directions of each link that a group needs without `stopped_ids`, and that no heartbeat has just used.
     pub(crate) fn list_idle_links(&self, stopped_ids: &BTreeSet<NodeId>) -> BTreeSet<Link> {
+        // A new leader lists every follower as responsive for a second, so the follower must know that leader too.
         let leads = |node_id, peer_id| {
+            let mut peer_shards = self.find_status(peer_id).into_iter().flat_map(|status| &status.node.shards);
             self.find_status(node_id).is_some_and(|status| status.node.responsive_followers.contains(&peer_id))
+                && peer_shards.any(|shard| shard.replica.leader == Some(node_id))
         };
         let voter_sets = self.list_remaining_voters(stopped_ids);
         let links = voter_sets.iter().flat_map(|it| it.node_ids.iter().copied().array_combinations());
@@ -51,13 +54,13 @@ impl ClusterSurvey {
         group_problems(self.list_remaining_voters(stopped_ids).into_iter().filter_map(describe_blocker))
     }
 
-    /// During a move, either set of voters may have to form a majority.
+    /// Omits the sets that lack a majority whatever their links. During a move, either set of voters may have to form a majority.
     fn list_remaining_voters(&self, stopped_ids: &BTreeSet<NodeId>) -> Vec<RemainingVoters> {
         let groups = self.list_existing_shards().chain([&self.cluster_map.controller]);
         let voter_sets =
             groups.flat_map(|it| [&it.replicas].into_iter().chain(&it.target).map(move |voters| (it, voters)));
         let affected_sets = voter_sets.filter(|(_, voters)| voters.iter().any(|id| stopped_ids.contains(id)));
-        Vec::from_iter(affected_sets.map(|(group, voters)| {
+        let remaining_sets = affected_sets.map(|(group, voters)| {
             let unavailable_ids = self.list_unavailable_replicas(group);
             let node_ids =
                 voters.iter().copied().filter(|id| !stopped_ids.contains(id) && !unavailable_ids.contains(id));
@@ -66,6 +69,7 @@ impl ClusterSurvey {
                 node_ids: node_ids.collect(),
                 majority_count: voters.len() / 2 + 1,
             }
-        }))
+        });
+        remaining_sets.filter(|it| it.node_ids.len() >= it.majority_count).collect()
     }
 }

@@ -485,3 +485,12 @@ fn status_names_only_a_rebuild_that_leaves_an_undamaged_majority() {
         |node_id, text| problems.iter().any(|it| it.ids == [NodeId(node_id)] && it.description.contains(text));
     assert!(names_text(0, "rebuild-replica 1 --node 0") && names_text(1, "none can be rebuilt"), "{problems:?}");
 }
+
+#[test]
+fn link_to_a_follower_that_does_not_know_its_new_leader_is_probed() {
+    let mut survey = build_survey(3);
+    get_status(&mut survey, 1).node.responsive_followers = vec![NodeId(2)];
+    assert!(survey.list_idle_links(&[NodeId(0)].into()).is_empty());
+    get_status(&mut survey, 2).node.shards.iter_mut().for_each(|shard| shard.replica.leader = Some(NodeId(0)));
+    assert_eq!(survey.list_idle_links(&[NodeId(0)].into()), [(NodeId(1), NodeId(2)), (NodeId(2), NodeId(1))].into());
+}

@@ -29,17 +29,21 @@ fn check_restart_approves_one_of_two_operators() {
 fn check_restart_refuses_a_leader_whose_followers_cannot_reach_each_other() {
     let cluster = TestCluster::start_with(|options| options.has_partition_proxies = true);
     cluster.block_links(|source, destination| source + destination == 3);
-    // Only node 0 reaches both other nodes, so it keeps every leadership that it gets.
+    // Only node 0 reaches both other nodes, so it leads every group until the leaderships return.
     for index in [1, 2] {
         cluster.nodes()[index].stop().unwrap();
         cluster.nodes()[index].start().unwrap();
         wait_until("the restart", || cluster.get_node_state(index).is_some());
     }
-    wait_until("a refusal that names the link", || {
-        let (exit_code, result) = try_admin(&cluster, &["check-restart", "0", "--reserve", "0s"]);
-        assert_eq!(exit_code, 1, "{result}");
-        result.to_string().contains("nodes 1, 2 cannot reach each other")
-    });
+    // The second timeout ends before the probes do.
+    for timeout in ["5s", "1s"] {
+        wait_until("a refusal that names the link", || {
+            let (exit_code, result) =
+                try_admin(&cluster, &["check-restart", "0", "--reserve", "0s", "--timeout", timeout]);
+            assert_eq!(exit_code, 1, "{result}");
+            result.to_string().contains("nodes 1, 2 cannot reach each other")
+        });
+    }
     cluster.heal_partition();
     cluster.run_admin(&["check-restart", "0", "--wait", "2m"]);
 }
