@@ -1,7 +1,7 @@
 //! The faults that replace the contents of disks, and the limits that the severity puts on them.
 
 use ruvo_controller::ClusterMap;
-use ruvo_protocol::{FEATURE_VERSION, NodeId};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId};
 use ruvo_storage::{DiskImage, MachineImage};
 
 use super::{Fault, FaultInjector, Repair};
@@ -178,8 +178,9 @@ impl FaultInjector {
     }
 }
 
-/// Whether every running node has a map with the latest feature version.
+/// Whether every running node has a map whose feature version detects rollbacks.
 fn is_upgraded(cluster: &Cluster) -> bool {
     let mut processes = cluster.hosts.iter().flat_map(|host| &host.process).peekable();
-    processes.peek().is_some() && processes.all(|process| process.node.cluster_map().feature_version == FEATURE_VERSION)
+    processes.peek().is_some()
+        && processes.all(|process| process.node.cluster_map().feature_version >= BRANCH_FEATURE_VERSION)
 }

@@ -3,14 +3,16 @@
 mod forwarding_stalls;
 mod withdrawal;
 
+use rayon::prelude::*;
 use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_node::{Node, RecoveryAdvisor, RecoveryWait, ShardStatus};
-use ruvo_protocol::{FEATURE_VERSION, NodeId};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, FEATURE_VERSION, NodeId};
 use ruvo_replication::{ReplicaCondition, is_recovered_epoch};
 
 use super::*;
 use crate::devices::Activity;
 use crate::faults::Fault;
+use crate::operator::Change;
 use crate::scenario::Severity;
 
 const STEP_INTERVAL: Duration = Duration::from_millis(1);
@@ -152,4 +154,23 @@ fn send_of_a_vanished_device_that_arrives_during_the_drain_is_checked_by_another
         repeated_drain_count += replay.scheduler.counters.get("repeated_drains").unwrap_or(&0);
     }
     assert!(repeated_drain_count > 0, "no send arrived during a drain");
+}
+
+/// Odd seeds may finalize the upgrade, unless an old disk could take the cluster back.
+#[test]
+fn clusters_of_feature_version_2_keep_every_promise() {
+    let find_failure = |seed| {
+        let draw_scenario = |random: &mut Random| {
+            let mut scenario = Scenario::generate(random);
+            scenario.cluster_map.feature_version = BRANCH_FEATURE_VERSION;
+            scenario.change_weights.retain(|(change, _)| !matches!(change, Change::FinalizeUpgrade));
+            if seed % 2 == 1 && scenario.severity < Severity::DataLoss && scenario.outage.is_none() {
+                scenario.change_weights.push((Change::FinalizeUpgrade, 6));
+            }
+            scenario
+        };
+        Simulation::run(seed, draw_scenario).0.err().map(|message| format!("seed {seed}: {message}"))
+    };
+    let failures: Vec<_> = (0..200).into_par_iter().filter_map(find_failure).collect();
+    assert!(failures.is_empty(), "{failures:#?}");
 }

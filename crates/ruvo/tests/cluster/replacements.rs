@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use ruvo_cluster::LocalNode;
 use ruvo_protocol::NodeId;
@@ -86,6 +87,8 @@ async fn original_serves_after_a_replacement_that_never_joined() {
         let shards = cluster.get_node_state(0).map(|status| status.shards).unwrap_or_default();
         shards.iter().any(|shard| shard.replica.waiting_for == Some(NodeId(2)))
     });
+    // A replacement could fence the original only after it has stored the cluster's `bootstrap_id`.
+    tokio::time::sleep(Duration::from_secs(2)).await;
     restore_original(node, &directories);
     node.start().unwrap();
     conversation.send_messages(20).await;
