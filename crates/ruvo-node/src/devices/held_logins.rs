@@ -18,6 +18,11 @@ use crate::timing::MAX_LEADER_WAIT;
 const MAX_HELD_LOGIN_BYTES: usize = 1_024;
 /// Bounds the length of a round. It is several times the logins that a core completes in a tick.
 const MAX_RELEASES_PER_TICK: usize = 1_024;
+/// A node that hears no peer holds a takeover for only this fraction of its wait, since it takes part in no election.
+const ISOLATED_WAIT_DIVISOR: u32 = 4;
+
+/// When to check whether the node is isolated, and the shard, the deadline and the connection of a held takeover.
+pub type TakeoverChecks = BTreeSet<(Instant, ShardId, Instant, ConnectionId)>;
 
 /// The state of a connection before its login.
 #[derive(Clone, Copy)]
@@ -60,12 +65,13 @@ impl DevicesView<'_> {
         };
         let leader_wait = MAX_LEADER_WAIT.min(Duration::from_millis(login.leader_wait_ms.into()));
         if let LoginOrigin::Standby(standby) = origin {
-            // This is no election: the replica or its whole node is probably cut off, and the device has yet to try the others.
-            if self.shards.get_replica(shard_id).is_unavailable_for(leader_wait, self.context.now.instant)
-                || self.shards.list_replicas().all(|(_, replica)| replica.leader().is_none())
-            {
+            // This is no election: the replica is probably cut off, and the device has yet to try the others.
+            let now = self.context.now.instant;
+            if self.shards.get_replica(shard_id).is_unavailable_for(leader_wait, now) {
                 return false;
             }
+            let check = (now + leader_wait / ISOLATED_WAIT_DIVISOR, shard_id, now + leader_wait, connection_id);
+            self.state.takeover_checks.insert(check);
             self.state.standbys.remove(connection_id, standby.device, standby.primary_node_id);
             self.state.connections.queue_message(connection_id, server_message::Kind::StandbyReady(StandbyReady {}));
         }
@@ -91,8 +97,25 @@ impl DevicesView<'_> {
         })
     }
 
+    /// Moves the deadline of each takeover whose check is due to now, if no peer has sent a message lately.
+    fn expire_isolated_takeovers(&mut self) {
+        let (now, replication) = (self.context.now, &self.context.replication);
+        while let Some(&(checked_at, shard_id, deadline, connection_id)) = self.state.takeover_checks.first()
+            && checked_at <= now.instant
+        {
+            self.state.takeover_checks.pop_first();
+            if replication.list_peers().all(|node_id| replication.peer_wall_time_ms(node_id, now).is_none())
+                && let Some(logins) = self.state.held_logins.get_mut(&shard_id)
+                && logins.remove(&(deadline, connection_id))
+            {
+                logins.insert((now.instant, connection_id));
+            }
+        }
+    }
+
     /// Handles each held login again whose shard has a leader, or whose deadline has passed.
     pub fn release_held_logins(&mut self) {
+        self.expire_isolated_takeovers();
         let mut released_ids = Vec::new();
         for (shard_id, logins) in &mut self.state.held_logins {
             let has_leader = self.shards.find_replica(*shard_id).is_none_or(|replica| replica.leader().is_some());

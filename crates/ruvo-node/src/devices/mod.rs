@@ -69,6 +69,7 @@ pub struct Devices {
     checked_logins: VecDeque<ConnectionId>,
     /// The connections whose logins wait for a leader.
     held_logins: HeldLogins,
+    takeover_checks: held_logins::TakeoverChecks,
     /// Connections that have had unaccepted sends since the last tick.
     sending_connections: Vec<ConnectionId>,
     /// Connections whose last `SendAck` could not hold all results.
@@ -107,6 +108,7 @@ impl Devices {
             login_prefetches: LoginPrefetches::default(),
             checked_logins: VecDeque::new(),
             held_logins: HeldLogins::new(),
+            takeover_checks: held_logins::TakeoverChecks::new(),
             sending_connections: Vec::new(),
             deferred_result_ids: BTreeSet::new(),
             requests: Requests::new(context.rng.random()),
