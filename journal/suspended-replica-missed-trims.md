@@ -25,4 +25,5 @@ Below twice that size, or while a checkpoint waits, the catch-up continues. Wait
 ## Limits
 
 - Deleting needs a commit of the store, so a disk without its last few MiB frees nothing. A catch-up whose data really does not fit gets there.
-- A follower that has missed a split gets only the trims of the parent's half.
+- A follower that has missed a split gets only the trims of the parent's half. An independent model tester confirmed that such a disk stays full.
+  No fix was attempted; the follower would have to ask each child's leader too.
