@@ -21,9 +21,12 @@ commands do that only for an account in their record, so a mistyped ID is still 
 | List the changes in the cluster map | It is lost with the controller, and every node would store every deleted account forever |
 | An account record without devices | Contacts would take a suspended account for a deleted one, and replace it as a group's admin |
 
+Another model tester showed that a copy of the workstation's directory overwrote the original's changes in a shared backup. Each update now only appends to that
+file (`copied_workstation_adds_to_the_changes_in_a_backup`). So a copy that administers a restored test cluster must not keep `backups.json`.
+
 ## What remains
 
-The node checks every 50 ms, so a device can log in just before its change is repeated. A backup that was moved has only the changes until then.
+The node checks every 50 ms, so a device can log in just before its change is repeated. No test bounds that interval: they wait up to 120 s. A backup that was moved has only the changes until then.
 
 A device's own revocation or deletion reaches only its shard and its account's devices. If the shard loses it, nothing at the relay can tell the
 restored state from a current one until such a device [gives it back](../docs/device.md#a-restored-relay). Refusing every login until then would lock out

@@ -39,9 +39,15 @@ impl Administrator {
         let _lock = lock_directory(directory)?;
         let mut changes = self.list_account_changes()?;
         changes.extend(change);
-        let write_changes = |directory: &Path| match changes.is_empty() {
-            true => Ok(()),
-            false => write_json_file(&directory.join(CHANGES_NAME), &changes),
+        // A copy of this directory may have added other changes to a backup.
+        let write_changes = |directory: &Path| {
+            let mut stored_changes = read_account_changes(directory)?;
+            let stored_ids = BTreeSet::from_iter(stored_changes.iter().map(|it| it.change_id));
+            stored_changes.extend(changes.iter().filter(|it| !stored_ids.contains(&it.change_id)));
+            match stored_changes.is_empty() {
+                true => Ok(()),
+                false => write_json_file(&directory.join(CHANGES_NAME), &stored_changes),
+            }
         };
         let backups_path = directory.join(BACKUPS_NAME);
         let mut backups: BTreeSet<PathBuf> = read_json_file(&backups_path)?;

@@ -73,3 +73,17 @@ async fn account_that_a_restore_has_lost_stays_suspended_or_deleted() {
     let unknown_id = TestAccount::derive_account_id(3).to_string();
     assert!(try_admin(&cluster, &["suspend-account", &unknown_id]).1.to_string().contains("does not exist"));
 }
+
+#[tokio::test]
+async fn copied_workstation_adds_to_the_changes_in_a_backup() {
+    let cluster = TestCluster::start();
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    for _ in 0..2 {
+        run_account_command(&cluster, "suspend-account", cluster.create_device(ShardId(0)).await.account_id());
+        // The directory then equals a copy from before the command.
+        std::fs::remove_file(cluster.directory().join("account-changes.json")).unwrap();
+    }
+    let text = std::fs::read_to_string(backup_path.join("account-changes.json")).unwrap();
+    assert_eq!(text.matches("account_id").count(), 2, "{text}");
+}
