@@ -25,6 +25,7 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
+| If each node salvages only its own disk, envelopes that another damaged disk has are lost | Review | Only [one node's salvage merges](merged-salvage.md) | `salvage_on_each_node_keeps_every_envelope_that_any_disk_has` |
 | Before `finalize-upgrade`, a rollback makes a cursor skip envelopes | Tester | Feature version 1 has no branches | `rollback_before_the_upgrade_is_finalized_requires_a_resync` |
 | A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | [The jump reclaimed its record](token-reuse-after-a-clock-jump.md), and nothing tells it from an unused one | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
 | A silent node that proxies a connection stalls its device for up to 170 s | Tester | The standby knows only the node at the connection's end, and [may share the proxy](silent-proxy.md) | `standby_takes_over_from_a_silent_node_that_proxies_the_connection` |

@@ -10,11 +10,8 @@ refused sends for a minute. The workload empties, reverts and corrupts three dis
 With those faults 1 s apart, 2 of 2 runs ended with the same message. During one, `status` said that the controller had lost a majority of its
 disks and waited for `recover-shard`. That is the documented behavior. It shows that slow recoveries suffice, but not that they caused the first failure.
 
-## Fix
+## Attempt
 
-Such a fault now waits until the earlier ones that have ended have also recovered, and warns. A run in which they recover in time is unchanged.
-The message names the phase and the number of sends.
-
-## Test
-
-`disk_faults_in_sequence_do_not_overlap`.
+I let such a fault wait until the earlier ones had recovered. A second reader found that this weakens the test, since a recovery of minutes then passes, so it was
+reverted. A limit on each recovery would instead fail more often on a loaded machine than the overlap does. The test can thus still fail if a recovery takes over 5 s.
+The message now names the phase and the number of sends.

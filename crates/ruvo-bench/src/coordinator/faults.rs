@@ -39,8 +39,6 @@ pub struct FaultInjector<'a> {
     selection_lock: Mutex<()>,
     /// The nodes of each partition in progress.
     partitions: Mutex<BTreeSet<Vec<usize>>>,
-    /// Whether each fault has ended, including the wait for its recovery.
-    are_finished: Vec<AtomicBool>,
     is_cancelled: AtomicBool,
 }
 
@@ -59,7 +57,6 @@ impl<'a> FaultInjector<'a> {
             seed: workload.seed,
             selection_lock: Mutex::default(),
             partitions: Mutex::default(),
-            are_finished: faults.iter().map(|_| AtomicBool::new(false)).collect(),
             is_cancelled: AtomicBool::new(false),
         })
     }
@@ -92,7 +89,6 @@ impl<'a> FaultInjector<'a> {
         let spec = self.faults[index].spec;
         let start = origin + Duration::from_secs_f64(spec.at_s);
         self.sleep_until(start)?;
-        let start = start + self.wait_for_earlier_disk_faults(index)?;
         let end = start + Duration::from_secs_f64(spec.duration_s);
         let fail_nodes =
             |fail: &dyn Fn(&[usize]) -> FailureResult| self.fail_nodes(index, start + (end - start) / 2, fail);
@@ -120,31 +116,7 @@ impl<'a> FaultInjector<'a> {
             FaultAction::DrainNode => self.drain_nodes(index, end).map(describe_change),
             FaultAction::SplitShard => self.split_shard(index).map(describe_change),
         };
-        self.are_finished[index].store(true, Ordering::Relaxed);
         result.with_context(|| format!("cannot inject the fault at {} s", spec.at_s))
-    }
-
-    /// Returns how long the fault at `index` has waited. Two disks that recover at once can be a lost majority, which
-    /// needs an operator, so faults that the workload has in sequence must not overlap on a slow machine.
-    fn wait_for_earlier_disk_faults(&self, index: usize) -> anyhow::Result<Duration> {
-        use FaultAction::{CorruptDisk, OldDisk, WipeDisk};
-        let loses_disk = |action| matches!(action, WipeDisk | OldDisk | CorruptDisk);
-        let spec = self.faults[index].spec;
-        let is_awaited = |(PlannedFault { spec: other, .. }, is_finished): (&PlannedFault, &AtomicBool)| {
-            loses_disk(other.action)
-                && other.at_s + other.duration_s < spec.at_s
-                && !is_finished.load(Ordering::Relaxed)
-        };
-        let must_wait = || loses_disk(spec.action) && self.faults.iter().zip(&self.are_finished).any(is_awaited);
-        if !must_wait() {
-            return Ok(Duration::ZERO);
-        }
-        let started_at = Instant::now();
-        print_message(&format!("warning: the fault at {} s waits for the recovery of an earlier disk", spec.at_s));
-        while must_wait() {
-            self.sleep_until(Instant::now() + POLL_INTERVAL)?;
-        }
-        Ok(started_at.elapsed())
     }
 
     /// Recovery lasts until the node is ready and has a replica.

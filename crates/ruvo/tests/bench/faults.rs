@@ -158,13 +158,3 @@ fn external_fault_is_measured_from_its_recorded_time_on_separate_generator_hosts
     assert_positive(fault, &["/unavailable_shard_count", "/failed_node_device_count"]);
     assert_at_least(fault, "/failed_node_delivery/max_ms", 1_500.0);
 }
-
-#[test]
-fn disk_faults_in_sequence_do_not_overlap() {
-    let faults = "at_s = 1, duration_s = 1, action = 'wipe_disk', target = 'random' },
-        { at_s = 2.01, duration_s = 1, action = 'old_disk', target = 'random' },
-        { at_s = 3.02, duration_s = 1, action = 'corrupt_disk', target = 'random'";
-    let workload = build_workload("").replace("at_s = 1, duration_s = 6, ", faults);
-    let report = run_without_violations(&workload, &["--nodes", "4"]);
-    assert_positive(&report, &["/faults/0/recovery_s", "/faults/1/recovery_s", "/faults/2/recovery_s"]);
-}

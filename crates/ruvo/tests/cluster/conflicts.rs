@@ -3,11 +3,10 @@
 use ruvo_cluster::{Administrator, LocalNode};
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_protocol::NodeId;
-use ruvo_relay::admin::{AdminClient, AdminConfig, AdminNode};
 use ruvo_replication::RecoveryWaitReason;
 use serde_json::json;
 
-use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, wait_for_value, wait_until};
 use crate::restarts::Conversation;
 
 /// Moves every replica from nodes 0 to 2 to three new nodes, and then sends messages that only those have.
@@ -234,18 +233,14 @@ fn controller_from_a_backup_keeps_a_later_retention() {
     cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
     cluster.run_admin(&["set-retention", "90d"]);
     let expected_retention = cluster.administrator().fetch_cluster_map().retention;
-    // A node stores its map and its commit index in the background, so only a checkpoint proves that it has the change.
-    let (map, node) = (cluster.administrator().fetch_cluster_map(), AdminNode::from(&cluster.cluster_map().nodes[2]));
-    let client = AdminClient::new(&AdminConfig::read(&cluster.admin_config_path()).unwrap(), TIMEOUT).unwrap();
-    wait_until("node 2 to have the map", || client.get_status(&node).unwrap().node.map_version >= map.version);
-    let read_replica = || client.inspect_shard(&node, CONTROLLER_SHARD_ID).unwrap().replica;
-    let last_index = read_replica().last_index;
+    // A node stores its map in the background. Node 2 has the change on its disk once it starts with it alone.
+    let map_version = cluster.administrator().fetch_cluster_map().version;
     wait_until("node 2 to store the change", || {
-        client.request_checkpoint(&node, CONTROLLER_SHARD_ID).unwrap();
-        read_replica().checkpoint_index >= last_index
+        cluster.start_stopped_nodes();
+        kill_nodes(cluster.nodes());
+        start_nodes(&cluster.nodes()[2..]);
+        wait_for_value("node 2 to start", || cluster.get_node_state(2)).map_version >= map_version
     });
-    kill_nodes(&cluster.nodes()[2..]);
-    cluster.start_stopped_nodes();
     kill_nodes(cluster.nodes());
     restore_backup(&cluster, &cluster.nodes()[..2], backup_path.to_str().unwrap());
     start_nodes(&cluster.nodes()[..2]);

@@ -84,7 +84,7 @@ async fn disk_of_another_node_is_refused_unchanged_also_without_its_owner_file()
 /// The backlog that each store has. The WALs have `LOGGED_MESSAGE_COUNT` more.
 const STORED_MESSAGE_COUNT: u64 = 200;
 const LOGGED_MESSAGE_COUNT: u64 = 5;
-const MESSAGE_COUNT: u64 = STORED_MESSAGE_COUNT + LOGGED_MESSAGE_COUNT;
+pub const MESSAGE_COUNT: u64 = STORED_MESSAGE_COUNT + LOGGED_MESSAGE_COUNT;
 
 /// Returns a stopped cluster in which a recipient on shard 0 has a backlog, and its sender. The shard has split.
 async fn create_backlog() -> (TestCluster, Device, Device) {
@@ -172,7 +172,7 @@ async fn salvage_of_disks_with_damaged_wals_loses_no_envelope() {
 
 /// Returns a stopped cluster whose nodes have quarantined their disks, the sender of its backlog, and the recipient.
 /// Each node's file of values has a flipped bit at its `offsets`.
-async fn quarantine_damaged_disks(offsets: [&[usize]; 3]) -> (TestCluster, Device, Device) {
+pub async fn quarantine_damaged_disks(offsets: [&[usize]; 3]) -> (TestCluster, Device, Device) {
     let (cluster, sender, recipient) = create_backlog().await;
     for (node, offsets) in cluster.nodes().iter().zip(offsets) {
         offsets.iter().for_each(|&offset| flip_bit(&node.data_directory().join("values-0000000000000000"), offset));

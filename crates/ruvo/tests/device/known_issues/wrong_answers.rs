@@ -48,6 +48,8 @@ fn members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin(
     successor.send(group_id, "reveals the deletion");
     run_sync_rounds(&[&successor, &member]);
     assert!(!is_member(&successor, group_id, &admin));
+    // A backup that was moved before the deletion lacks this file.
+    std::fs::remove_file(cluster.directory().join("backup/account-changes.json")).unwrap();
     restore_relay(&cluster);
 
     (0..2).for_each(|_| run_sync_rounds(&[&admin, &successor, &member]));
