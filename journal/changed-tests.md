@@ -739,10 +739,10 @@ An independent model reviewer read each change to an existing test, harness or o
 | `original_serves_after_a_replacement_that_never_joined` | Now passes, with one attempt and without the sleep of 1 to 16 s | **Weaker.** The replacement can end before its frames count, which was the bug's trigger. The simulated test waits 5 s, but runs no real node and does not restart the original. Restored: it now sleeps 2 s before `restore_original` |
 | `restore_directly_after_a_revocation_keeps_it_and_reports_a_gap` | The laptop revokes itself, since revoking another device now catches up | **Weaker.** No case restores directly after one device revokes another, and the laptop's list now has the revocation. Restore: a third case with the phone as revoker and no `sync_once` |
 | `new_member_gets_the_abandoned_list_of_the_groups_creator` | Shares a helper in which the admin first calls `verify_accounts` | **Weaker.** The admin no longer adds an account whose list it has yet to fetch. Restore: make that call only if `is_device_omitted` |
-| `source_that_returns_to_a_forgotten_branch_repeats_no_forward` | Now passes as `source_that_returns_to_an_evicted_branch_repeats_no_forward`, with a split, at feature version 3 | **Weaker** in one case, otherwise stricter. The destination always writes a checkpoint and reloads, so no lookup finds the evicted watermark only in memory. Restore: a third case without both |
+| `source_that_returns_to_a_forgotten_branch_repeats_no_forward` | Now passes as `source_that_returns_to_an_evicted_branch_repeats_no_forward`, with a split, at feature version 3 | Stricter. It was weaker in one case, since the destination always wrote a checkpoint and reloaded. A third case now does neither |
 | `deletion_of_an_account_outlasts_a_restore` | Now passes. It waits for the state, and adds a suspension and a resumption | **Weaker.** The deleted account may be active for 120 s, although the reported interval is about 50 ms. Stays so, since a shorter timeout would be a speed target: the test proves that the deletion is repeated, but not how soon. The original assertion needs a node that applies the changes before it serves |
 | `salvage_keeps_every_envelope_that_any_disk_has` | Now passes, since one node gets all three directories | **Weaker.** Nodes that each salvage their own disk still lose envelopes that two disks have, and no test marks that as open. Restored as `salvage_on_each_node_keeps_every_envelope_that_any_disk_has`, which is expected to fail |
-| `lowered_retention_applies_to_the_envelopes_of_the_open_period` | Replaced by a test of five retentions, with `ends_period` | Stricter for such readings, **weaker** before `finalize-upgrade`, where the late expiry remains and has no test. Restore: keep the old test as expected to fail |
+| `lowered_retention_applies_to_the_envelopes_of_the_open_period` | Replaced by a test of five retentions, with `ends_period` | Stricter for such readings. The late expiry before `finalize-upgrade` had lost its test, which is back as `lowered_retention_applies_to_the_envelopes_from_before_the_upgrade_is_finalized`, expected to fail |
 | Simulator: feature version of a seed | 1 or 3, where it was 1 or 2 | **Weaker.** No seed runs at version 2, that of 624efec, or finalizes from it. Restored by `clusters_of_feature_version_2_keep_every_promise`, with 200 fixed seeds. `ruvo simulate` still draws only 1 or 3 |
 | Simulator: `durability.rs`, `ledger.rs`, `find_remnant`, their unit tests | A lost majority excuses only earlier sends. Logs are compared by term, and the surviving history is checked beside a fork | Stricter |
 | Three patches in `injected-bugs` | New context | As strict: the same faults. Nobody ran them since |

@@ -74,3 +74,22 @@ fn return_to_a_recovered_epoch_that_the_source_never_saw_starts_an_epoch() {
     fixture.destination.roll_back(3);
     assert!(fixture.check_positions(), "the send is lost in the same epoch");
 }
+
+#[test]
+#[should_panic(expected = "an envelope outlived the lowered retention")]
+fn lowered_retention_applies_to_the_envelopes_from_before_the_upgrade_is_finalized() {
+    let [sender, recipient] = [1, 2].map(TestAccount::new);
+    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    let build_clock = |elapsed_s: u64, retention_ms, map_version| {
+        let clock_ms = TIME_MS + elapsed_s * 1_000;
+        command::Kind::AdvanceClock(AdvanceClock { clock_ms, retention_ms, map_version, ends_period: false })
+    };
+    for (send_sequence, elapsed_s) in [(1, 0), (2, 60)] {
+        shard.apply(sender.build_send(send_sequence, &[&recipient], "body"));
+        shard.apply(build_clock(elapsed_s, 30 * DAY_MS, 1));
+    }
+    shard.apply(build_clock(3_600, 60_000, 2));
+    shard.apply(build_clock(3_630, 60_000, 2));
+    assert!(shard.read_bodies(&recipient, 0).is_err());
+    assert!(shard.read_bodies(&recipient, 1).is_err(), "an envelope outlived the lowered retention");
+}

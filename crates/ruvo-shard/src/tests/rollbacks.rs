@@ -335,7 +335,7 @@ fn a_child_gets_the_position_of_its_parent_from_before_the_split_only() {
 
 #[test]
 fn source_that_returns_to_an_evicted_branch_repeats_no_forward() {
-    for splits_destination in [false, true] {
+    for (reloads_destination, splits_destination) in [(false, false), (true, false), (true, true)] {
         let mut fixture = Fixture::with_branches();
         fixture.destination.apply(command::Kind::RequireFeatureVersion(FEATURE_VERSION));
         fixture.send(1, "first");
@@ -352,11 +352,13 @@ fn source_that_returns_to_an_evicted_branch_repeats_no_forward() {
         if splits_destination {
             range.first = fixture.recipient.id().shard_hash();
             fixture.destination.shard.begin_split_checkpoint(range);
-        } else {
+        } else if reloads_destination {
             fixture.destination.shard.begin_checkpoint();
         }
-        fixture.destination.finish_checkpoint();
-        fixture.destination = TestShard::load(range, fixture.destination.store.clone());
+        if reloads_destination {
+            fixture.destination.finish_checkpoint();
+            fixture.destination = TestShard::load(range, fixture.destination.store.clone());
+        }
 
         fixture.source.shard.outbox_mut().set_destinations([0, range.first].into());
         let batch = fixture.source.shard.build_forward_batch(range.first, 0, 1, ruvo_protocol::NodeId(0)).unwrap();
