@@ -737,8 +737,8 @@ An independent model reviewer read each change to an existing test, harness or o
 | `failover_workload_has_no_violations` | After a failure with an unproven cause, a disk fault waits for the recovery of an earlier one | **Weaker.** A recovery of 5 to 180 s, or one that times out, no longer overlaps the next fault, and no assertion bounds it. Restored: the wait was reverted |
 | `controller_from_a_backup_keeps_a_later_retention` | After a failure with an inferred cause, it forces a checkpoint on node 2 | **Weaker.** It misses the loss of a retention that the node has only in its WAL or stored map. Restored: it forces no checkpoint, and restarts node 2 alone until that has the change |
 | `original_serves_after_a_replacement_that_never_joined` | Now passes, with one attempt and without the sleep of 1 to 16 s | **Weaker.** The replacement can end before its frames count, which was the bug's trigger. The simulated test waits 5 s, but runs no real node and does not restart the original. Restored: it now sleeps 2 s before `restore_original` |
-| `restore_directly_after_a_revocation_keeps_it_and_reports_a_gap` | The laptop revokes itself, since revoking another device now catches up | **Weaker.** No case restores directly after one device revokes another, and the laptop's list now has the revocation. Restore: a third case with the phone as revoker and no `sync_once` |
-| `new_member_gets_the_abandoned_list_of_the_groups_creator` | Shares a helper in which the admin first calls `verify_accounts` | **Weaker.** The admin no longer adds an account whose list it has yet to fetch. Restore: make that call only if `is_device_omitted` |
+| `restore_directly_after_a_revocation_keeps_it_and_reports_a_gap` | The laptop revokes itself, since revoking another device now catches up | **Weaker.** No case restores directly after one device revokes another, and the laptop's list now has the revocation. Restored as `restore_directly_after_a_revocation_of_another_device_keeps_it`, which does not require a gap, since the call catches up |
+| `new_member_gets_the_abandoned_list_of_the_groups_creator` | Shares a helper in which the admin first calls `verify_accounts` | **Weaker.** The admin no longer adds an account whose list it has yet to fetch. Restored: it makes that call only if `is_device_omitted` |
 | `source_that_returns_to_a_forgotten_branch_repeats_no_forward` | Now passes as `source_that_returns_to_an_evicted_branch_repeats_no_forward`, with a split, at feature version 3 | Stricter. It was weaker in one case, since the destination always wrote a checkpoint and reloaded. A third case now does neither |
 | `deletion_of_an_account_outlasts_a_restore` | Now passes. It waits for the state, and adds a suspension and a resumption | **Weaker.** The deleted account may be active for 120 s, although the reported interval is about 50 ms. Stays so, since a shorter timeout would be a speed target: the test proves that the deletion is repeated, but not how soon. The original assertion needs a node that applies the changes before it serves |
 | `salvage_keeps_every_envelope_that_any_disk_has` | Now passes, since one node gets all three directories | **Weaker.** Nodes that each salvage their own disk still lose envelopes that two disks have, and no test marks that as open. Restored as `salvage_on_each_node_keeps_every_envelope_that_any_disk_has`, which is expected to fail |

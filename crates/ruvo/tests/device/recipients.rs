@@ -119,7 +119,9 @@ fn check_add_to_group_of_forked_list(is_device_omitted: bool) {
     restore_relay(&cluster);
     let tablet = SdkDevice::recover_account(&cluster, &recovery_key);
     (0..2).for_each(|_| run_sync_rounds(&[&phone, &tablet, &admin, &new_member]));
-    admin.verify_accounts(&[new_member.account_id()], TIMEOUT).unwrap();
+    if is_device_omitted {
+        admin.verify_accounts(&[new_member.account_id()], TIMEOUT).unwrap();
+    }
     let new_member = if is_device_omitted { new_member.link_device(&cluster) } else { new_member };
 
     admin.publish(group_id, Change::AddMembers(vec![new_member.account_id()]));

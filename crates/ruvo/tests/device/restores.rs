@@ -263,16 +263,22 @@ fn backup_from_before_the_first_connection_reuses_no_dot_in_a_new_epoch() {
 
 #[test]
 fn device_restores_the_links_and_revocations_that_a_restored_relay_lost() {
-    check_lost_links(true);
+    check_lost_links(false, true);
 }
 
 /// Without a catch-up after the revocation, the restore might have lost a last message of the revoked device.
 #[test]
 fn restore_directly_after_a_revocation_keeps_it_and_reports_a_gap() {
-    check_lost_links(false);
+    check_lost_links(true, false);
 }
 
-fn check_lost_links(is_caught_up: bool) {
+/// The call itself catches up unless that times out, so the phone may or may not have a gap.
+#[test]
+fn restore_directly_after_a_revocation_of_another_device_keeps_it() {
+    check_lost_links(false, false);
+}
+
+fn check_lost_links(is_self_revocation: bool, is_caught_up: bool) {
     let cluster = TestCluster::start();
     let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
     let conversation_id = friend.open_conversation(&laptop);
@@ -284,11 +290,13 @@ fn check_lost_links(is_caught_up: bool) {
     let phone = laptop.link_device(&cluster);
     run_sync_rounds(&[&phone, &laptop]);
     // A device that revokes another one also catches up. Otherwise the phone only fetches the list.
-    let revoker = if is_caught_up { &phone } else { &laptop };
+    let revoker = if is_self_revocation { &laptop } else { &phone };
     revoker.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
     revoker.disconnect();
-    phone.verify_accounts(&[phone.account_id()], TIMEOUT).unwrap();
-    phone.disconnect();
+    if is_self_revocation {
+        phone.verify_accounts(&[phone.account_id()], TIMEOUT).unwrap();
+        phone.disconnect();
+    }
     if is_caught_up {
         phone.sync_once();
     }
@@ -303,7 +311,7 @@ fn check_lost_links(is_caught_up: bool) {
             [&phone, &friend].map(|device| device.read_texts(conversation_id)),
             [["while the link was lost"]; 2]
         );
-        assert!(phone.has_gap(conversation_id));
+        assert!(!is_self_revocation || phone.has_gap(conversation_id));
     }
     // The laptop's own list lacks the revocation, and cannot undo it.
     assert!(matches!(laptop.sync(TIMEOUT), Err(Error::DeviceRevoked)));
