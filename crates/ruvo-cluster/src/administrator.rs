@@ -60,6 +60,13 @@ impl Administrator {
     /// Asks `node_ids`, the nodes that share a shard with them and the controller's for their state, or all nodes if that
     /// is `None`.
     pub fn survey_cluster(&self, node_ids: Option<&BTreeSet<NodeId>>) -> Result<ClusterSurvey> {
+        let survey = self.run_survey(node_ids)?;
+        // The controller marks a silent node as down at about the time for which a survey waits for that node.
+        let has_newer_map = |status: &RelayStatus| status.node.map_version > survey.cluster_map.version;
+        if survey.statuses.values().flatten().any(has_newer_map) { self.run_survey(node_ids) } else { Ok(survey) }
+    }
+
+    fn run_survey(&self, node_ids: Option<&BTreeSet<NodeId>>) -> Result<ClusterSurvey> {
         let cluster_map =
             self.fetch_map_from(node_ids.unwrap_or(&BTreeSet::new())).unwrap_or_else(|_| self.get_known_map());
         check_members(&cluster_map, node_ids.into_iter().flatten())?;
