@@ -35,6 +35,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Members diverge after a reverted deletion | A review | [A reverted deletion looks like a forged notice](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | An unblock that repeats a lost one is undone | A tester | The log's entries [have no identity](unblock-after-relay-restore.md#a-returning-device-missed-an-unblock) | D `returning_device_sees_an_unblock_that_repeats_one_that_the_relay_has_lost` |
 | A preview shows a deleted direct message | A tester | Its delete is [behind too many envelopes](preview-of-deleted-message.md) | D `notification_behind_a_large_backlog_hides_a_restored_copy_that_follows_its_delete` |
+| `sync` times out after a revocation while a correspondent's shard is down | A tester | It waits for every send, and so for the cutoff. That is a regression, which I kept because the forgeries were worse | D `sync_after_a_revocation_ends_while_a_correspondents_shard_is_down` |
 | A lost unblock is undone | Reading | A device [repeats the blocks](unblock-after-relay-restore.md) that the relay lacks | D `unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block` |
 | Two restored accounts keep a false gap | Reading | [Nothing records the conversation of a lost operation](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a lasting gap | A tester | [It looks like a new member whose add is missing](indistinguishable-executions.md#an-outsider) | M `outsider_that_names_an_unknown_add_opens_no_gap` |
@@ -57,6 +58,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
 | `sync` and `flush` time out while another account's shard is down | A tester; the tests of overtaken answers | They wait for requests to that shard | The documents allow it for `flush`, and nothing is lost |
+| A revoked device's valid messages are missing, with a gap, while no supplier has the promised cutoff | A tester | [Accepting them would accept forgeries](revoked-key-with-a-member.md) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
 | An upgraded store does not open on a full disk | A tester | Its migration must commit: 44 to 300 KiB for small stores | Not written; found after the last fixes |
 | `mark_read` covers messages that the app has not read yet | A tester | [The marker has no bound](examples-skip-messages.md) | No call can express one |
 | Thousands of invalid claims slow a device | A tester | [One evaluation per claim](membership-claims-cost.md) | Not written |

@@ -7,14 +7,14 @@ use crate::outbox::create_account_by_availability;
 use crate::sdk_device::{DELETED, SdkDevice, assert_converged, generate_texts, run_sync_rounds};
 
 /// Returns a cluster, the nodes without which one shard is unavailable, two accounts on other shards and one on that.
-fn start_cluster() -> (TestCluster, Vec<usize>, [SdkDevice; 3]) {
+pub fn start_cluster() -> (TestCluster, Vec<usize>, [SdkDevice; 3]) {
     let cluster = TestCluster::start_with(|options| options.node_count = 5);
     let failed_nodes = cluster.list_replicas(cluster.list_shard_ids()[0])[..2].to_vec();
     let devices = [false, false, true].map(|it| create_account_by_availability(&cluster, &failed_nodes, it));
     (cluster, failed_nodes, devices)
 }
 
-fn kill_nodes(cluster: &TestCluster, indexes: &[usize]) {
+pub fn kill_nodes(cluster: &TestCluster, indexes: &[usize]) {
     indexes.iter().for_each(|&index| cluster.nodes()[index].kill().unwrap());
 }
 

@@ -1,7 +1,10 @@
-//! Blocks and notifications.
+//! Blocks, notifications and calls that time out.
+
+use std::time::Duration;
 
 use ruvo_client::Change;
 
+use crate::backfills::{kill_nodes, start_cluster};
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::hold_evidence::set_blocked;
 use crate::push::fetch_text;
@@ -44,4 +47,21 @@ fn notification_behind_a_large_backlog_hides_a_restored_copy_that_follows_its_de
 
     let mut sequences = delete_sequence + 1..=count_envelopes(&cluster, &phone);
     assert!(sequences.all(|it| fetch_text(&phone, it) != "deleted text"), "the notification shows the deleted text");
+}
+
+#[test]
+#[should_panic(expected = "the sync waits for the cutoff of an unavailable correspondent")]
+fn sync_after_a_revocation_ends_while_a_correspondents_shard_is_down() {
+    let (cluster, failed_nodes, [laptop, _, absent]) = start_cluster();
+    laptop.open_conversation(&absent);
+    let phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop, &absent]);
+    kill_nodes(&cluster, &failed_nodes);
+    laptop.sync_once();
+
+    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    assert!(
+        laptop.sync(Duration::from_secs(10)).is_ok(),
+        "the sync waits for the cutoff of an unavailable correspondent"
+    );
 }
