@@ -5,4 +5,5 @@
 **Cause.** A survey fetches the map, and then waits for the silent node. By inference, the controller marks that node as down meanwhile, so its leader had a
 newer map than the survey and confirmed nothing.
 
-**Fix.** A survey that sees a newer map is repeated once. The unchanged test then passed 48 of 48 runs.
+**Fix.** A survey of given nodes that sees a newer map is repeated once. The unchanged test then passed 48 of 48 runs. I first repeated every
+survey, which doubled the requests of `status` and failed `status_waits_for_a_distant_node_that_answers_its_peers`.

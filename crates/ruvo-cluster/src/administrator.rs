@@ -62,8 +62,10 @@ impl Administrator {
     pub fn survey_cluster(&self, node_ids: Option<&BTreeSet<NodeId>>) -> Result<ClusterSurvey> {
         let survey = self.run_survey(node_ids)?;
         // The controller marks a silent node as down at about the time for which a survey waits for that node.
+        // Only a decision about `node_ids` needs the controller's confirmation of the map.
         let has_newer_map = |status: &RelayStatus| status.node.map_version > survey.cluster_map.version;
-        if survey.statuses.values().flatten().any(has_newer_map) { self.run_survey(node_ids) } else { Ok(survey) }
+        let is_outdated = node_ids.is_some() && survey.statuses.values().flatten().any(has_newer_map);
+        if is_outdated { self.run_survey(node_ids) } else { Ok(survey) }
     }
 
     fn run_survey(&self, node_ids: Option<&BTreeSet<NodeId>>) -> Result<ClusterSurvey> {
