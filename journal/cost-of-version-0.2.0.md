@@ -1,6 +1,6 @@
 # What the fixes of version 0.2.0 cost the relay
 
-Commits 624efec and 4731ca0 ran alternately on an otherwise idle machine with 32 cores:
+Commit 624efec ran alternately with 4731ca0, and later with 7694095, on an otherwise idle machine with 32 cores:
 
 ```sh
 ruvo bench --workload workloads/reference.toml --nodes 6 --relay-cpus 0-5 --generator-cpus 6-31 --rate 9400
@@ -10,6 +10,8 @@ ruvo bench --workload workloads/reference.toml --nodes 6 --relay-cpus 0-5 --gene
 |---|---|---|---|---|---|
 | 624efec | 2,035; 2,057; 2,057 | 4.9; 4.5; 4.6 | 12.3; 10.2; 10.6 | 17.7; 17.8; 19.1 | 208; 213; 209 |
 | 4731ca0 | 2,086; 2,061; 2,047 | 4.0; 4.5; 4.9 | 9.2; 10.0; 12.4 | 15.2; 18.3; 70.1 | 220; 214; 217 |
+| 624efec | 2,046; 2,050; 2,052 | 4.9; 4.8; 4.7 | 12.9; 11.1; 10.6 | 21.4; 19.3; 17.4 | 205; 213; 213 |
+| 7694095 | 2,026; 2,038; 2,049 | 5.3; 5.0; 4.9 | 11.7; 11.1; 11.5 | 18.8; 21.5; 39.4 | 213; 219; 216 |
 
-No run had a violation. CPU use and the p99 are within the earlier range, and memory is about 8 MiB higher. The cause of the third
-run's p99.9 is unknown. Capacity, faults and the device SDK were not measured.
+No run had a violation. At 7694095, the median is 0.6% lower for operations per CPU-second, 0.2 ms higher for the p50, and 3 MiB higher for memory. The p99 is
+within the earlier range. One new run in each series has a high p99.9, whose cause is unknown. Capacity, faults and the device SDK were not measured.

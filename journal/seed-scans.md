@@ -53,3 +53,9 @@ The causes are in [simulator.md](simulator.md) and [device-simulator.md](device-
 | A restore of a local cluster, beside other local clusters | A stopped node could not bind its port again | Another process probably took the port meanwhile. The next run passed |
 
 The relay's scan of 060f99d has only 17,000 seeds, because I stopped its machines too early.
+
+## After the oracle checks a surviving majority during a risk
+
+At 666c99b, 0 of 4,000 device seeds from 92000000 on fail, and 3 of 8,000 relay seeds from 93000000 on: 93005219, 93005658 and 93007934.
+Each reports a second history after former voters on old disks have formed an outdated quorum. That matches the
+[second cluster](second-cluster-is-undetectable.md), which the oracle excused until then. I read only their last faults, and added no exemption.
