@@ -10,6 +10,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 |---|---|---|---|
 | A revoked key forges operations through a member during a recovery | A tester | The only copy of the valid history [looks the same](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | D `member_supplies_no_forgery_to_an_account_that_has_lost_all_of_its_devices` |
 | A revoked key forges changes of members for a device that fetches the group | A tester | [It cannot tell which were addressed to it](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | `device::tests::admission::key_cutoffs::member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group` of `ruvo-client` |
+| A recovered device passes forgeries on | A tester | [Refusing them lost valid history](revoked-key-with-a-member.md) | `cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` of `ruvo-client` |
 | A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains) | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
 | A released add gives overwritten state | The simulator | [The adder cannot tell that the value is overwritten](indistinguishable-executions.md#a-released-add) | D `released_add_gives_no_overwritten_state` |
 | A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count: [impossible](limits-of-evidence.md#a-restore-in-place-during-a-new-epoch) | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
@@ -60,6 +61,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | `sync` and `flush` time out while another account's shard is down | A tester; the tests of overtaken answers | They wait for requests to that shard | The documents allow it for `flush`, and nothing is lost |
 | A revoked device's valid messages are missing, with a gap, while no supplier has the promised cutoff | A tester | [Accepting them would accept forgeries](revoked-key-with-a-member.md) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
 | One failed read of an encrypted store is reported as a wrong key | A tester | SQLite gives both the same code | Not written; found after the last fixes |
+| A supplier whose message was refused is not asked again when the cutoff arrives without the content | A tester | Only the daily retry asks it | Not written; found after the last fixes |
 | An upgraded store does not open on a full disk | A tester | Its migration must commit: 44 to 300 KiB for small stores | Not written; found after the last fixes |
 | `mark_read` covers messages that the app has not read yet | A tester | [The marker has no bound](examples-skip-messages.md) | No call can express one |
 | Thousands of invalid claims slow a device | A tester | [One evaluation per claim](membership-claims-cost.md) | Not written |

@@ -62,4 +62,6 @@ The same tester showed that any member can do so to a device that is still fetch
 send the forgery in a page of its own. Refusing would make the group of an author that has left and never returns unusable.
 
 A recovered device, or one of an earlier version, also passed its forgeries to devices that had the cutoff, since those trusted their own and the author's account.
-They now apply it to every supplier but the revoked device itself. The devices of one account can therefore differ after an attack.
+Applying it to every supplier stopped that, but another model tester then reverted the relay's machines before a revocation. The cutoff omitted a valid message
+that only a tablet had, and the account's devices refused it from each other for good, without a gap. Any wrong cutoff would split an account so, and I reverted it.
+Showing a gap for such a refusal is left to try. `cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` is expected to fail.

@@ -135,25 +135,18 @@ pub fn refresh_revocations(context: &mut Context, operations: &[SuppliedOperatio
     Ok(())
 }
 
-/// Refuses the newly received operations of revoked devices that a cutoff omits, or that the mailbox must have delivered.
+/// Refuses the newly received operations of revoked devices that no cutoff decides, if the mailbox must have delivered them.
 /// It precedes any wait for a device list, during which the supplier's answer may close a gap.
 pub fn refuse_unexpected_operations(context: &mut Context, operations: &mut [SuppliedOperation]) -> Result<()> {
     let (mut retired_keys, mut completeness) = (RetiredKeys::default(), BTreeMap::new());
     for (supplier, result) in operations {
         let Ok(operation) = result else { continue };
         let (header, device) = (&operation.header, operation.header.device());
-        if *supplier == device || header.payload.lane == Lane::Private {
+        if !operation.requires_signature(context.account_id(), supplier.account_id) {
             continue;
         }
         let list = context.directory.load_list(&context.store, device.account_id)?;
         if list.find_device(device.device_index).is_none_or(|device| !device.revoked) {
-            continue;
-        }
-        if !operation.requires_signature(context.account_id(), supplier.account_id) {
-            // A device of the own or the author's account may have accepted it for lack of the cutoff.
-            if retired_keys.find_provenance(context, *supplier, header, None)? == Provenance::Forged {
-                *result = Err(OperationError::RetiredKey { device });
-            }
             continue;
         }
         let is_complete = match completeness.entry((header.payload.conversation_id, device.account_id)) {
