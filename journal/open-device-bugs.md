@@ -67,6 +67,5 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Thousands of invalid claims slow a device | A tester | [One evaluation per claim](membership-claims-cost.md) | Not written |
 | Kotlin's `withTimeout` discards a recovery key | Reading | [It cancels after the SDK has returned](kotlin-flow-cancellation.md) | Not written; it needs the Kotlin suite and a race |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
-| Repeated probes during an outage disable the next one | A tester | [The required silence doubles](abandoned-connections.md), also if the link is down and not slow | Not written; found after the last fixes |
 | A send after a cancelled deletion fails with `account_deleted` | A tester | The relay may already have the request, as after a timeout | The failure is reported |
 | Python aborts at exit if it imports `ruvo` in an exit handler, or retains every object | A tester | [The handler](python-exit.md) is then never called, or never released | Not written; found after the last fixes |

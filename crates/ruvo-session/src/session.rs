@@ -51,6 +51,10 @@ pub struct Session {
     leaderless_attempt_count: u8,
     /// The attempts that probes have replaced since one last used its whole timeout, or `None` before an outage's first.
     replaced_attempt_count: Option<u8>,
+    /// The age of the current attempt when a probe last started a parallel one.
+    parallel_attempt_delay_ms: u16,
+    /// Whether the transport has yet to start that.
+    is_parallel_attempt_due: bool,
     backoff: Backoff,
     detector: FailureDetector,
     /// The relay's wall clock in Unix milliseconds, and when it was received.
@@ -157,6 +161,8 @@ impl Session {
             leaderless_attempt_count: 0,
             backoff: Backoff { rng, max_delay: config.options.max_backoff },
             replaced_attempt_count: None,
+            parallel_attempt_delay_ms: 0,
+            is_parallel_attempt_due: false,
             detector: FailureDetector::new(now),
             relay_time: None,
             challenge_time_ms: 0,
@@ -184,7 +190,7 @@ impl Session {
     /// Pings on both connections at once, and replaces them if the primary one does not answer within `pong_timeout`.
     /// While the session reconnects, this ends the longer backoff of an idle device, and replaces an attempt that has been
     /// silent for that long. That time doubles with each replacement, so that frequent probes let a slow link connect.
-    /// It does nothing while the session is offline.
+    /// Until then, the probe starts a [parallel attempt](Self::take_parallel_attempt). It does nothing while the session is offline.
     pub fn probe_connection(&mut self, now: Instant) {
         let replaced_count = self.replaced_attempt_count.unwrap_or(0);
         let max_silence = self.config.options.pong_timeout * (1 << replaced_count.min(16));
@@ -204,8 +210,23 @@ impl Session {
                 }
                 self.connect(now);
             }
+            State::AwaitingChallenge(timer) => {
+                let last_start = timer.start + Duration::from_millis(self.parallel_attempt_delay_ms.into());
+                if now >= last_start + self.config.options.pong_timeout {
+                    self.parallel_attempt_delay_ms = (now - timer.start).as_millis().try_into().unwrap_or(u16::MAX);
+                    self.is_parallel_attempt_due = true;
+                }
+                self.connect(now);
+            }
             _ => self.connect(now),
         }
+    }
+
+    /// Returns the address of the current attempt if a probe has found that silent, but cannot tell a slow link from one
+    /// that was down. The transport may connect to it again, and keep whichever connection opens first.
+    pub fn take_parallel_attempt(&mut self) -> Option<&str> {
+        let is_due = std::mem::take(&mut self.is_parallel_attempt_due);
+        self.addresses.current().filter(|_| is_due && matches!(self.state, State::AwaitingChallenge(_)))
     }
 
     /// Declares whether the caller waits for a login, for example with operations that it has not queued yet. The

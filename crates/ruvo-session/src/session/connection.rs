@@ -158,6 +158,7 @@ impl Session {
         let min_timeout = if self.is_failing_over { options.failover_connect_timeout } else { options.connect_timeout };
         let timeout = self.detector.scale_timeout(min_timeout);
         self.state = State::AwaitingChallenge(Timer { start: now, timeout });
+        (self.parallel_attempt_delay_ms, self.is_parallel_attempt_due) = (0, false);
         Some(Action::Connect(address))
     }
 

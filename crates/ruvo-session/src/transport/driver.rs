@@ -28,10 +28,16 @@ pub struct Driver {
     timer: Option<Pin<Box<Sleep>>>,
 }
 
+type Attempt = BoxFuture<'static, Result<Connection, TransportError>>;
+
 enum Link {
     Closed,
-    Connecting(BoxFuture<'static, Result<Connection, TransportError>>),
-    Open { connection: Box<Connection>, must_flush: bool },
+    /// The second attempt is the latest parallel one. Only a failure of the first is reported.
+    Connecting(Attempt, Option<Attempt>),
+    Open {
+        connection: Box<Connection>,
+        must_flush: bool,
+    },
 }
 
 /// What a link has received.
@@ -129,6 +135,11 @@ impl Driver {
                 Action::PromoteStandby => self.link = std::mem::replace(&mut self.standby_link, Link::Closed),
             }
         }
+        if let Some(address) = session.take_parallel_attempt()
+            && let Link::Connecting(_, parallel_attempt) = &mut self.link
+        {
+            *parallel_attempt = Some(start_attempt(self.connector.clone(), address.to_owned()));
+        }
     }
 
     fn handle_link_failure(&mut self, session: &mut Session, cause: String) {
@@ -157,7 +168,7 @@ impl Driver {
 
 impl Link {
     fn open(connector: Connector, address: String) -> Self {
-        Self::Connecting(Box::pin(async move { connector.connect(&address).await }))
+        Self::Connecting(start_attempt(connector, address), None)
     }
 
     /// Appends to tungstenite's write buffer, which the session's send window and timeouts bound.
@@ -179,8 +190,15 @@ impl Link {
         loop {
             match self {
                 Self::Closed => return Poll::Pending,
-                Self::Connecting(future) => {
-                    let connection = ready!(future.as_mut().poll(context)).map_err(|error| error.to_string())?;
+                Self::Connecting(attempt, parallel_attempt) => {
+                    let connection = match parallel_attempt.as_mut().map(|attempt| attempt.as_mut().poll(context)) {
+                        Some(Poll::Ready(Ok(connection))) => connection,
+                        Some(Poll::Ready(Err(_))) => {
+                            *parallel_attempt = None;
+                            continue;
+                        }
+                        _ => ready!(attempt.as_mut().poll(context)).map_err(|error| error.to_string())?,
+                    };
                     *self = Self::Open { connection: Box::new(connection), must_flush: false };
                 }
                 Self::Open { connection, must_flush } => {
@@ -206,6 +224,10 @@ impl Link {
             }
         }
     }
+}
+
+fn start_attempt(connector: Connector, address: String) -> Attempt {
+    Box::pin(async move { connector.connect(&address).await })
 }
 
 fn get_socket(connection: &Connection) -> &Socket {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use ruvo_protocol::wire::client_message::Kind as Client;
 use ruvo_protocol::wire::server_message::Kind as Server;
 use ruvo_protocol::wire::{Error, ErrorCode, Ping, Pong, SendAck};
-use ruvo_session::{Session, SessionOptions};
+use ruvo_session::{Action, Session, SessionOptions};
 
 use crate::fixture::{Fixture, build_challenge, build_config};
 
@@ -91,6 +91,38 @@ fn frequent_probes_let_an_attempt_last_as_long_as_a_slow_handshake() {
         }
     }
     panic!("no attempt lasted {handshake_time:?} within 60 s");
+}
+
+#[test]
+fn every_probe_of_a_long_outage_starts_an_attempt() {
+    let mut fixture = Fixture::start_logged_in(false);
+    fixture.send_operation();
+    let (mut address, mut parallel_count) = (fixture.wait_for_connect().0, 0);
+    for probe_index in 0..9 {
+        let probe_at = fixture.now + Duration::from_secs(5);
+        let mut started_at = fixture.now;
+        while fixture.now < probe_at {
+            fixture.now += Duration::from_millis(100);
+            fixture.session.handle_timeout(fixture.now);
+            while let Some(action) = fixture.session.poll_action(fixture.now) {
+                if let Action::Connect(next_address) = action {
+                    (address, started_at) = (next_address, fixture.now);
+                }
+            }
+        }
+        fixture.session.probe_connection(fixture.now);
+        if let Some(parallel_address) = fixture.session.take_parallel_attempt() {
+            assert_eq!(parallel_address, address);
+            parallel_count += 1;
+            fixture.session.probe_connection(fixture.now);
+            assert_eq!(fixture.session.take_parallel_attempt(), None, "a new attempt continues");
+        } else if fixture.now >= started_at + SessionOptions::default().pong_timeout {
+            let delay;
+            (address, delay) = fixture.wait_for_connect();
+            assert!(delay <= SessionOptions::default().max_backoff, "probe {probe_index} waited {delay:?}");
+        }
+    }
+    assert!(parallel_count > 0);
 }
 
 #[test]
