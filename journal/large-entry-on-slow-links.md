@@ -30,9 +30,18 @@ That run exchanged 77 MiB, because a node repeated its forwards after 1 to 4 s, 
 now 30 s while a large frame to or from the node has made progress within 2 s. The script then ends after 10 s and 15 MiB. Only the signal has a test,
 `both_ends_of_a_slow_link_are_congested_only_during_a_large_message`, since the node's simulator has no partial frames.
 
-**Open.** A third model tester sent the same bytes as 30 bodies at once. Those frames are too short to count as progress: 290 MiB before, and 238 MiB
+## Many short frames
+
+A third model tester sent the same bytes as 30 bodies at once. Those frames are too short to count as progress: 290 MiB before, and 238 MiB
 after. I tried to count progress across frames, which gave 116 MiB, and stalls of 26 s instead of 46. I dropped that: a node that is merely behind with
 its reads would count as congested, and a send that an overloaded leader has dropped would then wait 30 s.
 
 A fourth model tester traced the rest by counters: neither timeout fired. The slow link counts as a silent leader after 0.75 s, and each resulting change
-of path sends the whole queue again. A fix must skip that only for the congested peer.
+of path sends the whole queue again.
+
+**Fix.** A leader counts as silent only if no replication message has arrived on its link for those 0.75 s either. Another path cannot help while the direct
+one delivers. The testers' scripts then exchange 19 and 20 MiB, where 17 are required, and a small send waits 6 s instead of 19 to 46 s (one run each).
+`slow_leader_whose_heartbeats_arrive_is_not_probed_through_a_follower` relays 349 messages without the fix, and none with it.
+
+**Limit.** A leader that shares no shard with the forwarding node sends it no heartbeats, so in a large cluster a slow link to one can still change the path.
+I did not measure that.

@@ -169,12 +169,14 @@ fn guess_leader(key: RouteKey, map: &ClusterMap, failed_nodes: &BTreeMap<NodeId,
 }
 
 impl RoutingView<'_> {
-    /// Like [`Self::search_leader`], for a shard that has answered nothing for `silence`.
+    /// Like [`Self::search_leader`], for a shard that has answered nothing for `silence`. A leader whose heartbeats arrive
+    /// is only slow, and a change of path would repeat everything that waits for it.
     pub fn search_silent_leader(&mut self, key: RouteKey, silence: Duration) {
         if silence >= LEADER_SILENCE_TIMEOUT
             && let Some(leader) =
                 self.state.router.select_leader(key, &self.context.cluster_map, self.context.now.instant)
             && leader != self.context.node_id
+            && !self.context.replication.has_recent_contact(leader, self.context.now, LEADER_SILENCE_TIMEOUT)
         {
             self.state.router.record_silence(leader, self.context.now.instant);
         }

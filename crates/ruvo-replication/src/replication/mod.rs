@@ -177,6 +177,11 @@ impl Replication {
         self.context.peers.is_congested()
     }
 
+    /// Whether a message has arrived on the link from `node`, a leader or a follower of this one, within `max_age`.
+    pub fn has_recent_contact(&self, node: NodeId, now: Now, max_age: Duration) -> bool {
+        self.context.peers.estimate_wall_time_ms(node, now, max_age).is_some()
+    }
+
     /// Repeats at once what `node` may have missed, instead of at the next timeout.
     pub fn handle_peer_connected(&mut self, node: NodeId, _now: Now) {
         self.context.peers.mark_due(node);

@@ -17,10 +17,11 @@ const MAX_ELECTION_DURATION: Duration = Duration::from_millis(1_400);
 const RETURN_DURATION: Duration = Duration::from_secs(4);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
-fn start_traffic(seed: u64, routing: Routing) -> Simulation {
+fn start_traffic(seed: u64, routing: Routing, node_count: u32) -> Simulation {
     let mut simulation = Simulation::new(seed, |random| {
         let mut scenario = Scenario::generate_with_severity(Severity::Minority, random);
-        scenario.nodes = (0..NODE_COUNT).map(build_node_info).collect();
+        scenario.nodes = (0..node_count).map(build_node_info).collect();
+        scenario.session_config.addresses.truncate(node_count as usize);
         let ClusterMap { cluster_id, token_public_key, .. } = scenario.cluster_map;
         let policy = Policy { shards_per_node: 1, is_balancing_enabled: false, ..Policy::default() };
         scenario.cluster_map =
@@ -82,7 +83,7 @@ fn list_links(failed_ids: &[u32]) -> Vec<(NodeId, NodeId)> {
 #[test]
 fn elections_at_the_return_of_a_wiped_node_cause_no_timeout() {
     for seed in 0..4 {
-        let (mut simulation, node_id) = (start_traffic(seed, Routing::Direct), seed as u32 * 2);
+        let (mut simulation, node_id) = (start_traffic(seed, Routing::Direct, NODE_COUNT), seed as u32 * 2);
         simulation.stop_nodes(&[node_id]);
         simulation.cluster.get_host(NodeId(node_id)).wipe_disk();
         simulation.run_for(Duration::from_secs(1));
@@ -97,7 +98,7 @@ fn elections_at_the_return_of_a_wiped_node_cause_no_timeout() {
 fn silent_zone_delays_forwarding_by_one_election_and_its_return_causes_no_timeout() {
     const FAILED_IDS: [u32; 4] = [0, 3, 6, 9];
     for (seed, routing) in [(0, Routing::Direct), (1, Routing::Direct), (0, Routing::Grid), (6, Routing::Grid)] {
-        let (mut simulation, links) = (start_traffic(seed, routing), list_links(&FAILED_IDS));
+        let (mut simulation, links) = (start_traffic(seed, routing, NODE_COUNT), list_links(&FAILED_IDS));
         links.iter().for_each(|&(from, to)| simulation.cluster.get_peer_link(from, to).partition_count += 1);
         let stall = simulation.measure_outbox_stall(&FAILED_IDS, PEER_TIMEOUT);
         assert!(stall < MAX_ELECTION_DURATION, "seed {seed} with {routing:?} stalled for {stall:?} at the fault");
@@ -115,5 +116,17 @@ fn silent_zone_delays_forwarding_by_one_election_and_its_return_causes_no_timeou
         let relayed_count = simulation.count_relayed_messages();
         simulation.run_for(Duration::from_secs(1));
         assert_eq!(simulation.count_relayed_messages() > relayed_count, routing == Routing::Grid, "seed {seed}");
+    }
+}
+
+#[test]
+fn slow_leader_whose_heartbeats_arrive_is_not_probed_through_a_follower() {
+    for seed in 0..4 {
+        let mut simulation = start_traffic(seed, Routing::Direct, 3);
+        let relayed_count = simulation.count_relayed_messages();
+        simulation.cluster.hosts.iter_mut().for_each(|host| host.disk_latency = Duration::from_secs(1));
+        let stall = simulation.measure_outbox_stall(&[], Duration::from_secs(5));
+        assert!(stall > Duration::from_secs(1), "seed {seed} stalled for only {stall:?}");
+        assert_eq!(simulation.count_relayed_messages(), relayed_count, "seed {seed}");
     }
 }
