@@ -60,7 +60,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
 | `sync` and `flush` time out while another account's shard is down | A tester; the tests of overtaken answers | They wait for requests to that shard | The documents allow it for `flush`, and nothing is lost |
 | A revoked device's valid messages are missing, with a gap, while no supplier has the promised cutoff | A tester | [Accepting them would accept forgeries](revoked-key-with-a-member.md) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
-| One failed read of an encrypted store is reported as a wrong key | A tester | SQLite gives both the same code | Not written; found after the last fixes |
 | A supplier whose message was refused is not asked again when the cutoff arrives without the content | A tester | Only the daily retry asks it | Not written; found after the last fixes |
 | An upgraded store does not open on a full disk | A tester | Its migration must commit: 44 to 300 KiB for small stores | Not written; found after the last fixes |
 | `mark_read` covers messages that the app has not read yet | A tester | [The marker has no bound](examples-skip-messages.md) | No call can express one |

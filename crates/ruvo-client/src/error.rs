@@ -30,7 +30,7 @@ pub enum Error {
     CorruptStore { record: &'static str, reason: String },
     #[error("the store has format version {version}, and this build supports version {supported_version}")]
     UnsupportedStoreVersion { version: u32, supported_version: u32 },
-    #[error("the store in {} is encrypted, and no key was given, or its database is damaged", directory.display())]
+    #[error("the store in {} is encrypted, and no key was given, or its database is overwritten", directory.display())]
     MissingStoreKey { directory: PathBuf },
     #[error("the key does not decrypt the store in {}", directory.display())]
     WrongStoreKey { directory: PathBuf },

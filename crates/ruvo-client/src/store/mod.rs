@@ -4,6 +4,7 @@ mod background;
 mod file_identity;
 #[cfg(test)]
 mod fixture_tests;
+mod key_check;
 mod lock;
 mod migration;
 mod open;

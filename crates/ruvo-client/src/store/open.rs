@@ -2,12 +2,14 @@
 
 use std::cell::RefCell;
 use std::fs::{DirBuilder, File};
+use std::io;
 use std::path::Path;
 use std::time::Duration;
 
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
+use super::key_check::is_schema_readable;
 use super::lock::DirectoryLock;
 use super::migration::OLDEST_FORMAT_VERSION;
 use super::page_checksums::{add_checksums, register_vfs, reserve_checksums};
@@ -146,14 +148,14 @@ pub(super) fn open_database(options: &StoreOptions, access: OpenFlags) -> Result
     }
 }
 
-/// Returns `None` if the first page is unreadable with the key of `options`.
+/// Returns `None` if the key of `options`, or its lack, is not that of the database.
 fn try_open_database(options: &StoreOptions, access: OpenFlags) -> Result<Option<Connection>> {
     // A relative path could otherwise pass for a URI.
     let path = Path::new(".").join(&options.directory).join(DATABASE_FILE_NAME);
     let flags = access | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     let connection = match options.key {
-        Some(_) => Connection::open_with_flags(path, flags)?,
-        None => Connection::open_with_flags_and_vfs(path, flags, register_vfs()?)?,
+        Some(_) => Connection::open_with_flags(&path, flags)?,
+        None => Connection::open_with_flags_and_vfs(&path, flags, register_vfs()?)?,
     };
     connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     connection.busy_timeout(BUSY_TIMEOUT)?;
@@ -166,27 +168,26 @@ fn try_open_database(options: &StoreOptions, access: OpenFlags) -> Result<Option
         if let Some(salt) = &salt {
             connection.pragma_update(None, "cipher_plaintext_header_size", PLAINTEXT_HEADER_BYTES)?;
             connection.pragma_update(None, "cipher_salt", format!("x'{}'", hex::encode(salt)))?;
-            // With a wrong key, the header is still valid, and only the schema after it is unreadable.
-            match connection.execute_batch("SELECT 1 FROM sqlite_schema WHERE false") {
-                Err(error)
-                    if matches!(
-                        error.sqlite_error_code(),
-                        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase)
-                    ) =>
-                {
-                    return Ok(None);
-                }
-                result => result?,
-            }
         }
     } else if salt.is_some() {
         return Ok(None);
     }
+    // A plaintext header is valid with any key, and only the schema after it is unreadable.
+    let sql = if salt.is_some() { "SELECT 1 FROM sqlite_schema WHERE false" } else { "PRAGMA user_version" };
     // On Apple's systems, SQLite's default fsync leaves the data in the disk's cache. Elsewhere this has no effect.
-    match connection.execute_batch("PRAGMA user_version; PRAGMA fullfsync = ON") {
-        Err(error) if error.sqlite_error_code() == Some(ErrorCode::NotADatabase) => Ok(None),
-        result => Ok(result.map(|()| Some(connection))?),
+    let Err(error) = connection.execute_batch(&format!("{sql}; PRAGMA fullfsync = ON")) else {
+        return Ok(Some(connection));
+    };
+    match error.sqlite_error_code() {
+        Some(ErrorCode::NotADatabase) => {}
+        Some(ErrorCode::DatabaseCorrupt) if salt.is_some() => {}
+        _ => return Err(error.into()),
     }
+    if is_schema_readable(&connection, options.key.as_ref())? {
+        let message = "a read has failed, or the first page or its salt is damaged; no other store key is needed";
+        return Err(Error::build_io(&path)(io::Error::other(message)));
+    }
+    Ok(None)
 }
 
 fn require_database(options: StoreOptions) -> Result<StoreOptions> {

@@ -2,7 +2,7 @@
 //!
 //! A VFS around the system's one keeps it in the last bytes of the page, which the database reserves. Those are zero in
 //! memory and in the write-ahead log, and zero means no checksum. Another program that checkpoints the log thus does no harm.
-#![allow(unsafe_code, reason = "rusqlite has no interface for a VFS, nor for reserving bytes")]
+#![allow(unsafe_code, reason = "rusqlite has no interface for a VFS, its files or reserving bytes")]
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::LazyLock;
@@ -81,6 +81,21 @@ pub fn add_checksums(connection: &mut Connection) -> Result<()> {
     result?;
     let is_done = Backup::new(&copy, connection)?.step(-1)? == StepResult::Done;
     check_code(if is_done { ffi::SQLITE_OK } else { ffi::SQLITE_BUSY })
+}
+
+/// Reads the database file without decrypting it, and with zeros beyond its end. Closing another descriptor of the file
+/// would release the locks of this process's connections.
+pub fn read_raw_bytes(connection: &Connection, bytes: &mut [u8], offset: i64) -> Result<()> {
+    let mut file: *mut sqlite3_file = ptr::null_mut();
+    // SAFETY: this control takes a pointer to a pointer. The file lives as long as the connection, and the length is
+    // that of the buffer.
+    let code = unsafe {
+        let argument = (&raw mut file).cast();
+        ffi::sqlite3_file_control(connection.handle(), c"main".as_ptr(), ffi::SQLITE_FCNTL_FILE_POINTER, argument);
+        let read = file.as_ref().and_then(|file| file.pMethods.as_ref()?.xRead);
+        read.map_or(ffi::SQLITE_MISUSE, |read| read(file, bytes.as_mut_ptr().cast(), bytes.len() as c_int, offset))
+    };
+    check_code(if code == ffi::SQLITE_IOERR_SHORT_READ { ffi::SQLITE_OK } else { code })
 }
 
 fn check_code(code: c_int) -> Result<()> {

@@ -174,6 +174,29 @@ fn check_store_keys(is_suspendable: bool) {
 }
 
 #[test]
+fn damaged_first_page_is_not_reported_as_a_wrong_key() {
+    let key = StoreKey::generate();
+    for (key, is_suspendable) in [(None, false), (Some(key.clone()), false), (Some(key), true)] {
+        let directory = tempfile::tempdir().unwrap();
+        let options = StoreOptions::new(&directory).with_key(key).with_suspendable(is_suspendable);
+        drop(Store::create_or_open(&options, Duration::ZERO).unwrap());
+        let path = directory.path().join(DATABASE_FILE_NAME);
+        let bytes = fs::read(&path).unwrap();
+        // The first 16 bytes are the salt, for which SQLCipher also takes random ones after a failed read.
+        for offset in [0, 15, 16, 21, 40, 2_000, 4_095] {
+            let mut damaged_bytes = bytes.clone();
+            damaged_bytes[offset] ^= 1;
+            fs::write(&path, damaged_bytes).unwrap();
+            let get_code = |options| Store::open(options, Duration::ZERO).err().map(|error| error.code());
+            assert_ne!(get_code(options.clone()), Some("wrong_store_key"), "offset {offset} with {options:?}");
+            if options.key.is_some() {
+                assert_eq!(get_code(options.clone().with_key(StoreKey::generate())), Some("wrong_store_key"));
+            }
+        }
+    }
+}
+
+#[test]
 fn key_parses_as_an_editor_saves_it() {
     let digits = "0aF1".repeat(16);
     assert_eq!(format!("\u{feff}{digits}\r\n\r\n").parse::<StoreKey>().unwrap().to_bytes()[..2], [0x0a, 0xf1]);
