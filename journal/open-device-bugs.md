@@ -35,7 +35,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A former member keeps a voided message | The simulator | [It may not read the later confirmation](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | Members diverge after a reverted deletion | A review | [A reverted deletion looks like a forged notice](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | An unblock that repeats a lost one is undone | A tester | The log's entries [have no identity](unblock-after-relay-restore.md#a-returning-device-missed-an-unblock) | D `returning_device_sees_an_unblock_that_repeats_one_that_the_relay_has_lost` |
-| A preview shows a deleted direct message | A tester | Its delete is [behind too many envelopes](preview-of-deleted-message.md) | D `notification_behind_a_large_backlog_hides_a_restored_copy_that_follows_its_delete` |
 | `sync` times out after a revocation while a correspondent's shard is down | A tester | It waits for every send, and so for the cutoff. That is a regression, which I kept because the forgeries were worse | D `sync_after_a_revocation_ends_while_a_correspondents_shard_is_down` |
 | A lost unblock is undone | Reading | A device [repeats the blocks](unblock-after-relay-restore.md) that the relay lacks | D `unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block` |
 | Two restored accounts keep a false gap | Reading | [Nothing records the conversation of a lost operation](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |

@@ -43,8 +43,8 @@ pub enum Notification {
     },
     /// Nothing to show: a silent message, any other operation, an invalid one, or one that the device has already received.
     Silent,
-    /// The key, the sender's device list or the group's membership is missing, or the app has not opened the store since
-    /// an upgrade. The next sync obtains them.
+    /// The key, the sender's device list, the group's membership or an earlier envelope that may hide the message is
+    /// missing, or the app has not opened the store since an upgrade. The next sync obtains them.
     Unavailable,
 }
 
@@ -130,14 +130,15 @@ impl Reader<'_> {
         let (mut store, mut cache) = (SqliteHistoryStore::new(&self.store), MembershipCache::default());
         let mut history = History::new(&mut store, &mut cache, self.local_device);
         let status = history.preview(message, &unapplied)?;
-        // An admin's unreadable envelope may remove the author.
+        // An admin's unreadable envelope may remove the author, and one of the author may delete the message.
         if status == Status::Original && !unreadable_senders.is_empty() {
             let members = history.list_known_members(conversation_id)?;
             let stored_admins = members.iter().filter(|member| member.is_admin).map(|member| &member.account_id);
             let payloads = unapplied.iter().map(|operation| &operation.operation().header.payload);
             let new_admins = payloads.filter(|it| it.conversation_id == conversation_id).flat_map(list_new_admins);
-            if let Some(&admin) = stored_admins.chain(new_admins).find(|admin| unreadable_senders.contains(admin)) {
-                return Ok(Err(Missing::DeviceList(admin)));
+            let mut account_ids = stored_admins.chain(new_admins).chain([&identity.author]);
+            if let Some(&account_id) = account_ids.find(|account_id| unreadable_senders.contains(account_id)) {
+                return Ok(Err(Missing::DeviceList(account_id)));
             }
         }
         Ok(match (status, content.clone().and_then(|content| Content::decode(content).ok())) {

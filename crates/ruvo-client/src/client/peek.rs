@@ -74,10 +74,7 @@ pub fn fetch_notification(
     loop {
         let result = read_notification(&options, &[&later_headers[..], &peeked.envelopes].concat(), &lists)?;
         // A change of members can void a message, and a delete precedes the copy that a restored backup sends.
-        let (may_be_hidden, depends_on_members) = match &result {
-            Ok(Notification::Message { conversation_id, .. }) => (true, conversation_id.is_group()),
-            result => [matches!(result, Err(Missing::Membership)); 2].into(),
-        };
+        let may_be_hidden = matches!(result, Ok(Notification::Message { .. }) | Err(Missing::Membership));
         match result {
             _ if may_be_hidden && unapplied_count > 0 => {
                 // After an expiry or in a new epoch, the mailbox can start far beyond the cursor.
@@ -88,7 +85,7 @@ pub fn fetch_notification(
                 }
                 match peek_envelope(sequence, std::mem::take(&mut unapplied_count)) {
                     Err(Error::Refused(error)) if error.code() == ErrorCode::LimitExceeded => {
-                        return Ok(result.ok().filter(|_| !depends_on_members).unwrap_or(Notification::Unavailable));
+                        return Ok(Notification::Unavailable);
                     }
                     result => peeked = result?,
                 }

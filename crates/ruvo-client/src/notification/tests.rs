@@ -94,3 +94,17 @@ fn unreadable_envelope_of_an_admin_that_is_not_stored_yet_prevents_a_preview() {
     envelopes.insert(envelopes.len() - 1, admin.encrypt(&message));
     assert_eq!(decrypt(&envelopes), Notification::Unavailable);
 }
+
+#[test]
+fn unreadable_envelope_of_the_authors_account_prevents_a_preview() {
+    let mut recipient = ScriptedDevice::new();
+    let mut sender = TestSender::new(&mut recipient, true);
+    let id = sender.history.open_direct(recipient.device.membership().address.account_id);
+    let message = sender.history.send_text(id, "text", 10);
+    let envelope = sender.encrypt(&message);
+    let decrypt = |envelopes: &[Envelope]| decrypt_notification(recipient.directory.path(), envelopes).unwrap();
+    assert_eq!(decrypt(std::slice::from_ref(&envelope)), build_expected_message(&message, "text"));
+
+    let of_unknown_device = Envelope { sender_device_index: 2, ..envelope.clone() };
+    assert_eq!(decrypt(&[of_unknown_device, envelope]), Notification::Unavailable);
+}

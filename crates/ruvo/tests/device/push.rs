@@ -172,7 +172,7 @@ fn fetch_last_text(cluster: &TestCluster, device: &SdkDevice) -> String {
     fetch_text(device, count_envelopes(cluster, device))
 }
 
-pub fn fetch_text(device: &SdkDevice, sequence: u64) -> String {
+fn fetch_text(device: &SdkDevice, sequence: u64) -> String {
     match fetch_notification(&device.directory, sequence, TIMEOUT).unwrap() {
         Notification::Message { content, .. } => content.as_text().unwrap().to_owned(),
         notification => format!("{notification:?}"),
@@ -321,4 +321,23 @@ fn probe_detects_silent_nodes_and_the_client_receives_afterwards() {
     cluster.nodes().iter().for_each(|node| node.resume().unwrap());
     friend.send(conversation_id, "Hello");
     wait_until("the message", || phone.read_texts(conversation_id) == ["Hello"]);
+}
+
+#[test]
+fn notification_behind_a_large_backlog_hides_a_restored_copy_that_follows_its_delete() {
+    let cluster = TestCluster::start();
+    let [laptop, phone, other] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let [conversation_id, other_id] = [&laptop, &other].map(|sender| sender.open_conversation(&phone));
+    run_sync_rounds(&[&phone, &laptop]);
+    other.send_all(other_id, &generate_texts(&"x".repeat(50_000), 6));
+    let message_id = laptop.send_text(conversation_id, "deleted text").unwrap().operation_id;
+    let restored = laptop.copy(&cluster);
+    laptop.sync_once();
+    laptop.publish(conversation_id, Change::Delete { message_id });
+    laptop.close();
+    let delete_sequence = count_envelopes(&cluster, &phone);
+    restored.sync_once();
+
+    let mut sequences = delete_sequence + 1..=count_envelopes(&cluster, &phone);
+    assert!(sequences.all(|it| fetch_text(&phone, it) != "deleted text"), "the notification shows the deleted text");
 }

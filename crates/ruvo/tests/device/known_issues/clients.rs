@@ -1,15 +1,12 @@
-//! Blocks, notifications and calls that time out.
+//! Blocks and calls that time out.
 
 use std::time::Duration;
-
-use ruvo_client::Change;
 
 use crate::backfills::{kill_nodes, start_cluster};
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::hold_evidence::set_blocked;
-use crate::push::fetch_text;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, count_envelopes, generate_texts, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, run_sync_rounds};
 
 #[test]
 #[should_panic(expected = "the returning device blocked the account again")]
@@ -27,26 +24,6 @@ fn returning_device_sees_an_unblock_that_repeats_one_that_the_relay_has_lost() {
     set_blocked(&laptop, &friend, false);
     run_sync_rounds(&[&tablet, &laptop]);
     assert_eq!(laptop.list_blocked_accounts(TIMEOUT).unwrap(), [], "the returning device blocked the account again");
-}
-
-#[test]
-#[should_panic(expected = "the notification shows the deleted text")]
-fn notification_behind_a_large_backlog_hides_a_restored_copy_that_follows_its_delete() {
-    let cluster = TestCluster::start();
-    let [laptop, phone, other] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
-    let [conversation_id, other_id] = [&laptop, &other].map(|sender| sender.open_conversation(&phone));
-    run_sync_rounds(&[&phone, &laptop]);
-    other.send_all(other_id, &generate_texts(&"x".repeat(50_000), 6));
-    let message_id = laptop.send_text(conversation_id, "deleted text").unwrap().operation_id;
-    let restored = laptop.copy(&cluster);
-    laptop.sync_once();
-    laptop.publish(conversation_id, Change::Delete { message_id });
-    laptop.close();
-    let delete_sequence = count_envelopes(&cluster, &phone);
-    restored.sync_once();
-
-    let mut sequences = delete_sequence + 1..=count_envelopes(&cluster, &phone);
-    assert!(sequences.all(|it| fetch_text(&phone, it) != "deleted text"), "the notification shows the deleted text");
 }
 
 #[test]
