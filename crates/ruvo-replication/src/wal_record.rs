@@ -8,7 +8,7 @@ use crate::incarnations::IncarnationTable;
 use crate::log::EntryLocation;
 use crate::message::Control;
 use crate::state::StateId;
-use crate::{LogPosition, ReplicaCondition};
+use crate::{Configuration, LogPosition, ReplicaCondition};
 
 #[derive(Clone, PartialEq, Message)]
 pub(crate) struct RecordHeader {
@@ -49,6 +49,9 @@ pub(crate) struct ReplicaUpdate {
     pub replica_id: u64,
     #[prost(message, required, tag = "10")]
     pub fences: Fences,
+    /// A committed configuration that is newer than the log's. Without it, a restart could return to former voters.
+    #[prost(message, optional, boxed, tag = "11")]
+    pub observed_configuration: Option<Box<Configuration>>,
 }
 
 /// The latest fences of a replica. It may have applied the splits of earlier terms once before, and have forgotten what
@@ -92,7 +95,9 @@ impl RecordHeader {
             return Err(create_error(format!("the log of shard {} continues {:?}", update.shard, update.previous)));
         }
         let entries = header.updates.iter().flat_map(|update| &update.entries);
-        if !entries.clone().flat_map(|entry| &entry.control).all(|control| control.configuration.is_valid()) {
+        let logged = entries.clone().flat_map(|entry| &entry.control).map(|control| &control.configuration);
+        let observed = header.updates.iter().filter_map(|update| update.observed_configuration.as_deref());
+        if !logged.chain(observed).all(Configuration::is_valid) {
             return Err(create_error("a configuration is not valid".into()));
         }
         let expected_length: usize = entries.map(|entry| entry.length as usize).sum();

@@ -15,6 +15,7 @@ use crate::context::Context;
 use crate::message::{Body, Control};
 use crate::position::extract_generation;
 use crate::record::ReplicaRecord;
+use crate::wal_record::ReplicaUpdate;
 use crate::{Configuration, Event, LogPosition, ReplicaCondition, is_recovered_epoch};
 
 /// How long a leader stays in a joint configuration whose next voters are unhealthy, before it reverts the change.
@@ -44,12 +45,13 @@ pub(super) struct Membership {
 }
 
 impl Membership {
-    pub fn new(record: &ReplicaRecord) -> Self {
+    pub fn new(record: &ReplicaRecord, hard_state: &ReplicaUpdate) -> Self {
+        let observed = record.observed_configuration.iter().chain(hard_state.observed_configuration.as_deref());
         let configuration = Arc::new(record.configuration.clone());
         Self {
             active: Arc::clone(&configuration),
             checkpointed: Arc::clone(&configuration),
-            observed: record.observed_configuration.clone().map(Arc::new),
+            observed: observed.max_by_key(|it| it.version()).cloned().map(Arc::new),
             last_positioned: None,
             removal: None,
             overridden_version: 0,
@@ -105,10 +107,9 @@ impl Replica {
             self.membership.last_positioned = previous.or(self.membership.last_positioned.take());
             (self.membership.observed, self.membership.removal) = (Some(Arc::new(configuration.clone())), None);
             self.update_active_configuration(context);
-            if std::mem::take(&mut self.recovery.fences.has_conflict) {
-                // The other history has added this node again, so its leader now gets the proof of the conflict.
-                self.require_write(context);
-            }
+            // If another history has added this node again, its leader now gets the proof of the conflict.
+            self.recovery.fences.has_conflict = false;
+            self.require_write(context);
             if configuration.entry_position().is_some() && self.find_missed_entry().is_some() {
                 tracing::error!(shard = %self.shard, "the log has forked before a committed configuration");
                 self.start_recovery(ReplicaCondition::Lost, context);
@@ -181,6 +182,16 @@ impl Replica {
         position < self.log().last_position() || self.newest_committed_configuration().follows(position)
     }
 
+    /// Whether `node` claims to lead `term` although it is no member. It has either joined since, which its configuration
+    /// shows, or former voters have elected it from old disks. A later generation is a recovery, which may choose any nodes.
+    pub(super) fn is_unknown_leader(&self, node: NodeId, term: u64) -> bool {
+        let committed = self.newest_committed_configuration();
+        !self.has_member(node)
+            && !committed.has_member(node)
+            && term >= self.raft.term()
+            && extract_generation(term) <= extract_generation(committed.version())
+    }
+
     /// Makes a new leader log an epoch if its generation has none, and the members if its log has older ones.
     pub(super) fn append_recovery_entry(&mut self, epoch: u64, context: &mut Context) {
         let (active, logged) = (&self.membership.active, self.find_configuration(self.log().last_index()));
@@ -250,6 +261,12 @@ impl Replica {
     pub fn send_configuration(&self, node: NodeId, context: &mut Context) {
         let configuration = Box::new(Configuration::clone(self.newest_committed_configuration()));
         self.send_now(node, Body::CommittedConfiguration(configuration), context);
+    }
+
+    /// Makes both this replica and that of `node` learn the newer of their committed configurations.
+    pub(super) fn exchange_configurations(&self, node: NodeId, context: &mut Context) {
+        self.send_configuration(node, context);
+        self.send_now(node, Body::ConfigurationRequest(()), context);
     }
 
     /// Only a leader invites: a replica that was removed without knowing it cannot be elected.

@@ -128,7 +128,7 @@ impl Replica {
                 context,
             ),
             replica_id: record.replica_id,
-            membership: Membership::new(&record),
+            membership: Membership::new(&record, &hard_state),
             is_touched: false,
 
             applied: checkpoint,
@@ -226,10 +226,12 @@ impl Replica {
             Body::Conflict(configuration) => self.handle_conflict(from, &configuration, context),
             // The survey asks only the members that this replica knows of, and they may all have been replaced.
             Body::Heartbeat(_) | Body::VoteRequest(_) if self.recovery.is_isolated() && !is_member => {
-                self.send_configuration(from, context);
-                self.send_now(from, Body::ConfigurationRequest(()), context);
+                self.exchange_configurations(from, context);
             }
             _ if self.recovery.is_isolated() => {}
+            Body::Append(_) | Body::Heartbeat(_) if self.is_unknown_leader(from, term) => {
+                self.exchange_configurations(from, context);
+            }
 
             // A candidate is either a member that this replica has not heard of yet, or a removed one.
             Body::VoteRequest(request) if !is_member && self.is_outdated_log(request.last_position) => {

@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::log::EntryLocation;
 use crate::message::{AppendResponse, Body, ShardMessage};
 use crate::wal_record::{EntryHeader, ReplicaUpdate};
-use crate::{Event, LogPosition, ReplicaCondition};
+use crate::{Configuration, Event, LogPosition, ReplicaCondition};
 
 /// The messages of one replica that wait for a stalled disk. Raft tolerates the loss of further ones.
 const MAX_HELD_MESSAGES: usize = 256;
@@ -95,6 +95,8 @@ impl Replica {
             entries,
             replica_id: self.replica_id,
             fences: self.recovery.fences,
+            observed_configuration: (!self.is_newest_configuration_logged())
+                .then(|| Box::new(Configuration::clone(self.newest_committed_configuration()))),
         }
     }
 

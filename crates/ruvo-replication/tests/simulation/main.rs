@@ -9,6 +9,7 @@ mod authority;
 mod checker;
 mod cluster;
 mod controller;
+mod former_voters;
 mod incarnations;
 mod invalid_input;
 mod known_issues;
