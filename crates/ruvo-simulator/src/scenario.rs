@@ -9,7 +9,7 @@ use ruvo_controller::{ClusterMap, NodeInfo, Policy};
 use ruvo_node::{NodeConfig, NodeOptions, Routing};
 use ruvo_protocol::limits::MAX_BODY_BYTES;
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
-use ruvo_protocol::{ClusterId, NodeId};
+use ruvo_protocol::{BRANCH_FEATURE_VERSION, ClusterId, NodeId};
 use ruvo_session::{SessionConfig, SessionOptions};
 
 use crate::availability::Outage;
@@ -172,7 +172,12 @@ impl Scenario {
             return outage.draw_scenario(random);
         }
         let severity = random.choose_weighted(&SEVERITY_WEIGHTS).expect("the weights are positive");
-        Self::generate_with_severity(severity, random)
+        let mut scenario = Self::generate_with_severity(severity, random);
+        if scenario.cluster_map.feature_version > BRANCH_FEATURE_VERSION && random.draw_bool(0.15) {
+            scenario.cluster_map.feature_version = BRANCH_FEATURE_VERSION;
+            scenario.change_weights.extend((severity < Severity::DataLoss).then_some((Change::FinalizeUpgrade, 6)));
+        }
+        scenario
     }
 
     /// Returns a scenario without faults, whose cluster has the default policy and limits.
