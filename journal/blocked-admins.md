@@ -34,9 +34,8 @@ An independent model tester found a regression of the first version, which waite
 for good if the admin never returned. That hold now ends on the answers that used to allow the confirmation (`members_send_while_the_confirmation_waits_for_a_blocked_admin`). The limit of a day
 has no test of its own. An add is still voided, and reported as failed, if its author returns later than that.
 
-The tester then showed the other side. If what every member lacks is the removal of one of them, that member reads the messages until the former admin answers. The members cannot tell this from
-the regression's case, in which the admin has written a message or an add and never returns, so one of the two must fail. I kept the hold's end. Version 624efec sends the same messages to that member,
-and also voids its removal.
+The tester then showed the other side. If what every member lacks is the removal of one of them, that member reads the messages until the former admin answers. I argued that the members cannot tell this from
+the regression's case, in which the admin has written a message or an add and never returns. That held only for the evidence of the time: [change tags](change-tags.md) tell the two apart.
 
 A later confirmation that descends from the add would also spare it, without a new wait. I did not build that: a removed admin's modified client could then backdate an add
 whenever its remover had blocked it, even if every other member knew better.

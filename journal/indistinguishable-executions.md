@@ -35,13 +35,8 @@ A former member may not read the changes of members after its removal.
 
 ## Counts that name no conversation
 
-The relay must not learn which sends share a conversation, so its counts are per device or per blocked account.
-
-- If every store has lost a counted change of members, the executions with that change in one group and in another are the same for every device. In the changed group, sending is
-  [a leak](lost-removals.md). The same holds for the gap of two restored accounts, whose lost operation can have been a message between them.
-- A blocked admin's change in another group is not lost, and a member of that group can supply it. A device could compare the number of such changes with the relay's count, and
-  end the hold of a group of two if they are equal. But it can get a change by sync before its own shard has counted it. That change would then stand in for a counted removal,
-  and a rare hold would have become a rare leak. The relay would have to name the sends that it has counted.
+The relay must not learn which sends share a conversation, so its counts are per device. The lost operation of one of two restored accounts can thus have been a message between them.
+The same argument about changes of members was wrong: see [change tags](change-tags.md).
 
 ## A cancellation that reached nobody
 

@@ -32,7 +32,7 @@ to read the counts after a relay restore, but the relay withholds those of an ea
 The first rule used the count of all shared operations, so an admin's lost direct message held each group in which no member could testify.
 I had judged that rare, and had not scanned for it: 31 of 25,200 seeds failed with `endless_hold`. Eight bits of the send ID now count
 changes of members, which ended the hold in 25. In the other 6, an admin's change was lost for good, in 4 of them in another group. A count
-for each group would tell the relay which sends share a group, so the oracle accepts a hold for that cause.
+for each group would tell the relay which sends share a group. [Change tags](change-tags.md) later named the group without that.
 
 ## Saved send IDs are the only evidence
 

@@ -12,5 +12,16 @@
 With the same rule at 522c032, the seed's trace is unchanged up to the leak, and the seed passes. Two first tests passed without the fix: the new
 device confirms the members only in an answer that it gives after it has received the group.
 
-**What remains,** by reading. A third member that was itself restored or recovered makes the same assumption once any device of the account has answered
-it, and its answer does not show that.
+## A restored third member made the same assumption
+
+| | |
+|---|---|
+| Found by | A model's reading; the test then reproduced it |
+| Symptom | The account that had left read later messages on its new device, after a third member had been restored from a backup |
+| Cause | That member took any device's answer as the account's denial, and confirmed the members. Its answer did not show the assumption |
+| Fix | It makes the assumption about another account only for a gap that a loss on the relay has opened, which is the case that it exists for |
+| Test | `restored_member_does_not_deny_the_leaving_of_an_account_whose_new_device_has_answered` |
+| Cost | A restored or new device confirms a group's members only once it lacks nothing of them, or all of a member's devices have answered. No format changes |
+
+A field in the answer would also have covered a loss on the relay. But that loss replaces the cause of the requester's earlier gaps, so the requester then makes the assumption itself:
+that is [the lost leaving](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost).

@@ -19,7 +19,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
 | The relay loses a leaving | The simulator | [The device that left looks like any absent one](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
 | A leaving misses an add of a blocked admin if no other member can supply it | The simulator; a tester | [Nobody can be asked](blocked-admins.md#a-leaving) | D `account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one` |
-| A member reads on if a former admin had removed it, and every member lacks that | A tester | [Waiting for that admin held the group for good](blocked-admins.md#a-confirmation) | D `removal_by_a_former_admin_that_every_member_lacks_protects_later_messages` |
 | An add races with a leaving | The simulator | [The added account has what it would have without the leaving](indistinguishable-executions.md#an-add-that-races-with-a-leaving) | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
 | A relay restore reverts a revocation | Reading | Only devices have the later entry: [impossible](limits-of-evidence.md#a-revoked-device-after-a-relay-restore) | D `revoked_device_stays_revoked_after_a_relay_restore` |
 | An admin's modified client plants a bad signature, after which later members cannot send | A tester | It [looks like an admin of version 0.1.0](limits-of-evidence.md#an-admins-bad-signature) | `device::tests::admission::admin_cannot_plant_a_change_that_later_members_cannot_verify` of `ruvo-client` |
@@ -40,7 +39,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Two restored accounts keep a false gap | Reading | [Nothing records the conversation of a lost operation](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a lasting gap | A tester | [It looks like a new member whose add is missing](indistinguishable-executions.md#an-outsider) | M `outsider_that_names_an_unknown_add_opens_no_gap` |
 | A restored outbox stays held | The simulator | [No device can exclude a first copy](restored-outbox-holds.md) | D `restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy` |
-| Only a release ends a `membership_gap` hold | The simulator | [Only a member knows of its lost leaving](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost), and [the relay's counts name no group](indistinguishable-executions.md#counts-that-name-no-conversation) | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline`, `change_of_members_by_a_blocked_admin_does_not_hold_another_group_of_two`, `lost_change_of_members_does_not_hold_another_group` |
+| Only a release ends a `membership_gap` hold | The simulator | [Only a member knows of its lost leaving](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline` |
 | A large restored outbox blocks the device | A tester | Each page of first copies moves every later restored copy | M `first_copies_of_a_restored_outbox_are_applied_with_linear_work`, which counts updates |
 
 ## Without a test
@@ -53,7 +52,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A preview shows a message that a later confirmation voids | A review | The confirmation is not in the mailbox yet | In my attempt the confirmation spared the message, which an answer had supplied. It takes a race with the confirming device |
 | A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and [its header is signed](limits-of-evidence.md#a-retry-to-a-removed-member) | The message precedes the removal, so no promise is there to assert |
 | A blocked admin delays the confirmation of its removal | Reading | [Confirming at once voided an add](blocked-admins.md#a-confirmation) | It matters only with a modified client, whose backdating has tests above |
-| A restored third member confirms that an account has not left | Reading | [It accepts the denial of any device of that account](new-device-denied-leaving.md) | Not reproduced |
 | A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |

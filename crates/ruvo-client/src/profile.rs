@@ -89,6 +89,9 @@ pub struct Progress {
     /// comparison has found.
     #[serde(default)]
     pub unmatched_send_ids: BTreeMap<u32, BTreeMap<u64, u64>>,
+    /// For those of `unmatched_send_ids` whose missing changes all had a tag on the relay, these tags.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub lost_change_tags: BTreeMap<u64, Vec<ruvo_history::ChangeTag>>,
     /// The sync clock when `unmatched_send_ids` last gained a send ID.
     #[serde(default)]
     pub send_ids_saved_at: u64,

@@ -1,6 +1,7 @@
 //! The engine. Its methods are in submodules, by task.
 
 mod apply;
+mod change_tags;
 mod create;
 mod damage;
 mod first_copies;
@@ -24,6 +25,7 @@ mod sync;
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
+pub use change_tags::ChangeTag;
 pub use create::{Change, Created, Draft, StateScope};
 pub use holes::Hole;
 pub use outbox::{Recipients, Sealed};

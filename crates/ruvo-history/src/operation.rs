@@ -470,6 +470,12 @@ impl Payload {
             if !add_members.is_empty() || !add_admins.is_empty() || *is_provisional && !removals.is_empty())
     }
 
+    /// Whether this is the first step of the removal of another account as a member.
+    pub fn removes_other_member(&self) -> bool {
+        self.action.is_provisional()
+            && self.action.list_member_removals().any(|it| it.account_id != self.identity.author)
+    }
+
     /// Whether this is a write of a group's conversation state.
     pub fn writes_group_state(&self) -> bool {
         self.lane == Lane::Control && self.conversation_id.is_group() && matches!(self.action, Action::SetState { .. })

@@ -1,9 +1,12 @@
 //! What an account's devices need to tell whether they lack something: how far each of its devices' incarnations sent,
-//! which accounts it unblocked, and what its blocks withheld. It is written from feature version 2 on.
+//! which accounts it unblocked, what its blocks withheld, and the tags of changes of members. It is written from feature
+//! version 2 on.
 
 use std::collections::BTreeMap;
 
-use ruvo_protocol::wire::{DeviceIncarnations, IncarnationEnd, Incarnations, response};
+use ruvo_protocol::wire::{
+    DeviceIncarnations, IncarnationEnd, Incarnations, ReceivedChangeTag, SentChangeTag, response,
+};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 use ruvo_storage::StorageError;
 
@@ -16,8 +19,12 @@ use crate::recipients::RecipientView;
 
 /// The feature version from which the log is written, and its requests are served.
 pub const ACCOUNT_LOG_FEATURE_VERSION: u32 = 2;
+/// The feature version from which a recipient may have a change tag.
+pub const CHANGE_TAG_FEATURE_VERSION: u32 = 3;
 /// The latest entries of each kind that are kept.
 const MAX_ENTRY_COUNT: usize = 256;
+/// The same for change tags, which a device fetches at each login.
+const MAX_CHANGE_TAG_COUNT: usize = 64;
 /// An estimate of the memory of a decoded entry of any kind.
 const ENTRY_BYTES: usize = 96;
 
@@ -45,13 +52,17 @@ impl Shard {
         is_last: bool,
     ) -> Result<(), StorageError> {
         let Some(record) = self.describe_incarnation(device.device_index, sends, is_last) else { return Ok(()) };
-        self.edit_account_log(device.account_id, |log| append_entry(&mut log.ended_incarnations, record))
+        self.edit_account_log(device.account_id, |log| {
+            append_entry(&mut log.ended_incarnations, record, MAX_ENTRY_COUNT)
+        })
     }
 
     pub(crate) fn log_blocking(&mut self, account_id: AccountId, blocked_id: AccountId) -> Result<(), StorageError> {
         self.edit_account_log(account_id, |log| {
             let block = log.edit_block(&blocked_id.0);
             (block.withheld_count, block.withheld_write_count) = (0, 0);
+            let tags = log.received_change_tags.iter_mut().filter(|tag| tag.sender_account_id == blocked_id.0[..]);
+            tags.for_each(|tag| tag.is_withheld = false);
         })
     }
 
@@ -68,6 +79,29 @@ impl Shard {
             let block = log.edit_block(blocked_id);
             block.withheld_count += u64::from(recipient.may_change_members());
             block.withheld_write_count += u64::from(recipient.writes_state);
+            if recipient.may_change_members() && recipient.change_tag != 0 {
+                log.add_received_tag(recipient, blocked_id, true);
+            }
+        })
+    }
+
+    /// Keeps the change tag of a send that has reached the mailboxes of `recipient`, if it is a removal. A send of the same
+    /// account has an `own_incarnation`, and its tag is always kept.
+    pub(crate) fn log_delivered_change(
+        &mut self,
+        recipient: &RecipientView<'_>,
+        sender_id: &[u8],
+        own_incarnation: Option<u64>,
+    ) -> Result<(), StorageError> {
+        if own_incarnation.is_none() && !recipient.removes_members {
+            return Ok(());
+        }
+        self.edit_account_log(recipient.account_id, |log| match own_incarnation {
+            Some(incarnation) => {
+                let tag = SentChangeTag { incarnation, change_tag: recipient.change_tag };
+                append_entry(&mut log.sent_change_tags, tag, MAX_CHANGE_TAG_COUNT);
+            }
+            None => log.add_received_tag(recipient, sender_id, false),
         })
     }
 
@@ -79,19 +113,20 @@ impl Shard {
         self.edit_account_log(account_id, |log| {
             log.blocks.retain(|block| block.account_id != unblocked_id.0[..]);
             log.unblock_count += 1;
-            append_entry(&mut log.unblocked_account_ids, unblocked_id.to_bytes());
+            append_entry(&mut log.unblocked_account_ids, unblocked_id.to_bytes(), MAX_ENTRY_COUNT);
         })
     }
 
     pub(crate) fn list_incarnations(&mut self, origin: DeviceAddress, incarnation: u64) -> RequestResult {
         self.authorize_origin(origin, incarnation)?;
-        let mut records = self.read_account_log(origin.account_id).map_err(Storage)?.ended_incarnations;
+        let AccountLogRecord { ended_incarnations: mut records, sent_change_tags, .. } =
+            self.read_account_log(origin.account_id).map_err(Storage)?;
         let account = self.accounts.get(origin.account_id).map_err(Storage)?;
         let active_devices = account.iter().flat_map(|account| &account.devices);
         let send_states: Vec<_> = active_devices.map(|device| (device.index, device.sends.clone())).collect();
         records.extend(send_states.iter().filter_map(|(index, sends)| self.describe_incarnation(*index, sends, true)));
         records.sort_by_key(|record| record.device_index);
-        let mut list = Incarnations::default();
+        let mut list = Incarnations { change_tags: sent_change_tags, ..Incarnations::default() };
         for chain in records.chunk_by(|first, second| first.device_index == second.device_index) {
             let devices = if is_complete_chain(chain) { &mut list.devices } else { &mut list.incomplete_devices };
             let incarnations = chain.iter().filter_map(|record| record.end).collect();
@@ -163,8 +198,16 @@ impl AccountLogRecord {
     }
 
     fn estimate_bytes(&self) -> usize {
-        size_of::<Self>()
-            + (self.ended_incarnations.len() + self.unblocked_account_ids.len() + self.blocks.len()) * ENTRY_BYTES
+        let entry_count = self.ended_incarnations.len() + self.unblocked_account_ids.len() + self.blocks.len();
+        let tag_count = self.received_change_tags.len() + self.sent_change_tags.len();
+        size_of::<Self>() + (entry_count + tag_count) * ENTRY_BYTES
+    }
+
+    fn add_received_tag(&mut self, recipient: &RecipientView<'_>, sender_id: &[u8], is_withheld: bool) {
+        let &RecipientView { change_tag, removes_members, .. } = recipient;
+        let sender_account_id = sender_id.to_vec().into();
+        let tag = ReceivedChangeTag { sender_account_id, change_tag, removes_members, is_withheld };
+        append_entry(&mut self.received_change_tags, tag, MAX_CHANGE_TAG_COUNT);
     }
 
     fn edit_block(&mut self, blocked_id: &[u8]) -> &mut BlockRecord {
@@ -200,7 +243,7 @@ fn is_complete_chain(records: &[IncarnationRecord]) -> bool {
         && records.last().is_some_and(|record| record.is_last)
 }
 
-fn append_entry<T>(entries: &mut Vec<T>, entry: T) {
+fn append_entry<T>(entries: &mut Vec<T>, entry: T, max_count: usize) {
     entries.push(entry);
-    entries.drain(..entries.len().saturating_sub(MAX_ENTRY_COUNT));
+    entries.drain(..entries.len().saturating_sub(max_count));
 }

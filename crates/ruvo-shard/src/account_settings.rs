@@ -76,13 +76,14 @@ impl Shard {
         let counted_ids = account_ids.iter().filter(|_| self.history_position().is_some());
         let withheld_write_counts = counted_ids.clone().map(|id| log.get_withheld_write_count(id)).collect();
         let withheld_counts = counted_ids.map(|account_id| log.get_withheld_count(account_id)).collect();
-        let AccountLogRecord { unblock_count, unblocked_account_ids, .. } = log;
+        let AccountLogRecord { unblock_count, unblocked_account_ids, received_change_tags, .. } = log;
         let list = BlockedAccounts {
             account_ids,
             unblock_count,
             unblocked_account_ids,
             withheld_counts,
             withheld_write_counts,
+            change_tags: received_change_tags,
         };
         Ok(Some(response::Kind::BlockedAccounts(list)))
     }

@@ -45,7 +45,7 @@ mod split;
 mod watermarks;
 
 pub use account::{Account, Device};
-pub use account_log::ACCOUNT_LOG_FEATURE_VERSION;
+pub use account_log::{ACCOUNT_LOG_FEATURE_VERSION, CHANGE_TAG_FEATURE_VERSION};
 pub use account_state::ACCOUNT_STATE_FEATURE_VERSION;
 pub use authorization::{
     build_replaced_key_error, build_revoked_error, build_superseded_error, build_unknown_account_error,

@@ -2,7 +2,7 @@
 //!
 //! Every replica reads them, so they are one flat byte string: reading allocates nothing, and the recipients in a hash
 //! range are a slice. Each has its account ID, device list version, flags and the length of its headers, then any
-//! collapse ID, and then the headers, each with its device index and length. Numbers are little-endian.
+//! collapse ID and change tag, and then the headers, each with its device index and length. Numbers are little-endian.
 
 use std::ops::Range;
 
@@ -18,7 +18,12 @@ const COLLAPSE_ID_FLAG: u8 = 2;
 const KEEPS_MEMBERS_FLAG: u8 = 0x80;
 /// Only in entries of feature version 2 or later.
 const WRITES_STATE_FLAG: u8 = 0x40;
+/// Only in entries of feature version 3 or later.
+const CHANGE_TAG_FLAG: u8 = 0x20;
+/// Only with [`CHANGE_TAG_FLAG`].
+const REMOVES_MEMBERS_FLAG: u8 = 0x10;
 /// The flags' remaining bits are the push priority.
+const PUSH_PRIORITY_MASK: u8 = 0x0c;
 const PUSH_PRIORITY_SHIFT: u8 = 2;
 
 /// Iterates over encoded recipients. It ends at the first incomplete one.
@@ -38,6 +43,8 @@ pub struct RecipientView<'a> {
     pub(crate) push_collapse_id: u64,
     keeps_members: bool,
     pub(crate) writes_state: bool,
+    pub(crate) change_tag: u64,
+    pub(crate) removes_members: bool,
     /// Where the recipient is in the encoded list.
     pub(crate) span: Range<usize>,
     headers: &'a [u8],
@@ -59,11 +66,13 @@ pub fn encode_recipients(recipients: &[Recipient]) -> Bytes {
                 | (u8::from(recipient.push_collapse_id != 0) * COLLAPSE_ID_FLAG)
                 | (u8::from(recipient.keeps_members) * KEEPS_MEMBERS_FLAG)
                 | (u8::from(recipient.writes_state) * WRITES_STATE_FLAG)
+                | (u8::from(recipient.change_tag != 0) * CHANGE_TAG_FLAG)
+                | (u8::from(recipient.change_tag != 0 && recipient.removes_members) * REMOVES_MEMBERS_FLAG)
                 | ((recipient.push_priority() as u8) << PUSH_PRIORITY_SHIFT),
         );
         encoded.put_u32_le(count_header_bytes(recipient) as u32);
-        if recipient.push_collapse_id != 0 {
-            encoded.put_u64_le(recipient.push_collapse_id);
+        for value in [recipient.push_collapse_id, recipient.change_tag].into_iter().filter(|&value| value != 0) {
+            encoded.put_u64_le(value);
         }
         for header in &recipient.headers {
             encoded.put_u32_le(header.device_index);
@@ -109,10 +118,11 @@ impl<'a> Iterator for Recipients<'a> {
         let (mut fields, mut remainder) = remainder.split_at_checked(RECIPIENT_PREFIX_BYTES - account_id.len())?;
         let (device_list_version, flags) = (fields.get_u32_le(), fields.get_u8());
         let push_collapse_id = if flags & COLLAPSE_ID_FLAG == 0 { 0 } else { remainder.try_get_u64_le().ok()? };
+        let change_tag = if flags & CHANGE_TAG_FLAG == 0 { 0 } else { remainder.try_get_u64_le().ok()? };
         let headers = remainder.get(..fields.get_u32_le() as usize)?;
         let span = self.offset..self.encoded.len() - remainder.len() + headers.len();
         self.offset = span.end;
-        let priority_bits = (flags & !(KEEPS_MEMBERS_FLAG | WRITES_STATE_FLAG)) >> PUSH_PRIORITY_SHIFT;
+        let priority_bits = (flags & PUSH_PRIORITY_MASK) >> PUSH_PRIORITY_SHIFT;
         Some(RecipientView {
             account_id: AccountId(*account_id),
             device_list_version,
@@ -121,6 +131,8 @@ impl<'a> Iterator for Recipients<'a> {
             push_collapse_id,
             keeps_members: flags & KEEPS_MEMBERS_FLAG != 0,
             writes_state: flags & WRITES_STATE_FLAG != 0,
+            change_tag,
+            removes_members: flags & REMOVES_MEMBERS_FLAG != 0,
             span,
             headers,
         })
@@ -162,6 +174,8 @@ mod tests {
             push_collapse_id: u64::from(byte) % 4,
             keeps_members: byte == 2,
             writes_state: byte == 1,
+            change_tag: 7,
+            removes_members: byte == 2,
         };
         encode_recipients(&first_bytes.iter().map(build_recipient).collect::<Vec<_>>())
     }
@@ -177,6 +191,7 @@ mod tests {
         assert_eq!(recipient.account_id, AccountId([2; 16]));
         assert_eq!((recipient.device_list_version, recipient.explicit_devices), (2, true));
         assert_eq!((recipient.push_priority, recipient.push_collapse_id), (PushPriority::High, 2));
+        assert_eq!((recipient.change_tag, recipient.removes_members), (7, true));
         assert_eq!([5, 3].map(|index| recipient.find_header(index)), [Some(&[2; 3][..]), None]);
     }
 

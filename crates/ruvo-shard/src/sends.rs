@@ -8,7 +8,7 @@ use ruvo_protocol::limits::{
     MAX_BODY_BYTES, MAX_DEVICE_COUNT, MAX_HEADER_BYTES, MAX_RECIPIENT_COUNT, MAX_SEND_BYTES, SEND_WINDOW,
 };
 use ruvo_protocol::wire::{Error, ErrorCode, PushPriority, RecipientResult, Send};
-use ruvo_protocol::{AccountId, DeviceAddress};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 use ruvo_storage::StorageError;
 
 use crate::account::{Account, Device};
@@ -208,6 +208,11 @@ impl Shard {
                     };
                     if account.append_operation(&mut self.envelope_log, logged, &recipient, sender_index, report) {
                         self.events.push(ShardEvent::MailboxesExtended { account_id, is_bulk });
+                    }
+                    if recipient.change_tag != 0 {
+                        let sender = sender_index.and_then(|index| account.find_device_mut(DeviceIndex(index)));
+                        let own_incarnation = sender.map(|device| device.sends.incarnation);
+                        self.log_delivered_change(&recipient, operation.sender_account_id, own_incarnation)?;
                     }
                     continue;
                 }

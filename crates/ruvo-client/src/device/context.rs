@@ -39,6 +39,8 @@ pub struct Context {
     pub admin_check_group_ids: BTreeSet<ruvo_history::ConversationId>,
     /// The operations that were refused for lack of a key cutoff, until their gap is opened.
     pub refusals: BTreeSet<super::sync::Refusal>,
+    /// Those of the relay's last list of blocked accounts.
+    pub change_tags: super::sync::ReceivedChangeTags,
 }
 
 impl Context {

@@ -115,6 +115,7 @@ impl Device {
                 sent_receipts: Default::default(),
                 admin_check_group_ids: Default::default(),
                 refusals: Default::default(),
+                change_tags: Default::default(),
             },
             config,
             session_number: 0,

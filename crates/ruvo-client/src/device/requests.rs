@@ -84,9 +84,9 @@ impl Device {
             }
             (Purpose::MailboxSenders, response) => self.record_update.handle_senders(&mut uplink, response),
             (Purpose::Incarnations, Some(response::Kind::Incarnations(list))) => {
-                self.sync.handle_incarnations(context, &list)
+                self.sync.handle_incarnations(context, &list)?
             }
-            (Purpose::Incarnations, _) => self.sync.handle_incarnations(context, &Default::default()),
+            (Purpose::Incarnations, _) => self.sync.handle_incarnations(context, &Default::default())?,
             (Purpose::BlockedAccounts | Purpose::WithheldChanges, _) => {
                 return Err(Error::InvalidResponse { name: "list of blocked accounts" });
             }

@@ -7,7 +7,6 @@ use ruvo_protocol::{AccountId, DeviceIndex};
 
 use super::{History, Member};
 use crate::membership::{Membership, list_new_roles};
-use crate::merge::Subject;
 use crate::{
     Action, ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationError, OperationHandle, Position,
     Record, Role, Status, StoreError, Stream, VersionVector,
@@ -230,15 +229,10 @@ impl History<'_> {
 
     /// Like [`Self::count_shared_operations`], but only for operations that [change roles](crate::Payload::changes_roles).
     pub fn count_member_changes(&mut self) -> Result<BTreeMap<(DeviceIndex, u64), u64>, HistoryError> {
-        let (account_id, mut counts) = (self.local_account_id(), BTreeMap::new());
-        for (group_id, _) in self.store.list_conversations()?.into_iter().filter(|(id, _)| id.is_group()) {
-            let records = self.load_subject(&Subject::Members(group_id))?;
-            let headers = records.iter().map(|record| &record.header);
-            let changes = headers.filter(|header| header.is_published() && header.payload.changes_roles());
-            let dots: BTreeSet<_> = changes.map(|header| header.dot()).collect();
-            for dot in dots.iter().filter(|dot| dot.stream.device.account_id == account_id) {
-                *counts.entry((dot.stream.device.device_index, dot.stream.incarnation)).or_default() += 1;
-            }
+        let (mut dots, mut counts) = (BTreeSet::new(), BTreeMap::new());
+        self.scan_own_changes(|header| _ = dots.insert((header.payload.conversation_id, header.dot())))?;
+        for (_, dot) in dots {
+            *counts.entry((dot.stream.device.device_index, dot.stream.incarnation)).or_default() += 1;
         }
         Ok(counts)
     }

@@ -156,6 +156,10 @@ impl DevicesView<'_> {
                 .iter_mut()
                 .for_each(|recipient| (recipient.keeps_members, recipient.writes_state) = (false, false));
         }
+        if self.context.cluster_map.feature_version < ruvo_shard::CHANGE_TAG_FEATURE_VERSION {
+            // A replica of an earlier version could not decode the recipients.
+            send.recipients.iter_mut().for_each(|recipient| recipient.change_tag = 0);
+        }
         let command = prepare_send(origin, send);
         let size = command.encoded_len();
         let budget_refusal = self.shards.find_backlog_refusal(

@@ -86,6 +86,54 @@ fn scan_of_senders_walks_the_envelope_log_in_its_job_and_outlasts_a_checkpoint()
 }
 
 #[test]
+fn change_tags_are_kept_for_removals_withheld_sends_and_the_sender() {
+    let [recipient, sender] = [1, 2].map(TestAccount::new);
+    let mut shard = TestShard::new(RANGE, &[&recipient, &sender]);
+    shard.apply(command::Kind::StartBranch(1));
+    // The tag is also the send's sequence.
+    let send_change = |shard: &mut TestShard, change_tag, removes_members| {
+        let mut recipients = [&recipient, &sender].map(|account| Recipient {
+            account_id: account.id().to_bytes(),
+            push_priority: PushPriority::Normal.into(),
+            change_tag,
+            removes_members,
+            ..Recipient::default()
+        });
+        recipients.sort_by_key(|it| AccountId::try_from(&it.account_id[..]).unwrap().shard_hash());
+        let command::Kind::AcceptSend(mut send) = sender.build_send(change_tag, &[], "") else { unreachable!() };
+        send.recipients = crate::recipients::encode_recipients(&recipients);
+        shard.apply(command::Kind::AcceptSend(send));
+    };
+    let set_blocked = |shard: &mut TestShard, is_blocked| {
+        let block = Kind::SetBlocked(SetBlocked { account_id: sender.id().to_bytes(), is_blocked });
+        assert_eq!(shard.request(recipient.build_origin(), block), None);
+    };
+    let list_received_tags = |shard: &mut TestShard| -> Vec<_> {
+        let response = shard.request(recipient.build_origin(), Kind::ListBlockedAccounts(ListBlockedAccounts {}));
+        let Some(response::Kind::BlockedAccounts(list)) = response else { panic!("expected blocked accounts") };
+        assert!(list.change_tags.iter().all(|tag| tag.sender_account_id == sender.id().0[..]));
+        list.change_tags.iter().map(|tag| (tag.change_tag, tag.removes_members, tag.is_withheld)).collect()
+    };
+    send_change(&mut shard, 1, false);
+    send_change(&mut shard, 2, true);
+    set_blocked(&mut shard, true);
+    send_change(&mut shard, 3, false);
+    [false, true].into_iter().for_each(|is_blocked| set_blocked(&mut shard, is_blocked));
+    send_change(&mut shard, 4, true);
+    shard.write_checkpoint();
+    shard.restart();
+    assert_eq!(list_received_tags(&mut shard), [(2, true, false), (3, false, false), (4, true, true)]);
+
+    (5..=70).for_each(|change_tag| send_change(&mut shard, change_tag, false));
+    assert_eq!(list_received_tags(&mut shard), Vec::from_iter((7..=70).map(|tag| (tag, false, true))));
+    let response = shard.request(sender.build_origin(), Kind::ListIncarnations(ListIncarnations {}));
+    let Some(response::Kind::Incarnations(list)) = response else { panic!("expected incarnations") };
+    assert!(
+        list.change_tags.iter().map(|tag| (tag.incarnation, tag.change_tag)).eq((7..=70).map(|it| (INCARNATION, it)))
+    );
+}
+
+#[test]
 fn withheld_sends_are_counted_without_rewriting_the_log() {
     let [recipient, sender] = [1, 2].map(TestAccount::new);
     let mut shard = TestShard::new(RANGE, &[&recipient, &sender]);

@@ -196,6 +196,8 @@ fn queue_operation_for_accounts(
         push_collapse_id: (operation_id % 2).into(),
         keeps_members: operation_id.is_multiple_of(5),
         writes_state: operation_id.is_multiple_of(7),
+        change_tag: (operation_id % 4).into(),
+        removes_members: operation_id.is_multiple_of(11),
     };
     let mut recipients: Vec<_> = models.iter().map(build_recipient).collect();
     if let Some(first_id) = recipients.first().filter(|_| random.draw_bool(0.02)).map(|first| first.account_id.clone())

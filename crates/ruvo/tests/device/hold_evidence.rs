@@ -33,7 +33,7 @@ pub fn set_blocked(device: &SdkDevice, blocked: &SdkDevice, is_blocked: bool) {
 }
 
 /// Lets the envelopes in all mailboxes expire, and no later ones.
-fn expire_envelopes(cluster: &TestCluster) {
+pub fn expire_envelopes(cluster: &TestCluster) {
     cluster.run_admin(&["set-retention", "6s"]);
     wait_for_expiry();
     cluster.run_admin(&["set-retention", "30d"]);

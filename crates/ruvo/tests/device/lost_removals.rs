@@ -220,3 +220,22 @@ fn new_device_does_not_deny_the_leaving_of_its_account() {
     assert_eq!(admin.sync_once().pending_count, 0);
     assert!(tablet.read_texts(group_id).is_empty());
 }
+
+#[test]
+fn restored_member_does_not_deny_the_leaving_of_an_account_whose_new_device_has_answered() {
+    let cluster = TestCluster::start();
+    let ([admin, phone, member], group_id) = create_group(&cluster);
+    let restored = member.copy(&cluster);
+    set_blocked(&admin, &phone, true);
+    phone.publish(group_id, Change::RemoveMembers(vec![phone.account_id()]));
+    trim_mailboxes(&cluster, &[member], group_id);
+    let tablet = phone.link_device(&cluster);
+    set_blocked(&admin, &phone, false);
+
+    admin.send_text(group_id, "secret").unwrap();
+    (0..2).for_each(|_| run_sync_rounds(&[&admin, &restored, &tablet]));
+    assert_eq!(admin.sync_once().held_count, 1);
+    run_sync_rounds(&[&phone, &admin, &restored, &tablet]);
+    assert_eq!(restored.read_texts(group_id), ["secret"]);
+    assert!(tablet.read_texts(group_id).is_empty());
+}

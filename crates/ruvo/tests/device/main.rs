@@ -8,6 +8,7 @@ mod app_api;
 mod app_suspension;
 mod backfills;
 mod blocked_admins;
+mod change_tags;
 mod commands;
 mod damage;
 mod delayed_forwards;

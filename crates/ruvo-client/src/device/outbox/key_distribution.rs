@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use prost::Message;
-use ruvo_history::{Action, Lane, Operation};
+use ruvo_history::{Action, ChangeTag, Lane, Operation};
 use ruvo_protocol::wire::{DeviceHeader, PushPriority, Recipient};
 use ruvo_protocol::{AccountId, DeviceAddress, derive_trace_id};
 
@@ -114,13 +114,23 @@ impl PreparedAudience {
         let message = operations.iter().find(is_message);
         let has_notification = operations.iter().filter(is_message).any(|message| !message.header.payload.is_silent);
         let is_shared = operations.iter().any(|operation| operation.header.payload.lane != Lane::Private);
-        let keeps_members = !operations.iter().any(|operation| operation.header.payload.is_membership_operation());
+        let headers = operations.iter().map(|operation| &*operation.header);
+        let membership_header = headers.clone().find(|header| header.payload.is_membership_operation());
+        let change = headers.clone().find(|header| operations.len() == 1 && header.payload.changes_roles());
+        // A repeated tag would tell the relay that two sends have the same group.
+        let change_tag = change
+            .map(ChangeTag::from_header)
+            .or_else(|| membership_header.map(|header| ChangeTag::new(header.payload.conversation_id, rand::random())));
         let writes_state = operations.iter().any(|operation| operation.header.payload.writes_group_state());
         // Only another account's message notifies the user. Read markers and account state wake nobody.
         for recipient in recipients.iter_mut().filter(|_| is_shared) {
-            let notifies = has_notification && recipient.account_id != context.account_id().0[..];
+            let is_own = recipient.account_id == context.account_id().0[..];
+            let notifies = has_notification && !is_own;
             recipient.set_push_priority(if notifies { PushPriority::High } else { PushPriority::Normal });
-            recipient.keeps_members = keeps_members && !notifies;
+            recipient.keeps_members = membership_header.is_none() && !notifies;
+            // The own account's tags are those of the changes that its send IDs count.
+            recipient.change_tag = change_tag.filter(|_| change.is_some() || !is_own).map_or(0, |tag| tag.0);
+            recipient.removes_members = change.is_some_and(|header| header.payload.removes_other_member());
             recipient.writes_state = writes_state;
         }
         let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));

@@ -10,7 +10,7 @@ use ruvo_protocol::wire::{self, ListBlockedAccounts, SetBlocked, request};
 
 use super::HistorySync;
 use super::gaps::start_gap;
-use super::withheld_changes::record_withheld_changes;
+use super::withheld_changes::{ReceivedChangeTags, record_withheld_changes};
 use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::device::uplink::{Purpose, Uplink};
@@ -149,6 +149,7 @@ impl HistorySync {
             let opened_at = start_gap(context, cause)?;
             self.open_mailbox_gap(context, GapRow::new(account_id, cause, opened_at))?;
         }
+        context.change_tags = ReceivedChangeTags::from_list(list);
         if !list.withheld_counts.is_empty() {
             record_withheld_changes(context, list)?;
         }

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::{Action, ConversationId, Member, MembershipId, OperationHandle};
+use ruvo_history::{Action, ChangeTag, ConversationId, Member, MembershipId, OperationHandle};
 use ruvo_protocol::AccountId;
 
 use super::group_suppliers::{find_answered_suppliers, list_answering_accounts};
 use super::holes::{is_outsider, update_holes};
+use super::send_counts::list_lost_change_tags;
+use super::withheld_changes::{find_withheld_change, lacks_removal};
 use super::{HistorySync, RETRY_INTERVAL_MS, advance_sync_clock, compute_past_time, resolve_peers};
 use crate::device::context::Context;
 use crate::device::outbox::load_header;
@@ -24,6 +26,8 @@ struct Suspect {
     may_concern_others: bool,
     /// Its account's admin role has ended provisionally. The answer that allows the confirmation resolves it.
     is_unconfirmed_admin: bool,
+    /// The relay has the tag of a removal by that former admin, which this device lacks. Members without it resolve nothing.
+    hides_removal: bool,
     /// It is a hole of an account that can have changed nothing unless its add is missing. Any member that lacks no
     /// change resolves it, and the account need not answer.
     is_outsider: bool,
@@ -33,7 +37,8 @@ struct Suspect {
 
 impl Suspect {
     fn new(gap: GapRow, may_concern_others: bool) -> Self {
-        Self { gap, may_concern_others, is_unconfirmed_admin: false, is_outsider: false, coverage: Coverage::Members }
+        let (is_unconfirmed_admin, hides_removal, is_outsider) = (false, false, false);
+        Self { gap, may_concern_others, is_unconfirmed_admin, hides_removal, is_outsider, coverage: Coverage::Members }
     }
 
     fn from_state_gap(gap: GapRow) -> Self {
@@ -50,13 +55,17 @@ impl Suspect {
         })
     }
 
-    /// Whether an ordinary member that is not known to have sent anything has answered from any device. One unused device
-    /// would otherwise hold the group for everybody after a loss on the relay.
-    fn is_denied_by_author(self, peers: &Peers, own_account_id: AccountId) -> bool {
-        let author = self.gap.account_id;
+    /// Whether an ordinary member that is not known to have sent anything is the own account, or has answered from any device
+    /// since a loss on the relay. One unused device would otherwise hold the group for everybody.
+    ///
+    /// After the loss of only this store, a requester may know that a third account has sent something, and no answer would
+    /// tell it of the assumption.
+    fn is_denied_by_author(self, context: &Context, peers: &Peers) -> bool {
+        let (gap, is_relay_loss) = (self.gap, self.gap.opened_at <= context.progress.unknown_senders_at);
         !self.may_concern_others
             && !self.has_sent()
-            && (author == own_account_id || self.gap.list_answers(peers, author).next().is_some())
+            && (gap.account_id == context.account_id()
+                || (is_relay_loss && gap.list_answers(peers, gap.account_id).next().is_some()))
     }
 
     /// Whether the gap's cause shows that its account has sent something.
@@ -118,10 +127,10 @@ impl HistorySync {
         for suspect in suspects {
             // The account that the operation removes or demotes need not answer, but its answer counts.
             if is_change_missing
-                || !(is_witnessed(context, id, &all_members, &peers, suspect)?
-                    || is_exhausted(context, id, &members, &peers, suspect)?
+                || !(is_exhausted(context, id, &members, &peers, suspect)?
+                    || (!suspect.hides_removal && is_witnessed(context, id, &all_members, &peers, suspect)?)
                     // The confirmation, which would end this suspect, may wait for longer.
-                    || (suspect.is_unconfirmed_admin && are_answered(context, id, &all_members, &peers, &[suspect])?))
+                    || (suspect.is_unconfirmed_admin && is_resolved(context, id, &all_members, &peers, suspect)?))
             {
                 let lacks_counted_changes = lacks_counted_changes(context, id, &peers, suspect.gap)?;
                 tracing::debug!(%id, account_id = %suspect.gap.account_id, is_change_missing, lacks_counted_changes, "a gap holds the group");
@@ -245,10 +254,10 @@ fn has_current_state(context: &mut Context, id: ConversationId, gaps: &[GapRow],
         if context.history.run(&context.store, |history| history.is_shared(id, gap.account_id))?
             && if gap.cause == GapCause::Block {
                 // A relay that logs no unblocks has no counts either.
-                !context.progress.are_unblocks_logged || find_withheld_state(context, gap)?.is_some()
+                !context.progress.are_unblocks_logged || find_withheld_state(context, id, gap)?.is_some()
             } else {
                 !(is_private(context, gap)
-                    || suspect.is_denied_by_author(peers, context.account_id())
+                    || suspect.is_denied_by_author(context, peers)
                     || is_resolved(context, id, &members, peers, suspect)?)
             }
         {
@@ -272,9 +281,7 @@ fn has_current_members(context: &mut Context, id: ConversationId, gaps: &[GapRow
     }
     // The members would otherwise wait for each other, since an outsider can give all of them the same hole.
     for suspect in suspects.into_iter().filter(|suspect| !suspect.is_outsider) {
-        if !suspect.is_denied_by_author(peers, context.account_id())
-            && !is_resolved(context, id, &members, peers, suspect)?
-        {
+        if !suspect.is_denied_by_author(context, peers) && !is_resolved(context, id, &members, peers, suspect)? {
             return Ok(false);
         }
     }
@@ -296,7 +303,7 @@ fn list_suspects(
         let is_unconfirmed_admin = unconfirmed_admins.binary_search(&gap.account_id).is_ok();
         let opened_at = match gap.cause {
             _ if member.is_none() && !is_unconfirmed_admin => None,
-            GapCause::Block => context.store.gaps().find_withheld_change(gap.account_id)?,
+            GapCause::Block => find_withheld_change(context, id, gap.account_id)?,
             _ => Some(gap.opened_at).filter(|&opened_at| opened_at > check.complete_at && !is_private(context, gap)),
         };
         let Some(gap) = opened_at.map(|opened_at| GapRow { opened_at, ..gap }) else { continue };
@@ -304,7 +311,10 @@ fn list_suspects(
         let is_deleted = context.store.sync_peers().is_deleted(gap.account_id)?;
         let member = member.filter(|member| member.is_admin || !is_deleted);
         suspects.extend(member.map(|member| Suspect::new(gap, member.is_admin)));
-        suspects.extend(is_unconfirmed_admin.then_some(Suspect { is_unconfirmed_admin, ..Suspect::new(gap, true) }));
+        if is_unconfirmed_admin {
+            let hides_removal = lacks_removal(context, id, gap.account_id)?;
+            suspects.push(Suspect { is_unconfirmed_admin, hides_removal, ..Suspect::new(gap, true) });
+        }
     }
     for row in update_holes(context, id)?.into_iter().filter(|row| row.hole.is_control) {
         let gap = GapRow::new(row.hole.account_id, GapCause::Expiry, row.opened_at);
@@ -320,11 +330,11 @@ fn is_private(context: &Context, gap: GapRow) -> bool {
         && context.progress.own_gap.has_shared_operations
 }
 
-/// Returns when the device last learned that `block` may have withheld a write of a group's state. The relay counts a write
-/// as a change of members if it or the writer has version 0.1.0.
-fn find_withheld_state(context: &Context, block: GapRow) -> Result<Option<u64>> {
-    let table = context.store.gaps();
-    Ok(table.find_withheld_write(block.account_id)?.max(table.find_withheld_change(block.account_id)?))
+/// Returns when the device last learned that `block` may have withheld a write of the state of the group `id`. The relay counts
+/// a write as a change of members if it or the writer has version 0.1.0.
+fn find_withheld_state(context: &Context, id: ConversationId, block: GapRow) -> Result<Option<u64>> {
+    let written_at = context.store.gaps().find_withheld_write(block.account_id)?;
+    Ok(written_at.max(find_withheld_change(context, id, block.account_id)?))
 }
 
 /// Returns the gaps that may hide a write of the state of the group `id`, also by a former member. An add would give the
@@ -338,7 +348,7 @@ fn list_state_suspects(
     let mut suspects = Vec::new();
     for &gap in gaps {
         let opened_at = match gap.cause {
-            GapCause::Block => find_withheld_state(context, gap)?,
+            GapCause::Block => find_withheld_state(context, id, gap)?,
             GapCause::EndedBlock | GapCause::Expiry | GapCause::Undecryptable | GapCause::UnknownFormat => {
                 Some(gap.opened_at).filter(|&opened_at| opened_at > check.complete_at)
             }
@@ -378,13 +388,20 @@ fn lacks_named_change(
 }
 
 /// Whether the relay has counted a change of members by the account of `gap` that its answering devices lack. It may
-/// be in the group `id`, unless this device had saved the count before it created that group.
-fn lacks_counted_changes(context: &Context, id: ConversationId, peers: &Peers, gap: GapRow) -> Result<bool> {
-    if gap.account_id == context.account_id() {
-        return Ok(context.progress.own_gap.lacks_counted_changes
-            && context.store.group_checks().load(id)?.created_at <= context.progress.send_ids_saved_at);
+/// be in the group `id`, unless the tags exclude that, or this device had saved the count before it created that group.
+fn lacks_counted_changes(context: &mut Context, id: ConversationId, peers: &Peers, gap: GapRow) -> Result<bool> {
+    let mut tag_lists = Vec::new();
+    if gap.account_id != context.account_id() {
+        let reports = gap.list_answers(peers, gap.account_id).map(|peer| &peer.reported_gaps);
+        let lost_tags = reports.filter(|report| report.lacks_counted_changes).map(|report| &report.lost_change_tags);
+        tag_lists.extend(lost_tags.map(|tags| tags.iter().copied().map(ChangeTag).collect()));
+    } else if context.progress.own_gap.lacks_counted_changes
+        && context.store.group_checks().load(id)?.created_at <= context.progress.send_ids_saved_at
+    {
+        tag_lists.push(list_lost_change_tags(&context.progress));
     }
-    Ok(gap.list_answers(peers, gap.account_id).any(|peer| peer.reported_gaps.lacks_counted_changes))
+    Ok(tag_lists.iter().any(Vec::is_empty)
+        || context.history.run(&context.store, |history| history.lacks_tagged_change(id, tag_lists.concat()))?)
 }
 
 /// Whether answers have supplied every change that `suspect` may hide, or have shown that no device can.
@@ -395,7 +412,9 @@ fn is_resolved(
     peers: &Peers,
     suspect: Suspect,
 ) -> Result<bool> {
-    if suspect.is_unconfirmed_admin {
+    if suspect.hides_removal {
+        return is_exhausted(context, id, members, peers, suspect);
+    } else if suspect.is_unconfirmed_admin {
         return are_answered(context, id, members, peers, &[suspect]);
     }
     Ok(is_witnessed(context, id, members, peers, suspect)? || is_exhausted(context, id, members, peers, suspect)?)
@@ -429,7 +448,8 @@ fn are_answered(
 /// Whether a former admin among `suspects` has sent something that this device lacks, and neither it nor a member that has
 /// all of its control operations has answered. Members with the same gap do not show that it has added nobody.
 ///
-/// Unless the admin is blocked, it has `RETRY_INTERVAL_MS` to answer. A modified client could otherwise keep its power.
+/// Unless the admin is blocked, it has `RETRY_INTERVAL_MS` to answer. A modified client could otherwise keep its power. The
+/// confirmation would void a missing removal and end its hold, so it also waits until that hold is released.
 fn lacks_changes_of_former_admin(
     context: &Context,
     id: ConversationId,
@@ -437,13 +457,15 @@ fn lacks_changes_of_former_admin(
     peers: &Peers,
     suspects: &[Suspect],
 ) -> Result<bool> {
+    let confirmed_at = context.store.group_checks().load(id)?.confirmed_at;
     let is_unanswered = |&&suspect: &&Suspect| {
         let (gap, suspect) = (suspect.gap, Suspect { coverage: Coverage::State, ..suspect });
-        suspect.is_unconfirmed_admin
+        let may_hide_change = suspect.is_unconfirmed_admin
             && suspect.has_sent()
             && (gap.cause == GapCause::Block || gap.opened_at > compute_past_time(context, RETRY_INTERVAL_MS))
+            && !members.iter().any(|member| suspect.has_witness(peers, id, member.account_id));
+        (may_hide_change || (suspect.hides_removal && gap.opened_at > confirmed_at))
             && gap.list_answers(peers, gap.account_id).next().is_none()
-            && !members.iter().any(|member| suspect.has_witness(peers, id, member.account_id))
     };
     let account_ids = suspects.iter().filter(is_unanswered).map(|suspect| suspect.gap.account_id);
     Ok(!list_answering_accounts(context, account_ids)?.is_empty())

@@ -2,7 +2,7 @@
 //!
 //! What may be missing:
 //! - `gaps` opens a gap for each cause, and `blocked_accounts` follows the relay's blocks.
-//! - `withheld_changes` learns whether a block hides a change of members.
+//! - `withheld_changes` learns whether a block hides a change of members, and which removals the relay has accepted.
 //! - `holes` records what the stored operations themselves show to be missing.
 //! - `late_groups` extends past losses to groups that were unknown then.
 //! - `gap_view` decides which conversations are affected, and `member_changes` whether a group's members may be.
@@ -54,6 +54,7 @@ use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 pub(super) use send_counts::{check_replacement_delay, record_replaced_copy};
 pub(super) use unconfirmed::Refusal;
+pub(super) use withheld_changes::ReceivedChangeTags;
 
 use super::context::Context;
 use super::decryption::DecryptedMessage;

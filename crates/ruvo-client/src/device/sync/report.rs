@@ -10,6 +10,7 @@ use super::gap_view::GapView;
 use super::group_answers::record_group_answer;
 use super::group_suppliers::select_filter;
 use super::member_changes::compute_coverage;
+use super::send_counts::list_lost_change_tags;
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::parse_ids;
@@ -78,7 +79,9 @@ pub(super) fn report_gaps(
     let device_list_version = context.directory.load_list(&context.store, own_account_id)?.version();
     let lacks_counted_changes = context.progress.own_gap.lacks_counted_changes && report.includes(own_account_id);
     let missing_memberships = list_missing_memberships(context, requester)?;
-    Ok(ReportedGaps { device_list_version, lacks_counted_changes, missing_memberships, ..report })
+    let lost_tags = list_lost_change_tags(&context.progress).into_iter().filter(|_| lacks_counted_changes);
+    let lost_change_tags = lost_tags.map(|tag| tag.0).collect();
+    Ok(ReportedGaps { device_list_version, lacks_counted_changes, lost_change_tags, missing_memberships, ..report })
 }
 
 /// Returns the membership operations that this device is known to lack, in the groups of which `requester` is a member.

@@ -5,11 +5,13 @@
 //! number counts the changes of members among them, so that a lost message holds no group.
 //!
 //! The relay may report a send ID only once. Each is therefore saved until the changes that it counts are stored.
+//! The relay's tags tell which groups those changes concern.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use ruvo_history::ChangeTag;
 use ruvo_protocol::DeviceIndex;
-use ruvo_protocol::wire::{IncarnationEnd, Incarnations, ListIncarnations, request};
+use ruvo_protocol::wire::{IncarnationEnd, Incarnations, ListIncarnations, SentChangeTag, request};
 
 use super::{HistorySync, advance_sync_clock};
 use crate::Result;
@@ -21,6 +23,8 @@ use crate::profile::{Progress, ReplacedCopy, SEND_ID_CHANGE_COUNT_SHIFT, SEND_ID
 const MAX_REPLACEMENT_DELAY_MS: u64 = 60_000;
 /// A greater difference of counts proves nothing: it has wrapped, because the device stores more than the relay accepted.
 const MAX_MISSING_COUNT: u64 = 1 << 16;
+/// The tags that fit an answer.
+const MAX_LOST_TAG_COUNT: usize = 64;
 
 /// The numbers of the account's stored operations, by device and incarnation.
 #[derive(PartialEq)]
@@ -36,14 +40,16 @@ impl OperationCounts {
         end.accepted_send_id.wrapping_sub(stored_count) & SEND_ID_COUNT_MASK
     }
 
-    /// Whether a change of members is among the missing operations. Its count wraps, so 256 of those may all be changes.
+    /// Returns how many changes of members are among the missing operations. Their count wraps, so 256 of those may all be changes.
     /// Version 0.1.0 has random bits instead of that count, so nearly any loss of its operations counts as a change.
-    fn lacks_changes(&self, device_index: DeviceIndex, end: IncarnationEnd) -> bool {
+    fn count_missing_changes(&self, device_index: DeviceIndex, end: IncarnationEnd) -> u64 {
         let stored_count = self.member_changes.get(&(device_index, end.incarnation)).copied().unwrap_or(0);
         match self.count_missing_operations(device_index, end) {
-            1..256 => (end.accepted_send_id >> SEND_ID_CHANGE_COUNT_SHIFT) as u8 != stored_count as u8,
-            256..=MAX_MISSING_COUNT => true,
-            _ => false,
+            1..256 => {
+                ((end.accepted_send_id >> SEND_ID_CHANGE_COUNT_SHIFT) as u8).wrapping_sub(stored_count as u8).into()
+            }
+            missing_count @ 256..=MAX_MISSING_COUNT => missing_count,
+            _ => 0,
         }
     }
 }
@@ -103,10 +109,14 @@ impl SendCounts {
 }
 
 impl HistorySync {
-    pub(in crate::device) fn handle_incarnations(&mut self, context: &mut Context, incarnations: &Incarnations) {
+    pub(in crate::device) fn handle_incarnations(
+        &mut self,
+        context: &mut Context,
+        incarnations: &Incarnations,
+    ) -> Result<()> {
         let state = &mut self.send_counts;
         (state.is_awaited, self.must_review) = (false, true);
-        let Some(counts) = state.stored_counts.take() else { return };
+        let Some(counts) = state.stored_counts.take() else { return Ok(()) };
         let progress = &mut context.progress;
         let old_send_ids = progress.unmatched_send_ids.clone();
         // A relay that has lost data may have lost sends too.
@@ -123,11 +133,9 @@ impl HistorySync {
                 ends.into_iter().for_each(|end| save_send_id(progress, index, end));
             }
         }
+        match_send_ids(context, &counts, &incarnations.change_tags)?;
         let mut has_new_send_id = false;
-        for (&index, send_ids) in &mut progress.unmatched_send_ids {
-            send_ids.retain(|&incarnation, &mut accepted_send_id| {
-                counts.lacks_changes(DeviceIndex(index), IncarnationEnd { incarnation, accepted_send_id })
-            });
+        for (&index, send_ids) in &context.progress.unmatched_send_ids {
             let find_old_send_id = |incarnation| old_send_ids.get(&index)?.get(incarnation);
             has_new_send_id |= send_ids.iter().any(|(incarnation, id)| find_old_send_id(incarnation) != Some(id));
         }
@@ -135,7 +143,39 @@ impl HistorySync {
             context.progress.send_ids_saved_at = advance_sync_clock(context);
         }
         state.stored_counts = Some(counts);
+        Ok(())
     }
+}
+
+/// Discards the saved send IDs of which no change of members is missing, and saves the tags of the others' missing changes.
+fn match_send_ids(context: &mut Context, counts: &OperationCounts, sent_tags: &[SentChangeTag]) -> Result<()> {
+    let stored_copies = context.history.run(&context.store, |history| history.list_own_change_tags())?;
+    let Progress { unmatched_send_ids, lost_change_tags, .. } = &mut context.progress;
+    let mut old_tags = std::mem::take(lost_change_tags);
+    for (&index, send_ids) in unmatched_send_ids {
+        send_ids.retain(|&incarnation, &mut accepted_send_id| {
+            let end = IncarnationEnd { incarnation, accepted_send_id };
+            let missing_count = counts.count_missing_changes(DeviceIndex(index), end);
+            if missing_count == 0 {
+                return false;
+            }
+            let tags = sent_tags.iter().filter(|it| it.incarnation == incarnation).map(|it| ChangeTag(it.change_tag));
+            let tags: Vec<_> = tags.filter(|&tag| !stored_copies.contains(&(tag, incarnation))).collect();
+            // The relay may have discarded or lost a tag since its last answer.
+            let tags = (tags.len() as u64 >= missing_count).then_some(tags).or(old_tags.remove(&accepted_send_id));
+            lost_change_tags.extend(tags.map(|tags| (accepted_send_id, tags)));
+            true
+        });
+    }
+    Ok(())
+}
+
+/// Returns the tags of the changes of members that the saved send IDs count and the device lacks, or none unless all have one.
+pub(super) fn list_lost_change_tags(progress: &Progress) -> Vec<ChangeTag> {
+    let send_ids = progress.unmatched_send_ids.values().flat_map(BTreeMap::values);
+    let tags: Option<Vec<_>> = send_ids.map(|send_id| progress.lost_change_tags.get(send_id)).collect();
+    let tags: Vec<_> = tags.into_iter().flatten().flatten().copied().collect();
+    if tags.len() <= MAX_LOST_TAG_COUNT { tags } else { Vec::new() }
 }
 
 /// Adds `end` to `unmatched_send_ids`, unless that has a greater count for its incarnation, as after a relay's rollback.

@@ -1,10 +1,13 @@
 //! Asks the relay whether a block has withheld a change of members or of state, before a group's operation is sealed.
 //!
-//! The relay does not announce such a send, because the blocked account could then keep the device busy.
+//! The relay does not announce such a send, because the blocked account could then keep the device busy. Its answer also
+//! has the tags of those sends and of removals, which name their group.
 
-use ruvo_history::ConversationId;
+use std::collections::BTreeMap;
+
+use ruvo_history::{ChangeTag, ConversationId};
 use ruvo_protocol::AccountId;
-use ruvo_protocol::wire::{BlockedAccounts, ListBlockedAccounts, request};
+use ruvo_protocol::wire::{BlockedAccounts, ListBlockedAccounts, ReceivedChangeTag, request};
 
 use super::{HistorySync, advance_sync_clock};
 use crate::Result;
@@ -22,8 +25,53 @@ pub struct BlockChecks {
     running_position: Option<i64>,
 }
 
+/// What the relay's tags show about other accounts' changes of members.
+#[derive(Default)]
+pub struct ReceivedChangeTags {
+    /// By sender, whether or not a block has withheld them.
+    removals: BTreeMap<AccountId, Vec<ChangeTag>>,
+    /// For each blocked account of which every counted send has a tag, those tags.
+    withheld_changes: BTreeMap<AccountId, Vec<ChangeTag>>,
+}
+
+impl ReceivedChangeTags {
+    pub(super) fn from_list(list: &BlockedAccounts) -> Self {
+        let collect_tags = |is_selected: fn(&&ReceivedChangeTag) -> bool| {
+            let mut tags = BTreeMap::<_, Vec<_>>::new();
+            for entry in list.change_tags.iter().filter(is_selected) {
+                for account_id in parse_ids::<AccountId>([&entry.sender_account_id]) {
+                    tags.entry(account_id).or_default().push(ChangeTag(entry.change_tag));
+                }
+            }
+            tags
+        };
+        let counts: BTreeMap<AccountId, _> = parse_ids(&list.account_ids).zip(&list.withheld_counts).collect();
+        let mut withheld_changes = collect_tags(|entry| entry.is_withheld);
+        withheld_changes.retain(|account_id, tags| counts.get(account_id) == Some(&&(tags.len() as u64)));
+        Self { removals: collect_tags(|entry| entry.removes_members), withheld_changes }
+    }
+}
+
+/// Returns when the device last learned that the block of `account_id` may have withheld a change of the members of the group `id`.
+pub(super) fn find_withheld_change(
+    context: &Context,
+    id: ConversationId,
+    account_id: AccountId,
+) -> Result<Option<u64>> {
+    let tags = context.change_tags.withheld_changes.get(&account_id);
+    let may_concern_group = tags.is_none_or(|tags| tags.iter().any(|tag| tag.matches_group(id)));
+    Ok(context.store.gaps().find_withheld_change(account_id)?.filter(|_| may_concern_group))
+}
+
+/// Whether the relay has accepted a removal by `author` from the group `id` that this device lacks.
+pub(super) fn lacks_removal(context: &mut Context, id: ConversationId, author: AccountId) -> Result<bool> {
+    let tags = context.change_tags.removals.get(&author).into_iter().flatten().copied();
+    context.history.run(&context.store, |history| history.lacks_tagged_change(id, tags))
+}
+
 impl HistorySync {
-    /// Whether the device knows what its blocks had withheld when `entry` was created. Otherwise it asks.
+    /// Whether the device knows what its blocks had withheld when `entry` was created, and which removals a former admin
+    /// had sent. Otherwise it asks.
     pub(in crate::device) fn check_blocks(
         &mut self,
         context: &mut Context,
@@ -33,7 +81,8 @@ impl HistorySync {
         // A blocked account could otherwise postpone the confirmation of its removal forever.
         if entry.position <= self.block_checks.checked_position
             || entry.is_automatic
-            || !self.has_blocked_member(context, entry.conversation_id)?
+            || !(self.has_blocked_member(context, entry.conversation_id)?
+                || has_gap_of_former_admin(context, entry.conversation_id)?)
         {
             return Ok(true);
         }
@@ -60,6 +109,7 @@ impl HistorySync {
             // The counts may be those of a later block. The next list opens the gap of the one that has ended.
             self.invalidate_blocked_accounts();
         }
+        context.change_tags = ReceivedChangeTags::from_list(list);
         record_withheld_changes(context, list)
     }
 
@@ -72,6 +122,16 @@ impl HistorySync {
         }
         Ok(false)
     }
+}
+
+/// Whether an account has a gap whose admin role in the group `id` has ended only provisionally.
+fn has_gap_of_former_admin(context: &mut Context, id: ConversationId) -> Result<bool> {
+    for account_id in context.history.run(&context.store, |history| history.list_unconfirmed_admins(id))? {
+        if context.store.gaps().load_all()?.iter().any(|gap| gap.account_id == account_id) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// A relay without feature version 2 has no counts, so any of its blocks may have withheld a change by now.

@@ -2,7 +2,8 @@
 
 use ruvo_client::Error;
 
-use super::{build_add, build_removal};
+use super::build_add;
+use crate::change_tags::build_removal;
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::hold_evidence::set_blocked;
 use crate::outbox::create_group;
@@ -83,20 +84,4 @@ fn revoked_device_stays_revoked_after_a_relay_restore() {
     let result = stolen_phone.sync(TIMEOUT);
     assert!(matches!(result, Ok(_) | Err(Error::DeviceRevoked)), "{result:?}");
     assert!(result.is_err(), "the revoked device has synced");
-}
-
-#[test]
-#[should_panic(expected = "the member that the former admin had removed stores a later message")]
-fn removal_by_a_former_admin_that_every_member_lacks_protects_later_messages() {
-    let cluster = TestCluster::start();
-    let ([creator, admin, removed], group_id) = create_group(&cluster);
-    creator.publish(group_id, ruvo_client::Change::AddAdmins(vec![admin.account_id()]));
-    run_sync_rounds(&[&creator, &admin, &removed]);
-    [&creator, &removed].into_iter().for_each(|device| set_blocked(device, &admin, true));
-    admin.publish(group_id, build_removal(&removed));
-    creator.publish(group_id, build_removal(&admin));
-
-    creator.send_text(group_id, "secret").unwrap();
-    run_sync_rounds(&[&creator, &removed]);
-    assert!(!stores_text(&removed, "secret"), "the member that the former admin had removed stores a later message");
 }

@@ -12,10 +12,6 @@ use ruvo_client::{Change, ConversationId};
 
 use crate::sdk_device::SdkDevice;
 
-fn build_removal(device: &SdkDevice) -> Change {
-    Change::RemoveMembers(vec![device.account_id()])
-}
-
 fn build_add(device: &SdkDevice) -> Change {
     Change::AddMembers(vec![device.account_id()])
 }

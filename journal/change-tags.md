@@ -1,0 +1,44 @@
+# The relay's evidence named neither the group nor the kind of a change
+
+| Bug | Found by | Symptom |
+|---|---|---|
+| A former admin's removal | An independent model tester; a regression of [an earlier fix](blocked-admins.md#a-confirmation) | An admin removed a member, and that expired or was withheld for all. The admin was then removed. The member's own answer ended the hold, and it read later messages |
+| A blocked admin's change elsewhere | The device simulator | It held a group of two until a release |
+| A lost change elsewhere | The device simulator | It held every group of its author until a release, even if the restored outbox still had the change |
+
+## Cause
+
+After an expiry, a device knew only the senders. After a block or a restore, it knew only a count. Waiting for the former admin therefore held the group for good after an expired message,
+and not waiting leaked after an expired removal. I had argued that no rule can tell these apart, and that naming the group would tell the relay which sends share one.
+The first is true only without new evidence. The second is wrong, because a tag with a fresh nonce can be tested by members and cannot be linked by the relay.
+
+## Fix
+
+Each send of a membership operation has a [change tag](../docs/encryption.md#change-tags), which the relay keeps beyond its envelope.
+
+- The tag of a removal that the device lacks outweighs all answers of members. The confirmation of the admin's removal, which would void it, waits for a release too.
+- A count holds only the groups of its tags, provided that there are as many tags as the count. A send without a tag, or a discarded tag, thus holds as before.
+
+A missing tag never ends a hold that the counts had caused, and never starts one. So earlier devices and relays get the earlier rules, with their bugs.
+
+The tests are in `crates/ruvo/tests/device/change_tags.rs`. Three of them were expected to fail before.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Let the confirmation void the missing removal, as version 624efec does | The member still reads on, and the same rule voided acknowledged adds |
+| Compare the count with the changes that sync has supplied | A change can arrive by sync before its shard has counted it, and would stand in for a removal |
+| Put a checksum of the groups in the send ID | It would take the bits that detect a clone, and serves only the own account |
+| Keep the tag of every change for every recipient | The relay would not learn which sends are removals, but it sees that from the next send's recipients. Adds and no-ops would displace the removals, and cost a write for each member |
+| Hold a former admin's group whenever a counted send has no tag | After a block of an admin with an earlier version, it would bring back the hold without an end |
+
+My first version counted only published copies of a tagged change as stored. A restored outbox that still had the change then held it, waiting for itself.
+
+## Cost
+
+- A recipient has 9 more bytes in such a send, and 8 in the log. A removal reads and writes the account log of each member. Neither was timed.
+- The relay keeps up to 128 tags for an account, about 3.5 KB, and a login fetches up to 64. It learns which sends are removals, and keeps their senders.
+- While a former admin with a gap is not confirmed, a group's operation waits for one more request, which runs beside the check of the mailbox.
+- If that admin's removal is missing everywhere and it never returns, only a release ends the hold.
+- The tags need feature version 3. No store has a new table, and logs without tags replay as before.
