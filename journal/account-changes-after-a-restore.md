@@ -26,7 +26,7 @@ file (`copied_workstation_adds_to_the_changes_in_a_backup`). So a copy that admi
 
 ## What remains
 
-The node checks every 50 ms, so a device can log in just before its change is repeated. No test bounds that interval: they wait up to 120 s. A backup that was moved has only the changes until then.
+A backup that was moved has only the changes until then. The first version [served the accounts briefly](restored-shard-served-suspended-accounts.md).
 
 A device's own revocation or deletion reaches only its shard and its account's devices. If the shard loses it, nothing at the relay can tell the
 restored state from a current one until such a device [gives it back](../docs/device.md#a-restored-relay). Refusing every login until then would lock out

@@ -49,6 +49,4 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A disk without its last few MiB [frees nothing](suspended-replica-missed-trims.md#limits), and a [new journal](flush-without-space.md) without space ends the node | Review | Not written. The first is how `disk_that_another_program_fills_delivers_and_then_recovers` starts |
 | Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |
 | Two damaged replicas of one shard [cannot be rebuilt](rebuild-of-one-replica.md) | Tester | Not written; found after the last fixes |
-| A restored shard serves suspended and deleted accounts until it has [repeated their changes](account-changes-after-a-restore.md) | Tester | It is a race of about one poll. Logins would have to wait for those changes |
-| A restored shard [serves a suspended account](account-changes-after-a-restore.md) until the change is repeated | Tester | It is a race, which showed in 2 of 42 restores |
 | A copy of the workstation's directory writes its [account changes](account-changes-after-a-restore.md) into the original's backups | Tester | Not written; found after the last fixes |

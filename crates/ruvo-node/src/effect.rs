@@ -49,6 +49,7 @@ pub(crate) enum JobOutput {
     TrimPage { node_id: NodeId, page: Box<TrimPage> },
     LoginsPrefetched(Vec<ConnectionId>),
     MapStored,
+    AccountChangesDeleted,
     BootstrapIdStored(u64),
 }
 

@@ -49,7 +49,7 @@ pub use node::Node;
 pub use ruvo_shard::format::AccountState;
 pub use ruvo_shard::{ACCOUNT_STATE_FEATURE_VERSION, WakeUp, split_state};
 pub use salvage::{collect_member_configurations, salvage_disk};
-pub use shards::{AccountStateChange, UNKNOWN_ACCOUNT_FEATURE_VERSION};
+pub use shards::{AccountStateChange, UNKNOWN_ACCOUNT_FEATURE_VERSION, write_account_changes};
 pub use status::{AccountStatus, BranchPosition, HistoryStatus, MailboxStatus, NodeStatus, ShardStatus};
 
 /// The messages between nodes. The simulator decodes them to aim its faults.

@@ -12,9 +12,7 @@ use ruvo_storage::{Storage, StorageError, Wal, read_disk_space, read_store_size}
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use crate::admin::{
-    AdminRequest, AdminResponse, AdminServer, RestartReservations, RestoredAccounts, list_unreachable_peers,
-};
+use crate::admin::{AdminRequest, AdminResponse, AdminServer, RestartReservations, list_unreachable_peers};
 use crate::disk_watchdog::DiskWatchdog;
 use crate::event_loop::{ControlMessage, EventLoop};
 use crate::jobs::JobRunner;
@@ -171,18 +169,12 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         copy_log_suffix,
         handle_admin_request,
     );
-    let restored_accounts = RestoredAccounts::read(&*storage.store)?;
-    let spawn_account_changes = |accounts: RestoredAccounts| {
-        let (store, sender) = (storage.store.clone(), control_sender.clone());
-        spawn_thread("admin", move || accounts.repeat_changes(&*store, |it| forward_admin_request(it, &sender)))
-    };
     let damaged_shards = Arc::clone(&admin_server.damaged_shards);
     let durations = Durations::default();
     let spawn_monitoring =
         |listener| spawn_monitoring_server(listener, control_sender.clone(), durations.clone(), disk_watchdog.clone());
     let jobs = spawn_thread("admin", move || admin_server.serve(&admin_listener))
         .and_then(|()| monitoring_listener.map_or(Ok(()), spawn_monitoring))
-        .and_then(|()| restored_accounts.map_or(Ok(()), spawn_account_changes))
         .and_then(|()| spawn_load_monitor(config.data_directory.clone(), storage.clone(), control_sender.clone()))
         .and_then(|()| spawn_disk_monitor(config.data_directory.clone(), control_sender.clone()))
         .and_then(|()| spawn_disk_probe(storage.wal.clone(), disk_watchdog.clone(), control_sender.clone()))

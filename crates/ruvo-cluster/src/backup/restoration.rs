@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, ShardInfo};
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_relay::admin::{AdminConfig, write_account_changes};
+use ruvo_relay::admin::AdminConfig;
 use ruvo_relay::{LoadSource, PendingLoad, RelayConfig, read_toml_file};
 use ruvo_replication::{Configuration, ShardBackup, restore_backup, restore_children};
 use serde::Serialize;
@@ -135,7 +135,7 @@ impl RestorePlan {
         }
         shards.extend(restore_backup(&storage, inputs).map_err(convert_error)?);
         if !account_changes.is_empty() {
-            write_account_changes(&*storage.store, &account_changes)?;
+            ruvo_node::write_account_changes(&*storage.store, &account_changes)?;
         }
         ruvo_node::write_restored_map(&*storage.store, &self.cluster_map.build_delta(0))?;
         pending_load.write(&storage).map_err(convert_error)?;

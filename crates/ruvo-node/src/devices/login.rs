@@ -219,6 +219,15 @@ impl DevicesView<'_> {
         let ConnectionState::LoggingIn(pending) = &mut connection.state else { return Ok(()) };
         let (shard_id, device, mut incarnation) = (pending.shard_id, pending.device, pending.login.incarnation);
         let is_peek_only = pending.login.is_peek_only;
+        if self
+            .shards
+            .find_reverted_state(shard_id, device.account_id, self.context.cluster_map.feature_version)?
+            .is_some()
+        {
+            let message =
+                format!("account {} waits for a change of its state that a restore has reverted", device.account_id);
+            return Err(Error::new(ErrorCode::Unavailable, message).into());
+        }
         let shard = self.shards.get_shard_mut(shard_id);
         let (epoch, position) = (shard.epoch(), shard.history_position());
         let is_rolled_back = pending.login.position.is_some_and(|it| shard.check_position(it) == PositionStatus::Lost);

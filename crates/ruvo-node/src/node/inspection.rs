@@ -86,10 +86,14 @@ impl Node {
     /// Returns the account, unless it does not exist or its home shard has no replica on this node.
     pub fn inspect_account(&mut self, account_id: AccountId) -> Result<Option<AccountStatus>, NodeError> {
         let Some(shard_id) = self.shards.find_local_shard(account_id.shard_hash()) else { return Ok(None) };
+        let reverted_state =
+            self.shards.find_reverted_state(shard_id, account_id, self.context.cluster_map.feature_version)?;
         let shard = self.shards.get_shard_mut(shard_id);
         let Some(account) = shard.load_account(account_id)? else {
             let change = shard.read_unknown_account_state(account_id)?;
-            return Ok(change.map(|it| AccountStatus::new_unknown(shard_id, it.state(), it.change_id)));
+            let state = reverted_state.or(change.as_ref().map(|it| it.state()));
+            let change_id = change.map_or(0, |it| it.change_id);
+            return Ok(state.map(|state| AccountStatus::new_unknown(shard_id, state, change_id)));
         };
         let mailboxes = account.devices().iter().map(|device| MailboxStatus {
             device_index: device.index,
@@ -104,7 +108,7 @@ impl Node {
         });
         let mut status = AccountStatus {
             shard_id,
-            state: Some(account.state()),
+            state: reverted_state.or(Some(account.state())),
             state_change_id: account.state_change_id(),
             device_list_version: account.device_list_version(),
             blocked_account_count: account.blocked_account_count(),

@@ -23,7 +23,7 @@ use crate::control::{Control, ControlView, build_configuration, set_map_confirme
 use crate::devices::{Devices, DevicesView};
 use crate::error::NodeError;
 use crate::routing::{Routes, RoutingView};
-use crate::shards::{Shards, ShardsView};
+use crate::shards::{RestoredAccounts, Shards, ShardsView};
 
 /// One relay node.
 ///
@@ -75,11 +75,12 @@ impl Node {
         let (cluster_clock, output, counters) = (ClusterClock::new(now), Output::new(node_id), Counters::default());
         let mut context =
             Context { node_id, options, now, cluster_map, cluster_clock, replication, rng, output, counters };
+        let restored_accounts = RestoredAccounts::read(&storage.store, now.instant)?;
         let control = Control::open(storage, condition, &mut context)?;
         check_cluster_map(&context.cluster_map, node_id)?;
         let mut node = Self {
             routes: Routes::new(&context),
-            shards: Shards::new(&context),
+            shards: Shards::new(&context, restored_accounts),
             control,
             devices: Devices::new(&mut context),
             context,

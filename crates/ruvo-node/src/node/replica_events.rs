@@ -155,7 +155,12 @@ impl Node {
     }
 
     pub(super) fn update_replica_status(&mut self, shard_id: ShardId) {
+        let previous_leader = self.shards.get_replica(shard_id).leader();
         self.shards().update_replica_status(shard_id);
+        if self.shards.get_replica(shard_id).leader().is_some_and(|leader| Some(leader) != previous_leader) {
+            let result = self.shards().submit_restored_changes(shard_id);
+            self.record_failure(result);
+        }
         self.devices().schedule_migration(shard_id);
     }
 

@@ -31,7 +31,7 @@ impl Node {
             }
             Ok(JobResult(JobOutput::TrimPage { node_id, page })) => self.shards().send_trim_page(node_id, *page),
             Ok(JobResult(JobOutput::LoginsPrefetched(ids))) => self.devices().complete_login_prefetch(ids),
-            Ok(JobResult(JobOutput::MapStored)) => {}
+            Ok(JobResult(JobOutput::MapStored | JobOutput::AccountChangesDeleted)) => {}
             Ok(JobResult(JobOutput::BootstrapIdStored(id))) => self.control.handle_bootstrap_id_stored(id),
             Err(error) => self.record_failure(Err(error)),
         }
@@ -198,6 +198,11 @@ impl Node {
         self.shards().check_backlogs();
         self.shards().send_due_position_check();
         self.shards().request_trims();
+        if self.shards.is_account_check_due(self.context.now.instant) {
+            let has_all_replicas = self.status().ready;
+            let result = self.shards().check_restored_accounts(has_all_replicas);
+            self.record_failure(result);
+        }
         self.devices().check_requests();
         self.shards.reset_query_usage();
         self.devices().redirect_from_unavailable_replicas();
@@ -216,7 +221,7 @@ impl Node {
     }
 
     /// Keeps the first error for the next flush.
-    fn record_failure(&mut self, result: Result<(), StorageError>) {
+    pub(super) fn record_failure(&mut self, result: Result<(), StorageError>) {
         self.failure = self.failure.take().or(result.err());
     }
 }

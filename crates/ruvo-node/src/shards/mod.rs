@@ -18,6 +18,7 @@ mod queries;
 mod read_checks;
 mod replica;
 mod replicas;
+mod restored_accounts;
 mod retention;
 mod splits;
 mod submissions;
@@ -38,6 +39,7 @@ use self::position_checks::PositionChecks;
 use self::queries::QueryUsage;
 pub use self::read_checks::ReadWaiter;
 use self::replica::Replica;
+pub use self::restored_accounts::{RestoredAccounts, write_account_changes};
 pub use self::retention::convert_to_ms;
 pub use self::splits::CompletedSplit;
 use self::submissions::Submissions;
@@ -70,6 +72,7 @@ pub struct Shards {
     /// The last replica for which trims were requested, and the requests of other nodes that wait for the store.
     last_trimmed_shard_id: ShardId,
     trim_scan_count: usize,
+    restored_accounts: Option<RestoredAccounts>,
 }
 
 /// The operations on [`Shards`] that need the lower layers.
@@ -80,7 +83,7 @@ pub struct ShardsView<'a> {
 }
 
 impl Shards {
-    pub fn new(context: &Context) -> Self {
+    pub fn new(context: &Context, restored_accounts: Option<RestoredAccounts>) -> Self {
         Self {
             replicas: BTreeMap::new(),
             is_apply_paused: false,
@@ -98,6 +101,7 @@ impl Shards {
             reading_peek_count: 0,
             last_trimmed_shard_id: ShardId(0),
             trim_scan_count: 0,
+            restored_accounts,
         }
     }
 

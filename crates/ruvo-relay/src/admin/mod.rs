@@ -4,7 +4,6 @@
 mod client;
 mod probes;
 mod reservations;
-mod restored_accounts;
 mod server;
 mod status;
 #[cfg(test)]
@@ -26,8 +25,6 @@ use serde::{Deserialize, Serialize};
 pub use self::client::{AdminClient, AdminConfig, AdminError, AdminNode};
 pub(crate) use self::probes::list_unreachable_peers;
 pub(crate) use self::reservations::RestartReservations;
-pub(crate) use self::restored_accounts::RestoredAccounts;
-pub use self::restored_accounts::write_account_changes;
 pub(crate) use self::server::{AdminResponse, AdminServer};
 pub use self::status::{CertificateStatus, DiskStall, RelayStatus};
 pub use crate::transport::TransportCounters;

@@ -1,14 +1,16 @@
 //! The operator's suspensions and deletions outlast the restore of an earlier backup.
 
 use std::path::Path;
+use std::time::Duration;
 
+use ruvo_cluster::LocalCluster;
 use ruvo_protocol::{AccountId, ShardId};
 use ruvo_session::Event;
 use ruvo_session::test_identity::TestAccount;
 
 use crate::conflicts::{kill_nodes, restore_backup};
 use crate::device::Device;
-use crate::fixture::{TestCluster, wait_until};
+use crate::fixture::{TestCluster, create_options, start_with_feature_version_1, write_feature_version};
 use crate::operations::try_admin;
 
 fn restore_all_nodes(cluster: &TestCluster, backup_path: &Path) {
@@ -21,10 +23,14 @@ fn run_account_command(cluster: &TestCluster, command: &str, account_id: Account
     cluster.run_admin(&[command, &account_id.to_string()]);
 }
 
-fn wait_for_state(cluster: &TestCluster, account_id: AccountId, state: &str) {
-    wait_until(&format!("the account to be {state}"), || {
-        try_admin(cluster, &["inspect-mailbox", &account_id.to_string()]).1["state"] == state
-    });
+fn assert_state(cluster: &TestCluster, account_id: AccountId, expected_state: &str) {
+    assert_eq!(cluster.run_admin(&["inspect-mailbox", &account_id.to_string()])["state"], expected_state);
+}
+
+/// Asserts that the first login of `device` that gets a final answer is refused with `expected_code`.
+async fn assert_refused(mut device: Device, expected_code: &str) {
+    let event = device.attempt_login().await;
+    assert!(matches!(&event, Event::Stopped(it) if format!("{it:?}").contains(expected_code)), "{event:?}");
 }
 
 #[tokio::test]
@@ -43,7 +49,7 @@ async fn deletion_of_an_account_outlasts_a_restore() {
     }
     restore_all_nodes(&cluster, &backup_path);
     for (state, &account_id) in ["deleted", "suspended", "active"].into_iter().zip(&account_ids) {
-        wait_for_state(&cluster, account_id, state);
+        assert_state(&cluster, account_id, state);
     }
 }
 
@@ -61,12 +67,11 @@ async fn account_that_a_restore_has_lost_stays_suspended_or_deleted() {
     std::fs::rename(&backup_path, &moved_path).unwrap();
     run_account_command(&cluster, "delete-account", deleted_id);
     restore_all_nodes(&cluster, &moved_path);
-    wait_for_state(&cluster, suspended_id, "suspended");
+    assert_state(&cluster, suspended_id, "suspended");
     run_account_command(&cluster, "delete-account", deleted_id);
 
     for (seed, expected_code) in [(1, "AccountSuspended"), (2, "AccountDeleted")] {
-        let event = sign_up(seed).attempt_login().await;
-        assert!(matches!(&event, Event::Stopped(it) if format!("{it:?}").contains(expected_code)), "{event:?}");
+        assert_refused(sign_up(seed), expected_code).await;
     }
     run_account_command(&cluster, "resume-account", suspended_id);
     sign_up(1).catch_up().await;
@@ -86,4 +91,47 @@ async fn copied_workstation_adds_to_the_changes_in_a_backup() {
     }
     let text = std::fs::read_to_string(backup_path.join("account-changes.json")).unwrap();
     assert_eq!(text.matches("account_id").count(), 2, "{text}");
+}
+
+/// Restores a backup from before `finalize-upgrade`, so that the nodes cannot repeat the changes until the test lets them.
+#[tokio::test]
+async fn restored_shard_serves_no_account_whose_change_it_has_yet_to_repeat() {
+    let (cluster, _owner) = start_with_feature_version_1(create_options);
+    let sign_up = |seed| Device::prepare(cluster.client_config(), TestAccount::new(seed));
+    let changes = [(1, "suspend-account", "AccountSuspended"), (2, "delete-account", "AccountDeleted")];
+    for (seed, ..) in changes {
+        sign_up(seed).catch_up().await;
+    }
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    cluster.run_admin(&["finalize-upgrade"]);
+    for (seed, command, _) in changes {
+        run_account_command(&cluster, command, TestAccount::derive_account_id(seed));
+    }
+    std::fs::copy(backup_path.join("cluster.toml"), cluster.directory().join("cluster.toml")).unwrap();
+    restore_all_nodes(&cluster, &backup_path);
+
+    sign_up(3).catch_up().await;
+    for (seed, ..) in changes {
+        let result = tokio::time::timeout(Duration::from_secs(1), sign_up(seed).attempt_login()).await;
+        assert!(result.is_err(), "{result:?}");
+    }
+    cluster.run_admin(&["finalize-upgrade"]);
+    for (seed, _, expected_code) in changes {
+        assert_refused(sign_up(seed), expected_code).await;
+    }
+}
+
+#[tokio::test]
+async fn account_that_a_restore_has_lost_stays_suspended_with_feature_version_2() {
+    let owner = LocalCluster::create_temporary(create_options()).unwrap();
+    write_feature_version(&owner, 2);
+    let cluster = TestCluster::start_cluster(LocalCluster::open(owner.directory(), create_options()).unwrap());
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    let sign_up = || Device::prepare(cluster.client_config(), TestAccount::new(1));
+    sign_up().catch_up().await;
+    run_account_command(&cluster, "suspend-account", TestAccount::derive_account_id(1));
+    restore_all_nodes(&cluster, &backup_path);
+    assert_refused(sign_up(), "AccountSuspended").await;
 }
