@@ -22,7 +22,12 @@ commands do that only for an account in their record, so a mistyped ID is still 
 | An account record without devices | Contacts would take a suspended account for a deleted one, and replace it as a group's admin |
 
 Another model tester showed that a copy of the workstation's directory overwrote the original's changes in a shared backup. Each update now only appends to that
-file (`copied_workstation_adds_to_the_changes_in_a_backup`). So a copy that administers a restored test cluster must not keep `backups.json`.
+file (`copied_workstation_adds_to_the_changes_in_a_backup`).
+
+That tester also read that a copy which administers a restored test cluster writes its deletions into the real backups, whose restore would delete real
+accounts. Both clusters have one ID, so each change now names a node's address. A backup keeps that only if its own map has another, and such a change is
+repeated only by a restore at that address (`change_in_a_cluster_at_other_addresses_does_not_reach_the_original`). Not writing it at all would revert it in a
+cluster that has really moved. A test cluster with the original's addresses, in an isolated network, still cannot be told from it.
 
 ## What remains
 

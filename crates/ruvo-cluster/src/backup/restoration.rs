@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo, ShardInfo};
+use ruvo_node::AccountStateChange;
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::AdminConfig;
 use ruvo_relay::{LoadSource, PendingLoad, RelayConfig, read_toml_file};
@@ -12,7 +13,7 @@ use ruvo_replication::{Configuration, ShardBackup, restore_backup, restore_child
 use serde::Serialize;
 
 use super::{BackupManifest, MANIFEST_NAME, remove_pending_shards};
-use crate::account_changes::read_account_changes;
+use crate::account_changes::select_account_changes;
 use crate::administrator::Administrator;
 use crate::error::{ClusterError, IoContext, Result};
 use crate::provisioning::CLUSTER_MAP_NAME;
@@ -24,6 +25,8 @@ pub struct RestoredNode {
     pub shards: Vec<ShardBackup>,
     /// Whether the map of a running node has selected them.
     pub has_current_map: bool,
+    /// The recorded changes of accounts that are not repeated, since they were made in a cluster at other addresses.
+    pub foreign_change_count: usize,
 }
 
 /// The files of a backup that one node needs.
@@ -62,7 +65,9 @@ pub fn restore_node(directory: &Path, config: &RelayConfig, timeout: Duration) -
     let current_plan = fetch_current_map(config, &known_map, timeout).and_then(|map| plan_restore(map).ok());
     let has_current_map = current_plan.is_some();
     let plan = current_plan.map_or_else(|| plan_restore(known_map), Ok)?;
-    Ok(RestoredNode { shards: plan.load_shards(directory, &manifest, config)?, has_current_map })
+    let (account_changes, foreign_change_count) = select_account_changes(directory, &plan.cluster_map)?;
+    let shards = plan.load_shards(directory, &manifest, &account_changes, config)?;
+    Ok(RestoredNode { shards, has_current_map, foreign_change_count })
 }
 
 /// Returns `known_map` with the changes that running nodes have, unless none answers with a map that continues it.
@@ -117,13 +122,13 @@ impl RestorePlan {
         self,
         directory: &Path,
         manifest: &BackupManifest,
+        account_changes: &[AccountStateChange],
         config: &RelayConfig,
     ) -> Result<Vec<ShardBackup>> {
         let inputs = manifest.open_shards(directory, self.shard_ids.iter().copied())?.into_iter().map(Ok);
         let child_ids = self.children_by_source.values().flatten().map(|&(shard_id, _)| shard_id);
         let pending_load = PendingLoad::new(directory, LoadSource::Backup, child_ids.chain(self.shard_ids).collect());
         let pending_load = pending_load.context("resolve", directory)?;
-        let account_changes = read_account_changes(directory)?;
         config.check_runtime_directory()?;
         let storage = config.open_storage(self.cluster_map.cluster_id)?;
         let convert_error = |source| ClusterError::Backup { path: directory.to_owned(), source };
@@ -135,7 +140,7 @@ impl RestorePlan {
         }
         shards.extend(restore_backup(&storage, inputs).map_err(convert_error)?);
         if !account_changes.is_empty() {
-            ruvo_node::write_account_changes(&*storage.store, &account_changes)?;
+            ruvo_node::write_account_changes(&*storage.store, account_changes)?;
         }
         ruvo_node::write_restored_map(&*storage.store, &self.cluster_map.build_delta(0))?;
         pending_load.write(&storage).map_err(convert_error)?;

@@ -49,8 +49,14 @@ pub fn create_backup(administrator: &Administrator, directory: &Path, output: Ou
 }
 
 pub fn restore_backup(directory: &Path, config_path: &Path, timeout: Duration, output: Output) -> Result<(), Failure> {
-    let restored @ RestoredNode { shards, has_current_map } =
+    let restored @ RestoredNode { shards, has_current_map, foreign_change_count } =
         &restore_node(directory, &RelayConfig::read(config_path)?, timeout)?;
+    if *foreign_change_count > 0 {
+        eprintln!(
+            "warning: {foreign_change_count} entries of account-changes.json are not repeated, since their `origin` has neither \
+             the backup's addresses nor this cluster's. Unless that was a test cluster, repeat their commands"
+        );
+    }
     output.print_result(restored, || {
         let source = match has_current_map {
             true => "the map of the running nodes",

@@ -3,7 +3,8 @@
 use std::path::Path;
 use std::time::Duration;
 
-use ruvo_cluster::LocalCluster;
+use ruvo_cluster::{LocalCluster, LocalNode};
+use ruvo_controller::{ClusterMap, NodeInfo};
 use ruvo_protocol::{AccountId, ShardId};
 use ruvo_session::Event;
 use ruvo_session::test_identity::TestAccount;
@@ -134,4 +135,31 @@ async fn account_that_a_restore_has_lost_stays_suspended_with_feature_version_2(
     run_account_command(&cluster, "suspend-account", TestAccount::derive_account_id(1));
     restore_all_nodes(&cluster, &backup_path);
     assert_refused(sign_up(), "AccountSuspended").await;
+}
+
+#[tokio::test]
+async fn change_in_a_cluster_at_other_addresses_does_not_reach_the_original() {
+    let (cluster, test_cluster) = (TestCluster::start(), TestCluster::start());
+    let account_id = cluster.create_device(ShardId(0)).await.account_id();
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    let mut test_map: ClusterMap = ruvo_relay::read_toml_file(&backup_path.join("cluster.toml")).unwrap();
+    for (node, machine) in test_map.nodes.iter_mut().zip(&test_cluster.cluster_map().nodes) {
+        *node = NodeInfo { version: node.version, ..machine.clone() };
+    }
+    std::fs::write(test_cluster.directory().join("cluster.toml"), toml::to_string(&test_map).unwrap()).unwrap();
+    std::fs::copy(cluster.directory().join("backups.json"), test_cluster.directory().join("backups.json")).unwrap();
+    let restore_test_cluster = || {
+        test_cluster.apply_to_nodes(LocalNode::simulate_reboot).unwrap();
+        restore_backup(&test_cluster, test_cluster.nodes(), backup_path.to_str().unwrap());
+        test_cluster.apply_to_nodes(LocalNode::start).unwrap();
+        test_cluster.run_admin(&["status", "--wait", "2m"]);
+    };
+    restore_test_cluster();
+    run_account_command(&test_cluster, "delete-account", account_id);
+
+    restore_all_nodes(&cluster, &backup_path);
+    assert_state(&cluster, account_id, "active");
+    restore_test_cluster();
+    assert_state(&test_cluster, account_id, "deleted");
 }
