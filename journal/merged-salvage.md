@@ -15,12 +15,12 @@ shard-wide record: a later checkpoint's watermarks would make the replay drop fo
 which the SDK deduplicates, as after any loss.
 
 The position of an incomplete state now encodes its damage before the node's ID, so the least damaged copy also wins if each node salvages
-only its own. There are 10 bits for that, hence logarithms. Two members whose IDs are equal modulo 256 rank by ID, below the others, because
+only its own. There are 10 bits for that, hence logarithms. Two members whose IDs are equal modulo 128 rank by ID, below the others, because
 equal positions would let Raft take two states for one.
 
 The envelopes of a compact checkpoint count like those of chunks, since a [later fix](salvage-ignored-compact-checkpoints.md).
 
-Merging among running nodes was not attempted: it needs a transfer from followers to the leader, before any of them may serve.
+If each node salvages only its own disk, the shard [waits for the merge](unmerged-salvage.md).
 
 An independent model tester flipped 2 or 3 bits in the newest tables of each of three stores, 20 times. One merge repeated envelopes, one kept no account, and three
 found no readable replica. In 6 runs of that set-up, I also salvaged each disk alone, and looked up 37 accounts. 11 of the 18 disks had no readable replica record, and

@@ -25,7 +25,6 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
-| If each node salvages only its own disk, envelopes that another damaged disk has are lost | Review | Only [one node's salvage merges](merged-salvage.md) | `salvage_on_each_node_keeps_every_envelope_that_any_disk_has` |
 | Before `finalize-upgrade`, a rollback makes a cursor skip envelopes | Tester | Feature version 1 has no branches | `rollback_before_the_upgrade_is_finalized_requires_a_resync` |
 | Lowering the retention leaves envelopes from before `finalize-upgrade` for up to 1% of the old one | Tester | [Nothing recorded their ages](lowered-retention.md) | `lowered_retention_applies_to_the_envelopes_from_before_the_upgrade_is_finalized` |
 | A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | [The jump reclaimed its record](token-reuse-after-a-clock-jump.md), and nothing tells it from an unused one | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
@@ -48,5 +47,3 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A suspended replica that misses a split gets [no trims for the child](suspended-replica-missed-trims.md#limits), and can stay full | Tester | Not written; found after the last fixes |
 | A disk without its last few MiB [frees nothing](suspended-replica-missed-trims.md#limits), and a [new journal](flush-without-space.md) without space ends the node | Review | Not written. The first is how `disk_that_another_program_fills_delivers_and_then_recovers` starts |
 | Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |
-| Two damaged replicas of one shard [cannot be rebuilt](rebuild-of-one-replica.md) | Tester | Not written; found after the last fixes |
-| A copy of the workstation's directory writes its [account changes](account-changes-after-a-restore.md) into the original's backups | Tester | Not written; found after the last fixes |

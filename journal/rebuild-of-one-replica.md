@@ -12,9 +12,7 @@ replica, which recovers like that of an empty disk. It needs a majority of ready
 
 ## What remains
 
-An independent model tester then damaged two replicas of one shard, and both commands that `status` named were refused. The refusal stays: the leadership returns to the
-preferred replica, so the other damaged one could supply the snapshot, exit, and leave a single copy. That needs a way to keep the undamaged replica leading. `status` now
-names only a rebuild that is possible (`status_names_only_a_rebuild_that_leaves_an_undamaged_majority`).
+Two damaged replicas of one shard needed [another fix](two-damaged-replicas.md).
 
 A restart forgets the finding until the next backup. Deleting keys from a damaged table of the store still ends the node, and resets its disk.
 

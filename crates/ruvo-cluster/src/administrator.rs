@@ -202,19 +202,6 @@ impl Administrator {
         Ok(plans)
     }
 
-    /// Makes `node_id` delete its damaged replica of `shard_id` and copy it again, if a majority of the others is ready.
-    pub fn rebuild_replica(&self, shard_id: ShardId, node_id: NodeId) -> Result<()> {
-        let node_ids = BTreeSet::from([node_id]);
-        let survey = self.survey_cluster(Some(&node_ids))?;
-        survey.cluster_map.find_group(shard_id).ok_or(ClusterError::UnknownShard { shard_id })?;
-        if let Some(blocker) = survey.find_restart_blockers(&node_ids).into_iter().find(|it| it.ids.contains(&shard_id))
-        {
-            return Err(ClusterError::RebuildRefused { shard_id, reason: blocker.description });
-        }
-        let nodes = select_nodes(&survey.cluster_map, |id| id == node_id);
-        Ok(nodes.iter().try_for_each(|node| self.client.rebuild_replica(node, shard_id))?)
-    }
-
     /// Makes each of `node_ids` give up its conflicting replicas of `shard_ids`, or without any its conflicting disk. From
     /// that, it later takes back the shards of which no other node has a copy.
     pub fn discard_history(&self, node_ids: &[NodeId], shard_ids: &[ShardId]) -> Result<NodeResults<DiscardedHistory>> {

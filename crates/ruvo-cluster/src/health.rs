@@ -308,21 +308,21 @@ impl ClusterSurvey {
 
     /// Names a damaged replica of the node with `status` that can be rebuilt, or else one whose shard needs it.
     fn describe_damage(&self, status: &RelayStatus) -> Option<String> {
-        let has_undamaged_majority = |&shard_id: &ShardId| {
+        let has_undamaged_replica = |&shard_id: &ShardId| {
             let is_damaged =
-                |&&id: &&NodeId| self.find_status(id).is_some_and(|it| it.damaged_shards.contains(&shard_id));
+                |&id: &NodeId| self.find_status(id).is_some_and(|it| it.damaged_shards.contains(&shard_id));
             let group = self.cluster_map.find_group(shard_id);
-            group.is_none_or(|it| it.replicas.iter().filter(is_damaged).count() * 2 < it.replicas.len())
+            group.is_none_or(|it| !it.replicas.iter().all(is_damaged))
         };
-        let shard_id = status.damaged_shards.iter().copied().max_by_key(has_undamaged_majority)?;
+        let shard_id = status.damaged_shards.iter().copied().max_by_key(has_undamaged_replica)?;
         let (shard, node_id) = (format_shard_argument(shard_id), status.node_id);
-        Some(match has_undamaged_majority(&shard_id) {
+        Some(match has_undamaged_replica(&shard_id) {
             true => {
                 format!("a backup found a damaged replica; run `ruvo admin rebuild-replica {shard} --node {node_id}`")
             }
             false => format!(
-                "a backup found a damaged replica of shard {shard} on a majority of its nodes, so none can be rebuilt \
-                 safely. Keep that backup. A node that reads the damage exits: start it again"
+                "a backup found a damaged replica of shard {shard} on all of its nodes, so none can be rebuilt \
+                 safely. A node that reads the damage exits, and its next start keeps its files for `ruvo admin salvage`"
             ),
         })
     }

@@ -31,6 +31,7 @@ mod polling;
 mod ports;
 mod process;
 mod provisioning;
+mod rebuilds;
 mod restarts;
 mod status;
 mod tokens;

@@ -52,6 +52,8 @@ pub enum RecoveryWait {
     Conflict,
     /// Every log ends before the split of `child_id`.
     LostSplit { child_id: ShardId },
+    /// Several nodes have salvaged incomplete copies, and none has merged them all.
+    UnmergedSalvage,
     /// The recovery of `parent_id`, which takes the group's hashes back.
     Parent { parent_id: ShardId },
     /// The answer of a node that may have a newer map.
@@ -71,7 +73,14 @@ pub enum RecoveryWait {
 impl RecoveryWait {
     /// Whether only `recover-shard` or a restore ends the wait, once every node runs.
     pub fn needs_forced_recovery(self) -> bool {
-        matches!(self, Self::EmptyReplicas | Self::LostSplit { .. } | Self::LostController | Self::UnlistedNode { .. })
+        matches!(
+            self,
+            Self::EmptyReplicas
+                | Self::LostSplit { .. }
+                | Self::UnmergedSalvage
+                | Self::LostController
+                | Self::UnlistedNode { .. }
+        )
     }
 }
 
@@ -171,6 +180,7 @@ impl<'a> RecoveryAdvisor<'a> {
         Some(match (reason, awaited_id.filter(|_| awaits_poll)) {
             (RecoveryWaitReason::Conflict, _) => RecoveryWait::Conflict,
             (RecoveryWaitReason::LostSplit { child }, _) => RecoveryWait::LostSplit { child_id: child },
+            (RecoveryWaitReason::UnmergedSalvage, _) => RecoveryWait::UnmergedSalvage,
             (_, Some(awaited_id)) => RecoveryWait::NewerMap { awaited_id },
             (RecoveryWaitReason::UnconfirmedMap, None) => RecoveryWait::UnconfirmedMap,
             (RecoveryWaitReason::UnconfirmedReboot, None) => RecoveryWait::UnconfirmedReboot,

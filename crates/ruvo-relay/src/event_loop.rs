@@ -1,7 +1,7 @@
 //! The node's thread: it feeds each round of input to the [`Node`] and executes the effects.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Mutex, mpsc};
+use std::collections::BTreeMap;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::Histogram;
@@ -32,6 +32,8 @@ pub(crate) enum ControlMessage {
     Admin(AdminRequest, mpsc::Sender<AdminResponse>),
     GetStatus(tokio::sync::oneshot::Sender<RelayStatus>),
     CopyLogSuffix(ShardId, mpsc::Sender<Option<LogSuffix>>),
+    /// Whether a backup of the shard has found damage.
+    ReplicaDamage(ShardId, bool),
     DiskSpace(DiskSpace),
     StoreSize(u64),
     ProbeFailed(StorageError),
@@ -56,7 +58,6 @@ pub(crate) struct EventLoop {
     pub certificate: Reloadable<CertificateStatus>,
     pub disk_space: Option<DiskSpace>,
     pub disk_watchdog: DiskWatchdog,
-    pub damaged_shards: Arc<Mutex<BTreeSet<ShardId>>>,
     pub restart_reservations: RestartReservations,
     pub round_durations: Histogram,
 }
@@ -168,6 +169,9 @@ impl EventLoop {
                 ControlMessage::CopyLogSuffix(shard_id, sender) => {
                     drop(sender.send(self.node.copy_log_suffix(shard_id)))
                 }
+                ControlMessage::ReplicaDamage(shard_id, is_damaged) => {
+                    self.node.set_replica_damaged(shard_id, is_damaged)
+                }
                 ControlMessage::DiskSpace(space) => {
                     self.disk_space = Some(space);
                     self.node.handle_disk_space(space.available_bytes, space.total_bytes)
@@ -226,7 +230,7 @@ impl EventLoop {
                 serde_json::to_value(self.node.discard_conflicting_history(shard_ids))
             }
             AdminRequest::RebuildReplica { shard_id } => {
-                if !self.damaged_shards.lock().expect("no holder of the lock panics").remove(&shard_id) {
+                if !self.node.list_damaged_replicas().contains(&shard_id) {
                     return Err(format!("no backup has found damage in its replica of shard {shard_id}"));
                 }
                 self.node.rebuild_replica(shard_id);
@@ -264,9 +268,6 @@ impl EventLoop {
     }
 
     fn build_status(&self) -> RelayStatus {
-        let node = self.node.status();
-        let mut damaged_shards = self.damaged_shards.lock().expect("no holder of the lock panics");
-        damaged_shards.retain(|&shard_id| node.shards.iter().any(|shard| shard.shard_id == shard_id));
         RelayStatus {
             node_id: self.node_id,
             pid: std::process::id(),
@@ -278,8 +279,8 @@ impl EventLoop {
             disk_space: self.disk_space,
             disk_stall: self.disk_watchdog.find_stall(Instant::now()),
             certificate: CertificateStatus::clone(&self.certificate.load()),
-            damaged_shards: damaged_shards.iter().copied().collect(),
-            node,
+            damaged_shards: self.node.list_damaged_replicas(),
+            node: self.node.status(),
             transport: self.transport.load_counters(),
             push: self.push.as_ref().map(Dispatcher::get_statistics),
         }

@@ -162,14 +162,17 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         log_sender.send(ControlMessage::CopyLogSuffix(shard_id, sender));
         receiver.recv().ok()?
     });
+    let damage_sender = control_sender.clone();
     let admin_server = AdminServer::new(
         tls.mutual_server_config,
         &config.server_name,
         storage.store.clone(),
         copy_log_suffix,
+        Box::new(move |shard_id, is_damaged| {
+            _ = damage_sender.send(ControlMessage::ReplicaDamage(shard_id, is_damaged))
+        }),
         handle_admin_request,
     );
-    let damaged_shards = Arc::clone(&admin_server.damaged_shards);
     let durations = Durations::default();
     let spawn_monitoring =
         |listener| spawn_monitoring_server(listener, control_sender.clone(), durations.clone(), disk_watchdog.clone());
@@ -198,7 +201,6 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         certificate: tls.certificate,
         disk_space: None,
         disk_watchdog,
-        damaged_shards,
         restart_reservations: RestartReservations::default(),
         round_durations: durations.round,
     };

@@ -2,9 +2,10 @@
 //!
 //! `journal/withdrawal.md` has the reasons for the signals and the thresholds.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::WithdrawalReason;
+use ruvo_protocol::{ShardId, WithdrawalReason};
 
 use crate::message::FitnessReport;
 use crate::wal_latency::LatencyBounds;
@@ -44,6 +45,8 @@ const CPU_PROBE_DURATION: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Fitness {
     pub external_reason: Option<WithdrawalReason>,
+    /// The local replicas with an unreadable part. They lead only while no other replica can.
+    pub damaged_shards: BTreeSet<ShardId>,
     /// Whether half of `max_unwritten_bytes` waits for the WAL.
     pub has_wal_backlog: bool,
     withdrawal: Option<Withdrawal>,

@@ -212,7 +212,7 @@ pub(crate) struct HeartbeatResponse {
     /// Its disk is full, and it drops appends and snapshots.
     #[prost(bool, tag = "4")]
     pub is_suspended: bool,
-    /// Some voter on its node is catching up, so it would be a slow leader.
+    /// Some voter on its node is catching up, or this one is damaged, so it leads only if it must.
     #[prost(bool, tag = "5")]
     pub is_node_catching_up: bool,
 }

@@ -34,7 +34,10 @@ const MIN_DERIVED_INDEX: u64 = MAX_INDEX / 2;
 const MIN_DAMAGE_RANK: u64 = MIN_DERIVED_INDEX / INCOMPLETE_INDEX_STEP / 2;
 
 /// The low bits of a higher rank, which hold those of its node's ID.
-const RANKED_NODE_BITS: u32 = 8;
+const RANKED_NODE_BITS: u32 = 7;
+
+/// The states from this rank on were salvaged from as many disks as their shard had voters.
+const MIN_EXHAUSTIVE_RANK: u64 = MIN_DAMAGE_RANK + MIN_DAMAGE_RANK / 2;
 
 /// The low bits of a derived state's index, which hold its node's ID.
 const DERIVED_NODE_BITS: u32 = 19;
@@ -81,6 +84,12 @@ impl LogPosition {
         }
     }
 
+    /// Returns the rank of the state if a log that ends here starts with an incomplete one.
+    pub(crate) fn find_incomplete_rank(self) -> Option<IncompleteRank> {
+        let divisor = if self.index < INCOMPLETE_INDEX_STEP { 1 << DERIVED_NODE_BITS } else { INCOMPLETE_INDEX_STEP };
+        (self.is_synthetic() && self.index < MIN_DERIVED_INDEX).then_some(IncompleteRank(self.index / divisor))
+    }
+
     /// Returns the end of a log in which `entries` follow this position.
     pub(crate) fn advance_by(self, entries: &[LogEntry]) -> Self {
         Self { term: entries.last().map_or(self.term, |entry| entry.term), index: self.index + entries.len() as u64 }
@@ -117,11 +126,20 @@ impl LogPosition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct IncompleteRank(u64);
 
+/// The damaged disks from which an incomplete state was merged.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum SalvageSources {
+    OneDisk,
+    SeveralDisks,
+    /// As many as the shard had voters.
+    AllDisks,
+}
+
 impl IncompleteRank {
-    /// Ranks the state of `node_id` by the binary logarithms of `damage`, and above its sources if it `is_merged`.
+    /// Ranks the state of `node_id` by its `sources`, and by the binary logarithms of `damage`.
     pub fn new(
         damage: StateDamage,
-        is_merged: bool,
+        sources: SalvageSources,
         node_id: NodeId,
         mut members: impl Iterator<Item = NodeId>,
     ) -> Self {
@@ -131,7 +149,16 @@ impl IncompleteRank {
         }
         let count_bits = |count: u64, max_count: u32| u64::from((u64::BITS - count.leading_zeros()).min(max_count));
         let quality = (count_bits(damage.kept_count, 31) << 5) + 30 - count_bits(damage.lost_count, 30);
-        Self(MIN_DAMAGE_RANK + ((quality + u64::from(is_merged)) << RANKED_NODE_BITS | get_node_bits(node_id)))
+        let base = if sources == SalvageSources::AllDisks { MIN_EXHAUSTIVE_RANK } else { MIN_DAMAGE_RANK };
+        Self(
+            base + ((quality + u64::from(sources != SalvageSources::OneDisk)) << RANKED_NODE_BITS
+                | get_node_bits(node_id)),
+        )
+    }
+
+    /// Whether no other damaged disk can add to the state.
+    pub fn has_all_disks(self) -> bool {
+        self.0 >= MIN_EXHAUSTIVE_RANK
     }
 
     /// Returns the position for a state whose checkpoint had `index`.
@@ -179,6 +206,7 @@ pub fn is_recovered_epoch(epoch: u64) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use super::SalvageSources::{AllDisks, OneDisk, SeveralDisks};
     use super::*;
 
     #[test]
@@ -186,13 +214,16 @@ mod tests {
         let indexes = [1, 1_000, INCOMPLETE_INDEX_STEP - 1];
         for (node_id, index) in [0, 2, 5_000, u32::MAX].into_iter().flat_map(|id| indexes.map(|it| (NodeId(id), it))) {
             let best_damage = StateDamage { kept_count: u64::MAX, lost_count: 0 };
-            let best_rank = IncompleteRank::new(best_damage, true, node_id, [].into_iter());
-            let unranked = IncompleteRank::new(best_damage, true, node_id, [NodeId(node_id.0 ^ 256)].into_iter());
+            let best_rank = IncompleteRank::new(best_damage, AllDisks, node_id, [].into_iter());
+            let unranked = IncompleteRank::new(best_damage, AllDisks, node_id, [NodeId(node_id.0 ^ 256)].into_iter());
             for incomplete in [best_rank, unranked].map(|rank| rank.build_position(index)) {
                 assert!(best_rank.build_derived_position() < incomplete);
+                assert_eq!(best_rank.build_derived_position().find_incomplete_rank(), Some(best_rank));
                 assert!(incomplete < LogPosition::new_derived(1, NodeId(0)), "{incomplete:?}");
             }
+            assert_eq!(best_rank.build_position(index).find_incomplete_rank(), Some(best_rank));
             let derived = LogPosition::new_derived(index, node_id);
+            assert_eq!(derived.find_incomplete_rank(), None);
             assert_eq!(derived.find_ancestor_index(), Some(index % (INCOMPLETE_INDEX_STEP / 2)));
             assert!(derived.is_valid() && derived < LogPosition { term: 2, index: 2 });
         }
@@ -201,19 +232,20 @@ mod tests {
     #[test]
     fn incomplete_states_rank_by_their_damage_and_differ_between_members() {
         let members = [300, 44, 2, 1].map(NodeId);
-        let rank_state = |(kept_count, lost_count, is_merged, node_id)| {
-            IncompleteRank::new(StateDamage { kept_count, lost_count }, is_merged, NodeId(node_id), members.into_iter())
+        let rank_state = |(kept_count, lost_count, sources, node_id)| {
+            IncompleteRank::new(StateDamage { kept_count, lost_count }, sources, NodeId(node_id), members.into_iter())
         };
         // Nodes 44 and 300 have the same low bits.
         let ranks = [
-            (9, 0, false, 44),
-            (9, 0, false, 300),
-            (1, 0, true, 2),
-            (9, u64::MAX, false, 2),
-            (9, 40, false, 1),
-            (9, 40, false, 2),
-            (9, 40, true, 1),
-            (9, 0, false, 1),
+            (9, 0, OneDisk, 44),
+            (9, 0, OneDisk, 300),
+            (1, 0, SeveralDisks, 2),
+            (9, u64::MAX, OneDisk, 2),
+            (9, 40, OneDisk, 1),
+            (9, 40, OneDisk, 2),
+            (9, 40, SeveralDisks, 1),
+            (9, 0, OneDisk, 1),
+            (1, 40, AllDisks, 1),
         ];
         assert!(ranks.map(rank_state).is_sorted_by(|lower, higher| lower < higher));
     }

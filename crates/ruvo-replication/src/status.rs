@@ -93,6 +93,8 @@ pub enum RecoveryWaitReason {
     },
     /// A majority of the controller's replicas has lost its disks, so nothing shows that they are still its voters.
     LostController,
+    /// Several replicas have incomplete states from a salvage, and each may have what the best one lacks.
+    UnmergedSalvage,
     /// Other nodes have continued the shard without the entries of this replica.
     Conflict,
 }

@@ -40,6 +40,10 @@ impl ClusterSurvey {
                      which {result}"
                 )
             }
+            RecoveryWait::UnmergedSalvage => format!(
+                "its nodes have salvaged different incomplete copies. Stop one, and repeat its `ruvo admin salvage` with the \
+                 damaged directories of all of them after `--from`. {command} instead keeps only the least damaged copy"
+            ),
             RecoveryWait::Parent { parent_id } => {
                 format!("it split off from shard {parent_id}, whose recovery takes its range back")
             }

@@ -476,14 +476,15 @@ fn wait_for_a_node_of_the_first_release_names_its_upgrade() {
 }
 
 #[test]
-fn status_names_only_a_rebuild_that_leaves_an_undamaged_majority() {
+fn status_names_only_a_rebuild_that_has_an_undamaged_source() {
     let mut survey = build_survey(3);
     get_status(&mut survey, 0).damaged_shards = vec![ShardId(0), ShardId(1), ShardId(2)];
-    get_status(&mut survey, 1).damaged_shards = vec![ShardId(0), ShardId(2)];
+    get_status(&mut survey, 1).damaged_shards = vec![ShardId(0), ShardId(1), ShardId(2)];
+    get_status(&mut survey, 2).damaged_shards = vec![ShardId(0), ShardId(2)];
     let problems = survey.assess_health().node_problems;
     let names_text =
         |node_id, text| problems.iter().any(|it| it.ids == [NodeId(node_id)] && it.description.contains(text));
-    assert!(names_text(0, "rebuild-replica 1 --node 0") && names_text(1, "none can be rebuilt"), "{problems:?}");
+    assert!(names_text(0, "rebuild-replica 1 --node 0") && names_text(2, "none can be rebuilt"), "{problems:?}");
 }
 
 #[test]

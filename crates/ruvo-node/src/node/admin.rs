@@ -66,6 +66,16 @@ impl Node {
         self.control().discard_conflicting_history(shard_ids)
     }
 
+    /// Records whether a read of the whole replica of `shard_id` has found damage.
+    pub fn set_replica_damaged(&mut self, shard_id: ShardId, is_damaged: bool) {
+        self.context.replication.set_replica_damaged(shard_id, is_damaged);
+    }
+
+    /// Lists the shards whose replicas are [damaged](Self::set_replica_damaged).
+    pub fn list_damaged_replicas(&self) -> Vec<ShardId> {
+        self.context.replication.list_damaged_replicas()
+    }
+
     /// Deletes the replica of `shard_id`, whose state is unreadable. It is then copied from the others.
     pub fn rebuild_replica(&mut self, shard_id: ShardId) {
         self.context.replication.discard_damaged_replica(shard_id);

@@ -1,6 +1,6 @@
 //! The admin listener: blocking sockets on threads of their own, so that they never delay the event loop.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::io::{self, BufReader, BufWriter, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
@@ -33,6 +33,9 @@ pub(crate) type AdminResponse = Result<serde_json::Value, String>;
 /// Returns a shard's entries after its checkpoint, if the node has them in memory.
 pub(crate) type LogSuffixSource = Box<dyn Fn(ShardId) -> Option<LogSuffix> + Send + Sync>;
 
+/// Receives whether the backup of a shard has found corruption.
+pub(crate) type DamageReporter = Box<dyn Fn(ShardId, bool) + Send + Sync>;
+
 /// Authenticates admin connections and passes their requests to `handle_request`.
 pub(crate) struct AdminServer<F> {
     tls_config: Reloadable<ServerConfig>,
@@ -42,8 +45,7 @@ pub(crate) struct AdminServer<F> {
     /// The source of backups.
     store: Arc<dyn Store>,
     copy_log_suffix: LogSuffixSource,
-    /// The shards whose last backup from this node found corruption.
-    pub damaged_shards: Arc<Mutex<BTreeSet<ShardId>>>,
+    report_damage: DamageReporter,
     handle_request: F,
     /// Oldest first, each with its thread.
     unauthenticated_connections: Mutex<VecDeque<(Arc<TcpStream>, JoinHandle<()>)>>,
@@ -57,6 +59,7 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
         server_name: &str,
         store: Arc<dyn Store>,
         copy_log_suffix: LogSuffixSource,
+        report_damage: DamageReporter,
         handle_request: F,
     ) -> Self {
         Self {
@@ -65,7 +68,7 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
             server_name: server_name.to_owned(),
             store,
             copy_log_suffix,
-            damaged_shards: Arc::default(),
+            report_damage,
             handle_request,
             unauthenticated_connections: Mutex::default(),
             request_permit: Arc::default(),
@@ -154,12 +157,11 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
     /// A backup reads all data of the cluster. If its findings discarded disks, it could discard every one at once.
     fn stream_backup(&self, shard_id: ShardId, suffix: LogSuffix, output: &mut dyn Write) -> Result<(), BackupError> {
         let result = write_backup_with_log(&*self.store.create_unrecorded_snapshot(), [(shard_id, suffix)], output);
-        let mut damaged_shards = self.damaged_shards.lock().expect("no holder of the lock panics");
         if let Err(BackupError::Storage(error @ StorageError::Corrupt { .. })) = &result {
             tracing::error!(%shard_id, %error, "a backup found a damaged replica");
-            damaged_shards.insert(shard_id);
+            (self.report_damage)(shard_id, true);
         } else if result.is_ok() {
-            damaged_shards.remove(&shard_id);
+            (self.report_damage)(shard_id, false);
         }
         result.map(drop)
     }

@@ -18,6 +18,7 @@ fn start_server(cluster: &TestCluster) -> SocketAddr {
         SERVER_NAME,
         std::sync::Arc::new(ruvo_storage::MemoryStore::default()),
         Box::new(|_| None),
+        Box::new(|_, _| ()),
         |_| Err("handled".to_owned()),
     );
     let (listener, address) = bind_loopback_listener();

@@ -106,7 +106,8 @@ impl Replica {
     }
 
     /// Starts a transfer from a learner to any voter that has its log, to any current replica at a shutdown or a
-    /// withdrawal, to any stable one if this node's disk cannot keep up, or else to a stable, fit one that is preferred.
+    /// withdrawal, to any stable one if this node's disk cannot keep up, from a damaged replica to an undamaged one, or
+    /// else to a stable, fit one that is preferred.
     pub fn transfer_leadership_if_needed(&mut self, context: &mut Context) {
         let Some(leadership) = self.leadership.as_ref().filter(|_| !self.raft.is_transferring_leadership()) else {
             return;
@@ -128,6 +129,9 @@ impl Replica {
             list_candidates().find(|&(node, follower)| follower.can_take_over() && context.has_disk_space(node))
         } else if leadership.overloaded_ticks >= STABLE_TICKS {
             list_candidates().find(|(_, follower)| follower.stable_ticks >= STABLE_TICKS)
+        } else if context.fitness.damaged_shards.contains(&self.shard) {
+            let mut candidates = list_candidates().filter(|(_, follower)| !follower.is_node_catching_up);
+            candidates.find(|&(node, follower)| follower.stable_ticks > 0 && context.is_fit(node))
         } else if self.count_snapshot_restarts().is_some() || active.list_next_voters().next().is_some() {
             // A new leader would start the snapshot again, or delay the change of voters.
             None

@@ -93,7 +93,9 @@ impl Replica {
     pub fn find_confirmation_request(&self) -> Option<ConfirmationRequest> {
         let survey = self.recovery.survey.as_ref()?;
         match survey.wait_reason? {
-            RecoveryWaitReason::LostSplit { .. } | RecoveryWaitReason::Conflict => None,
+            RecoveryWaitReason::LostSplit { .. }
+            | RecoveryWaitReason::UnmergedSalvage
+            | RecoveryWaitReason::Conflict => None,
             _ => {
                 let starts_generation = self.collect_reports()?.starts_generation();
                 Some(ConfirmationRequest { shard: self.shard, starts_generation, nonce: survey.nonce })

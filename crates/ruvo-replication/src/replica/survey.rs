@@ -249,6 +249,8 @@ impl SurveyResult<'_> {
         if let Some(child) = lost_split.map(|split| ShardId(split.child)).or(overlapping_shard.map(|(shard, _)| shard))
         {
             return Decision::Wait(RecoveryWaitReason::LostSplit { child });
+        } else if self.has_unmerged_states(best_position) {
+            return Decision::Wait(RecoveryWaitReason::UnmergedSalvage);
         }
 
         let is_controller = configuration.range().is_none();
@@ -332,6 +334,15 @@ impl SurveyResult<'_> {
         let generation = extract_generation(self.find_highest_term());
         (has_lost_disk && self.could_commit_alone(is_uncovered))
             || self.loss_term.is_some_and(|term| extract_generation(term) == generation)
+    }
+
+    /// Whether another incomplete state may have what that at `best_position` lacks, and no operator has chosen that one.
+    fn has_unmerged_states(&self, best_position: LogPosition) -> bool {
+        let reports = || self.reports.values().chain(self.learner_reports.values());
+        best_position.find_incomplete_rank().is_some_and(|rank| !rank.has_all_disks())
+            && reports().all(|it| it.target != Some(best_position))
+            && reports()
+                .any(|it| it.last_position != best_position && it.last_position.find_incomplete_rank().is_some())
     }
 
     /// Returns the log to continue from. No commit has counted a learner's, so it matters only if the voters lost entries.

@@ -194,6 +194,7 @@ impl Replication {
             if self.update_replica(shard, Replica::prepare_removal) == Some(true) {
                 self.replicas.remove(&shard)?.destroy(&mut self.context);
                 self.touched_shards.retain(|&touched_shard| touched_shard != shard);
+                self.context.fitness.damaged_shards.remove(&shard);
                 self.context.budgets.replica_count = self.replicas.len();
                 self.context.have_members_changed = true;
                 return Some(Event::ReplicaRemoved { shard });

@@ -34,6 +34,20 @@ impl Replication {
         self.context.peers.set_own_fitness(self.context.fitness.build_report());
     }
 
+    /// Records whether a part of the state of `shard` is unreadable. Such a replica hands its leadership over, so that
+    /// devices and snapshots read another one.
+    pub fn set_replica_damaged(&mut self, shard: ShardId, is_damaged: bool) {
+        match is_damaged && self.replicas.contains_key(&shard) {
+            true => self.context.fitness.damaged_shards.insert(shard),
+            false => self.context.fitness.damaged_shards.remove(&shard),
+        };
+    }
+
+    /// Lists the shards whose replicas are [damaged](Self::set_replica_damaged).
+    pub fn list_damaged_replicas(&self) -> Vec<ShardId> {
+        self.context.fitness.damaged_shards.iter().copied().collect()
+    }
+
     /// While `is_disk_full`, each follower stores no entries or snapshots unless its quorum needs it. The node must also be
     /// unfit for [`WithdrawalReason::FullDisk`].
     pub fn set_disk_full(&mut self, is_disk_full: bool) {

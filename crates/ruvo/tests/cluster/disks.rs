@@ -12,12 +12,14 @@ use ruvo_controller::ShardInfo;
 use ruvo_protocol::wire::ResyncReason;
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::{AdminClient, AdminConfig, AdminNode};
+use ruvo_replication::verify_backup;
 use ruvo_session::test_identity::TestAccount;
 use serde_json::Value;
 
 use crate::conflicts::restore_backup;
 use crate::device::Device;
 use crate::fixture::{TIMEOUT, TestCluster, run_command, run_successfully, wait_until};
+use crate::operations::try_admin;
 
 /// Compiles `source_name`, a path in the tests' directory, for `LD_PRELOAD`. The build needs the compiler anyway.
 pub fn compile_library(source_name: &str, output_directory: &Path) -> PathBuf {
@@ -84,7 +86,7 @@ async fn disk_of_another_node_is_refused_unchanged_also_without_its_owner_file()
 /// The backlog that each store has. The WALs have `LOGGED_MESSAGE_COUNT` more.
 const STORED_MESSAGE_COUNT: u64 = 200;
 const LOGGED_MESSAGE_COUNT: u64 = 5;
-pub const MESSAGE_COUNT: u64 = STORED_MESSAGE_COUNT + LOGGED_MESSAGE_COUNT;
+const MESSAGE_COUNT: u64 = STORED_MESSAGE_COUNT + LOGGED_MESSAGE_COUNT;
 
 /// Returns a stopped cluster in which a recipient on shard 0 has a backlog, and its sender. The shard has split.
 async fn create_backlog() -> (TestCluster, Device, Device) {
@@ -172,7 +174,7 @@ async fn salvage_of_disks_with_damaged_wals_loses_no_envelope() {
 
 /// Returns a stopped cluster whose nodes have quarantined their disks, the sender of its backlog, and the recipient.
 /// Each node's file of values has a flipped bit at its `offsets`.
-pub async fn quarantine_damaged_disks(offsets: [&[usize]; 3]) -> (TestCluster, Device, Device) {
+async fn quarantine_damaged_disks(offsets: [&[usize]; 3]) -> (TestCluster, Device, Device) {
     let (cluster, sender, recipient) = create_backlog().await;
     for (node, offsets) in cluster.nodes().iter().zip(offsets) {
         offsets.iter().for_each(|&offset| flip_bit(&node.data_directory().join("values-0000000000000000"), offset));
@@ -184,14 +186,49 @@ pub async fn quarantine_damaged_disks(offsets: [&[usize]; 3]) -> (TestCluster, D
     (cluster, sender, recipient)
 }
 
-#[tokio::test]
-async fn salvage_keeps_every_envelope_that_any_disk_has() {
-    let (cluster, sender, mut recipient) =
-        quarantine_damaged_disks([&[100_000], &[100_000, 200_000], &[300_000]]).await;
+/// Salvages the three quarantined disks on node 0, which is stopped, and starts the cluster.
+fn merge_all_disks(cluster: &TestCluster) {
     let paths = Vec::from_iter(cluster.nodes().iter().map(|node| node.data_directory().join("quarantine-1")));
     let arguments = [paths[1].to_str().unwrap(), paths[2].to_str().unwrap(), "--incomplete", "0"];
     assert_eq!(salvage_node(&cluster.nodes()[0], &arguments), "incomplete");
     cluster.start_stopped_nodes();
+}
+
+fn start_with_unmerged_copies(cluster: &TestCluster) {
+    cluster.apply_to_nodes(LocalNode::start).unwrap();
+    cluster.wait_for_advice("its nodes have salvaged different incomplete copies");
+}
+
+fn keep_least_damaged_copy(cluster: &TestCluster) {
+    start_with_unmerged_copies(cluster);
+    force_complete_recovery(cluster);
+}
+
+/// Recovers shard 0 with the answers of all of its replicas, and waits until the cluster is healthy.
+fn force_complete_recovery(cluster: &TestCluster) {
+    wait_until("the answers of all replicas", || {
+        let plans = cluster.administrator().recover_shard(ShardId(0), &[], true);
+        plans.is_ok_and(|plans| plans.iter().all(|(_, plan)| plan.abandoned_nodes.is_empty()))
+    });
+    cluster.run_admin(&["recover-shard", "0"]);
+    cluster.run_admin(&["status", "--wait", "2m"]);
+}
+
+#[tokio::test]
+async fn salvage_keeps_every_envelope_that_any_disk_has() {
+    let (cluster, sender, mut recipient) =
+        quarantine_damaged_disks([&[100_000], &[100_000, 200_000], &[300_000]]).await;
+    merge_all_disks(&cluster);
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..MESSAGE_COUNT));
+}
+
+#[tokio::test]
+async fn salvage_on_each_node_keeps_every_envelope_that_any_disk_has() {
+    let (cluster, sender, mut recipient) = quarantine_damaged_disks([&[100_000], &[200_000], &[300_000]]).await;
+    start_with_unmerged_copies(&cluster);
+    cluster.nodes()[0].stop().unwrap();
+    merge_all_disks(&cluster);
     recipient.catch_up().await;
     assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..MESSAGE_COUNT));
 }
@@ -200,7 +237,7 @@ async fn salvage_keeps_every_envelope_that_any_disk_has() {
 async fn salvage_resumes_from_the_least_damaged_copy() {
     let offsets = [30_000, 100_000, 200_000, 300_000];
     let (cluster, sender, mut recipient) = quarantine_damaged_disks([&offsets[..1], &offsets, &offsets]).await;
-    cluster.start_stopped_nodes();
+    keep_least_damaged_copy(&cluster);
     recipient.catch_up().await;
     let missing_count = MESSAGE_COUNT - recipient.received[&sender.account_id()].len() as u64;
     assert!(missing_count < 40, "{missing_count} missing envelopes exceed one chunk");
@@ -210,7 +247,7 @@ async fn salvage_resumes_from_the_least_damaged_copy() {
 async fn salvage_of_damaged_envelopes_reports_exactly_those() {
     // Each node loses another chunk, so replicas that kept their own would differ.
     let (cluster, sender, mut recipient) = quarantine_damaged_disks([&[100_000], &[200_000], &[300_000]]).await;
-    cluster.start_stopped_nodes();
+    keep_least_damaged_copy(&cluster);
     recipient.catch_up().await;
     let [epoch_change, gap] = &recipient.resyncs[..] else { panic!("{:?}", recipient.resyncs) };
     assert_eq!((epoch_change.reason(), gap.senders_incomplete), (ResyncReason::EpochChanged, true));
@@ -265,12 +302,7 @@ fn split_into_quarters(cluster: &TestCluster) -> Vec<ShardId> {
 
 fn recover_first_quarter(cluster: &TestCluster) {
     cluster.wait_for_advice("`ruvo admin recover-shard 0`, which resumes only this shard");
-    wait_until("the answers of all replicas", || {
-        let plans = cluster.administrator().recover_shard(ShardId(0), &[], true);
-        plans.is_ok_and(|plans| plans.iter().all(|(_, plan)| plan.abandoned_nodes.is_empty()))
-    });
-    cluster.run_admin(&["recover-shard", "0"]);
-    cluster.run_admin(&["status", "--wait", "2m"]);
+    force_complete_recovery(cluster);
 }
 
 /// Checks that every recipient has messages 0 to 9 and a new one, and that the third also has 10 to 14.
@@ -430,6 +462,31 @@ async fn damaged_replica_is_rebuilt_alone() {
     wait_until("the rebuilt replica to lead", || cluster.find_leader(ShardId(0)).index() == node.index());
     recipient.assert_received(sender.account_id(), 0..MESSAGE_COUNT).await;
     assert_eq!(node.find_pid().unwrap(), pid);
+}
+
+#[tokio::test]
+async fn two_damaged_replicas_are_rebuilt_from_the_third() {
+    let (cluster, sender, mut recipient) = create_backlog().await;
+    cluster.start_stopped_nodes();
+    let list_pids = || Vec::from_iter(cluster.nodes().iter().map(|node| node.find_pid().unwrap()));
+    let (pids, indexes) = (list_pids(), cluster.list_replicas(ShardId(0)));
+    let client = AdminClient::new(&AdminConfig::read(&cluster.admin_config_path()).unwrap(), TIMEOUT).unwrap();
+    // Both are preferred to the third as leaders.
+    for &index in &indexes[..2] {
+        flip_bit(&cluster.nodes()[index].data_directory().join("values-0000000000000000"), 100_000);
+        let node = AdminNode::from(&cluster.cluster_map().nodes[index]);
+        assert!(verify_backup(&mut client.open_backup(&node, ShardId(0), false).unwrap()).is_err());
+    }
+    for &index in &indexes[..2] {
+        cluster.wait_for_advice(&format!("`ruvo admin rebuild-replica 0 --node {index}`"));
+        wait_until("the rebuild", || {
+            try_admin(&cluster, &["rebuild-replica", "0", "--node", &index.to_string()]).0 == 0
+        });
+        wait_until("a snapshot", || cluster.get_node_state(index).unwrap().replication.installed_snapshot_count == 1);
+    }
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    recipient.assert_received(sender.account_id(), 0..MESSAGE_COUNT).await;
+    assert_eq!(list_pids(), pids);
 }
 
 #[tokio::test]

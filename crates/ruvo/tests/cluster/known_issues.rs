@@ -10,7 +10,6 @@ use std::time::Duration;
 use ruvo_protocol::ShardId;
 
 use crate::conflicts::{kill_nodes, replace_first_nodes, start_nodes};
-use crate::disks::{MESSAGE_COUNT, quarantine_damaged_disks};
 use crate::fixture::{TestCluster, bootstrap_node_again, wait_for_value, wait_until};
 use crate::operations::try_admin;
 
@@ -77,14 +76,4 @@ async fn standby_takes_over_from_a_silent_node_that_proxies_the_connection() {
         proxy_node.resume().unwrap();
         assert!(has_message, "the device stays behind the silent node");
     }
-}
-
-#[tokio::test]
-#[should_panic(expected = "envelopes that two disks have are lost")]
-async fn salvage_on_each_node_keeps_every_envelope_that_any_disk_has() {
-    let (cluster, sender, mut recipient) = quarantine_damaged_disks([&[100_000], &[200_000], &[300_000]]).await;
-    cluster.start_stopped_nodes();
-    recipient.catch_up().await;
-    let received_count = recipient.received[&sender.account_id()].len() as u64;
-    assert_eq!(received_count, MESSAGE_COUNT, "envelopes that two disks have are lost");
 }

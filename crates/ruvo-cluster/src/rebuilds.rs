@@ -1,0 +1,51 @@
+//! Replaces a replica in which a backup has found damage.
+
+use std::collections::BTreeSet;
+use std::io::BufReader;
+
+use ruvo_protocol::{NodeId, ShardId};
+use ruvo_relay::format_error_chain;
+use ruvo_replication::verify_backup;
+
+use crate::administrator::{Administrator, select_nodes};
+use crate::error::{ClusterError, Result};
+use crate::health::ClusterSurvey;
+
+impl Administrator {
+    /// Makes `node_id` delete its damaged replica of `shard_id` and copy it again, if a majority of the others is ready.
+    pub fn rebuild_replica(&self, shard_id: ShardId, node_id: NodeId) -> Result<()> {
+        let node_ids = BTreeSet::from([node_id]);
+        let mut survey = self.survey_cluster(Some(&node_ids))?;
+        survey.cluster_map.find_group(shard_id).ok_or(ClusterError::UnknownShard { shard_id })?;
+        let has_other_damage = |survey: &ClusterSurvey| {
+            survey.statuses.values().flatten().any(|it| it.node_id != node_id && it.damaged_shards.contains(&shard_id))
+        };
+        // A damaged replica still votes and stores entries, and the leader supplies the snapshot.
+        if has_other_damage(&survey) {
+            self.verify_leader(&survey, shard_id)?;
+            survey = self.survey_cluster(Some(&node_ids))?;
+            survey.statuses.values_mut().flatten().for_each(|status| status.damaged_shards.clear());
+        }
+        if let Some(blocker) = survey.find_restart_blockers(&node_ids).into_iter().find(|it| it.ids.contains(&shard_id))
+        {
+            return Err(ClusterError::RebuildRefused { shard_id, reason: blocker.description });
+        }
+        let nodes = select_nodes(&survey.cluster_map, |id| id == node_id);
+        Ok(nodes.iter().try_for_each(|node| self.client.rebuild_replica(node, shard_id))?)
+    }
+
+    /// Reads the whole state of the leader of `shard_id`, since no backup may have done so since its node started.
+    fn verify_leader(&self, survey: &ClusterSurvey, shard_id: ShardId) -> Result<()> {
+        let leader_id = self.find_leader(&survey.cluster_map, shard_id)?;
+        let leader = select_nodes(&survey.cluster_map, |node_id| node_id == leader_id).remove(0);
+        let mut input = BufReader::new(self.client.open_backup(&leader, shard_id, false)?);
+        verify_backup(&mut input).map(drop).map_err(|error| {
+            let reason = format!(
+                "another replica is damaged, and that of its leader, node {leader_id}, is unreadable ({}). Repeat this once \
+                 an undamaged replica leads",
+                format_error_chain(&error)
+            );
+            ClusterError::RebuildRefused { shard_id, reason }
+        })
+    }
+}
