@@ -21,6 +21,11 @@ new member after the sender's later messages. An add that the mailbox delivers n
 That change at first discarded whatever the add's whole batch had scheduled, such as the supplement of another device's delete, which an independent model tester found. Such adds are now applied before the
 rest of their batch (`delete_of_another_device_reaches_the_member_although_an_add_arrives_with_it`).
 
+Another model tester showed that the member kept a message that an offline device of its author had deleted or edited, if the message's own device was
+then revoked, stayed away or had pruned it. Only that device copied the change. The device that made the change now does too when the supplement arrives, and a
+pruned message still gets its delete (`change_reaches_the_added_member_although_the_device_of_the_supplement_never_returns`). Both may then send a copy. An edit is not copied
+once its account has left, since the cutoff would void it.
+
 An add counts with the greatest timestamp among its ancestors. Otherwise an admin's modified client could backdate an add, and make the members
 send their messages from before that admin joined.
 

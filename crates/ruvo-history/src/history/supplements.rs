@@ -84,14 +84,13 @@ impl History<'_> {
         Ok(())
     }
 
-    /// Schedules a search if the `records` of one subject have a message of the local device, and a new sealed operation
-    /// from `first_new_index` on: the message after a restore, or an edit or a delete that may not address its supplement.
+    /// Schedules a search if the `records` of one subject have a message, an edit or a delete of the local device, and a new sealed
+    /// operation from `first_new_index` on: the message after a restore, or a supplement and a change that may not address it.
     pub(super) fn check_own_message(&mut self, records: &[Record], first_new_index: usize) -> Result<(), StoreError> {
-        let is_own_message = |Record { header, .. }: &&Record| {
-            header.device() == self.local_device.address
-                && header.payload.action == Action::Message
-                && header.payload.conversation_id.is_group()
-        };
+        let is_local = |record: &Record| record.header.device() == self.local_device.address;
+        let includes_other_devices = records.iter().any(is_local) && self.has_supplement(records);
+        let is_own_message =
+            |record: &&Record| self.is_own_group_message(record) && (includes_other_devices || is_local(record));
         let copies: Vec<_> = records.iter().filter(is_own_message).collect();
         let mut new_records = records[first_new_index..].iter().filter(|record| !record.header.is_pending());
         if let Some(first_copy) = copies.iter().min_by_key(|copy| copy.timestamp)
@@ -105,16 +104,26 @@ impl History<'_> {
         Ok(())
     }
 
+    fn is_own_group_message(&self, record: &Record) -> bool {
+        let payload = &record.header.payload;
+        payload.action == Action::Message
+            && payload.identity.author == self.local_account_id()
+            && payload.conversation_id.is_group()
+    }
+
+    /// Whether the `records` of one subject have copies of a message of the local account with different recipients.
+    fn has_supplement(&self, records: &[Record]) -> bool {
+        let mut copies = records.iter().filter(|record| self.is_own_group_message(record));
+        copies.next().is_some_and(|first| copies.any(|copy| has_other_recipients(&copy.header, &first.header)))
+    }
+
     /// Whether the sealed `header` has other recipients than an earlier copy that no restore explains.
     pub(super) fn is_supplement(&self, header: &Header) -> Result<bool, StoreError> {
         if header.payload.lane != Lane::Message || header.payload.audience.is_empty() || header.is_restored() {
             return Ok(false);
         }
-        Ok(self.list_copies(header)?.iter().map(|copy| &copy.header).any(|copy| {
-            copy.position() < header.position()
-                && (copy.payload.audience != header.payload.audience
-                    || copy.placement.withheld != header.placement.withheld)
-        }))
+        let is_original = |copy: &Header| copy.position() < header.position() && has_other_recipients(copy, header);
+        Ok(self.list_copies(header)?.iter().any(|copy| is_original(&copy.header)))
     }
 
     /// Returns the first supplements that the group `id` needs, in the order of their messages.
@@ -129,6 +138,7 @@ impl History<'_> {
             }
         }
         messages.sort();
+        messages.dedup();
         let mut supplements = Vec::new();
         for (_, handle) in messages {
             if supplements.len() >= MAX_SUPPLEMENT_COUNT {
@@ -139,7 +149,8 @@ impl History<'_> {
         Ok(supplements)
     }
 
-    /// Adds the displayed messages of `stream` from `min_timestamp` on that omit a member or have several copies.
+    /// Adds the displayed messages of `stream` from `min_timestamp` on that omit a member or have several copies, and
+    /// the messages with a supplement that `stream` edits or deletes. Their own device may never learn of that change.
     fn collect_candidates(
         &mut self,
         id: ConversationId,
@@ -153,11 +164,16 @@ impl History<'_> {
             let first_counter = last_counter.saturating_sub(SEARCH_PAGE_SIZE) + 1;
             let counters = first_counter..=last_counter;
             let records = self.store.list_by_dot(id, stream, counters, OperationHandle::default(), usize::MAX)?;
-            let state = self.load_stream(id, stream)?;
             for record in records.iter().rev() {
+                let state = self.load_stream(id, stream)?;
                 if record.header.placement.timestamp < min_timestamp && state.is_in_upload_order(&record.header) {
                     return Ok(());
-                } else if record.resolution.status.is_displayed()
+                } else if matches!(record.header.payload.action, Action::Edit { .. } | Action::Delete { .. }) {
+                    let records = self.load_subject(&Subject::from_payload(&record.header.payload))?;
+                    let is_message = |it: &&Record| self.is_own_group_message(it) && represents_message(it);
+                    let message = records.iter().find(is_message).filter(|_| self.has_supplement(&records));
+                    messages.extend(message.map(|message| (message.position(), message.handle)));
+                } else if represents_message(record)
                     && record.timestamp >= min_timestamp
                     && (state.copied.contains(&record.header.placement.counter) || search.omits_member(record))
                 {
@@ -169,14 +185,15 @@ impl History<'_> {
         Ok(())
     }
 
-    /// Returns the supplements of the displayed `message`, and of its shown edit or its delete.
+    /// Returns the supplements of `message` if it is the local device's, and of its shown edit or its delete.
     fn plan_message_supplements(&mut self, message: &Record, search: &Search) -> Result<Vec<Supplement>, HistoryError> {
         let (author, is_deleted) = (self.local_account_id(), message.resolution.status == Status::Deleted);
         let mut records = self.load_subject(&Subject::from_payload(&message.header.payload))?;
         records.retain(|record| record.header.payload.identity.author == author);
         let (grant_ids, mut supplements) = (search.membership.list_authorization(author), Vec::new());
         let shown_edit = records.iter().find(|record| !is_deleted && record.resolution.status == Status::Latest);
-        for record in [message].into_iter().chain(shown_edit) {
+        let local_message = Some(message).filter(|message| message.header.device() == self.local_device.address);
+        for record in local_message.into_iter().chain(shown_edit) {
             let Some(supplement) = search.plan_supplement(record, &records, message.timestamp) else { continue };
             let content = self.load_content(record)?;
             // The cutoff of an ended grant would void the new dot, and every recipient would await a missing content.
@@ -204,6 +221,15 @@ impl History<'_> {
         }
         Ok(supplements)
     }
+}
+
+fn has_other_recipients(first: &Header, second: &Header) -> bool {
+    first.payload.audience != second.payload.audience || first.placement.withheld != second.placement.withheld
+}
+
+/// A pruned message is not displayed, but its delete must still reach every copy.
+fn represents_message(record: &Record) -> bool {
+    record.resolution.status.is_displayed() || record.resolution.status == Status::Pruned
 }
 
 /// The state of one search for omitted members.

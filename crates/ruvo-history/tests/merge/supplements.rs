@@ -60,18 +60,44 @@ fn unknown_member_gets_the_messages_after_its_add_with_their_edits_and_deletes()
     assert_texts(&mut added, id, &["revision", "-", "later revision"]);
 }
 
-#[test]
-fn delete_of_a_device_that_lacks_the_supplement_reaches_the_added_member() {
+/// Returns a message's device, another one of its account that lacks the supplement, and the member that has got it.
+fn supplement_message() -> ([TestDevice; 3], ConversationId, Operation) {
     let ([mut phone, mut added, mut admin], id) = add_unknown_member();
-    let message = phone.send_text(id, "deleted", 20);
-    let mut laptop = link_device(&phone, 1);
+    let message = phone.send_text(id, "original", 20);
+    let laptop = link_device(&phone, 1);
     phone.sync_from(&mut admin);
     receive_sealed(&mut added, &seal_supplements(&mut phone, id));
-    assert_texts(&mut added, id, &["deleted"]);
+    assert_texts(&mut added, id, &["original"]);
+    ([phone, laptop, added], id, message)
+}
 
-    phone.receive(&laptop.publish(id, build_delete(&message), 30));
-    receive_sealed(&mut added, &seal_supplements(&mut phone, id));
-    assert_texts(&mut added, id, &["-"]);
+#[test]
+fn delete_of_a_device_that_lacks_the_supplement_reaches_the_added_member() {
+    for is_pruned in [false, true] {
+        let ([mut phone, mut laptop, mut added], id, message) = supplement_message();
+        if is_pruned {
+            phone.open_history().prune_messages(id, 25, None, |_| Ok(false)).unwrap();
+        }
+        phone.receive(&laptop.publish(id, build_delete(&message), 30));
+        receive_sealed(&mut added, &seal_supplements(&mut phone, id));
+        assert_texts(&mut added, id, &["-"]);
+    }
+}
+
+#[test]
+fn change_reaches_the_added_member_although_the_device_of_the_supplement_never_returns() {
+    for (is_delete, is_sealed_first) in [(false, false), (false, true), (true, false), (true, true)] {
+        let ([mut phone, mut laptop, mut added], id, message) = supplement_message();
+        let change = if is_delete { build_delete(&message) } else { build_edit(&message, "revision") };
+        let handle = create_pending(&mut laptop, id, change);
+        if !is_sealed_first {
+            laptop.sync_from(&mut phone);
+        }
+        receive_sealed(&mut added, &[laptop.seal(handle, 30)]);
+        laptop.sync_from(&mut phone);
+        receive_sealed(&mut added, &seal_supplements(&mut laptop, id));
+        assert_texts(&mut added, id, &[if is_delete { "-" } else { "revision" }]);
+    }
 }
 
 #[test]
