@@ -26,7 +26,7 @@ There were two causes.
 The last commit of an enrollment runs in the future's final poll, so it is either not made or its result is returned. After
 the change, 520 cancelled `create_account` and 2,134 cancelled `open_device` calls could all be repeated.
 
-Left: Kotlin's `withTimeout` may discard a value that its block has returned. No library can prevent that.
+Left: Kotlin's `withTimeout` may discard a value that its block has returned. No library can prevent that, but [`create_account` can be repeated then](discarded-recovery-key.md).
 
 ## Fork
 

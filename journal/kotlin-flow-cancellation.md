@@ -9,6 +9,5 @@ without `Lagged`.
 
 **Test.** `cancelledCollectionLosesNoEvent`.
 
-**Cost and limits.** An operator that buffers can still drop what it holds. `withTimeout` can still discard any value that
-its block returns, such as a recovery key: that happens after the SDK's function has returned, so only an API in which the
-app confirms the key could prevent it.
+**Cost and limits.** An operator that buffers can still drop what it holds. `withTimeout` can discard any value that
+its block returns, such as [a recovery key](discarded-recovery-key.md).

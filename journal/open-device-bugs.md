@@ -61,7 +61,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | An upgraded store does not open on a full disk | A tester | Its migration must commit: 44 to 300 KiB for small stores | Not written; found after the last fixes |
 | `mark_read` covers messages that the app has not read yet | A tester | [The marker has no bound](examples-skip-messages.md) | No call can express one |
 | Thousands of invalid claims slow a device | A tester | [One evaluation per claim](membership-claims-cost.md) | Not written |
-| Kotlin's `withTimeout` discards a recovery key | Reading | [It cancels after the SDK has returned](kotlin-flow-cancellation.md) | Not written; it needs the Kotlin suite and a race |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
 | A send after a cancelled deletion fails with `account_deleted` | A tester | The relay may already have the request, as after a timeout | The failure is reported |
 | Python aborts at exit if it imports `ruvo` in an exit handler, or retains every object | A tester | [The handler](python-exit.md) is then never called, or never released | Not written; found after the last fixes |

@@ -1,5 +1,6 @@
 package ruvo
 
+import kotlinx.coroutines.CancellationException
 import kotlinx.coroutines.CoroutineScope
 import kotlinx.coroutines.CoroutineStart
 import kotlinx.coroutines.Dispatchers
@@ -87,6 +88,26 @@ class ClientTest {
             val (oldKey, newKey) = List(2) { laptop.replaceRecoveryKey() }
             assertFailsWith<RuvoException.RecoveryKeyReplaced> { recoverAccount(getPath("phone"), config, oldKey) }
             recoverAccount(getPath("phone"), config, newKey).use { assertEquals(laptop.accountId(), it.accountId()) }
+        }
+
+    @Test
+    fun callsWhoseResultATimeoutDiscardsCanBeRepeated() =
+        runWithClients { _, _, _ ->
+            // The scope ends after the call has returned, as if its timeout had expired then.
+            suspend fun <T> discardResult(call: suspend () -> T): T {
+                val results = mutableListOf<T>()
+                assertFailsWith<CancellationException> {
+                    withTimeout(1.minutes) { call().also(results::add).also { cancel() } }
+                }
+                return results.single()
+            }
+            val discarded = discardResult { createAccount(getPath("phone"), config) }
+            val account = createAccount(getPath("phone"), config)
+            assertEquals(discarded.recoveryKey, account.recoveryKey)
+            account.client.use { phone ->
+                discardResult { phone.replaceRecoveryKey() }
+                recoverAccount(getPath("tablet"), config, phone.replaceRecoveryKey()).close()
+            }
         }
 
     @Test

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import multiprocessing
 import socket
+import subprocess
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -45,6 +46,36 @@ async def test_cancelled_enrollment_can_be_repeated(config: str, tmp_path: Path,
     ) as client:
         await client.sync(TIMEOUT)
         assert (client.account_id(), len(client.list_devices())) == (account.client.account_id(), 2)
+
+
+@pytest.mark.parametrize("is_dropped", [False, True])
+async def test_discarded_account_is_returned_again_until_its_client_is_used(
+    config: str, tmp_path: Path, *, is_dropped: bool
+) -> None:
+    def is_key_stored() -> bool:
+        # Another process reads the files, because closing them here would release the client's locks.
+        secret = recovery_key.removeprefix("ruvo-recovery-")[32:96]
+        return subprocess.run(["grep", "-qr", secret, tmp_path], check=False).returncode == 0
+
+    discarded = await ruvo.create_account(tmp_path, config, timeout=TIMEOUT)
+    recovery_key = discarded.recovery_key
+    if is_dropped:
+        del discarded
+    account = await ruvo.create_account(tmp_path, config, timeout=5)
+    assert (account.recovery_key, is_key_stored()) == (recovery_key, True)
+    with account.client as client:
+        assert (client.list_conversations(), is_key_stored()) == ([], False)
+    with pytest.raises(RuvoError.DeviceExists):
+        await ruvo.create_account(tmp_path, config, timeout=TIMEOUT)
+
+
+async def test_closing_or_opening_a_new_device_erases_its_recovery_key(config: str, tmp_path: Path) -> None:
+    (await ruvo.create_account(tmp_path / "closed", config, timeout=TIMEOUT)).client.close()
+    await ruvo.create_account(tmp_path / "opened", config, timeout=TIMEOUT)
+    await ruvo.open_device(tmp_path / "opened", timeout=TIMEOUT)
+    for name in ["closed", "opened"]:
+        with pytest.raises(RuvoError.DeviceExists):
+            await ruvo.create_account(tmp_path / name, config, timeout=TIMEOUT)
 
 
 async def test_cancelled_call_releases_the_directory_before_its_timeout(

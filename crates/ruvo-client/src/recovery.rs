@@ -9,9 +9,12 @@ use zeroize::Zeroize;
 
 use crate::crypto::checksum::{append_checksum, strip_checksum};
 use crate::crypto::sealing::derive_key;
+use crate::store::Store;
 use crate::{Error, Result};
 
 const TEXT_PREFIX: &str = "ruvo-recovery-";
+/// The stored secret of a new account whose app may not have received it.
+const STATE_NAME: &str = "unconfirmed_recovery_secret";
 
 /// An account's ID and its recovery secret. Whoever has it controls the account, and no device stores it.
 #[derive(Clone)]
@@ -35,6 +38,18 @@ impl Drop for RecoverySecret {
 impl RecoverySecret {
     pub fn generate() -> Self {
         Self(rand::random())
+    }
+
+    pub fn load(store: &Store) -> Result<Option<Self>> {
+        store.load_state(STATE_NAME)
+    }
+
+    pub fn save(&self, store: &Store) -> Result<()> {
+        store.save_state(STATE_NAME, self)
+    }
+
+    pub fn delete(store: &Store) -> Result<()> {
+        store.execute("DELETE FROM state WHERE name = ?", [STATE_NAME]).map(drop)
     }
 
     pub fn derive_signing_key(&self) -> Ed25519SecretKey {

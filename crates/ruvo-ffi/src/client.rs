@@ -1,6 +1,7 @@
 //! A device: its lifetime, its connection and its account's other devices.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use ruvo_client::{self as sdk, AccountId, Deadline, DeviceId, LinkCode, RecoveryKey};
@@ -24,6 +25,8 @@ pub struct Client {
     events: broadcast::WeakSender<Event>,
     account_id: AccountId,
     device_id: DeviceId,
+    /// Whether the store has the recovery key. Any use shows that the app has received it, but dropping does not.
+    is_unconfirmed: AtomicBool,
 }
 
 #[uniffi::export]
@@ -68,9 +71,9 @@ impl Client {
     /// Disconnects and releases the directory. Running calls fail with `Disconnected`, and later ones with `Closed`.
     /// Unacknowledged operations stay in the outbox.
     pub fn close(&self) {
-        let client = self.sdk_client.lock().take();
-        // A call's thread may still hold the client.
-        client.inspect(|client| client.close());
+        // Closing is a use too.
+        drop(self.get_sdk_client());
+        self.close_sdk_client();
     }
 
     /// Uploads the outbox, downloads the mailbox, and sends and answers sync requests. It does not wait for other
@@ -169,7 +172,21 @@ impl Client {
         let sender = broadcast::Sender::new(EVENT_CAPACITY);
         let (events, account_id, device_id) = (sender.downgrade(), client.account_id(), client.device_id());
         client.set_listener(move |event| publish_event(&sender, event));
-        Self { sdk_client: Mutex::new(Some(Arc::new(client))), events, account_id, device_id }
+        let sdk_client = Mutex::new(Some(Arc::new(client)));
+        Self { sdk_client, events, account_id, device_id, is_unconfirmed: AtomicBool::new(false) }
+    }
+
+    /// Wraps a client whose store has the recovery key, which its first use erases.
+    pub fn from_unconfirmed(client: sdk::Client) -> Self {
+        let client = Self::new(client);
+        client.is_unconfirmed.store(true, Ordering::Relaxed);
+        client
+    }
+
+    pub fn close_if_unconfirmed(&self) {
+        if self.is_unconfirmed.swap(false, Ordering::Relaxed) {
+            self.close_sdk_client();
+        }
     }
 
     /// Makes a local call on the caller's thread.
@@ -188,13 +205,23 @@ impl Client {
     }
 
     fn get_sdk_client(&self) -> Result<Arc<sdk::Client>> {
-        self.sdk_client.lock().clone().ok_or(RuvoError::Closed)
+        let client = self.sdk_client.lock().clone().ok_or(RuvoError::Closed)?;
+        if self.is_unconfirmed.swap(false, Ordering::Relaxed) {
+            client.confirm_account();
+        }
+        Ok(client)
+    }
+
+    fn close_sdk_client(&self) {
+        let client = self.sdk_client.lock().take();
+        // A call's thread may still hold the client.
+        client.inspect(|client| client.close());
     }
 }
 
 impl Drop for Client {
     fn drop(&mut self) {
-        self.close();
+        self.close_sdk_client();
     }
 }
 

@@ -15,5 +15,6 @@ mod notifications;
 mod outbox;
 mod records;
 mod scalars;
+mod unconfirmed_account;
 
 uniffi::setup_scaffolding!("ruvo");

@@ -57,10 +57,21 @@ impl PendingAccount {
 
     /// Erases the recovery key from the store and returns it, without waiting for the relay.
     pub fn complete(self) -> Result<(Client, RecoveryKey)> {
+        self.complete_with(|_, _| Ok(()))
+    }
+
+    /// Like [`Self::complete`], for a caller whose result may be discarded. The recovery key stays in the store for
+    /// [`Client::open_unconfirmed_account`], until [`Client::confirm_account`] or [`Client::open`] erases it.
+    pub fn complete_unconfirmed(self) -> Result<(Client, RecoveryKey)> {
+        self.complete_with(RecoverySecret::save)
+    }
+
+    fn complete_with(self, save_secret: fn(&RecoverySecret, &Store) -> Result<()>) -> Result<(Client, RecoveryKey)> {
         let recovery_key = self.recovery_key();
         let Self { device, address, first_entry, .. } = self;
         let (account_id, recovery_record_key) = (address.account_id, recovery_key.derive_record_key());
         let client = device.complete(Membership { address, recovery_record_key }, |store, _| {
+            save_secret(&recovery_key.secret, store)?;
             Directory::default().append_entries(store, account_id, 0, &[first_entry])
         })?;
         Ok((client, recovery_key))
@@ -144,6 +155,32 @@ impl Client {
         }
         device.identity.confirm_publication();
         Ok(PendingAccount { device, address, first_entry, recovery_secret })
+    }
+
+    /// Returns the result of [`PendingAccount::complete_unconfirmed`] again. It is `None` if the store no longer has the
+    /// recovery key, or belongs to another cluster than `config`.
+    pub fn open_unconfirmed_account(
+        options: impl Into<StoreOptions>,
+        config: &ClientConfig,
+        lock_timeout: Duration,
+    ) -> Result<Option<(Self, RecoveryKey)>> {
+        let (store, profile) = open_profile(&options.into(), lock_timeout)?;
+        match (profile.enrollment, RecoverySecret::load(&store)?) {
+            (Enrollment::Complete(membership), Some(secret)) if profile.config.cluster_id == config.cluster_id => {
+                let client = Self::new(Device::open(store, profile.config, membership)?)?;
+                let recovery_key = RecoveryKey { account_id: client.account_id(), secret, inherited_record_key: None };
+                Ok(Some((client, recovery_key)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Erases the recovery key that [`PendingAccount::complete_unconfirmed`] has left in the store. A failure, as on a
+    /// full disk, leaves that to the next [`Self::open`].
+    pub fn confirm_account(&self) {
+        if let Err(error) = self.change_device(Device::erase_recovery_secret) {
+            tracing::warn!(%error, "cannot erase the recovery key; the next process retries");
+        }
     }
 
     /// Creates a device in the store of `options`, and returns the code that an existing device passes to [`Self::approve_link`].
@@ -272,7 +309,9 @@ impl Client {
 
     fn open_enrolled(directory: &Path, store: Store, profile: Profile) -> Result<Self> {
         match profile.enrollment {
-            Enrollment::Complete(membership) => Self::new(Device::open(store, profile.config, membership)?),
+            Enrollment::Complete(membership) => {
+                Self::new(Device::open(store, profile.config, membership)?).inspect(Self::confirm_account)
+            }
             Enrollment::Linking { .. } => Err(Error::LinkPending),
             Enrollment::SigningUp { .. } | Enrollment::Recovering => {
                 Err(Error::NoDevice { directory: directory.to_owned() })

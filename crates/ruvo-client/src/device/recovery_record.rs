@@ -9,12 +9,14 @@ use ruvo_protocol::wire::{
     GetRecoveryRecord, ListMailboxSenders, MailboxSenders, PutRecoveryRecord, request, response,
 };
 
+use super::Device;
 use super::context::Context;
 use super::parse_ids;
 use super::sync::HistorySync;
 use super::uplink::{Purpose, Uplink};
 use crate::Result;
 use crate::crypto::sealing::{seal_message, unseal_message};
+use crate::recovery::RecoverySecret;
 use crate::wire::RecoveryRecord;
 
 /// An account ID takes 18 bytes in the record, its flag 2, and sealing adds 40.
@@ -90,6 +92,19 @@ impl RecordUpdate {
         self.is_running = false;
         context.progress.is_recovery_record_stale = self.correspondent_version != context.correspondent_version;
         sync.schedule_review();
+    }
+}
+
+impl Device {
+    /// Erases the recovery secret from the files, if they have it.
+    pub fn erase_recovery_secret(&mut self) -> Result<()> {
+        if RecoverySecret::load(&self.context.store)?.is_none() {
+            return Ok(());
+        }
+        self.run_transaction(|device| {
+            device.has_erasures = true;
+            RecoverySecret::delete(&device.context.store)
+        })
     }
 }
 
