@@ -9,4 +9,15 @@ unread messages.
 
 **Test.** `test_app_prints_the_messages_that_arrive_while_it_prints`.
 
-**Limit.** An app that ends between the two passes has marked messages that it never showed. Closing that needs a marker with a bound, which is a new call.
+## The marker had no bound
+
+An app that ended between two passes had still marked messages that it never showed. `mark_messages_read` now takes the messages themselves, and both examples use it.
+It creates ordinary markers, so earlier versions merge them. `mark_read` keeps its meaning, which is right for "mark all as read".
+
+| Rejected | Why |
+|---|---|
+| A position as the bound | A late message has an earlier position than those that the app has shown |
+| `mark_read` stops at the app's last read | "Mark as read" in a list of conversations would then leave messages unread |
+| Only the messages' own dots | Each edit would split the read state into one more range for good |
+
+**Tests.** `marker_of_listed_messages_leaves_the_others_unread`, `marker_of_listed_messages_covers_the_edits_between_them`.

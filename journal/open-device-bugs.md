@@ -59,7 +59,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A revoked device's valid messages are missing, with a gap, while no supplier has the promised cutoff | A tester | [Accepting them would accept forgeries](revoked-key-with-a-member.md) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
 | A supplier whose message was refused is not asked again when the cutoff arrives without the content | A tester | Only the daily retry asks it | Not written; found after the last fixes |
 | An upgraded store does not open on a full disk | A tester | Its migration must commit: 44 to 300 KiB for small stores | Not written; found after the last fixes |
-| `mark_read` covers messages that the app has not read yet | A tester | [The marker has no bound](examples-skip-messages.md) | No call can express one |
 | Thousands of invalid claims slow a device | A tester | [One evaluation per claim](membership-claims-cost.md) | Not written |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
 | A send after a cancelled deletion fails with `account_deleted` | A tester | The relay may already have the request, as after a timeout | The failure is reported |

@@ -38,7 +38,7 @@ async def print_changes(client: ruvo.Client, conversation_id: ruvo.ConversationI
         for message in client.iter_messages(conversation_id, ruvo.Direction.BACKWARD):
             messages.append(message)
             unread_count -= message.is_unread
-            # The last `mark_read` also covered the messages that had arrived while the app was printing.
+            # More messages may have arrived since `unread_count` was read.
             may_follow_new_message = is_connected and (message.author, message.id) not in printed_lines
             if len(messages) >= 100 and unread_count <= 0 and not may_follow_new_message:
                 break
@@ -46,7 +46,8 @@ async def print_changes(client: ruvo.Client, conversation_id: ruvo.ConversationI
             if printed_lines.get((message.author, message.id)) != (line := format_message(message)):
                 printed_lines[message.author, message.id] = line
                 print(line, flush=True)
-        client.mark_read(conversation_id)
+        references = [ruvo.MessageReference(message.author, message.id) for message in messages if message.is_unread]
+        client.mark_messages_read(conversation_id, references)
 
     events = client.subscribe()
     print_latest_messages(is_connected=False)

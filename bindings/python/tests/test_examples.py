@@ -75,7 +75,7 @@ async def test_app_prints_the_messages_that_arrive_while_it_prints(
     command = [*program, str(config_path), str(tmp_path / "friend"), laptop.account_id()]
     process = await asyncio.create_subprocess_exec(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     assert process.stdout
-    # The first batch exceeds the buffers of the pipe and its reader, so the app blocks before it calls `mark_read`.
+    # The first batch exceeds the buffers of the pipe and its reader, so the app blocks before it marks them as read.
     batches = [[b"x" * 60_000] * 8, [b"%d" % index for index in range(300)]]
     try:
         async with asyncio.timeout(TIMEOUT):

@@ -8,7 +8,7 @@ use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use ruvo_client::{Change, Client, ConversationId, Direction, Error, Event, Identity, Message};
+use ruvo_client::{Client, ConversationId, Direction, Error, Event, Identity, Message};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -90,7 +90,7 @@ fn print_latest_messages(
         }
         for message in page {
             unread_count = unread_count.saturating_sub(message.is_unread.into());
-            // The last read marker also covered the messages that had arrived while the app was printing.
+            // More messages may have arrived since `unread_count` was read.
             let may_follow_new_message = is_connected && !printed_lines.contains_key(&get_identity(&message));
             messages.push(message);
             if messages.len() >= 100 && unread_count == 0 && !may_follow_new_message {
@@ -105,7 +105,8 @@ fn print_latest_messages(
             printed_lines.insert(identity, line);
         }
     }
-    client.submit(conversation_id, Change::MarkRead)?;
+    let unread_messages: Vec<_> = messages.iter().filter(|message| message.is_unread).map(get_identity).collect();
+    client.mark_messages_read(conversation_id, &unread_messages)?;
     Ok(())
 }
 

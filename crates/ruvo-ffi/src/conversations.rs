@@ -94,9 +94,18 @@ impl Client {
     }
 
     /// Marks the messages that this device shows as read, on all devices of the account. While the client is connected,
-    /// those include any that have arrived since the app last read the conversation.
+    /// those include any that have arrived since the app last read the conversation, so prefer `mark_messages_read`.
     pub fn mark_read(&self, conversation_id: ConversationId) -> Result<Receipt> {
         self.submit(conversation_id, Change::MarkRead)
+    }
+
+    /// Marks only `messages` as read, on all devices of the account. It ignores those that are not unread.
+    pub fn mark_messages_read(
+        &self,
+        conversation_id: ConversationId,
+        messages: Vec<MessageReference>,
+    ) -> Result<Receipt> {
+        self.call(|client| client.mark_messages_read(conversation_id, &messages)).map(Into::into)
     }
 
     /// Adds accounts to a group, as an admin. They get no earlier message.

@@ -38,9 +38,14 @@ impl Client {
     }
 
     /// Marks the messages that this device shows as read, on all of the account's devices. While the client is connected,
-    /// those include any that have arrived since the app last read the conversation.
+    /// those include any that have arrived since the app last read the conversation, so prefer [`Self::mark_messages_read`].
     pub fn mark_read(&self, conversation_id: ConversationId) -> Result<Receipt> {
         self.submit(conversation_id, Change::MarkRead)
+    }
+
+    /// Marks only `messages` as read, on all of the account's devices. It ignores those that are not unread.
+    pub fn mark_messages_read(&self, conversation_id: ConversationId, messages: &[Identity]) -> Result<Receipt> {
+        self.submit_draft(Draft::MarkMessagesRead { conversation_id, messages: messages.to_vec() })
     }
 
     /// Makes any change: typed content, a silent message, members, admins or app state.

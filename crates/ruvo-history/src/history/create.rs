@@ -74,6 +74,13 @@ pub enum Draft {
         /// The group.
         conversation_id: ConversationId,
     },
+    /// Marks some of the messages that this device shows as read, unlike [`Change::MarkRead`].
+    MarkMessagesRead {
+        /// The conversation.
+        conversation_id: ConversationId,
+        /// The messages. Those that are not unread are ignored.
+        messages: Vec<Identity>,
+    },
     /// Acts in a conversation that this device knows.
     Change {
         /// The conversation.
@@ -189,6 +196,7 @@ impl History<'_> {
             | Draft::ReportDeletion { conversation_id, .. }
             | Draft::RevealOperation { conversation_id, .. }
             | Draft::SupplementMessages { conversation_id }
+            | Draft::MarkMessagesRead { conversation_id, .. }
             | Draft::Change { conversation_id, .. } => {
                 (conversation_id, self.load_conversation(conversation_id)?.state.decode_direct_peer()?)
             }
@@ -220,6 +228,10 @@ impl<R: Rng> Builder<'_, '_, R> {
             Draft::ReportDeletion { account_id, .. } => self.report_deletion(account_id),
             Draft::RevealOperation { handle, .. } => self.reveal_operation(handle),
             Draft::SupplementMessages { .. } => self.supplement_messages(),
+            Draft::MarkMessagesRead { conversation_id, messages } => {
+                let dots = self.history.list_unread_dots(conversation_id, &messages)?;
+                self.add_markers(&dots)
+            }
             Draft::Change { change, .. } => self.add_change(change),
         }
     }
@@ -459,6 +471,10 @@ impl<R: Rng> Builder<'_, '_, R> {
         }
         self.history.scan_waiting(conversation_id, collect_hidden)?;
         hidden_dots.into_iter().for_each(|dot| dots.remove(dot));
+        self.add_markers(&dots)
+    }
+
+    fn add_markers(&mut self, dots: &VersionVector) -> Result<(), HistoryError> {
         for chunk in dots.list_ranges().collect::<Vec<_>>().chunks(MAX_MARKER_RANGE_COUNT) {
             let mut marker = VersionVector::default();
             chunk.iter().for_each(|(stream, range)| marker.insert(*stream, [range.clone()].into()));

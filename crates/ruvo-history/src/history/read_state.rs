@@ -3,9 +3,49 @@
 use super::History;
 use crate::merge::Subject;
 use crate::version_vector::subtract;
-use crate::{Action, ConversationId, Dot, Record, StoreError, VersionVector};
+use crate::{Action, ConversationId, Dot, Identity, OperationHandle, Record, StoreError, VersionVector};
+
+/// The operations before a read message among which a marker looks for one that it must not cover.
+const MAX_BRIDGED_COUNT: usize = 256;
 
 impl History<'_> {
+    /// Returns the dots of the unread ones among `messages`. It adds those between them that can never be unread, such as
+    /// edits, so that the read state stays a few ranges.
+    pub(super) fn list_unread_dots(
+        &mut self,
+        id: ConversationId,
+        messages: &[Identity],
+    ) -> Result<VersionVector, StoreError> {
+        let (mut dots, local_account_id) = (VersionVector::default(), self.local_account_id());
+        for &identity in messages.iter().filter(|identity| identity.author != local_account_id) {
+            let records = self.load_subject(&Subject::from_message(id, identity))?;
+            for dot in records.iter().filter(|record| record.resolution.can_be_unread()).map(|it| it.header.dot()) {
+                if !self.load_stream(id, dot.stream)?.read.contains(&dot.counter) {
+                    dots.insert_dot(dot);
+                }
+            }
+        }
+        let can_be_covered = |Record { header, resolution, .. }: &Record| {
+            header.payload.action != Action::Message || resolution.status.is_displayed() && !resolution.can_be_unread()
+        };
+        let mut bridged_dots = VersionVector::default();
+        for (stream, counters) in dots.iter() {
+            let state = self.load_stream(id, stream)?;
+            let (unmarked, mut counters) = (subtract(&subtract(&state.known, &state.read), counters), counters.clone());
+            for range in unmarked {
+                if counters.contains(&(range.end() + 1)) {
+                    let after = OperationHandle::default();
+                    let records = self.store.list_by_dot(id, stream, range.clone(), after, MAX_BRIDGED_COUNT + 1)?;
+                    if records.len() <= MAX_BRIDGED_COUNT && records.iter().all(can_be_covered) {
+                        counters.insert(range);
+                    }
+                }
+            }
+            bridged_dots.insert(stream, counters);
+        }
+        Ok(bridged_dots)
+    }
+
     /// Marks `dots` as read, and the other copies of their messages.
     pub(super) fn merge_read_marker(
         &mut self,

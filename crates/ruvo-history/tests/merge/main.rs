@@ -11,6 +11,7 @@ mod known_issues;
 mod messages;
 mod outbox;
 mod pruning;
+mod read_markers;
 mod removals;
 mod repeated_grants;
 mod resignations;

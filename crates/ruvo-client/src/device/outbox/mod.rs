@@ -145,7 +145,10 @@ pub fn add_automatic_draft(context: &mut Context, draft: Draft) -> Result<()> {
 fn append_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Result<(Receipt, Option<HistoryError>)> {
     let (opens_direct_conversation, prerequisite) =
         (matches!(draft, Draft::OpenDirect { .. }), select_prerequisite(&draft));
-    let is_automatic = !matches!(draft, Draft::OpenDirect { .. } | Draft::CreateGroup { .. } | Draft::Change { .. });
+    let is_automatic = !matches!(
+        draft,
+        Draft::OpenDirect { .. } | Draft::CreateGroup { .. } | Draft::MarkMessagesRead { .. } | Draft::Change { .. }
+    );
     let (created, refusal) = context
         .history
         .run(&context.store, |history| Ok(history.create_until_refused(draft, wall_time_ms, &mut rand::rng())?))?;
@@ -277,7 +280,8 @@ fn find_first_handle_of_copy(context: &Context) -> Result<Option<OperationHandle
 
 fn select_prerequisite(draft: &Draft) -> Prerequisite {
     match draft {
-        Draft::Change { change: Change::MarkRead | Change::SetState { scope: StateScope::Account, .. }, .. } => {
+        Draft::MarkMessagesRead { .. }
+        | Draft::Change { change: Change::MarkRead | Change::SetState { scope: StateScope::Account, .. }, .. } => {
             Prerequisite::None
         }
         // A delete goes to its target's audience.
