@@ -7,7 +7,7 @@ use ruvo_client::{self as sdk, LinkCode, RecoveryKey};
 use crate::blocking_call::run_on_thread;
 use crate::client::Client;
 use crate::error::Result;
-use crate::scalars::{Directory, Timeout, parse_config, resolve_timeout};
+use crate::scalars::{Directory, Timeout, parse_config};
 use crate::unconfirmed_account::{close_unused_client, register_new_client};
 
 /// The result of `create_account`.
@@ -36,9 +36,14 @@ pub async fn create_account(
     let config = parse_config(&config)?;
     let directory = options.directory.clone();
     close_unused_client(&directory);
-    let prepare = move |deadline| match sdk::Client::prepare_account(&options, &config, token.as_deref(), deadline) {
+    let prepare = move |deadline: sdk::Deadline| match sdk::Client::prepare_account(
+        &options,
+        &config,
+        token.as_deref(),
+        &deadline,
+    ) {
         Err(error @ sdk::Error::DeviceExists { .. }) => {
-            let account = sdk::Client::open_unconfirmed_account(options, &config, resolve_timeout(timeout))?;
+            let account = sdk::Client::open_unconfirmed_account(options, &config, deadline)?;
             account.map(|account| PreparedAccount::Complete(Box::new(account))).ok_or(error)
         }
         result => result.map(|account| PreparedAccount::Pending(Box::new(account))),
@@ -104,5 +109,5 @@ pub async fn recover_account(
 #[uniffi::export(default(store_key = None, timeout = None))]
 pub async fn open_device(directory: Directory, store_key: Option<Vec<u8>>, timeout: Option<Timeout>) -> Result<Client> {
     let options = directory.with_key(store_key)?;
-    run_on_thread(timeout, move |_| sdk::Client::open(options, resolve_timeout(timeout))).await.map(Client::new)
+    run_on_thread(timeout, move |deadline| sdk::Client::open(options, deadline)).await.map(Client::new)
 }

@@ -40,6 +40,10 @@ impl Deadline {
         Self { instant: self.instant.min(Instant::now() + timeout), ..self.clone() }
     }
 
+    pub(crate) fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
     pub(crate) fn has_passed(&self) -> bool {
         self.compute_remaining_time().is_zero()
     }

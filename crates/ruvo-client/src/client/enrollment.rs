@@ -116,7 +116,7 @@ impl Client {
     ) -> Result<PendingAccount> {
         let deadline = &timeout.into();
         let token: SignUpToken = token.or(config.sign_up_token.as_deref()).ok_or(Error::MissingToken)?.parse()?;
-        let mut device = NewDevice::open(&options.into(), config, deadline.compute_remaining_time())?;
+        let mut device = NewDevice::open(&options.into(), config, deadline)?;
         let recovery_secret = match &device.profile.enrollment {
             Enrollment::SigningUp { recovery_secret } => recovery_secret.clone(),
             _ => RecoverySecret::generate(),
@@ -162,9 +162,9 @@ impl Client {
     pub fn open_unconfirmed_account(
         options: impl Into<StoreOptions>,
         config: &ClientConfig,
-        lock_timeout: Duration,
+        lock_timeout: impl Into<Deadline>,
     ) -> Result<Option<(Self, RecoveryKey)>> {
-        let (store, profile) = open_profile(&options.into(), lock_timeout)?;
+        let (store, profile) = open_profile(&options.into(), &lock_timeout.into())?;
         match (profile.enrollment, RecoverySecret::load(&store)?) {
             (Enrollment::Complete(membership), Some(secret)) if profile.config.cluster_id == config.cluster_id => {
                 let client = Self::new(Device::open(store, profile.config, membership)?)?;
@@ -191,7 +191,7 @@ impl Client {
         timeout: impl Into<Deadline>,
     ) -> Result<LinkCode> {
         let deadline = &timeout.into();
-        let mut device = NewDevice::open(&options.into(), config, deadline.compute_remaining_time())?;
+        let mut device = NewDevice::open(&options.into(), config, deadline)?;
         let (mut link_secret, mut expires_at_ms) = match device.profile.enrollment {
             Enrollment::Linking { link_secret, expires_at_ms } => (link_secret, expires_at_ms),
             _ => (rand::random(), 0),
@@ -224,7 +224,7 @@ impl Client {
     pub fn complete_link(options: impl Into<StoreOptions>, timeout: impl Into<Deadline>) -> Result<Self> {
         let deadline = &timeout.into();
         let options = options.into();
-        let (store, profile) = open_profile(&options, deadline.compute_remaining_time())?;
+        let (store, profile) = open_profile(&options, deadline)?;
         let Enrollment::Linking { link_secret, expires_at_ms } = profile.enrollment else {
             return Self::open_enrolled(&options.directory, store, profile);
         };
@@ -268,7 +268,7 @@ impl Client {
         timeout: impl Into<Deadline>,
     ) -> Result<PendingRecovery> {
         let deadline = &timeout.into();
-        let mut device = NewDevice::open(&options.into(), config, deadline.compute_remaining_time())?;
+        let mut device = NewDevice::open(&options.into(), config, deadline)?;
         device.save(Enrollment::Recovering, |_, _| Ok(()))?;
 
         let (account_id, signing_key) = (recovery_key.account_id, recovery_key.secret.derive_signing_key());
@@ -301,9 +301,9 @@ impl Client {
 
     /// Opens the device in the store of `options`, without connecting. It waits up to `lock_timeout` for another process to close
     /// the device, and then excludes other processes until it is dropped.
-    pub fn open(options: impl Into<StoreOptions>, lock_timeout: Duration) -> Result<Self> {
+    pub fn open(options: impl Into<StoreOptions>, lock_timeout: impl Into<Deadline>) -> Result<Self> {
         let options = options.into();
-        let (store, profile) = open_profile(&options, lock_timeout)?;
+        let (store, profile) = open_profile(&options, &lock_timeout.into())?;
         Self::open_enrolled(&options.directory, store, profile)
     }
 
@@ -322,10 +322,10 @@ impl Client {
 
 impl NewDevice {
     /// Creates the keys, or loads those of an earlier attempt, which the relay may already know.
-    fn open(options: &StoreOptions, config: &ClientConfig, lock_timeout: Duration) -> Result<Self> {
+    fn open(options: &StoreOptions, config: &ClientConfig, deadline: &Deadline) -> Result<Self> {
         Connector::new(config)?;
         let config = ClientConfig { sign_up_token: None, ..config.clone() };
-        let store = Store::create_or_open(&resolve_directory(options)?, lock_timeout)?;
+        let store = Store::create_or_open(&resolve_directory(options)?, deadline)?;
         match Profile::load(&store)?.map(|profile| profile.enrollment) {
             Some(Enrollment::Complete(Membership { address, .. })) => {
                 Err(Error::DeviceExists { directory: options.directory.clone(), account_id: address.account_id })
@@ -399,8 +399,8 @@ fn resolve_directory(options: &StoreOptions) -> Result<StoreOptions> {
     Ok(StoreOptions { directory: directory.map_err(Error::build_io(&options.directory))?, ..options.clone() })
 }
 
-fn open_profile(options: &StoreOptions, lock_timeout: Duration) -> Result<(Store, Profile)> {
-    let store = Store::open(&resolve_directory(options)?, lock_timeout)?;
+fn open_profile(options: &StoreOptions, deadline: &Deadline) -> Result<(Store, Profile)> {
+    let store = Store::open(&resolve_directory(options)?, deadline)?;
     let profile = Profile::load(&store)?.ok_or_else(|| Error::NoDevice { directory: options.directory.clone() })?;
     Ok((store, profile))
 }

@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use super::open::{create_private_file, open_private_file};
 use crate::process::ProcessId;
-use crate::{Error, Result};
+use crate::{Deadline, Error, Result};
 
 pub(super) const FILE_NAME: &str = "lock";
 const DATABASE_FILE_NAME: &str = "lock.sqlite";
@@ -33,15 +33,18 @@ pub struct DirectoryLock {
 }
 
 impl DirectoryLock {
-    pub fn acquire(directory: &Path, timeout: Duration) -> Result<Self> {
+    pub fn acquire(directory: &Path, deadline: &Deadline) -> Result<Self> {
         let path = resolve_path(directory)?;
-        let (file, started_at) = (open_private_file(&path)?, Instant::now());
+        let file = open_private_file(&path)?;
         while !try_lock(&file).map_err(Error::build_io(&path))? || has_connection(&path)? {
             unlock_file(&file);
-            if started_at.elapsed() >= timeout {
-                return Err(Error::StoreLocked { path, timeout });
+            if deadline.has_passed() {
+                return Err(Error::StoreLocked { path, timeout: deadline.timeout() });
             }
             std::thread::sleep(POLL_INTERVAL);
+            if deadline.is_cancelled() {
+                return Err(Error::Cancelled);
+            }
         }
         HOLDERS.lock().insert(path.clone(), ProcessId::current());
         Ok(Self { file, path, connection: None })

@@ -41,6 +41,19 @@ fn open_refuses_a_locked_store_and_a_newer_format() {
 }
 
 #[test]
+fn cancellation_ends_the_wait_for_the_lock() {
+    let (_store, directory) = create_store();
+    let (deadline, guard) = crate::Deadline::start_cancellable(Duration::from_secs(60));
+    let started_at = std::time::Instant::now();
+    std::thread::scope(|scope| {
+        let call = scope.spawn(|| crate::Client::open(directory.path(), deadline).err());
+        drop(guard);
+        assert!(call.join().unwrap().is_some());
+    });
+    assert!(started_at.elapsed() < Duration::from_secs(60));
+}
+
+#[test]
 fn either_kind_of_lock_excludes_both_until_it_is_dropped() {
     let directory = tempfile::tempdir().unwrap();
     let open_store = |is_suspendable| {
