@@ -11,7 +11,7 @@ use super::{History, StateScope};
 use crate::merge::Subject;
 use crate::{
     Action, Content, ConversationId, Direction, HistoryError, Identity, Lane, Operation, OperationHandle, OperationId,
-    Position, Record, Status, StoreError, VersionVector, compute_hash, wire,
+    Position, Record, Status, StoreError, compute_hash, wire,
 };
 
 /// A conversation's entry in a list.
@@ -158,10 +158,7 @@ impl History<'_> {
     /// Returns the digest, which ignores pending operations.
     pub fn compute_digest(&mut self, conversation_id: ConversationId) -> Result<Digest, HistoryError> {
         let sum = self.load_conversation(conversation_id)?.state.digest_sum();
-        let mut read_dots = VersionVector::default();
-        for (stream, state) in self.list_streams(conversation_id, None)? {
-            read_dots.insert(stream, state.sealed_read);
-        }
+        let read_dots = self.list_sealed_read_dots(conversation_id)?;
         Ok(Digest(compute_hash([&b"ruvo digest v1"[..], &conversation_id.0, &sum.to_be_bytes(), &read_dots.encode()])))
     }
 

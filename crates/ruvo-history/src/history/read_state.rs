@@ -3,7 +3,7 @@
 use super::History;
 use crate::merge::Subject;
 use crate::version_vector::subtract;
-use crate::{Action, ConversationId, Dot, Identity, OperationHandle, Record, StoreError, VersionVector};
+use crate::{Action, ConversationId, Dot, Identity, Lane, OperationHandle, Record, StoreError, VersionVector};
 
 /// The operations before a read message among which a marker looks for one that it must not cover.
 const MAX_BRIDGED_COUNT: usize = 256;
@@ -44,6 +44,32 @@ impl History<'_> {
             bridged_dots.insert(stream, counters);
         }
         Ok(bridged_dots)
+    }
+
+    /// Returns the dots that the sealed markers name.
+    pub(super) fn list_sealed_read_dots(&mut self, id: ConversationId) -> Result<VersionVector, StoreError> {
+        let (mut has_reissued_marker, local_stream) = (false, self.local_stream(Lane::Private));
+        let first_pending_counter = self.load_stream(id, local_stream)?.last_known_counter() + 1;
+        self.scan_stream(id, local_stream, first_pending_counter, |_, Record { header, .. }| {
+            has_reissued_marker |=
+                header.placement.reserved_timestamp != 0 && matches!(header.payload.action, Action::MarkRead(_));
+            Ok(())
+        })?;
+        let mut dots = VersionVector::default();
+        for (stream, state) in self.list_streams(id, None)? {
+            if !has_reissued_marker {
+                dots.insert(stream, state.sealed_read);
+            } else if stream.lane == Lane::Private {
+                // `sealed_read` only grows, so it still has the dots of a marker that is pending again.
+                self.scan_stream(id, stream, 1, |_, Record { header, .. }| {
+                    if let (Action::MarkRead(marker), false) = (&header.payload.action, header.is_pending()) {
+                        marker.iter().for_each(|(stream, counters)| dots.insert(stream, counters.clone()));
+                    }
+                    Ok(())
+                })?;
+            }
+        }
+        Ok(dots)
     }
 
     /// Marks `dots` as read, and the other copies of their messages.

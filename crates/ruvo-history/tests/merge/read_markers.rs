@@ -1,4 +1,4 @@
-//! Read markers for the messages that an app names.
+//! Read markers for the messages that an app names, and markers that are reissued.
 
 use ruvo_history::Action;
 
@@ -41,4 +41,20 @@ fn marker_of_listed_messages_covers_the_edits_between_them() {
     let Action::MarkRead(dots) = &markers[0].header.payload.action else { panic!("expected a read marker") };
     assert_eq!(dots.iter().flat_map(|(_, counters)| counters.iter().cloned()).collect::<Vec<_>>(), [1..=5]);
     assert_eq!(get_summary(&mut laptop, id).unread_count, 0);
+}
+
+#[test]
+fn digest_ignores_a_marker_that_is_pending_again_after_its_reissue() {
+    let ([mut laptop, mut phone, mut friend], id) = create_direct_conversation();
+    deliver(&[friend.send_text(id, "first", 10)], [&mut laptop, &mut phone]);
+    phone.receive(&laptop.publish(id, Change::MarkRead, 20));
+    deliver(&[friend.send_text(id, "second", 30)], [&mut laptop, &mut phone]);
+    let handle = create_pending(&mut laptop, id, Change::MarkRead);
+    laptop.seal(handle, 40);
+    let mut laptop = restore_backup(&laptop, 1, &[handle]);
+    let compute_digest = |device: &mut TestDevice| device.open_history().compute_digest(id).unwrap();
+    assert_eq!(compute_digest(&mut laptop), compute_digest(&mut phone));
+
+    phone.receive([&laptop.seal(handle, 50).operation]);
+    assert_eq!(compute_digest(&mut laptop), compute_digest(&mut phone));
 }
