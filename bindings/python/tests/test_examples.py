@@ -90,3 +90,40 @@ async def test_app_prints_the_messages_that_arrive_while_it_prints(
     finally:
         process.kill()
         await process.communicate()
+
+
+@pytest.mark.parametrize("program", [PYTHON_CHAT, ["ruvo-chat"]], ids=["python", "rust"])
+async def test_app_prints_an_old_delete_a_failure_and_no_override(
+    program: list[str], config_path: Path, tmp_path: Path, laptop: Client, friend: Client, conversation_id: str
+) -> None:
+    receipts = laptop.send_batch(conversation_id, [Content("text/plain", b"text")] * 110)
+    await laptop.sync(TIMEOUT)
+    friend.close()
+    command = [*program, str(config_path), str(tmp_path / "friend"), laptop.account_id()]
+    process = await asyncio.create_subprocess_exec(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    assert process.stdout
+    try:
+        async with asyncio.timeout(TIMEOUT):
+            for _ in receipts:
+                await process.stdout.readline()
+            laptop.delete_message(conversation_id, receipts[0].message_id)
+            laptop.send_text(conversation_id, "\u202e")
+            await laptop.delete_account(TIMEOUT)
+            output = (await process.stdout.readline()) + (await process.stdout.readline())
+            output += (await process.communicate("\ufeffreply\n".encode()))[0]
+        assert b": (deleted)" in output and b"202e" in output and b": reply (failed: unknown_account)" in output
+    finally:
+        if process.returncode is None:
+            process.kill()
+            await process.communicate()
+
+
+@pytest.mark.parametrize("program", [PYTHON_CHAT, ["ruvo-chat"]], ids=["python", "rust"])
+async def test_app_reports_a_gap(
+    program: list[str], config_path: Path, tmp_path: Path, laptop: Client, friend: Client, conversation_id: str
+) -> None:
+    await friend.set_blocked(laptop.account_id(), True, TIMEOUT)
+    friend.close()
+    command = [*program, str(config_path), str(tmp_path / "friend"), laptop.account_id()]
+    app = await asyncio.to_thread(subprocess.run, command, input=b"", capture_output=True, timeout=TIMEOUT)
+    assert b"Messages may be missing" in app.stderr

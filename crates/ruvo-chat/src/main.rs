@@ -52,25 +52,45 @@ fn run_chat(client: &Client, conversation_id: ConversationId) -> Result<()> {
         std::io::stdin().lines().map(Input::Line).chain([Input::EndOfFile]).all(|input| sender.send(input).is_ok())
     });
     let mut printed_lines = HashMap::new();
+    let mut has_gap = false;
     print_latest_messages(client, conversation_id, &mut printed_lines, false)?;
+    report_gap(client, conversation_id, &mut has_gap)?;
     client.connect()?;
 
     for input in inputs {
         match input {
-            Input::Line(line) => match line?.trim() {
+            Input::Line(line) => match line?.trim_start_matches('\u{feff}').trim() {
                 "" => {}
                 text => _ = client.send_text(conversation_id, text)?,
             },
             Input::EndOfFile => break,
-            Input::Event(Event::ConversationChanged(_)) => {
+            Input::Event(Event::ConversationChanged(_) | Event::GapsChanged) => {
+                report_gap(client, conversation_id, &mut has_gap)?;
                 print_latest_messages(client, conversation_id, &mut printed_lines, true)?;
+            }
+            Input::Event(Event::MessagesChanged { messages, .. }) => {
+                for identity in messages {
+                    if printed_lines.contains_key(&identity) {
+                        let message = client.get_message(conversation_id, identity)?;
+                        message.inspect(|message| print_message(message, &mut printed_lines));
+                    }
+                }
             }
             Input::Event(Event::Disconnected(reason)) => eprintln!("Offline: {reason}"),
             Input::Event(Event::Stopped(error)) => return Err(error.into()),
             Input::Event(_) => {}
         }
     }
-    Ok(client.flush(TIMEOUT)?)
+    client.flush(TIMEOUT)?;
+    // A message may have failed meanwhile.
+    print_latest_messages(client, conversation_id, &mut printed_lines, true)
+}
+
+fn report_gap(client: &Client, conversation_id: ConversationId, has_gap: &mut bool) -> Result<()> {
+    if std::mem::replace(has_gap, client.get_conversation(conversation_id)?.has_gap) != *has_gap {
+        eprintln!("{}", if *has_gap { "Messages may be missing" } else { "No message is missing any more" });
+    }
+    Ok(())
 }
 
 fn print_latest_messages(
@@ -79,7 +99,6 @@ fn print_latest_messages(
     printed_lines: &mut HashMap<Identity, String>,
     is_connected: bool,
 ) -> Result<()> {
-    let get_identity = |message: &Message| Identity { author: message.author, id: message.id };
     let (mut unread_count, mut messages) = (client.get_conversation(conversation_id)?.unread_count, Vec::new());
     // It considers the last 100 messages, and as many more as it takes to include every new one.
     'pages: loop {
@@ -91,32 +110,36 @@ fn print_latest_messages(
         for message in page {
             unread_count = unread_count.saturating_sub(message.is_unread.into());
             // More messages may have arrived since `unread_count` was read.
-            let may_follow_new_message = is_connected && !printed_lines.contains_key(&get_identity(&message));
+            let may_follow_new_message = is_connected && !printed_lines.contains_key(&message.identity());
             messages.push(message);
             if messages.len() >= 100 && unread_count == 0 && !may_follow_new_message {
                 break 'pages;
             }
         }
     }
-    for message in messages.iter().rev() {
-        let (identity, line) = (get_identity(message), format_message(message));
-        if printed_lines.get(&identity) != Some(&line) {
-            println!("{line}");
-            printed_lines.insert(identity, line);
-        }
-    }
-    let unread_messages: Vec<_> = messages.iter().filter(|message| message.is_unread).map(get_identity).collect();
+    messages.iter().rev().for_each(|message| print_message(message, printed_lines));
+    let unread_messages: Vec<_> = messages.iter().filter(|message| message.is_unread).map(Message::identity).collect();
     client.mark_messages_read(conversation_id, &unread_messages)?;
     Ok(())
+}
+
+fn print_message(message: &Message, printed_lines: &mut HashMap<Identity, String>) {
+    let line = format_message(message);
+    if printed_lines.get(&message.identity()) != Some(&line) {
+        println!("{line}");
+        printed_lines.insert(message.identity(), line);
+    }
 }
 
 fn format_message(message: &Message) -> String {
     let text = if message.content.is_none() { "(deleted)" } else { message.text().unwrap_or("(not a text)") };
     // Another user's text must not control the terminal.
-    let escape_character = |character: char| match character.is_control() {
+    let changes_layout = |character| matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    let escape_character = |character: char| match character.is_control() || changes_layout(character) {
         true => character.escape_default().to_string(),
         false => character.to_string(),
     };
     let text: String = text.chars().map(escape_character).collect();
-    format!("{:.8}: {text}{}", message.author, if message.is_edited { " (edited)" } else { "" })
+    let failure = message.failure_reason.map(|reason| format!(" (failed: {})", reason.code())).unwrap_or_default();
+    format!("{:.8}: {text}{}{failure}", message.author, if message.is_edited { " (edited)" } else { "" })
 }

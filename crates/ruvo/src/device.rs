@@ -468,6 +468,10 @@ fn print_warning(event: Event) {
         Event::DigestMismatch(conversation_id) => {
             format!("conversation {conversation_id} differs on another device, and is being repaired")
         }
+        Event::ResyncRequired => {
+            "resync required: envelopes have expired or were lost, and list-conversations shows the gaps that remain"
+                .to_owned()
+        }
         Event::RestoreDetected => "this device is a restored copy, and is recovering what it lacks".to_owned(),
         _ => return,
     };

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::{CommandDevice, UNKNOWN_ID, get_text};
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::sdk_device::{SdkDevice, generate_texts};
+use crate::sdk_device::{SdkDevice, generate_texts, wait_for_trim};
 
 /// A running `watch`, whose output is read only on request.
 struct Watch {
@@ -20,7 +20,12 @@ struct Watch {
 
 impl Watch {
     fn start(device: &CommandDevice) -> Self {
-        let mut process = device.build_command(&["--json", "watch"]).stdout(Stdio::piped()).spawn().unwrap();
+        Self::start_with(device, Stdio::inherit())
+    }
+
+    fn start_with(device: &CommandDevice, stderr: Stdio) -> Self {
+        let mut process =
+            device.build_command(&["--json", "watch"]).stdout(Stdio::piped()).stderr(stderr).spawn().unwrap();
         let (output, (sender, lines)) = (BufReader::new(process.stdout.take().unwrap()), sync_channel(0));
         std::thread::spawn(move || output.lines().try_for_each(|line| sender.send(line.unwrap())));
         Self { process, lines }
@@ -154,4 +159,22 @@ fn edit_reads_one_line_of_standard_input() {
     laptop.expect_exit_code(&arguments, b"one\ntwo\n", 1);
     laptop.expect_exit_code(&arguments, b"", 1);
     assert_eq!(laptop.read_texts(id), json!(["edited"]));
+}
+
+#[test]
+fn watch_warns_that_a_resync_is_required() {
+    let cluster = TestCluster::start();
+    let [bot, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let id = friend.open_conversation(&bot);
+    bot.sync_once();
+    let restored = bot.copy(&cluster);
+    friend.send(id, "trimmed");
+    bot.sync_once();
+    wait_for_trim(&cluster, &bot);
+    friend.send(id, "next");
+    let mut watch = Watch::start_with(&convert_device(restored, &cluster), Stdio::piped());
+    while watch.read_text() != "next" {}
+    watch.process.kill().unwrap();
+    let warnings = std::io::read_to_string(watch.process.stderr.take().unwrap()).unwrap();
+    assert!(warnings.contains("resync required"), "{warnings}");
 }
