@@ -218,3 +218,19 @@ fn member_that_blocks_the_writer_after_its_write_ends_the_hold_of_an_add() {
     admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
     assert_add_waits_for_new_title(&cluster, &admin, &[&blocker], &witness, group_id);
 }
+
+#[test]
+fn group_that_a_restored_mailbox_reveals_has_a_gap_until_its_members_answer() {
+    let cluster = TestCluster::start();
+    let [creator, author, reader] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = creator.upload(creator.create_group(&[author.account_id(), reader.account_id()])).conversation_id;
+    author.sync_once();
+    back_up_relay(&cluster);
+    author.send(group_id, "after the backup");
+    restore_relay(&cluster);
+
+    run_sync_rounds(&[&reader, &creator]);
+    assert!(reader.has_gap(group_id) && creator.has_gap(group_id));
+    run_sync_rounds(&[&author, &reader, &creator]);
+    assert_converged(&[&reader, &creator], group_id, &["after the backup"]);
+}

@@ -26,16 +26,17 @@ impl HistorySync {
         operations: Vec<AuthenticOperation>,
         source: Source,
     ) -> Result<()> {
-        let list_groups_before = |lost_at: u64| -> BTreeSet<_> {
+        let list_groups_before = |lost_at: u64, counts_adds: bool| -> BTreeSet<_> {
             let headers = operations.iter().filter(|_| lost_at > 0).map(|operation| &operation.operation().header);
             headers
-                .filter(|header| reveals_membership(header, context.account_id(), source))
+                .filter(|header| reveals_membership(header, context.account_id(), counts_adds))
                 .filter(|header| header.time_ms().is_some_and(|it| context.progress.read_sync_time(it) <= lost_at))
                 .map(|header| header.payload.conversation_id)
                 .collect()
         };
-        let [store_loss_ids, relay_loss_ids] =
-            [context.progress.recovered_at, context.progress.unknown_senders_at].map(list_groups_before);
+        // Another copy of the store trims an add before the group's later envelopes. A restored mailbox can end with the add.
+        let store_loss_ids = list_groups_before(context.progress.recovered_at, source == Source::Sync);
+        let relay_loss_ids = list_groups_before(context.progress.unknown_senders_at, true);
         if !store_loss_ids.is_empty() && GapView::load(context)?.has_lost_own_conversations() {
             for id in store_loss_ids {
                 // A lost or restored device may have had the only copy of a message. A member's complete answer ends that.
@@ -51,13 +52,13 @@ impl HistorySync {
     }
 }
 
-/// Whether `header` shows that `account_id` was in its group. The mailbox repeats a removal before the next add, whereas
-/// an add in the mailbox is usually new.
-fn reveals_membership(header: &Header, account_id: AccountId, source: Source) -> bool {
+/// Whether `header` shows that `account_id` was in its group. Unless `counts_adds` is true, only its removal does, which the
+/// mailbox repeats before the next add.
+fn reveals_membership(header: &Header, account_id: AccountId, counts_adds: bool) -> bool {
     let added_ids = match &header.payload.action {
         Action::ChangeMembers { removals, .. } if removals.iter().any(|it| it.account_id == account_id) => return true,
         Action::CreateGroup { members } | Action::ChangeMembers { add_members: members, .. } => &members[..],
         _ => &[],
     };
-    source == Source::Sync && (header.payload.identity.author == account_id || added_ids.contains(&account_id))
+    counts_adds && (header.payload.identity.author == account_id || added_ids.contains(&account_id))
 }
