@@ -34,7 +34,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A former member keeps a voided message | The simulator | [It may not read the later confirmation](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | Members diverge after a reverted deletion | A review | [A reverted deletion looks like a forged notice](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | An unblock that repeats a lost one is undone | A tester | The log's entries [have no identity](unblock-after-relay-restore.md#a-returning-device-missed-an-unblock) | D `returning_device_sees_an_unblock_that_repeats_one_that_the_relay_has_lost` |
-| `sync` times out after a revocation while a correspondent's shard is down | A tester | It waits for every send, and so for the cutoff. That is a regression, which I kept because the forgeries were worse | D `sync_after_a_revocation_ends_while_a_correspondents_shard_is_down` |
 | A lost unblock is undone | Reading | A device [repeats the blocks](unblock-after-relay-restore.md) that the relay lacks | D `unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block` |
 | Two restored accounts keep a false gap | Reading | [Nothing records the conversation of a lost operation](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a lasting gap | A tester | [It looks like a new member whose add is missing](indistinguishable-executions.md#an-outsider) | M `outsider_that_names_an_unknown_add_opens_no_gap` |
@@ -55,7 +54,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
-| `sync` and `flush` time out while another account's shard is down | A tester; the tests of overtaken answers | They wait for requests to that shard | The documents allow it for `flush`, and nothing is lost |
 | A revoked device's valid messages are missing, with a gap, while no supplier has the promised cutoff | A tester | [Accepting them would accept forgeries](revoked-key-with-a-member.md) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
 | A supplier whose message was refused is not asked again when the cutoff arrives without the content | A tester | Only the daily retry asks it | Not written; found after the last fixes |
 | An upgraded store does not open on a full disk | A tester | Its migration must commit: 44 to 300 KiB for small stores | Not written; found after the last fixes |

@@ -59,6 +59,11 @@ impl Requests {
         self.queues.iter().flatten().filter(|entry| !entry.is_cancelled).count()
     }
 
+    pub fn count_unavailable(&self) -> usize {
+        let refusals = self.queues[1].iter().filter(|entry| !entry.is_cancelled).flat_map(|entry| &entry.refusal);
+        refusals.filter(|error| error.code() == ErrorCode::Unavailable).count()
+    }
+
     pub fn find_refusal(&self) -> Option<&Error> {
         self.iterate_window().find_map(|entry| entry.refusal.as_ref())
     }

@@ -389,6 +389,11 @@ impl Session {
         self.requests.count()
     }
 
+    /// Returns how many of [`Self::request_count`] were last refused with `UNAVAILABLE`.
+    pub fn count_unavailable_requests(&self) -> usize {
+        self.requests.count_unavailable()
+    }
+
     /// Whether a request is unanswered on the current connection, even a cancelled one.
     pub(crate) fn has_transmitted_request(&self) -> bool {
         self.requests.is_owed_answer()

@@ -313,8 +313,13 @@ impl Worker {
             if !self.session.is_established() {
                 self.session.set_waiting_work(!self.calls.is_empty() || device.has_unacknowledged_operations()?);
             }
-            self.awaited_sequence =
-                device.is_waiting_for_acceptance(&self.session).then(|| self.session.accepted_sequence() + 1);
+            let (accepted_sequence, last_sequence) = (self.session.accepted_sequence(), self.session.last_sequence());
+            self.awaited_sequence = if device.is_waiting_for_acceptance(&self.session) {
+                Some(accepted_sequence + 1)
+            } else {
+                // A call may end without the completion of the last send.
+                (!self.calls.is_empty() && accepted_sequence < last_sequence).then_some(last_sequence)
+            };
             *shared.progress.lock() = device.measure_progress()?;
             Ok(device.poll_timeout(Instant::now()))
         });
@@ -396,11 +401,11 @@ impl Worker {
                 Call::Login => Ok(self.session.is_established()),
                 Call::CurrentBlocks => Ok(self.session.is_established() && device.has_current_blocks()),
                 Call::Acknowledgement(receipt) => device.is_acknowledged(receipt),
-                Call::UploadIdle => Ok(device.is_upload_idle(&self.session)),
-                Call::UploadComplete => Ok(device.is_upload_complete(&self.session)),
+                Call::UploadIdle => device.is_flushed(&self.session),
+                Call::UploadComplete => device.is_upload_complete(&self.session),
                 Call::EmptyOutbox => device.is_outbox_empty(&self.session),
                 Call::UnheldOperations => device.are_unheld_operations_complete(&self.session),
-                Call::Sync => Ok(device.is_synced(&self.session, pending.session_id)),
+                Call::Sync => device.is_synced(&self.session, pending.session_id),
             };
             if matches!(is_complete, Ok(false)) {
                 return true;

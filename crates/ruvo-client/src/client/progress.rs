@@ -32,7 +32,8 @@ pub struct SyncReport {
 
 impl Client {
     /// Uploads the outbox, downloads the mailbox, and sends and answers sync requests. It does not wait for other
-    /// devices. Whatever is done when it times out stays done.
+    /// devices, and only 5 s for an unavailable shard that no operation needs. Whatever is done when it times out
+    /// stays done.
     pub fn sync(&self, timeout: impl Into<Deadline>) -> Result<SyncReport> {
         self.sync_with_progress(timeout, |_| ())
     }

@@ -25,6 +25,7 @@ mod key_cutoffs;
 mod login;
 mod outbox;
 mod outbox_calls;
+mod overdue_work;
 mod prekeys;
 mod progress;
 mod prune;
@@ -85,6 +86,7 @@ pub struct Device {
     outbox: Outbox,
     sync: HistorySync,
     uplink_state: UplinkState,
+    overdue_work: overdue_work::OverdueWork,
     record_update: RecordUpdate,
     backlog: progress::Backlog,
     last_step_at: Option<Now>,
@@ -125,6 +127,7 @@ impl Device {
             outbox: Outbox::default(),
             sync: HistorySync::default(),
             uplink_state: UplinkState::default(),
+            overdue_work: Default::default(),
             record_update: RecordUpdate::default(),
             backlog: 0..0,
             last_step_at: None,
@@ -211,7 +214,7 @@ impl Device {
 
     fn reset_session_state(&mut self) {
         (self.inbox, self.outbox, self.sync, self.uplink_state, self.record_update) = Default::default();
-        (self.backlog, self.last_step_at, self.failure) = Default::default();
+        (self.backlog, self.last_step_at, self.failure, self.overdue_work) = Default::default();
         (self.context.prekeys, self.context.has_more_work) = Default::default();
     }
 

@@ -86,6 +86,7 @@ impl Device {
             }
             self.complete_erasures_if_due();
         }
+        self.update_overdue_work(session, now);
         match end {
             None => Ok(true),
             Some(SessionEnd::Restart) => Ok(false),
@@ -101,14 +102,26 @@ impl Device {
         let review_at = self.sync.next_review_at().filter(|review_at| *review_at > now);
         let refresh_timeout_ms = self.context.directory.compute_refresh_timeout(self.context.relay_time_ms);
         let refresh_at = refresh_timeout_ms.map(|timeout_ms| now + Duration::from_millis(timeout_ms));
-        [refresh_at, self.inbox.stall_deadline(), self.outbox.poll_timeout(), review_at].into_iter().flatten().min()
+        let overdue_at = self.overdue_work.poll_timeout();
+        [refresh_at, self.inbox.stall_deadline(), self.outbox.poll_timeout(), review_at, overdue_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Whether the relay has accepted everything that the device can send, and has answered all of its requests.
     pub fn is_upload_idle(&self, session: &Session) -> bool {
+        self.is_waiting_only_for_answers(session) && session.request_count() == 0
+    }
+
+    /// Like [`Self::is_upload_idle`], apart from overdue lookups that no operation needs.
+    pub fn is_flushed(&self, session: &Session) -> Result<bool> {
+        Ok(self.is_upload_idle(session) || self.has_only_overdue_work(session)?)
+    }
+
+    pub(super) fn is_waiting_only_for_answers(&self, session: &Session) -> bool {
         session.is_established()
             && session.accepted_sequence() == session.last_sequence()
-            && session.request_count() == 0
             && self.uplink_state.has_operation_capacity(session)
             && !self.context.has_more_work
             && !self.outbox.is_waiting_for_mailbox()
@@ -128,25 +141,33 @@ impl Device {
 
     /// Whether the device has nothing more to send, not even a held operation, and every send is complete.
     pub fn is_outbox_empty(&self, session: &Session) -> Result<bool> {
-        Ok(self.is_upload_complete(session) && !self.has_unacknowledged_operations()?)
+        Ok(self.has_no_pending_work(session) && !self.has_unacknowledged_operations()?)
     }
 
-    /// Like [`Self::is_outbox_empty`], apart from held operations.
+    /// Like [`Self::is_outbox_empty`], apart from held operations and overdue work.
     pub fn are_unheld_operations_complete(&self, session: &Session) -> Result<bool> {
-        Ok(self.is_upload_complete(session)
-            && self.count_pending_operations()? == self.context.store.holds().count_waiting_entries()?)
+        Ok(self.is_upload_complete(session)? && self.are_all_operations_held()?)
     }
 
-    /// Whether every send is complete, and the mailbox was processed through the `CaughtUp` for `check_id`.
-    pub fn is_synced(&self, session: &Session, check_id: u64) -> bool {
-        self.inbox.has_passed_check(check_id) && self.is_upload_complete(session)
+    pub(super) fn are_all_operations_held(&self) -> Result<bool> {
+        Ok(self.count_pending_operations()? == self.context.store.holds().count_waiting_entries()?)
+    }
+
+    /// Whether the upload is complete, and the mailbox was processed through the `CaughtUp` for `check_id`.
+    pub fn is_synced(&self, session: &Session, check_id: u64) -> Result<bool> {
+        Ok(self.inbox.has_passed_check(check_id) && self.is_upload_complete(session)?)
     }
 
     pub fn counters(&self) -> Counters {
         self.context.counters
     }
 
-    pub fn is_upload_complete(&self, session: &Session) -> bool {
+    /// Whether every send is complete and every request is answered, apart from overdue work that no operation needs.
+    pub fn is_upload_complete(&self, session: &Session) -> Result<bool> {
+        Ok(self.has_no_pending_work(session) || self.has_only_overdue_work(session)?)
+    }
+
+    fn has_no_pending_work(&self, session: &Session) -> bool {
         self.is_upload_idle(session) && session.completed_sequence() == session.last_sequence()
     }
 

@@ -11,6 +11,7 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList};
 use ruvo_session::Session;
 
 use super::context::Context;
+use super::overdue_work::LatestWork;
 use crate::Result;
 use crate::directory::ListRequest;
 use crate::directory::forks::load_usable_lists;
@@ -57,7 +58,34 @@ pub enum Purpose {
     Incarnations,
 }
 
+impl Purpose {
+    /// Returns the account whose device list or prekeys are requested.
+    fn find_requested_account(&self) -> Option<AccountId> {
+        match self {
+            Self::DeviceList(request) => Some(request.account_id),
+            Self::Claim(peers) => peers.first().map(|peer| peer.account_id),
+            _ => None,
+        }
+    }
+}
+
 impl UplinkState {
+    /// Returns `None` if every send is complete and every request is answered.
+    pub fn find_latest_work(&self) -> Option<LatestWork> {
+        let latest_work = (self.byte_ranges.keys().next_back().copied(), self.purposes.keys().next_back().copied());
+        (latest_work != (None, None)).then_some(latest_work)
+    }
+
+    pub fn is_pending(&self, (send_sequence, request_id): LatestWork) -> bool {
+        send_sequence.is_none_or(|sequence| self.byte_ranges.contains_key(&sequence))
+            && request_id.is_none_or(|id| self.purposes.contains_key(&id))
+    }
+
+    /// Whether each unanswered request is for the device list or the prekeys of an account other than `own_account_id`.
+    pub fn has_only_lookups(&self, own_account_id: AccountId) -> bool {
+        self.purposes.values().all(|purpose| purpose.find_requested_account().is_some_and(|id| id != own_account_id))
+    }
+
     pub fn has_operation_capacity(&self, session: &Session) -> bool {
         self.is_below_limit(session, 1)
     }
@@ -123,11 +151,7 @@ impl<'a> Uplink<'a> {
 
     /// Returns the accounts with an unanswered request for their device list or prekeys, possibly with repetitions.
     pub fn list_requested_accounts(&self) -> impl Iterator<Item = AccountId> {
-        self.state.purposes.values().filter_map(|purpose| match purpose {
-            Purpose::DeviceList(request) => Some(request.account_id),
-            Purpose::Claim(peers) => peers.first().map(|peer| peer.account_id),
-            _ => None,
-        })
+        self.state.purposes.values().filter_map(Purpose::find_requested_account)
     }
 
     pub fn are_requests_rate_limited(&self) -> bool {

@@ -54,6 +54,7 @@ mod traces;
 #[allow(dead_code)]
 #[path = "../../../ruvo-client/examples/two_devices.rs"]
 mod two_devices;
+mod unavailable_shards;
 mod unreadable_blocks;
 mod withheld_state;
 mod write_failures;

@@ -1,8 +1,5 @@
-//! Blocks and calls that time out.
+//! Blocks.
 
-use std::time::Duration;
-
-use crate::backfills::{kill_nodes, start_cluster};
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::hold_evidence::set_blocked;
 use crate::restores::{back_up_relay, restore_relay};
@@ -24,21 +21,4 @@ fn returning_device_sees_an_unblock_that_repeats_one_that_the_relay_has_lost() {
     set_blocked(&laptop, &friend, false);
     run_sync_rounds(&[&tablet, &laptop]);
     assert_eq!(laptop.list_blocked_accounts(TIMEOUT).unwrap(), [], "the returning device blocked the account again");
-}
-
-#[test]
-#[should_panic(expected = "the sync waits for the cutoff of an unavailable correspondent")]
-fn sync_after_a_revocation_ends_while_a_correspondents_shard_is_down() {
-    let (cluster, failed_nodes, [laptop, _, absent]) = start_cluster();
-    laptop.open_conversation(&absent);
-    let phone = laptop.link_device(&cluster);
-    run_sync_rounds(&[&phone, &laptop, &absent]);
-    kill_nodes(&cluster, &failed_nodes);
-    laptop.sync_once();
-
-    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
-    assert!(
-        laptop.sync(Duration::from_secs(10)).is_ok(),
-        "the sync waits for the cutoff of an unavailable correspondent"
-    );
 }

@@ -1,0 +1,49 @@
+//! The unavailable shard of another account fails no call that has no operation for that account.
+
+use std::time::Duration;
+
+use crate::backfills::{kill_nodes, start_cluster};
+use crate::fixture::TIMEOUT;
+use crate::sdk_device::run_sync_rounds;
+
+#[test]
+fn sync_after_a_revocation_ends_while_a_correspondents_shard_is_down() {
+    let (cluster, failed_nodes, [laptop, _, absent]) = start_cluster();
+    laptop.open_conversation(&absent);
+    let phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop, &absent]);
+    kill_nodes(&cluster, &failed_nodes);
+    laptop.sync_once();
+
+    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    assert!(
+        laptop.sync(Duration::from_secs(10)).is_ok(),
+        "the sync waits for the cutoff of an unavailable correspondent"
+    );
+}
+
+#[test]
+fn sync_and_flush_end_without_the_prekeys_of_an_unavailable_account_and_send_its_cutoff_later() {
+    let (cluster, failed_nodes, [phone, friend, absent]) = start_cluster();
+    phone.open_conversation(&absent);
+    let conversation_id = phone.open_conversation(&friend);
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone, &friend, &absent]);
+    kill_nodes(&cluster, &failed_nodes);
+
+    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    laptop.disconnect();
+    laptop.sync(TIMEOUT).unwrap();
+    laptop.send(conversation_id, "text");
+    friend.sync_once();
+    assert_eq!(friend.read_texts(conversation_id), ["text"]);
+
+    failed_nodes.iter().for_each(|&index| cluster.nodes()[index].start().unwrap());
+    let path = absent.directory.join("device.sqlite");
+    crate::fixture::wait_until("the cutoff", || {
+        laptop.sync_once();
+        absent.sync_once();
+        let connection = rusqlite::Connection::open(&path).unwrap();
+        connection.query_row("SELECT EXISTS (SELECT 1 FROM key_cutoffs)", (), |row| row.get(0)).unwrap()
+    });
+}
