@@ -9,8 +9,8 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
 | A revoked key forges operations through a member during a recovery | A tester | The only copy of the valid history [looks the same](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | D `member_supplies_no_forgery_to_an_account_that_has_lost_all_of_its_devices` |
-| A revoked key forges changes of members for a device that fetches the group | A tester | [It cannot tell which were addressed to it](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | `device::tests::admission::key_cutoffs::member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group` of `ruvo-client` |
-| A recovered device passes forgeries on | A tester | [Refusing them lost valid history](revoked-key-with-a-member.md) | `cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` of `ruvo-client` |
+| A revoked key forges changes of members for a device that fetches the group, if nobody supplies the cutoff within its first hour | A tester | Narrowed by [a real attempt](forged-add-during-a-fetch.md#what-remains); the rest looks like an author that has left | `device::tests::admission::key_cutoffs::member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group` of `ruvo-client` |
+| A device of an earlier version passes forgeries on | A tester | It does not mark them. [Refusing unmarked ones was built, and lost valid history](recovered-device-passed-forgeries-on.md) | `cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` of `ruvo-client` |
 | A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains) | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
 | A released add gives overwritten state | The simulator | [The adder cannot tell that the value is overwritten](indistinguishable-executions.md#a-released-add) | D `released_add_gives_no_overwritten_state` |
 | A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count: [impossible](limits-of-evidence.md#a-restore-in-place-during-a-new-epoch) | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
@@ -54,8 +54,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
-| A revoked device's valid messages are missing, with a gap, while no supplier has the promised cutoff | A tester | [Accepting them would accept forgeries](revoked-key-with-a-member.md) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
-| A supplier whose message was refused is not asked again when the cutoff arrives without the content | A tester | Only the daily retry asks it | Not written; found after the last fixes |
+| A revoked device's valid messages are missing, with a gap, while no member has the promised cutoff | A tester | Narrowed. The rest is [indistinguishable from a forgery](waiting-for-a-cutoff.md#what-remains) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
 | An upgraded store does not open on a full disk | A tester | Its migration must commit: 44 to 300 KiB for small stores | Not written; found after the last fixes |
 | Thousands of invalid claims slow a device | A tester | [One evaluation per claim](membership-claims-cost.md) | Not written |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |

@@ -57,11 +57,4 @@ since a forgery can replace a real message of the same dot. The window ends when
 That revocation promises nothing, so another account's device that has a gap and lacks the cutoff stays exposed. Replacing the recovery key afterwards promises it.
 
 A new member cannot tell an admin's forged control operations from those of an author that left before its revocation, whose cutoff reaches no later member.
-The same tester showed that any member can do so to a device that is still fetching the group, after a recovery too. That is open
-(`member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group`). Judging a page by the membership within it was rejected on paper: the supplier would
-send the forgery in a page of its own. Refusing would make the group of an author that has left and never returns unusable.
-
-A recovered device, or one of an earlier version, also passed its forgeries to devices that had the cutoff, since those trusted their own and the author's account.
-Applying it to every supplier stopped that, but another model tester then reverted the relay's machines before a revocation. The cutoff omitted a valid message
-that only a tablet had, and the account's devices refused it from each other for good, without a gap. Any wrong cutoff would split an account so, and I reverted it.
-Showing a gap for such a refusal is left to try. `cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` is expected to fail.
+[A device that fetches a group](forged-add-during-a-fetch.md) and [what a recovered device passes on](recovered-device-passed-forgeries-on.md) have their own entries.

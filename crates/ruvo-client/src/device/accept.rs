@@ -12,6 +12,7 @@ use super::context::Context;
 use super::get_thread_pool;
 use super::outbox::record_shared_failure;
 use super::retired_keys::{Provenance, RetiredKeys, refresh_revocations, refuse_unexpected_operations};
+use super::unproven::{UnprovenDots, is_marked};
 use crate::directory::forks::{count_common_entries, keep_abandoned_list, load_usable_lists};
 use crate::directory::lookups::{Lookup, MAX_UNRESOLVED_ACCOUNT_COUNT};
 use crate::directory::refreshes::CURRENT_LIST_INDEX;
@@ -36,6 +37,47 @@ struct AuthorKey {
 struct Fork {
     abandoned: AbandonedList,
     version: u32,
+}
+
+enum Verdict {
+    Accepted,
+    /// It is accepted because the supplier's copy may be the only one.
+    Unproven,
+    Invalid(OperationError),
+    /// It is refused until the promised cutoff arrives. An honest supplier may lack that too.
+    Unconfirmed,
+}
+
+/// Applies the cutoffs to the operations that the own or the author's account has marked in `unproven_bitmap`. Those that no
+/// cutoff decides keep their mark.
+pub fn screen_unproven_operations(
+    context: &mut Context,
+    supplied_operations: &mut [SuppliedOperation],
+    unproven_bitmap: &[u8],
+) -> Result<()> {
+    let (mut retired_keys, mut unproven_dots) = (RetiredKeys::default(), UnprovenDots::default());
+    let (mut abandoned_lists, own_account_id) = (AbandonedLists::new(), context.account_id());
+    for (index, (supplier, result)) in supplied_operations.iter_mut().enumerate() {
+        let Ok(operation) = result else { continue };
+        if !is_marked(unproven_bitmap, index) || operation.requires_signature(own_account_id, supplier.account_id) {
+            continue;
+        }
+        let (header, device) = (&*operation.header, operation.header.device());
+        let list = context.directory.load_list(&context.store, device.account_id)?;
+        let keys = list_author_keys(context, &mut abandoned_lists, (supplier.account_id, header), &list)?;
+        let provenance = match find_signer(header, &keys) {
+            Ok(key) if !key.is_active => retired_keys.find_proof(context, header, key.fork.map(|fork| fork.version))?,
+            // The stored list may be outdated.
+            _ if context.history.run(&context.store, |history| history.has_header(header))? => Provenance::Genuine,
+            _ => Provenance::Unknown,
+        };
+        match provenance {
+            Provenance::Genuine => {}
+            Provenance::Forged => *result = Err(OperationError::RetiredKey { device }),
+            _ => unproven_dots.insert(header),
+        }
+    }
+    unproven_dots.save(&context.store)
 }
 
 /// Refuses the newly received operations that cannot be missing, and fetches the device lists that lack an author of the
@@ -88,13 +130,22 @@ pub fn authenticate_operations(
     if !signed_operations.is_empty() {
         let signers = signed_operations.par_iter().map(|(_, operation, keys)| find_signer(&operation.header, keys));
         let signers: Vec<_> = get_thread_pool().install(|| signers.collect());
-        let mut retired_keys = RetiredKeys::default();
+        let (mut retired_keys, mut unproven_dots) = (RetiredKeys::default(), UnprovenDots::default());
         for ((supplier, operation, _), signer) in signed_operations.into_iter().zip(signers) {
-            let verdict = judge_signer(context, &mut retired_keys, supplier, &operation.header, signer)?;
+            let verdict = match judge_signer(context, &mut retired_keys, supplier, &operation.header, signer)? {
+                Verdict::Accepted => Ok(()),
+                Verdict::Unproven => {
+                    unproven_dots.insert(&operation.header);
+                    Ok(())
+                }
+                Verdict::Invalid(error) => Err(error),
+                Verdict::Unconfirmed => continue,
+            };
             // An admitted operation is as authentic as one from its author.
             let author = operation.header.payload.identity.author;
             results.push((supplier, verdict.and_then(|()| operation.authenticate(account_id, author, |_| None))));
         }
+        unproven_dots.save(&context.store)?;
     }
     let report_failure = |(supplier, result): (_, Result<_, OperationError>)| {
         result.map_err(|error| context.report_invalid_envelope(supplier, error)).ok()
@@ -204,52 +255,55 @@ fn find_signer(header: &Header, keys: &[AuthorKey]) -> Result<AuthorKey, Operati
     result
 }
 
-/// Returns why the operation with `header` is refused, if it is. A refusal that later knowledge may reverse voids the
-/// answer of `supplier`.
+/// Judges the operation with `header`. A refusal that later knowledge may reverse voids the answer of `supplier`, or opens a gap.
 fn judge_signer(
     context: &mut Context,
     retired_keys: &mut RetiredKeys,
     supplier: DeviceAddress,
     header: &Header,
     signer: Result<AuthorKey, OperationError>,
-) -> Result<Result<(), OperationError>> {
+) -> Result<Verdict> {
     let author = header.payload.identity.author;
-    let error = match signer {
-        Ok(key) if key.is_active || supplier.account_id == author => return Ok(Ok(())),
+    let verdict = match signer {
+        Ok(key) if key.is_active || supplier.account_id == author => return Ok(Verdict::Accepted),
         Ok(key) => {
             let error = OperationError::RetiredKey { device: header.device() };
             match retired_keys.find_provenance(context, supplier, header, key.fork.as_ref().map(|fork| fork.version))? {
-                Provenance::Genuine => return keep_used_list(context, header, key).map(Ok),
-                Provenance::Forged => return Ok(Err(error)),
+                Provenance::Genuine => return keep_used_list(context, header, key).map(|()| Verdict::Accepted),
+                Provenance::Forged => return Ok(Verdict::Invalid(error)),
                 _ if !may_have_received(context, supplier, header)? => {
-                    OperationError::UnrelatedSupplier { author, supplier: supplier.account_id }
+                    Verdict::Invalid(OperationError::UnrelatedSupplier { author, supplier: supplier.account_id })
                 }
-                Provenance::Unknown => return keep_used_list(context, header, key).map(Ok),
+                Provenance::Unknown => return keep_used_list(context, header, key).map(|()| Verdict::Unproven),
                 // The own account's gap stays open for the device with the cutoff in any case.
-                Provenance::Unconfirmed if author == context.account_id() => error,
-                Provenance::Unconfirmed => {
+                Provenance::Unconfirmed | Provenance::Postponed if author == context.account_id() => {
+                    Verdict::Unconfirmed
+                }
+                provenance @ (Provenance::Unconfirmed | Provenance::Postponed) => {
                     context.refusals.insert(super::sync::Refusal {
                         device: header.device(),
                         conversation_id: header.payload.conversation_id.0,
                         supplier,
                         list_version: context.directory.load_list(&context.store, author)?.version(),
                         changes_members: header.payload.is_membership_operation(),
+                        is_postponed: provenance == Provenance::Postponed,
+                        repeated_at: None,
                     });
-                    return Ok(Err(error));
+                    return Ok(Verdict::Unconfirmed);
                 }
             }
         }
-        Err(error) if supplier.account_id != author => return Ok(Err(error)),
-        Err(_) if may_lack_abandoned_list(context, supplier, header)? => return Ok(Ok(())),
-        Err(_) if is_named_by_other_member(context, header)? => return Ok(Ok(())),
-        Err(error) if supplier == header.device() => return Ok(Err(error)),
+        Err(error) if supplier.account_id != author => return Ok(Verdict::Invalid(error)),
+        Err(_) if may_lack_abandoned_list(context, supplier, header)? => return Ok(Verdict::Accepted),
+        Err(_) if is_named_by_other_member(context, header)? => return Ok(Verdict::Accepted),
+        Err(error) if supplier == header.device() => return Ok(Verdict::Invalid(error)),
         Err(error) => {
             // The stored list may have forked.
             context.directory.compare_list(author, context.relay_time_ms);
-            error
+            Verdict::Invalid(error)
         }
     };
-    context.store.sync_peers().void_answers(supplier).map(|_| Err(error))
+    context.store.sync_peers().void_answers(supplier).map(|_| verdict)
 }
 
 /// Whether `supplier` is or was in the conversation of `header`, or this device may lack the change that added it.

@@ -107,6 +107,25 @@ pub fn list_valid_rows(context: &Context, id: ConversationId, retirements: &Reti
     outdated_rows.iter().try_for_each(|row| table.delete(row.id)).map(|()| current_rows)
 }
 
+/// Whether the device has every part of a cutoff of the conversation `id` that fulfills all promises of `account_id`.
+pub fn has_promised_cutoff(context: &mut Context, account_id: AccountId, id: ConversationId) -> Result<bool> {
+    let retirements = context.directory.load_retirements(&context.store, account_id)?;
+    let min_version = retirements.list_promises(0).into_iter().map(|(_, version)| version).max().unwrap_or(0);
+    let Cutoffs(mut parts) = Cutoffs::load(context, id, &retirements)?;
+    parts.retain(|part| part.list_version >= min_version);
+    parts.sort_by(|first, second| first.start_hash.cmp(&second.start_hash));
+    let mut covered_hash = Bytes::new();
+    for part in parts {
+        if part.start_hash > covered_hash {
+            break;
+        } else if part.end_hash.is_empty() {
+            return Ok(true);
+        }
+        covered_hash = covered_hash.max(part.end_hash);
+    }
+    Ok(false)
+}
+
 /// The valid parts of one account in one conversation.
 pub struct Cutoffs(Vec<KeyCutoff>);
 

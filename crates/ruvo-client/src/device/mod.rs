@@ -39,6 +39,7 @@ mod sync;
 #[cfg(test)]
 pub mod tests;
 mod transaction;
+mod unproven;
 mod uplink;
 
 use std::sync::Arc;

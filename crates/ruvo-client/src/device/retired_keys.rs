@@ -4,12 +4,12 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_history::{ConversationId, Header, Lane, OperationError};
+use ruvo_history::{Action, ConversationId, Header, Lane, OperationError};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::context::Context;
 use super::key_cutoffs::Cutoffs;
-use super::sync::GapView;
+use super::sync::{GapView, is_new_device};
 use crate::Result;
 use crate::directory::retirements::Retirements;
 use crate::store::tables::unverified::SuppliedOperation;
@@ -23,6 +23,8 @@ pub enum Provenance {
     Forged,
     /// The device lacks the cutoff, which an active device of the author's account has promised.
     Unconfirmed,
+    /// The same, but that device may be lost or may not know this one. A new device waits for a limited time.
+    Postponed,
     /// No device may be able to tell.
     Unknown,
 }
@@ -44,6 +46,27 @@ impl RetiredKeys {
         header: &Header,
         fork_version: Option<u32>,
     ) -> Result<Provenance> {
+        let provenance = self.find_proof(context, header, fork_version)?;
+        if provenance != Provenance::Unknown {
+            return Ok(provenance);
+        }
+        let retirements = &self.retirements[&header.payload.identity.author];
+        judge_without_cutoff(
+            context,
+            supplier,
+            header,
+            retirements,
+            find_retired_version(retirements, header, fork_version),
+        )
+    }
+
+    /// Like [`Self::find_provenance`], but returns `Unknown` instead of waiting for a promised cutoff.
+    pub fn find_proof(
+        &mut self,
+        context: &mut Context,
+        header: &Header,
+        fork_version: Option<u32>,
+    ) -> Result<Provenance> {
         let (author, id) = (header.payload.identity.author, header.payload.conversation_id);
         let retirements = match self.retirements.entry(author) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -53,21 +76,21 @@ impl RetiredKeys {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => entry.insert(Cutoffs::load(context, id, retirements)?),
         };
-        let retired_version =
-            fork_version.unwrap_or_else(|| retirements.find_revocation_version(header.placement.device_index));
+        let retired_version = find_retired_version(retirements, header, fork_version);
         let verdict = cutoffs.find_verdict(header, retired_version);
         let is_own = author == context.account_id();
         Ok(if verdict == Some(true) || context.history.run(&context.store, |history| history.has_header(header))? {
             Provenance::Genuine
         } else if verdict.is_some() || (is_own && has_signed_all_cutoffs(context, retirements, retired_version)) {
             Provenance::Forged
-        } else if can_await_cutoff(context, retirements, retired_version)? && !is_inherited(context, supplier, header)?
-        {
-            Provenance::Unconfirmed
         } else {
             Provenance::Unknown
         })
     }
+}
+
+fn find_retired_version(retirements: &Retirements, header: &Header, fork_version: Option<u32>) -> u32 {
+    fork_version.unwrap_or_else(|| retirements.find_revocation_version(header.placement.device_index))
 }
 
 /// Whether this device has had all operations of its account since `retired_version`, and so knows their conversations.
@@ -78,34 +101,63 @@ fn has_signed_all_cutoffs(context: &Context, retirements: &Retirements, retired_
         .is_some_and(|(version, hash)| version >= retired_version && retirements.contains_entry(version, hash))
 }
 
-/// Whether another device will supply the cutoff or the operation itself. A device that was recovered since the promise
-/// may be the account's only one, and two that have promised must not wait for each other.
-fn can_await_cutoff(context: &Context, retirements: &Retirements, retired_version: u32) -> Result<bool> {
+/// Decides whether to wait for another device that will supply the cutoff or the operation itself. A device that was recovered
+/// since the promise may be the account's only one, and two that have promised must not wait for each other.
+fn judge_without_cutoff(
+    context: &mut Context,
+    supplier: DeviceAddress,
+    header: &Header,
+    retirements: &Retirements,
+    retired_version: u32,
+) -> Result<Provenance> {
     let (account_id, own_address) = (retirements.list.account_id(), context.address());
-    let mut promises = retirements.list_promises(retired_version);
-    if account_id == own_address.account_id {
-        let recovered_devices = retirements.list.devices().iter().filter(|device| device.is_recovered);
-        let indexes = recovered_devices.map(|device| device.index).filter(|&index| index <= own_address.device_index);
-        let recovery_version = indexes.max().map_or(0, |index| index.0);
-        let has_promised = promises.iter().any(|&(index, _)| index == own_address.device_index);
-        promises.retain(|&(_, version)| !has_promised && version > recovery_version);
+    let (promises, is_own) = (retirements.list_promises(retired_version), account_id == own_address.account_id);
+    if promises.is_empty()
+        || (is_own && promises.iter().any(|&(index, _)| index == own_address.device_index))
+        || context.store.sync_peers().is_deleted(account_id)?
+    {
+        return Ok(Provenance::Unknown);
     }
-    Ok(!promises.is_empty() && !context.store.sync_peers().is_deleted(account_id)?)
+    if !is_own {
+        return judge_promised_operation(context, supplier, header);
+    }
+    let recovered_devices = retirements.list.devices().iter().filter(|device| device.is_recovered);
+    let indexes = recovered_devices.map(|device| device.index).filter(|&index| index <= own_address.device_index);
+    let recovery_version = indexes.max().map_or(0, |index| index.0);
+    if promises.iter().any(|&(_, version)| version > recovery_version) {
+        return Ok(Provenance::Unconfirmed);
+    }
+    postpone_on_new_device(context, header)
 }
 
-/// Whether `header` may be a control operation from before this account joined its group. An author that had left the
-/// group cannot address the cutoff to later members, so a new member relies on the account that adds it, and on admins.
-fn is_inherited(context: &mut Context, supplier: DeviceAddress, header: &Header) -> Result<bool> {
+/// Judges another account's operation whose promised cutoff is missing. A control operation may be from before this account
+/// joined its group. An author that had left the group cannot address the cutoff to later members, so a new member relies
+/// on the account that adds it, and on admins.
+fn judge_promised_operation(context: &mut Context, supplier: DeviceAddress, header: &Header) -> Result<Provenance> {
     let (id, own_account_id) = (header.payload.conversation_id, context.account_id());
     if header.payload.lane != Lane::Control {
-        return Ok(false);
+        return Ok(Provenance::Unconfirmed);
     }
-    context.history.run(&context.store, |history| {
-        let members = history.list_known_members(id)?;
-        let is_admin = members.iter().any(|member| member.account_id == supplier.account_id && member.is_admin);
-        let is_joining = members.iter().all(|member| member.account_id != own_account_id);
-        Ok((is_admin || is_joining) && !history.is_addressed_locally(header)?)
-    })
+    let (members, is_addressed) = context
+        .history
+        .run(&context.store, |history| Ok((history.list_known_members(id)?, history.is_addressed_locally(header)?)))?;
+    let is_admin = members.iter().any(|member| member.account_id == supplier.account_id && member.is_admin);
+    let is_joining = members.iter().all(|member| member.account_id != own_account_id);
+    // Only a forger writes a change without a view, which is addressed to nobody.
+    let lacks_view =
+        header.payload.audience.is_empty() && matches!(header.payload.action, Action::ChangeMembers { .. });
+    match is_addressed.map(|is_addressed| is_addressed || lacks_view) {
+        // A new device does not know yet whether its account has long been a member.
+        Some(false) | None if is_joining => postpone_on_new_device(context, header),
+        Some(false) if is_admin => Ok(Provenance::Unknown),
+        _ => Ok(Provenance::Unconfirmed),
+    }
+}
+
+/// A group's ID is the hash of its creation, so no forgery of that changes a genuine group.
+fn postpone_on_new_device(context: &Context, header: &Header) -> Result<Provenance> {
+    let is_creation = matches!(header.payload.action, Action::CreateGroup { .. });
+    Ok(if !is_creation && is_new_device(context)? { Provenance::Postponed } else { Provenance::Unknown })
 }
 
 /// Fetches the list of each author whose key may be retired without this device's knowledge, since only some members are
@@ -126,7 +178,7 @@ pub fn refresh_revocations(context: &mut Context, operations: &[SuppliedOperatio
             decided_ids.insert(device.account_id);
         } else if list.find_device(device.device_index).is_none_or(|device| !device.revoked)
             && !context.history.run(&context.store, |history| history.has_header(header))?
-            && !is_inherited(context, *supplier, header)?
+            && judge_promised_operation(context, *supplier, header)? != Provenance::Unknown
         {
             context.directory.refresh_revocations(&context.store, device.account_id, context.relay_time_ms)?;
             decided_ids.insert(device.account_id);
@@ -157,8 +209,8 @@ pub fn refuse_unexpected_operations(context: &mut Context, operations: &mut [Sup
             }
         };
         if is_complete
-            && context.history.run(&context.store, |history| history.is_addressed_locally(header))?
-            && retired_keys.find_provenance(context, *supplier, header, None)? != Provenance::Genuine
+            && context.history.run(&context.store, |history| history.is_addressed_locally(header))? == Some(true)
+            && retired_keys.find_proof(context, header, None)? != Provenance::Genuine
         {
             *result = Err(OperationError::RetiredKey { device });
         }

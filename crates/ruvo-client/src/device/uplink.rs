@@ -298,7 +298,8 @@ impl<'a> Uplink<'a> {
         operations: &[Operation],
     ) -> Result<()> {
         self.supply_abandoned_lists(context, &[peer], operations)?;
-        let batch = OperationBatch::from_operations(operations);
+        let unproven_bitmap = super::unproven::encode_bitmap(&context.store, operations)?;
+        let batch = OperationBatch { unproven_bitmap, ..OperationBatch::from_operations(operations) };
         self.send_olm_message(context, peer, device_message::Kind::Operations(batch))
     }
 

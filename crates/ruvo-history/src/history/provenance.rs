@@ -7,17 +7,19 @@ use crate::{ConversationId, Header, HistoryError, Lane};
 
 impl History<'_> {
     /// Returns [`Header::compute_hash`] of each sealed operation outside the private lane by a device of the local account
-    /// for which `is_selected` holds.
+    /// for which `is_selected` holds, unless it `is_excluded`.
     pub fn list_own_header_hashes(
         &mut self,
         conversation_id: ConversationId,
         is_selected: impl Fn(DeviceIndex) -> bool,
+        is_excluded: impl Fn(&Header) -> bool,
     ) -> Result<Vec<[u8; 32]>, HistoryError> {
         let mut hashes = Vec::new();
         for (stream, _) in self.list_streams(conversation_id, Some(self.local_account_id()))? {
             if stream.lane != Lane::Private && is_selected(stream.device.device_index) {
                 self.scan_stream(conversation_id, stream, 1, |_, record| {
-                    hashes.extend((!record.header.is_pending()).then(|| record.header.compute_hash()));
+                    let header = &record.header;
+                    hashes.extend((!header.is_pending() && !is_excluded(header)).then(|| header.compute_hash()));
                     Ok(())
                 })?;
             }
@@ -31,14 +33,15 @@ impl History<'_> {
         Ok(records.iter().any(|record| record.header.encoded == header.encoded))
     }
 
-    /// Whether the author of `header` provably had to send the operation to the local account.
-    pub fn is_addressed_locally(&mut self, header: &Header) -> Result<bool, HistoryError> {
+    /// Returns whether the author of `header` had to send the operation to the local account, or `None` if a membership
+    /// operation of its audience is missing.
+    pub fn is_addressed_locally(&mut self, header: &Header) -> Result<Option<bool>, HistoryError> {
         let (payload, account_id) = (&header.payload, self.local_account_id());
         if !payload.conversation_id.is_group() || payload.identity.author == account_id {
-            return Ok(true);
+            return Ok(Some(true));
         }
         let membership = self.load_membership(payload.conversation_id)?;
-        Ok(membership.is_in_audience(&payload.audience, account_id) == Some(true)
-            && !membership.is_withheld(header, account_id))
+        let is_in_audience = membership.is_in_audience(&payload.audience, account_id);
+        Ok(is_in_audience.map(|is_included| is_included && !membership.is_withheld(header, account_id)))
     }
 }

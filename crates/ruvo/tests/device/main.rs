@@ -36,6 +36,7 @@ mod linking;
 mod lost_blocks;
 mod lost_removals;
 mod merging;
+mod missing_cutoffs;
 mod omitted_members;
 mod outbox;
 mod privacy;

@@ -5,10 +5,13 @@ use ruvo_cluster::Administrator;
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::relay_rollbacks::{roll_back_disks, save_disks};
+use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
     SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry,
 };
 
+/// Makes a new device's wait for cutoffs older than an hour.
+pub const END_CUTOFF_WAIT: &str = "UPDATE state SET value = CAST('0' AS BLOB) WHERE name = 'first_review_at'";
 const VALID_TEXTS: [&str; 1] = ["pay to account 1111"];
 
 /// A group in which a stolen device of the account of `laptop` has written [`VALID_TEXTS`].
@@ -73,6 +76,52 @@ fn member_supplies_no_forgery_of_a_revoked_device_to_present_linked_or_recovered
     let devices = [&theft.accomplice, &recovered[0], &recovered[1], &linked, &theft.victim, &theft.laptop];
     run_sync_rounds(&devices);
     devices[1..].iter().for_each(|device| theft.assert_no_forgery(device));
+}
+
+/// Revokes the stolen device, and returns a member that withholds the cutoff, and a device of `key` that it has answered.
+fn recover_from_accomplice(theft: &Theft, key: &RecoveryKey) -> [SdkDevice; 2] {
+    theft.forge_operations();
+    theft.revoke_stolen_device(&theft.laptop);
+    run_sync_rounds(&[&theft.accomplice, &theft.laptop, &theft.victim]);
+    let accomplice = theft.accomplice.copy(&theft.cluster).corrupt_store("DELETE FROM key_cutoffs");
+    let recovered = SdkDevice::recover_account(&theft.cluster, key);
+    run_sync_rounds(&[&recovered, &accomplice]);
+    [accomplice, recovered]
+}
+
+#[test]
+fn recovered_device_waits_for_the_cutoff_of_an_active_device_of_its_account() {
+    let theft = Theft::new();
+    let [accomplice, recovered] = recover_from_accomplice(&theft, &theft.laptop_key);
+    run_sync_rounds(&[&recovered, &accomplice, &theft.laptop, &theft.victim]);
+    [&recovered, &theft.laptop, &theft.victim].into_iter().for_each(|device| theft.assert_no_forgery(device));
+}
+
+#[test]
+fn recovered_device_neither_passes_on_nor_signs_the_forgeries_that_it_accepts_after_its_wait() {
+    let theft = Theft::new();
+    let [accomplice, recovered] = recover_from_accomplice(&theft, &theft.laptop_key);
+    let recovered = recovered.corrupt_store(END_CUTOFF_WAIT);
+    run_sync_rounds(&[&recovered, &accomplice]);
+    assert!(recovered.read_texts(theft.group_id).contains(&"forged".to_owned()));
+
+    let devices = [&recovered, &accomplice, &theft.laptop, &theft.victim];
+    run_sync_rounds(&devices);
+    recovered.replace_recovery_key(TIMEOUT).unwrap();
+    theft.laptop.schedule_history_audit().unwrap();
+    run_sync_rounds(&devices);
+    devices[2..].iter().for_each(|device| theft.assert_no_forgery(device));
+}
+
+#[test]
+fn device_promises_cutoffs_again_once_it_has_repaired_a_relay_restore() {
+    let theft = Theft::new();
+    back_up_relay(&theft.cluster);
+    restore_relay(&theft.cluster);
+    run_sync_rounds(&[&theft.stolen, &theft.laptop, &theft.victim, &theft.accomplice]);
+    let [accomplice, recovered] = recover_from_accomplice(&theft, &theft.victim_key);
+    run_sync_rounds(&[&recovered, &accomplice, &theft.laptop, &theft.victim]);
+    theft.assert_no_forgery(&recovered);
 }
 
 #[test]

@@ -420,6 +420,7 @@ impl Inbox {
                 self.discard_replaced_messages(context, sync, peer, session)
             }
             Some(device_message::Kind::Operations(batch)) if !batch.key_cutoffs.is_empty() => {
+                sync.schedule_review();
                 batch.key_cutoffs.iter().try_for_each(|part| store_part(context, peer, part).map(drop))
             }
             Some(device_message::Kind::Operations(batch)) => match batch.abandoned_device_list.clone() {

@@ -144,6 +144,8 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         {
             return self.upload_entry(entry);
         }
+        let added_ids = &recipients.added_accounts;
+        self.sync.supply_cutoffs_to_new_members(self.context, self.uplink, entry.conversation_id, added_ids)?;
         self.sealer.send(self.context, self.uplink, &self.outbox.key_waits, entry, recipients).map(|()| true)
     }
 

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use ruvo_history::{ConversationId, MAX_OPERATION_BYTES};
-use ruvo_protocol::DeviceAddress;
+use ruvo_history::{ConversationId, Header, MAX_OPERATION_BYTES};
+use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::gap_view::GapView;
 use super::group_suppliers::list_suppliers;
@@ -12,7 +12,7 @@ use super::{HistorySync, Reachability, check_reachability, resolve_peers};
 use crate::Result;
 use crate::device::Device;
 use crate::device::context::Context;
-use crate::device::key_cutoffs::{list_valid_rows, sign_cutoff, store_part};
+use crate::device::key_cutoffs::{Cutoffs, list_valid_rows, sign_cutoff, store_part};
 use crate::device::uplink::Uplink;
 use crate::directory::retirements::{Retirements, RetiringEntry};
 use crate::store::tables::key_cutoffs::ALL_DEVICES;
@@ -46,9 +46,13 @@ impl Device {
     }
 
     /// Whether the device can sign the cutoffs of a new retiring entry without any other device's answer, provided that
-    /// the mailbox has lost no unread envelope.
+    /// the mailbox has lost no unread envelope. A loss on the relay may hide a conversation for good, but the request of a
+    /// member that waits for its cutoff reveals it. One without other members needs no cutoff.
     pub fn can_promise_cutoffs(&self) -> Result<bool> {
-        has_all_own_operations(&self.context)
+        let (context, account_id) = (&self.context, self.context.account_id());
+        let own_id = ConversationId::derive_direct(account_id, account_id);
+        Ok(context.store.gaps().list_unrecoverable()?.iter().all(|&id| id == own_id)
+            && !awaits_own_operations(context)?)
     }
 }
 
@@ -154,6 +158,33 @@ impl HistorySync {
         Ok(())
     }
 
+    /// Sends the cutoffs of the group `id` to those of `added_ids` that will supply it unasked. As far as the window allows,
+    /// they precede the group's control operations.
+    pub(in crate::device) fn supply_cutoffs_to_new_members(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        id: ConversationId,
+        added_ids: &[AccountId],
+    ) -> Result<()> {
+        let part_ids = if added_ids.is_empty() { BTreeSet::new() } else { list_parts(context, [id])? };
+        if part_ids.is_empty() {
+            return Ok(());
+        }
+        self.cutoffs.has_no_transfers = false;
+        let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
+        for account_id in list_suppliers(&members).filter(|account_id| added_ids.contains(account_id)) {
+            let all_devices = DeviceAddress { account_id, device_index: ALL_DEVICES };
+            for peer in resolve_peers(context, account_id)?.unwrap_or(vec![all_devices]) {
+                part_ids.iter().try_for_each(|&part_id| context.store.key_cutoffs().insert_transfer(peer, part_id))?;
+                if peer != all_devices && context.open_channel(peer).can_encrypt()? {
+                    send_queued_cutoffs(context, uplink, peer)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Plans to send `peer` the parts of their shared conversations that its `request` does not name.
     pub(super) fn queue_missing_cutoffs(
         &mut self,
@@ -240,10 +271,15 @@ fn expand_transfers(context: &mut Context, all_devices: DeviceAddress) -> Result
     Ok(true)
 }
 
-/// Returns the parts in the conversations shared with `peer` that are valid, or whose device list is being fetched.
 fn list_shared_parts(context: &mut Context, peer: DeviceAddress) -> Result<BTreeSet<i64>> {
+    let ids = context.history.run(&context.store, |history| history.list_shared_conversations(peer.account_id))?;
+    list_parts(context, ids)
+}
+
+/// Returns the parts in the conversations `ids` that are valid, or whose device list is being fetched.
+fn list_parts(context: &mut Context, ids: impl IntoIterator<Item = ConversationId>) -> Result<BTreeSet<i64>> {
     let (mut conversations_by_account, mut part_ids) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
-    for id in context.history.run(&context.store, |history| history.list_shared_conversations(peer.account_id))? {
+    for id in ids {
         for row in context.store.key_cutoffs().list_rows(id, None)? {
             let Context { directory, store, .. } = context;
             if row.list_version <= directory.load_list(store, row.account_id)?.version() {
@@ -273,7 +309,13 @@ fn store_own_cutoff(
     // An abandoned list may have another key under the index of an active device.
     let is_forked = context.store.device_lists().list_forked_accounts()?.contains(&address.account_id);
     let is_selected = |index| is_forked || !retirements.is_active(index);
-    let hashes = context.history.run(&context.store, |history| history.list_own_header_hashes(id, is_selected))?;
+    let (unproven_dots, cutoffs) = (context.store.unproven_dots().load(id)?, Cutoffs::load(context, id, retirements)?);
+    let is_refuted = |header: &Header| {
+        let retired_version = retirements.find_revocation_version(header.placement.device_index);
+        unproven_dots.contains(header.dot()) && cutoffs.find_verdict(header, retired_version) == Some(false)
+    };
+    let hashes =
+        context.history.run(&context.store, |history| history.list_own_header_hashes(id, is_selected, is_refuted))?;
     let parts = sign_cutoff(&context.identity, (address.account_id, id), entry, hashes);
     parts.iter().filter_map(|part| store_part(context, address, part).transpose()).collect()
 }
@@ -293,8 +335,13 @@ fn has_unknown_authors(context: &Context) -> Result<bool> {
 /// Whether the device knows every conversation to which its account has written, and has no gap in what it wrote.
 fn has_all_own_operations(context: &Context) -> Result<bool> {
     Ok(context.progress.unknown_senders_at == 0
-        && !has_unread_own_envelopes(context)?
-        && !has_unknown_authors(context)?
         && context.store.gaps().list_unrecoverable()?.is_empty()
-        && !GapView::load(context)?.list_gap_accounts().contains(&context.account_id()))
+        && !awaits_own_operations(context)?)
+}
+
+/// Whether an outstanding key or answer may reveal an operation of the own account.
+fn awaits_own_operations(context: &Context) -> Result<bool> {
+    Ok(has_unread_own_envelopes(context)?
+        || has_unknown_authors(context)?
+        || GapView::load(context)?.list_gap_accounts().contains(&context.account_id()))
 }

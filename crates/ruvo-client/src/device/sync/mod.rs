@@ -53,7 +53,7 @@ pub(super) use late_groups::Source;
 use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 pub(super) use send_counts::{check_replacement_delay, record_replaced_copy};
-pub(super) use unconfirmed::Refusal;
+pub(super) use unconfirmed::{Refusal, is_new_device};
 pub(super) use withheld_changes::ReceivedChangeTags;
 
 use super::context::Context;

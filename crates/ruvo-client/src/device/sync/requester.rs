@@ -65,11 +65,13 @@ impl HistorySync {
         peer: DeviceAddress,
         batch: OperationBatch,
     ) -> Result<()> {
+        let unproven_bitmap = batch.unproven_bitmap.clone();
         let mut operations: Vec<_> = parse_operations(batch).into_iter().map(|operation| (peer, operation)).collect();
         for operation in operations.iter_mut().flat_map(|entry| &mut entry.1).filter(|it| it.content.is_none()) {
             operation.content =
                 context.history.run(&context.store, |history| history.find_content_of_copy(&operation.header))?;
         }
+        accept::screen_unproven_operations(context, &mut operations, &unproven_bitmap)?;
         accept::screen_new_operations(context, &mut operations)?;
         self.apply_supplied_operations(context, operations)
     }

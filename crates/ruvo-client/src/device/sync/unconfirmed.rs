@@ -6,13 +6,16 @@ use ruvo_history::ConversationId;
 use ruvo_protocol::DeviceAddress;
 use serde::{Deserialize, Serialize};
 
-use super::HistorySync;
 use super::gaps::start_gap;
+use super::{ANSWER_TIMEOUT_MS, HistorySync, compute_past_time};
 use crate::device::context::Context;
+use crate::device::key_cutoffs::has_promised_cutoff;
 use crate::store::tables::gaps::GapRow;
 use crate::{GapCause, Result};
 
 const STATE_NAME: &str = "unconfirmed_operations";
+/// The reading of the sync clock at the first review after a link or a recovery.
+const FIRST_REVIEW_STATE_NAME: &str = "first_review_at";
 
 /// Refused operations of one retired device in one conversation.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,6 +26,12 @@ pub struct Refusal {
     /// That of the device's account when the supplier was last asked.
     pub list_version: u32,
     pub changes_members: bool,
+    /// It lasts only while [`is_new_device`] holds.
+    #[serde(default)]
+    pub is_postponed: bool,
+    /// The ID of the request to the supplier that followed that, or the arrival of the cutoff.
+    #[serde(default)]
+    pub repeated_at: Option<u64>,
 }
 
 /// The retired devices and conversations for which this session has opened a gap.
@@ -48,26 +57,55 @@ impl HistorySync {
                 self.open_envelope_gap(context, refusal.device, GapCause::Expiry)?;
                 context.has_more_work = true;
             }
-            if refusals.insert(refusal) {
+            if (is_new || is_open) && refusals.insert(refusal) {
                 context.store.save_state(STATE_NAME, &refusals)?;
             }
         }
         Ok(())
     }
 
-    /// Asks the suppliers again once the promise may have ended: the account is deleted, or its device list has changed.
-    pub(super) fn review_unconfirmed_suppliers(&mut self, context: &mut Context) -> Result<()> {
+    /// Asks the suppliers again once their operations may be accepted: the cutoff has arrived, the account has answered or is
+    /// deleted, or its device list has changed. A gap closes when all of its suppliers have answered again.
+    pub(in crate::device) fn review_unconfirmed_suppliers(&mut self, context: &mut Context) -> Result<()> {
+        let is_new_device = is_new_device(context)?;
+        if is_new_device && context.store.load_state::<u64>(FIRST_REVIEW_STATE_NAME)?.is_none() {
+            context.store.save_state(FIRST_REVIEW_STATE_NAME, &compute_past_time(context, 0))?;
+        }
         let (old_refusals, mut refusals) = (load_refusals(context)?, BTreeSet::new());
         let (mut due_suppliers, mut deleted_devices) = (BTreeSet::new(), BTreeSet::new());
+        let mut supplied_devices = BTreeSet::new();
         for &refusal in &old_refusals {
-            let account_id = refusal.device.account_id;
-            if find_gap(context, refusal.device)?.is_some() {
+            let (account_id, id) = (refusal.device.account_id, ConversationId(refusal.conversation_id));
+            if find_gap(context, refusal.device)?.is_none() {
+                // The account has answered, but it may have pruned a content, or have left before this account joined.
+                if context.history.run(&context.store, |history| history.list_holes(id))?.is_empty() {
+                    continue;
+                } else if refusal.is_postponed && is_new_device && !has_promised_cutoff(context, account_id, id)? {
+                    refusals.insert(refusal);
+                } else {
+                    due_suppliers.insert(refusal.supplier);
+                }
+            } else if is_supplied_again(context, refusal)? {
+                supplied_devices.insert(refusal.device);
+                self.unconfirmed_gaps.remove(&(refusal.device, refusal.conversation_id));
+            } else {
                 let is_deleted = context.directory.resolve_deletion(&context.store, account_id)? == Some(true);
                 let list_version = context.directory.load_list(&context.store, account_id)?.version();
                 due_suppliers.extend((is_deleted || list_version != refusal.list_version).then_some(refusal.supplier));
                 deleted_devices.extend(is_deleted.then_some(refusal.device));
-                refusals.insert(Refusal { list_version, ..refusal });
+                let repeated_at = match refusal.repeated_at {
+                    None if (refusal.is_postponed && !is_new_device)
+                        || has_promised_cutoff(context, account_id, id)? =>
+                    {
+                        Some(self.schedule_exchange(context, refusal.supplier)?)
+                    }
+                    repeated_at => repeated_at,
+                };
+                refusals.insert(Refusal { list_version, repeated_at, ..refusal });
             }
+        }
+        for device in supplied_devices.into_iter().filter(|&device| refusals.iter().all(|it| it.device != device)) {
+            find_gap(context, device)?.into_iter().try_for_each(|gap| self.close_gap(context, gap))?;
         }
         for device in deleted_devices {
             // Its account will not answer, and the members' answers count again.
@@ -80,6 +118,13 @@ impl HistorySync {
     }
 }
 
+/// Whether the device still fetches the history after its link or recovery, and began that within `ANSWER_TIMEOUT_MS`.
+pub(in crate::device) fn is_new_device(context: &Context) -> Result<bool> {
+    let is_recent = |reviewed_at: u64| reviewed_at > compute_past_time(context, ANSWER_TIMEOUT_MS);
+    Ok(context.store.gaps().load_all()?.iter().any(|gap| gap.cause == GapCause::NewDevice)
+        && context.store.load_state(FIRST_REVIEW_STATE_NAME)?.is_none_or(is_recent))
+}
+
 /// Whether a change of the members of the group `id` was refused, and its account has yet to answer.
 pub(super) fn has_unconfirmed_change(context: &Context, id: ConversationId) -> Result<bool> {
     for refusal in load_refusals(context)?.into_iter().filter(|it| it.changes_members && it.conversation_id == id.0) {
@@ -88,6 +133,15 @@ pub(super) fn has_unconfirmed_change(context: &Context, id: ConversationId) -> R
         }
     }
     Ok(false)
+}
+
+/// Whether the supplier has answered the repeated request for the conversation, and its operations are judged.
+fn is_supplied_again(context: &Context, refusal: Refusal) -> Result<bool> {
+    let Some(requested_at) = refusal.repeated_at else { return Ok(false) };
+    let (answered_at, report) = context.store.sync_peers().load_answer(refusal.supplier)?;
+    Ok(answered_at >= requested_at
+        && !report.omits_group(ConversationId(refusal.conversation_id))
+        && context.store.unverified().is_empty()?)
 }
 
 fn load_refusals(context: &Context) -> Result<BTreeSet<Refusal>> {

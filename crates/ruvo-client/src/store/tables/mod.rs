@@ -15,4 +15,5 @@ pub mod sends;
 pub mod sync_peers;
 pub mod sync_transfers;
 pub mod undecryptable;
+pub mod unproven_dots;
 pub mod unverified;

@@ -1,7 +1,7 @@
 //! What a device that may lack operations accepts from a member, after their author has retired a key.
 
 use super::*;
-use crate::device::key_cutoffs::sign_cutoff;
+use crate::device::key_cutoffs::{has_promised_cutoff, sign_cutoff, store_part};
 
 impl Fixture {
     /// Lets a second device of the author revoke the first one and promise cutoffs. Returns its keys and the list.
@@ -72,6 +72,58 @@ fn operation_without_its_promised_cutoff_is_a_gap_until_the_cutoff_arrives() {
 }
 
 #[test]
+fn only_an_operation_that_the_cutoff_omits_is_reported_as_invalid() {
+    let mut fixture = Fixture::new();
+    let messages = [fixture.sign_text(fixture.group_id, "text")];
+    let (keys, _) = fixture.revoke_with_promise();
+    fixture.open_author_gap();
+    for has_cutoff in [false, true] {
+        if has_cutoff {
+            fixture.supply_cutoff(Some(&keys), Vec::new());
+        }
+        assert!(fixture.supply_from_member(&messages).is_empty());
+        let events = fixture.scripted.device.take_events();
+        assert_eq!(events.iter().any(|event| matches!(event, Event::InvalidEnvelope { .. })), has_cutoff);
+    }
+}
+
+#[test]
+fn supplier_is_asked_again_if_a_hole_remains_after_the_authors_answer() {
+    for has_hole in [false, true] {
+        let mut fixture = Fixture::new();
+        let messages = [fixture.sign_text(fixture.group_id, "text")];
+        fixture.revoke_with_promise();
+        fixture.open_author_gap();
+        assert!(fixture.supply_from_member(&messages).is_empty());
+        if has_hole {
+            fixture.report_dot(&messages[0]);
+        }
+        let Device { context, sync, .. } = &mut fixture.scripted.device;
+        for gap in context.store.gaps().load_all().unwrap() {
+            context.store.gaps().delete(gap).unwrap();
+        }
+        context.store.sync_peers().mark_request_sent(get_address(&fixture.member)).unwrap();
+        sync.review_unconfirmed_suppliers(context).unwrap();
+        let due_requests = context.store.sync_peers().list_due_requests().unwrap();
+        assert_eq!(due_requests.iter().any(|request| request.0 == get_address(&fixture.member)), has_hole);
+    }
+}
+
+#[test]
+fn cutoff_counts_as_arrived_only_with_all_of_its_parts() {
+    let mut fixture = Fixture::new();
+    let (account_id, id, (keys, _)) =
+        (fixture.author.history.account_id(), fixture.group_id, fixture.revoke_with_promise());
+    let context = &mut fixture.scripted.device.context;
+    let entry = context.directory.load_retirements(&context.store, account_id).unwrap().find_last().unwrap();
+    let parts = sign_cutoff(&keys, (account_id, id), entry, (0..10_000).map(|_| rand::random()).collect());
+    for (index, is_complete) in [(2, false), (0, false), (1, true)] {
+        store_part(context, get_address(&fixture.member), &parts[index]).unwrap();
+        assert_eq!(has_promised_cutoff(context, account_id, id).unwrap(), is_complete);
+    }
+}
+
+#[test]
 fn promise_ends_when_its_device_is_revoked() {
     let mut fixture = Fixture::new();
     let (account_id, messages) = (fixture.author.history.account_id(), [fixture.sign_text(fixture.group_id, "text")]);
@@ -127,7 +179,22 @@ fn new_operation_from_a_member_waits_for_the_current_list_of_its_author() {
     }
 }
 
-/// A known bug: see `journal/revoked-key-with-a-member.md`.
+#[test]
+fn cutoff_decides_about_what_the_own_and_the_authors_account_mark_as_unproven() {
+    let mut fixture = Fixture::new();
+    let messages = ["valid", "forged"].map(|text| fixture.sign_text(fixture.group_id, text));
+    let (keys, _) = fixture.revoke_with_promise();
+    fixture.supply_cutoff(Some(&keys), vec![messages[0].header.compute_hash()]);
+    for account_id in [fixture.author.history.account_id(), fixture.scripted.device.context.account_id()] {
+        let batch = OperationBatch { unproven_bitmap: vec![0b11].into(), ..OperationBatch::from_operations(&messages) };
+        let supplier = DeviceAddress { account_id, device_index: DeviceIndex(2) };
+        fixture.scripted.handle_device_message(supplier, 1, Some(device_message::Kind::Operations(batch)));
+        fixture.scripted.run_step();
+        assert_eq!(fixture.scripted.list_texts(fixture.group_id), ["valid"]);
+    }
+}
+
+/// A known bug with suppliers of earlier versions, which mark nothing: see `journal/recovered-device-passed-forgeries-on.md`.
 #[test]
 #[should_panic(expected = "the forgery was passed on")]
 fn cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on() {
@@ -141,11 +208,8 @@ fn cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on() {
     }
 }
 
-/// A known bug: see `journal/revoked-key-with-a-member.md`.
-#[test]
-#[should_panic(expected = "the forged add took effect")]
-fn member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group() {
-    let mut fixture = Fixture::new();
+/// Lets the member supply the creation of a group and a later add by a revoked key. Returns the number of members.
+fn supply_group_with_forged_add(fixture: &mut Fixture) -> usize {
     let members = vec![fixture.scripted.device.context.account_id(), fixture.member.history.account_id()];
     let (id, mut operations) = fixture.author.history.publish_draft(Draft::CreateGroup { members }, 2);
     fixture.revoke_with_promise();
@@ -153,5 +217,42 @@ fn member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group() {
     operations.extend(fixture.author.history.publish(id, add, 3));
     let operations: Vec<_> = operations.iter().map(|it| sign_operation(it, &fixture.author.keys)).collect();
     fixture.supply_from_member(&operations);
-    assert_ne!(fixture.scripted.device.list_members(id).map_or(0, |it| it.len()), 4, "the forged add took effect");
+    fixture.scripted.device.list_members(id).map_or(0, |it| it.len())
+}
+
+#[test]
+fn member_cannot_supply_a_forged_add_to_a_new_device_for_an_hour() {
+    for (first_review_at, expected_count) in [(None, 3), (Some(0), 4)] {
+        let mut fixture = Fixture::new();
+        let context = &mut fixture.scripted.device.context;
+        let account_id = context.account_id();
+        open_enrollment_gap(&context.store, &mut context.progress, account_id, true).unwrap();
+        first_review_at.iter().for_each(|time: &u64| context.store.save_state("first_review_at", time).unwrap());
+        assert_eq!(supply_group_with_forged_add(&mut fixture), expected_count);
+    }
+}
+
+#[test]
+fn admin_cannot_supply_a_forged_add_that_builds_on_an_unknown_change() {
+    let mut fixture = Fixture::new();
+    let (id, member_id) = (fixture.group_id, fixture.member.history.account_id());
+    let promotion = fixture.author.history.publish(id, Change::AddAdmins(vec![member_id]), 2);
+    fixture.scripted.deliver_envelopes(promotion.iter().map(|it| fixture.author.encrypt(it)).collect());
+    fixture.revoke_with_promise();
+    fixture.member.history.receive(&promotion);
+    let parent = fixture.member.history.publish(id, Change::AddMembers(vec![AccountId([7; 16])]), 3).remove(0);
+    fixture.author.history.receive(std::slice::from_ref(&parent));
+    let add = fixture.author.history.publish(id, Change::AddMembers(vec![fixture.stranger.history.account_id()]), 4);
+    fixture.supply_from_member(&[
+        sign_operation(&add[0], &fixture.author.keys),
+        sign_operation(&parent, &fixture.member.keys),
+    ]);
+    assert_eq!(fixture.scripted.device.list_members(id).unwrap().len(), 4);
+}
+
+/// A known bug: see `journal/forged-add-during-a-fetch.md`.
+#[test]
+#[should_panic(expected = "the forged add took effect")]
+fn member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group() {
+    assert_ne!(supply_group_with_forged_add(&mut Fixture::new()), 4, "the forged add took effect");
 }

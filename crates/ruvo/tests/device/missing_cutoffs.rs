@@ -1,0 +1,114 @@
+//! A device fetches what a revoked device has validly written from a member that lacks the promised cutoff.
+
+use ruvo_client::{Change, ConversationId, HoldReason};
+
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::retired_keys::END_CUTOFF_WAIT;
+use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+
+/// A group in which the revoked phone of the account of `laptop` has sent "refused" and removed a member.
+struct Group {
+    id: ConversationId,
+    laptop: SdkDevice,
+    /// It has discarded the cutoff, as an earlier version does.
+    admin: SdkDevice,
+    /// It was added after the message, and has the cutoff.
+    later_member: SdkDevice,
+    /// Its backup precedes the message.
+    restored: SdkDevice,
+    _cluster: TestCluster,
+}
+
+impl Group {
+    /// Returns once `restored` has refused the operations.
+    fn new() -> Self {
+        let cluster = TestCluster::start();
+        let [admin, phone, removed, later_member, member] = [(); 5].map(|()| SdkDevice::create_account(&cluster));
+        let laptop = phone.link_device(&cluster);
+        let id =
+            admin.upload(admin.create_group(&[&phone, &member, &removed].map(|it| it.account_id()))).conversation_id;
+        admin.publish(id, Change::AddAdmins(vec![phone.account_id()]));
+        run_sync_rounds(&[&phone, &laptop, &member]);
+        phone.send(id, "refused");
+        admin.publish(id, Change::AddMembers(vec![later_member.account_id()]));
+        phone.publish(id, Change::RemoveMembers(vec![removed.account_id()]));
+        run_sync_rounds(&[&phone, &laptop, &admin, &later_member]);
+        laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+        for device in [&laptop, &admin, &later_member] {
+            device.sync_once();
+        }
+        let admin = admin.corrupt_store("DELETE FROM key_cutoffs");
+        let restored = member.lose_mailbox(&cluster, id);
+        run_sync_rounds(&[&restored, &admin]);
+        assert!(restored.has_gap(id));
+        Self { id, laptop, admin, later_member, restored, _cluster: cluster }
+    }
+}
+
+#[test]
+fn refused_removal_holds_the_group_until_its_account_answers() {
+    let Group { id, laptop, admin, restored, .. } = &Group::new();
+    restored.send_text(*id, "held").unwrap();
+    run_sync_rounds(&[restored, admin]);
+    assert_eq!(restored.get_conversation(*id).unwrap().hold_reason, Some(HoldReason::MembershipGap));
+    assert_eq!(admin.read_texts(*id), ["refused"]);
+
+    run_sync_rounds(&[laptop, restored, admin]);
+    assert_eq!(restored.list_members(*id).unwrap().len(), 4);
+    assert_converged(&[restored, admin], *id, &["refused", "held"]);
+}
+
+#[test]
+fn refused_operations_are_fetched_again_once_another_member_supplies_the_cutoff() {
+    let Group { id, admin, later_member, restored, .. } = &Group::new();
+    restored.send_text(*id, "held").unwrap();
+    run_sync_rounds(&[later_member, restored, admin]);
+    assert_converged(&[restored, admin], *id, &["refused", "held"]);
+}
+
+#[test]
+fn member_that_was_added_after_a_revocation_supplies_the_cutoff() {
+    let cluster = TestCluster::start();
+    let [(phone, _), (lost, recovery_key), (member, _), (added, _)] =
+        [(); 4].map(|()| SdkDevice::create_recoverable_account(&cluster));
+    let laptop = phone.link_device(&cluster);
+    let id = phone.upload(phone.create_group(&[lost.account_id()])).conversation_id;
+    phone.publish(id, Change::AddMembers(vec![member.account_id()]));
+    run_sync_rounds(&[&phone, &laptop, &lost]);
+    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    laptop.publish(id, Change::AddMembers(vec![added.account_id()]));
+    added.sync_once();
+    added.send(id, "text");
+
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered, &added]);
+    assert_eq!(recovered.read_texts(id), ["text"]);
+    assert_eq!(recovered.list_members(id).unwrap().len(), 4);
+}
+
+#[test]
+fn new_device_accepts_the_changes_before_its_add_after_an_hour_without_their_cutoff() {
+    let cluster = TestCluster::start();
+    let [(phone, _), (admin, _), (lost, recovery_key)] =
+        [(); 3].map(|()| SdkDevice::create_recoverable_account(&cluster));
+    let laptop = phone.link_device(&cluster);
+    let id = phone.upload(phone.create_group(&[admin.account_id()])).conversation_id;
+    phone.publish(id, Change::AddAdmins(vec![admin.account_id()]));
+    run_sync_rounds(&[&phone, &laptop, &admin]);
+    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    laptop.disconnect();
+    admin.publish(id, Change::AddMembers(vec![lost.account_id()]));
+    admin.send(id, "text");
+    lost.sync_once();
+    let admin = admin.corrupt_store("DELETE FROM key_cutoffs");
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered, &admin]);
+    assert_eq!((recovered.list_members(id).unwrap().len(), recovered.has_gap(id)), (2, true));
+
+    let recovered = recovered.corrupt_store(END_CUTOFF_WAIT);
+    run_sync_rounds(&[&recovered, &admin]);
+    assert_converged(&[&recovered], id, &["text"]);
+    assert_eq!(recovered.list_members(id).unwrap().len(), 3);
+}
