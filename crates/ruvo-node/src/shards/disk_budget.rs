@@ -79,7 +79,8 @@ impl DiskBudget {
     /// Returns what replication leaves to the checkpoints that delete data.
     pub fn get_reserve(&self) -> DiskReserve {
         let Self { projected_bytes, min_free_bytes, has_waiting_checkpoint, .. } = *self;
-        DiskReserve { free_bytes: projected_bytes, reserved_bytes: min_free_bytes / 4, has_waiting_checkpoint }
+        let (reserved_bytes, non_full_bytes) = (min_free_bytes / 4, min_free_bytes / 8 * 5);
+        DiskReserve { free_bytes: projected_bytes, reserved_bytes, non_full_bytes, has_waiting_checkpoint }
     }
 
     pub fn start_write(&mut self, envelope_bytes: u64) {

@@ -21,6 +21,8 @@ const RETRY_TICKS: u32 = 10;
 const OFFER_TIMEOUT_TICKS: u32 = 300;
 /// A tick with a heartbeat counts as this many, since an offer would have arrived with it.
 const HEARTBEAT_TICK_WEIGHT: u32 = 10;
+/// A transfer that has waited this long for disk space gives way to that of a later checkpoint, which trims may have shrunk.
+const MAX_SPACE_WAIT_TICKS: u32 = 300;
 
 #[derive(Default)]
 pub(super) struct SnapshotReceiver {
@@ -41,6 +43,8 @@ struct IncomingSnapshot {
     received_bytes: u64,
     phase: Phase,
     ticks_since_offer: u32,
+    /// The consecutive ticks in which the disk lacked the space for the next chunk.
+    space_wait_ticks: u32,
 }
 
 impl IncomingSnapshot {
@@ -54,6 +58,7 @@ impl IncomingSnapshot {
             received_bytes: 0,
             phase,
             ticks_since_offer: 0,
+            space_wait_ticks: 0,
         }
     }
 }
@@ -80,6 +85,11 @@ impl SnapshotReceiver {
         if let Some(IncomingSnapshot { phase: Phase::Requested { elapsed_ticks }, .. }) = &mut self.transfer {
             *elapsed_ticks = 0;
         }
+    }
+
+    /// Whether the leader must treat this replica as suspended, and so end the transfer.
+    pub fn has_exceeded_space_wait(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.space_wait_ticks > MAX_SPACE_WAIT_TICKS)
     }
 
     pub fn is_installing(&self) -> bool {
@@ -126,7 +136,9 @@ impl Replica {
 
     pub(super) fn tick_snapshot_receiver(&mut self, context: &mut Context) {
         let has_heartbeat = std::mem::take(&mut self.snapshot_receiver.has_heartbeat);
+        let has_space = self.has_snapshot_space(context);
         let Some(transfer) = &mut self.snapshot_receiver.transfer else { return };
+        transfer.space_wait_ticks = if has_space { 0 } else { transfer.space_wait_ticks + 1 };
         transfer.ticks_since_offer += if has_heartbeat { HEARTBEAT_TICK_WEIGHT } else { 1 };
         match &mut transfer.phase {
             Phase::Installing => {}
@@ -240,13 +252,16 @@ impl Replica {
         self.report_committed_position(context);
     }
 
+    fn has_snapshot_space(&self, context: &Context) -> bool {
+        let received_bytes = self.snapshot_receiver.transfer.as_ref().map_or(0, |transfer| transfer.received_bytes);
+        context.disk_reserve.permits_snapshot(received_bytes, self.has_quorum_with_space())
+    }
+
     fn request_chunk(&mut self, context: &mut Context) {
-        let leader = self.leader().filter(|_| context.budgets.snapshot_bytes >= 0);
+        let leader = self.leader().filter(|_| context.budgets.snapshot_bytes >= 0 && self.has_snapshot_space(context));
         let Some(transfer) = &mut self.snapshot_receiver.transfer else { return };
         transfer.phase = Phase::Throttled;
-        if let Some(leader) = leader.filter(|_| transfer.term == self.raft.term())
-            && context.disk_reserve.permits_snapshot(transfer.received_bytes)
-        {
+        if let Some(leader) = leader.filter(|_| transfer.term == self.raft.term()) {
             transfer.phase = Phase::Requested { elapsed_ticks: 0 };
             let request = SnapshotRequest {
                 snapshot_id: transfer.offer.snapshot_id,

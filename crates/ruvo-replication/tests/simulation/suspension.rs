@@ -176,16 +176,40 @@ fn catch_up_that_the_quorum_needs_leaves_space_for_its_checkpoints_and_completes
     }
 }
 
-#[test]
-fn snapshot_pauses_at_the_reserve_and_completes_with_the_space() {
+/// Returns a cluster whose node 0 needs a snapshot, and has `reserve` on a disk that is not full.
+fn start_snapshot(reserve: DiskReserve) -> Cluster {
     let options = Options { max_retained_entry_count: 10, snapshot_chunk_bytes: 256, ..Options::default() };
     let mut cluster = start_with_full_disk(0, Options { checkpoint_distance_bytes: 64 << 10, ..options });
     run_load(&mut cluster, 1_000);
-    let count_snapshots = |cluster: &Cluster| cluster.get_process(0).replication.counters().installed_snapshot_count;
-    let snapshot_count = count_snapshots(&cluster);
-    let reserve = DiskReserve { free_bytes: 1, reserved_bytes: 1 << 20, has_waiting_checkpoint: false };
     cluster.update_node(0, |process, _| process.replication.set_disk_reserve(reserve));
     set_disk_full(&mut cluster, 0, false);
+    cluster
+}
+
+fn count_snapshots(cluster: &Cluster) -> u64 {
+    cluster.get_process(0).replication.counters().installed_snapshot_count
+}
+
+#[test]
+fn snapshot_that_would_fill_the_disk_pauses_and_gives_way_to_a_later_one() {
+    let mut cluster = start_snapshot(DiskReserve { free_bytes: 1, non_full_bytes: 1 << 20, ..DiskReserve::UNLIMITED });
+    let is_receiving = |cluster: &Cluster| cluster.get_status(0, SHARD).unwrap().is_receiving_snapshot;
+    let snapshot_count = count_snapshots(&cluster);
+    cluster.run_for(20_000);
+    assert!(is_receiving(&cluster));
+    cluster.run_until(20_000, |cluster| !is_receiving(cluster));
+    assert_eq!(count_snapshots(&cluster), snapshot_count);
+
+    cluster.update_node(0, |process, _| process.replication.set_disk_reserve(DiskReserve::UNLIMITED));
+    cluster.run_until(50_000, |cluster| cluster.is_converged());
+}
+
+#[test]
+fn snapshot_pauses_at_the_reserve_and_completes_with_the_space() {
+    let reserve =
+        DiskReserve { free_bytes: 1, reserved_bytes: 1 << 20, non_full_bytes: 2 << 20, has_waiting_checkpoint: false };
+    let mut cluster = start_snapshot(reserve);
+    let snapshot_count = count_snapshots(&cluster);
     cluster.run_for(5_000);
     assert!(cluster.get_status(0, SHARD).unwrap().is_receiving_snapshot);
     assert_eq!(count_snapshots(&cluster), snapshot_count);
