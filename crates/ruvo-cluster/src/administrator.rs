@@ -60,12 +60,16 @@ impl Administrator {
     /// Asks `node_ids`, the nodes that share a shard with them and the controller's for their state, or all nodes if that
     /// is `None`.
     pub fn survey_cluster(&self, node_ids: Option<&BTreeSet<NodeId>>) -> Result<ClusterSurvey> {
-        let survey = self.run_survey(node_ids)?;
-        // The controller marks a silent node as down at about the time for which a survey waits for that node.
-        // Only a decision about `node_ids` needs the controller's confirmation of the map.
-        let has_newer_map = |status: &RelayStatus| status.node.map_version > survey.cluster_map.version;
-        let is_outdated = node_ids.is_some() && survey.statuses.values().flatten().any(has_newer_map);
-        if is_outdated { self.run_survey(node_ids) } else { Ok(survey) }
+        // The controller marks a silent node as down at about the time for which a survey waits for that node, and then
+        // moves its replicas. Only a decision about `node_ids` needs the controller's confirmation of the map.
+        const MAX_SURVEY_COUNT: usize = 5;
+        for _ in 1..node_ids.map_or(1, |_| MAX_SURVEY_COUNT) {
+            let survey = self.run_survey(node_ids)?;
+            if survey.statuses.values().flatten().all(|status| status.node.map_version <= survey.cluster_map.version) {
+                return Ok(survey);
+            }
+        }
+        self.run_survey(node_ids)
     }
 
     fn run_survey(&self, node_ids: Option<&BTreeSet<NodeId>>) -> Result<ClusterSurvey> {

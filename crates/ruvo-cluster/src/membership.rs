@@ -66,7 +66,7 @@ impl Administrator {
             let groups = node_ids.iter().flat_map(|&node_id| cluster_map.list_node_groups(node_id));
             let shard_ids: Vec<_> = groups.map(|group| group.shard_id.0).collect();
             report_progress(shard_ids.len());
-            Ok((!shard_ids.is_empty()).then(|| format!("they still have replicas of shards {shard_ids:?}; each needs a quorum and a node with free disk space")))
+            Ok((!shard_ids.is_empty()).then(|| format!("they still have replicas of shards {shard_ids:?}; each needs a quorum, and a node with free disk space that its leader reaches; see `ruvo admin status`")))
         });
         result.map(drop)
     }

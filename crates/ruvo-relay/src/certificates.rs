@@ -12,7 +12,7 @@ use rcgen::{
 };
 use ruvo_protocol::NodeId;
 pub(crate) use ruvo_protocol::build_node_name;
-use x509_parser::pem::{Pem, parse_x509_pem};
+use x509_parser::pem::Pem;
 
 /// Issues the certificates of one cluster.
 pub struct CertificateAuthority {
@@ -35,7 +35,7 @@ pub struct Credential {
 pub enum CertificateError {
     #[error("cannot issue a certificate")]
     Issue(#[from] rcgen::Error),
-    #[error("ca_private_key does not belong to the first certificate of tls.ca_certificate")]
+    #[error("ca_private_key belongs to no certificate of tls.ca_certificate")]
     KeyMismatch,
     #[error("cannot read {}", path.display())]
     Read { path: PathBuf, source: std::io::Error },
@@ -55,16 +55,14 @@ impl CertificateAuthority {
         Self::from_credential(Credential { certificate, private_key: key.serialize_pem() })
     }
 
-    /// Restores an authority from its [`Self::credential`].
+    /// Restores an authority from its [`Self::credential`]. During a replacement, that also has another authority's certificate.
     pub fn from_credential(credential: Credential) -> Result<Self, CertificateError> {
         let key = KeyPair::from_pem(&credential.private_key)?;
-        let has_key = |pem: Pem| {
+        let has_key = |pem: &Pem| {
             pem.parse_x509().is_ok_and(|it| *it.public_key().subject_public_key.data == *key.public_key_raw())
         };
-        if !parse_x509_pem(credential.certificate.as_bytes()).is_ok_and(|(_, pem)| has_key(pem)) {
-            return Err(CertificateError::KeyMismatch);
-        }
-        let issuer = Issuer::from_ca_cert_pem(&credential.certificate, key)?;
+        let pem = Pem::iter_from_buffer(credential.certificate.as_bytes()).map_while(Result::ok).find(has_key);
+        let issuer = Issuer::from_ca_cert_der(&pem.ok_or(CertificateError::KeyMismatch)?.contents.into(), key)?;
         Ok(Self { credential, issuer })
     }
 
@@ -138,6 +136,19 @@ mod tests {
     use super::*;
     use crate::testing::{SERVER_NAME, TestCluster};
     use crate::tls_config::TlsIdentity;
+
+    #[test]
+    fn old_authority_issues_certificates_while_the_next_one_precedes_it() {
+        let (cluster, next_cluster) = (TestCluster::new(1), TestCluster::new(1));
+        let [old, next] = [&cluster, &next_cluster].map(|it| it.authority.credential().clone());
+        let restore_old_key =
+            |certificate| CertificateAuthority::from_credential(Credential { certificate, ..old.clone() });
+        let authority = restore_old_key(format!("{}{}", next.certificate, old.certificate)).unwrap();
+        let usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let credential = authority.issue_credential(vec![SERVER_NAME.to_owned()], usages).unwrap();
+        TlsIdentity::read(&cluster.write_tls_files(&credential)).unwrap().verify_own_chain(SERVER_NAME).unwrap();
+        assert!(matches!(restore_old_key(next.certificate), Err(CertificateError::KeyMismatch)));
+    }
 
     #[test]
     fn node_certificate_needs_server_and_client_authentication() {

@@ -229,7 +229,7 @@ fn replica_on_a_stalled_or_full_disk_does_not_count() {
 
     get_status(&mut survey, 0).node.shards[0].replica.is_suspended = true;
     let description = &survey.assess_health().node_problems[0].description;
-    assert!(description.contains("receive no trims; free or add space"), "{description}");
+    assert!(description.contains("suspended until trims free it; free or add space"), "{description}");
 }
 
 #[test]

@@ -75,7 +75,7 @@ impl RelayStatus {
     pub fn describe_disk_fault(&self) -> Option<&'static str> {
         match self.disk_stall {
             _ if self.node.shards.iter().any(|shard| shard.replica.is_suspended) => Some(
-                "the disk is full, and its suspended replicas receive no trims; free or add space, add a node, or rebuild \
+                "the disk is full, and its replicas are suspended until trims free it; free or add space, add a node, or rebuild \
                  this one as the runbook of RuvoDiskFull describes",
             ),
             _ if self.node.is_disk_low && !self.node.shards.is_empty() => Some("the disk is almost full"),

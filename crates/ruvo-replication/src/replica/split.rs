@@ -96,7 +96,13 @@ impl Replica {
         let split = self.pending_split.take().expect("a split stays pending until its checkpoint is written");
         tracing::info!(shard = %self.shard, child = split.child, range = ?split.range, "the shard has split");
         match child {
-            Some(child) => context.new_replicas.push(NewReplica { starts_election: self.is_leader(), ..*child }),
+            Some(child) => {
+                // The damage may be in either half.
+                if context.fitness.damaged_shards.contains(&self.shard) {
+                    context.fitness.damaged_shards.insert(child.shard);
+                }
+                context.new_replicas.push(NewReplica { starts_election: self.is_leader(), ..*child });
+            }
             None => {
                 let range = HashRange { first: split.range.first, ..self.key_range };
                 context.garbage.add_region(StateRegion { state_id: self.checkpoint.state_id, range });

@@ -93,6 +93,16 @@ fn a_split_is_idempotent_and_needs_a_settled_configuration() {
 }
 
 #[test]
+fn child_of_a_damaged_replica_counts_as_damaged() {
+    let mut cluster = start_sparse_cluster(0, Options::default());
+    cluster.update_node(2, |process, _| process.replication.set_replica_damaged(SHARD, true));
+    let child = split_shard(&mut cluster);
+    converge_with_maps(&mut cluster);
+    let damaged_shards = [0, 1, 2].map(|node| cluster.get_process(node).replication.list_damaged_replicas());
+    assert_eq!(damaged_shards, [vec![], vec![], vec![SHARD, child]]);
+}
+
+#[test]
 fn moving_the_child_deletes_only_its_keys() {
     let mut cluster = start_sparse_cluster(1, Options::default());
     let child = split_shard(&mut cluster);
