@@ -42,5 +42,7 @@ returns. But a first epoch precedes all others, and its top bit tells it from th
 from a recovered epoch as proof. It logs the existing command with a position that no history has, which earlier builds apply in the same way.
 `answer_from_a_recovered_epoch_ends_a_first_epoch_only` tests it.
 
-A return to a recovered epoch still needs a source that has an answer from that epoch. Two random epochs have no order, so a fix needs
-each answer to name its epoch's predecessors, which is a new format of the shard's state. I did not attempt that.
+Two recovered epochs have no order, so a return to one needed a source with an answer from it. A shard's state now lists the last 8
+recovered epochs that it has left, and each answer names them. The source pairs each with that answer's position, as if it had seen the
+change. The list decides nothing in the destination's state, so it needs no feature version, and it is empty until a shard's second recovery.
+`return_to_a_recovered_epoch_that_the_source_never_saw_starts_an_epoch` was an expected failure before.

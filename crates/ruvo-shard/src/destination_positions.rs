@@ -9,7 +9,7 @@ use crate::Shard;
 use crate::format::{AnsweredRange, BatchHeader, DestinationPosition};
 
 /// The epochs of one range to which a return is detected.
-const MAX_FORMER_EPOCH_COUNT: usize = 8;
+pub(crate) const MAX_FORMER_EPOCH_COUNT: usize = 8;
 
 impl Shard {
     /// Lists what the owner of `hash` must have if it is in the same epoch: first the position of its last answer, and
@@ -33,6 +33,7 @@ impl Shard {
         header: &BatchHeader,
         range: HashRange,
         answer: DestinationPosition,
+        former_epochs: &[u64],
     ) {
         [Some(range.first), range.last.checked_add(1)]
             .into_iter()
@@ -53,7 +54,7 @@ impl Shard {
                 !self.outbox.has_pending_through(HashRange { first, last }, header.last_position)
             };
             if !is_late {
-                self.destination_positions.entry(first).or_default().replace_answer(answer, last);
+                self.destination_positions.entry(first).or_default().replace_answer(answer, former_epochs, last);
             }
         }
     }
@@ -76,11 +77,18 @@ impl Shard {
 }
 
 impl AnsweredRange {
-    fn replace_answer(&mut self, DestinationPosition { epoch, position }: DestinationPosition, last_hash: u64) {
+    fn replace_answer(&mut self, answer: DestinationPosition, former_epochs: &[u64], last_hash: u64) {
+        let DestinationPosition { epoch, position } = answer;
+        // This source may have had no answer in the epochs that the destination has left.
+        for &former_epoch in former_epochs.iter().filter(|&&it| it != self.epoch) {
+            if self.former_epochs.iter().all(|it| it.epoch != former_epoch) {
+                self.former_epochs.push(DestinationPosition { epoch: former_epoch, position });
+            }
+        }
         if self.position.is_some() && self.epoch != epoch {
             self.former_epochs.push(DestinationPosition { epoch: self.epoch, position });
-            self.former_epochs.drain(..self.former_epochs.len().saturating_sub(MAX_FORMER_EPOCH_COUNT));
         }
+        self.former_epochs.drain(..self.former_epochs.len().saturating_sub(MAX_FORMER_EPOCH_COUNT));
         (self.epoch, self.position, self.last_hash) = (epoch, position, Some(last_hash));
     }
 }

@@ -113,7 +113,9 @@ impl Shard {
         }
         let position = self.history_position().filter(|_| header.branch_id != 0);
         let destination_position = position.map(|_| DestinationPosition { epoch: self.epoch, position });
-        let ack = ForwardAck { header: Some(header), results, destination_position, ..ForwardAck::default() };
+        let former_epochs = position.map(|_| self.history.former_epochs.clone()).unwrap_or_default();
+        let ack =
+            ForwardAck { header: Some(header), results, destination_position, former_epochs, ..ForwardAck::default() };
         self.events.push(ShardEvent::ForwardApplied(ack));
         Ok(())
     }
@@ -152,7 +154,7 @@ impl Shard {
             return Ok(());
         }
         if let Some(answer) = ack.destination_position {
-            self.record_destination_position(&header, destination_range, answer);
+            self.record_destination_position(&header, destination_range, answer, &ack.former_epochs);
         }
         for result in ack.results.iter().filter(|result| result.position <= header.last_position) {
             self.record_results(result, destination_range)?;

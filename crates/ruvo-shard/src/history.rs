@@ -8,6 +8,7 @@ use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::wire::HistoryPosition;
 
+use crate::destination_positions::MAX_FORMER_EPOCH_COUNT;
 use crate::format::command::Kind;
 use crate::format::{Branch, DestinationPosition, HistoryRecord, LogEntry};
 use crate::shard::{Shard, ShardEvent};
@@ -101,7 +102,7 @@ impl Shard {
     }
 
     pub(crate) fn start_branch(&mut self, id: u64) {
-        let HistoryRecord { index, branches } = &mut self.history;
+        let HistoryRecord { index, branches, .. } = &mut self.history;
         branches.push(Branch { id, first_index: *index, previous_position: self.outbox.last_position() });
         let oldest_position = self.outbox.oldest_position().unwrap_or(u64::MAX);
         let complete_count = branches[1..].partition_point(|next| next.previous_position < oldest_position);
@@ -113,7 +114,17 @@ impl Shard {
     pub(crate) fn start_epoch_after_rollback(&mut self) {
         let Some(HistoryPosition { branch_id, index }) = self.history_position() else { return };
         self.replaced_epoch.get_or_insert(self.epoch);
-        self.epoch = branch_id.wrapping_add(index) | RECOVERED_EPOCH_BIT;
+        self.replace_epoch(branch_id.wrapping_add(index) | RECOVERED_EPOCH_BIT);
         self.events.push(ShardEvent::RollbackProved);
+    }
+
+    /// Starts `epoch`, and remembers the previous one for the sources. A first epoch needs no record: it precedes all others.
+    pub(crate) fn replace_epoch(&mut self, epoch: u64) {
+        let previous_epoch = std::mem::replace(&mut self.epoch, epoch);
+        if previous_epoch & RECOVERED_EPOCH_BIT != 0 && previous_epoch != epoch && !self.history.branches.is_empty() {
+            let former_epochs = &mut self.history.former_epochs;
+            former_epochs.push(previous_epoch);
+            former_epochs.drain(..former_epochs.len().saturating_sub(MAX_FORMER_EPOCH_COUNT));
+        }
     }
 }

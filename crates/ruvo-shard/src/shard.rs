@@ -274,7 +274,8 @@ impl Shard {
     /// Sets the epoch of the Raft group, which changes if the shard is new or may have lost committed entries.
     pub fn apply_epoch(&mut self, epoch: u64) {
         if epoch != self.replaced_epoch.unwrap_or(self.epoch) {
-            (self.epoch, self.replaced_epoch, self.is_modified) = (epoch, None, true);
+            self.replace_epoch(epoch);
+            (self.replaced_epoch, self.is_modified) = (None, true);
         }
     }
 

@@ -61,21 +61,6 @@ fn one_account_cannot_claim_all_one_time_keys_of_another() {
 }
 
 #[test]
-#[should_panic(expected = "the send is lost in the same epoch")]
-fn return_to_a_recovered_epoch_that_the_source_never_saw_starts_an_epoch() {
-    let mut fixture = super::forwarding::Fixture::with_branches();
-    fixture.destination.shard.start_epoch_after_rollback();
-    fixture.destination.write_checkpoint();
-    // Another source proves the first rollback.
-    fixture.destination.roll_back(2);
-    fixture.destination.shard.start_epoch_after_rollback();
-    fixture.send(1, "lost");
-    assert_eq!(fixture.forward_first_item(), []);
-    fixture.destination.roll_back(3);
-    assert!(fixture.check_positions(), "the send is lost in the same epoch");
-}
-
-#[test]
 #[should_panic(expected = "an envelope outlived the lowered retention")]
 fn lowered_retention_applies_to_the_envelopes_from_before_the_upgrade_is_finalized() {
     let [sender, recipient] = [1, 2].map(TestAccount::new);

@@ -367,3 +367,18 @@ fn source_that_returns_to_an_evicted_branch_repeats_no_forward() {
         assert_eq!(fixture.read_bodies().iter().filter(|&body| body == "first").count(), 1);
     }
 }
+
+#[test]
+fn return_to_a_recovered_epoch_that_the_source_never_saw_starts_an_epoch() {
+    let mut fixture = Fixture::with_branches();
+    fixture.destination.shard.start_epoch_after_rollback();
+    fixture.destination.write_checkpoint();
+    // Another source proves the first rollback.
+    fixture.destination.roll_back(2);
+    fixture.destination.shard.start_epoch_after_rollback();
+    fixture.send(1, "lost");
+    assert_eq!(fixture.forward_first_item(), []);
+    fixture.destination.roll_back(3);
+    assert!(fixture.check_positions(), "the send is lost in the same epoch");
+    assert!(!fixture.check_positions(), "one rollback starts two epochs");
+}
