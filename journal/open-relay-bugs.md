@@ -14,7 +14,6 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 |---|---|---|---|
 | A disk that is reverted with its sync counter votes, and entries are lost in the same epoch | Review | The voter that has them is silent for 1 s | `voter_that_is_reverted_with_its_sync_counter_loses_no_entry_silently` |
 | All voters reboot with old disks, and keep the epoch | Review | That looks like a power loss until a witness connects | `voters_that_all_reboot_with_old_disks_start_a_new_epoch` |
-| A disk image of that lost history wins the next recovery | Seeds | Logs of one epoch are ranked by term | `disk_image_of_a_lost_history_does_not_win_a_recovery` |
 | Disks that are [mounted late](fence-by-claims.md#what-remains) count as lost, unless the machines reboot again | Tester | The start without them replaced the sync counter | `disks_that_are_mounted_before_a_restart_keep_the_epoch` |
 | Former or reinstalled nodes serve as a second cluster. If they were removed and exit, `status` shows no conflict | Tester | Their map lacks the current nodes, so [their inputs equal a new cluster's](second-cluster-is-undetectable.md) | `nodes_that_are_bootstrapped_again_acknowledge_nothing_that_the_cluster_lacks` |
 | One dead and one rebooted replica stop a shard | Tester | The dead one may have the only copy of a send | `shard_serves_with_one_dead_and_one_rebooted_replica` |

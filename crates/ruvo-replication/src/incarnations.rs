@@ -18,6 +18,8 @@ use rand::{Rng, RngExt};
 use ruvo_protocol::NodeId;
 use ruvo_storage::{DiskCondition, StorageError, Store, WalPosition, WriteBatch};
 
+use crate::witness::{WalProgress, Witness, WitnessedRecord};
+
 /// Has a copy of the node's last claim, since an earlier release may release every WAL record that has it.
 const CLAIM_KEY: &[u8] = b"incarnation";
 /// The incarnation of a disk that has voted in a release without incarnations.
@@ -66,6 +68,11 @@ pub(crate) struct IncarnationHeader {
     /// The numbers of the other members of each shard for which the message can make the receiver a voter.
     #[prost(btree_map = "uint32, fixed64", tag = "5")]
     member_numbers: BTreeMap<u32, u64>,
+    #[prost(message, optional, tag = "6")]
+    progress: Option<WalProgress>,
+    /// A record of the receiver's node that its last message lacked.
+    #[prost(message, optional, tag = "7")]
+    pub lacking_record: Option<WitnessedRecord>,
 }
 
 /// A process of the receiver's node has sent messages without holding that node's claim.
@@ -126,6 +133,13 @@ pub(crate) struct Incarnations {
     contentions: BTreeMap<NodeId, Contention>,
     /// The nodes that have reported a contender of this process since the last tick.
     notifying_nodes: BTreeSet<NodeId>,
+    /// The peers' numbers when the disk was opened.
+    opened_peers: BTreeMap<u32, u64>,
+    /// Whether the node is known to have run with another disk, or with a later state of this one.
+    is_disk_outdated: bool,
+    /// The last incarnation of which a peer has had a record that this disk lacks.
+    disproved_number: Option<u64>,
+    witness: Witness,
 }
 
 impl IncarnationTable {
@@ -170,10 +184,15 @@ impl Contention {
 }
 
 impl Incarnations {
-    /// `table` is durable in `record`.
-    pub fn new(table: IncarnationTable, record: WalPosition, process_id: u32) -> Self {
+    /// `table` is durable in `record`, the first one since the disk was opened in `condition`.
+    pub fn new(table: IncarnationTable, record: WalPosition, condition: DiskCondition, process_id: u32) -> Self {
+        let progress = Some(WalProgress::new(record));
         Self {
-            header: IncarnationHeader { incarnation: table.own, process_id, ..Default::default() },
+            header: IncarnationHeader { incarnation: table.own, process_id, progress, ..Default::default() },
+            opened_peers: table.peers.clone(),
+            is_disk_outdated: condition == DiskCondition::Behind,
+            disproved_number: None,
+            witness: Witness::default(),
             durable_table: table.clone(),
             table,
             is_dirty: false,
@@ -223,6 +242,11 @@ impl Incarnations {
         self.table.peers.get(&node.0).copied().unwrap_or(0)
     }
 
+    /// Whether the disk is outdated, and had an earlier number of `node` than `claim` when it was opened.
+    pub fn has_missed_claim(&self, node: NodeId, claim: u64) -> bool {
+        self.is_disk_outdated && self.opened_peers.get(&node.0).is_some_and(|&number| number < claim)
+    }
+
     /// Stores `number` for `node` if it is higher than the stored one, and returns whether it is.
     pub fn raise_peer_number(&mut self, node: NodeId, number: u64) -> bool {
         let is_higher = number > self.get_peer_number(node);
@@ -252,6 +276,7 @@ impl Incarnations {
 
     /// Handles the append of `record`, which has `table`. Returns whether that completes a claim.
     pub fn finish_append(&mut self, table: Option<IncarnationTable>, record: WalPosition) -> bool {
+        self.header.progress.iter_mut().for_each(|progress| progress.record_append(record));
         let Some(table) = table else {
             // A copy in each segment lets the earlier ones be released.
             self.is_dirty |= record.segment > self.durable_record.segment;
@@ -297,18 +322,27 @@ impl Incarnations {
         });
         let members = members.filter(|_| !self.is_provisional);
         let member_numbers = members.filter_map(|member| Some((member.0, *self.table.peers.get(&member.0)?))).collect();
-        IncarnationHeader { notice, member_numbers, ..self.header }
+        IncarnationHeader {
+            notice,
+            member_numbers,
+            lacking_record: self.witness.find_lacking_record(node),
+            ..self.header
+        }
     }
 
     /// Records the `header` of a message from `node`, whose number is stored if it is the highest. Returns whether that
     /// message passes the fence.
     pub fn check_header(&mut self, node: NodeId, header: Option<&IncarnationHeader>) -> bool {
-        let Some(&IncarnationHeader { incarnation, process_id, contender_id, .. }) = header else {
+        let Some(&IncarnationHeader { incarnation, process_id, contender_id, progress, .. }) = header else {
             // An earlier release changes disks without a claim, so the number could later fence the current one.
             self.is_dirty |= self.table.peers.remove(&node.0).is_some();
             self.contentions.remove(&node);
+            self.witness.forget_node(node);
             return true;
         };
+        if let Some(progress) = progress {
+            self.witness.record_progress(node, incarnation.number, incarnation.is_claimed, process_id, progress);
+        }
         let highest_number = self.get_peer_number(node);
         if incarnation.number == highest_number && (incarnation.is_claimed || highest_number == 0) {
             if let Some(contention) = self.contentions.get_mut(&node) {
@@ -322,6 +356,15 @@ impl Incarnations {
         !contention.is_fenced
     }
 
+    /// Returns whether a peer's `record` is the first proof that the disk lacks confirmed writes of its incarnation.
+    pub fn handle_lacking_record(&mut self, record: WitnessedRecord) -> bool {
+        let IncarnationHeader { process_id, progress, .. } = self.header;
+        let is_proof = record.number == self.table.own.number
+            && progress.is_some_and(|progress| progress.lacks_record(process_id, record));
+        self.is_disk_outdated |= is_proof;
+        is_proof && self.disproved_number.replace(record.number) != Some(record.number)
+    }
+
     /// Returns what this process must do about the `notice` of `node`.
     pub fn handle_notice(&mut self, node: NodeId, notice: ContentionNotice) -> Option<NoticeAction> {
         self.record_reported_number(notice.number);
@@ -333,6 +376,7 @@ impl Incarnations {
             }
             return None;
         }
+        self.is_disk_outdated |= is_fenced(own.number, notice.number);
         match notice.holder_state() {
             // The notice precedes this process's own claim.
             _ if own.is_claimed && own.number >= notice.number => None,

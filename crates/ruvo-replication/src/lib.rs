@@ -31,6 +31,7 @@ mod status;
 mod wal_latency;
 mod wal_record;
 mod wal_writer;
+mod witness;
 
 pub use backup::{
     BackupError, LogSuffix, ShardBackup, read_backup_range, restore_backup, restore_children, verify_backup,

@@ -8,6 +8,7 @@ use crate::incarnations::IncarnationHeader;
 use crate::position::MAX_NUMBER;
 use crate::record::Checkpoint;
 use crate::state::{StatePage, StateWriter};
+use crate::wal_record::Resumption;
 use crate::{Configuration, LogPosition, ReplicaCondition};
 
 /// Everything that one node sends another at once. Without messages, it is only a sign of life.
@@ -48,7 +49,7 @@ pub(crate) struct ShardMessage {
     /// `None` if a later release added the kind of message.
     #[prost(
         oneof = "Body",
-        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29"
+        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30"
     )]
     pub body: Option<Body>,
 }
@@ -123,6 +124,9 @@ pub(crate) enum Body {
     /// From a follower: it is receiving a large message from the leader's node, behind which the heartbeats wait.
     #[prost(message, tag = "29")]
     HeartbeatDelayed(()),
+    /// Precedes a `RecoveryRequest` or `RecoveryResponse` of a replica that has one.
+    #[prost(message, tag = "30")]
+    Resumption(Resumption),
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -359,6 +363,9 @@ impl Body {
                 require_valid(&chunk.configuration)?;
                 require(is_valid_position(chunk.checkpoint.position), "the checkpoint position is not valid")?;
                 require(chunk.page.has_valid_keys(), "a key is too long")
+            }
+            Self::Resumption(Resumption { fence_term, .. }) => {
+                require((2..=term).contains(fence_term), "fence_term is not valid")
             }
             Self::SnapshotRequest(request) => {
                 require(request.start_key.len() <= StateWriter::MAX_KEY_BYTES, "start_key is too long")

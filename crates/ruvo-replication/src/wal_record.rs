@@ -73,6 +73,31 @@ pub(crate) struct Fences {
     /// The replica has resumed with a majority of rebooted disks, which may all have been old.
     #[prost(bool, tag = "5")]
     pub has_unverified_majority: bool,
+    /// The last time that it did so.
+    #[prost(message, optional, tag = "6")]
+    pub resumption: Option<Resumption>,
+    #[prost(message, optional, tag = "7")]
+    pub lost_terms: Option<LostTerms>,
+}
+
+/// The end of a survey with a majority of rebooted disks.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Resumption {
+    /// The incarnation of the surveying node, which every voter had stored.
+    #[prost(fixed64, tag = "1")]
+    pub claim: u64,
+    /// It exceeded the term of every voter.
+    #[prost(uint64, tag = "2")]
+    pub fence_term: u64,
+}
+
+/// The terms in which a replica's disk has had entries of a history that the voters have replaced.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct LostTerms {
+    #[prost(uint64, tag = "1")]
+    pub first: u64,
+    #[prost(uint64, tag = "2")]
+    pub last: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -122,7 +122,7 @@ impl Replica {
     /// Returns how up-to-date the log is as of `index`. A forked log ranks below the committed entry that it lacks,
     /// however high its terms are, so that it supersedes no log with that entry.
     pub(super) fn rank_log(&self, index: u64) -> LogPosition {
-        let position = self.log().get_position(index);
+        let position = self.demote_lost_position(self.log().get_position(index));
         self.find_missed_entry().map_or(position, |entry| position.min(LogPosition { index: entry.index - 1, ..entry }))
     }
 

@@ -6,6 +6,7 @@ mod election;
 mod follower;
 mod forced_recovery;
 mod leader;
+mod lost_history;
 mod membership;
 mod persistence;
 mod preservation;
@@ -106,6 +107,8 @@ pub(crate) struct Replica {
     /// The replicas that must follow this one's forced recovery, until the shard has a leader.
     forced_recovery_notices: Vec<(NodeId, ForcedRecovery)>,
     restart_check: Option<RestartCheck>,
+    /// The term of the last entry when the node opened its disk, or 0 if the replica is newer.
+    opened_term: u64,
     preservation: Preservation,
     snapshot_receiver: SnapshotReceiver,
     suspension: Suspension,
@@ -155,6 +158,7 @@ impl Replica {
             recovery: Recovery::new(hard_state.condition(), hard_state.fences),
             forced_recovery_notices: Vec::new(),
             restart_check: None,
+            opened_term: 0,
             preservation: Preservation::default(),
             snapshot_receiver: SnapshotReceiver::default(),
             suspension: Suspension::default(),
@@ -221,6 +225,7 @@ impl Replica {
                     self.handle_leader_configuration(&configuration, context);
                 }
             }
+            Body::Resumption(resumption) => self.handle_resumption(from, resumption, context),
             Body::Vacancy(nonce) => self.handle_vacancy(from, nonce, context),
             Body::ForcedRecovery(notice) => self.follow_forced_recovery(term, notice, context),
             Body::Conflict(configuration) => self.handle_conflict(from, &configuration, context),
@@ -253,6 +258,10 @@ impl Replica {
 
             _ if !is_member && self.leader() != Some(from) => {}
             Body::VoteResponse(response) => self.handle_vote_response(from, term, response, context),
+            // The leader has left Raft to recover, so its lease protects nothing.
+            Body::TermFence(()) if self.leader() == Some(from) && term > self.raft.term() => {
+                self.handle_unreachable_leader(from, context);
+            }
             Body::TermFence(()) => self.handle_term_fence(term, context),
             Body::Nomination(()) => self.handle_nomination(term, context),
             Body::ChildOpened(()) => self.handle_opened_child(context),

@@ -18,7 +18,7 @@ use super::survey::{Decision, Report, Survey, SurveyResult};
 use crate::context::Context;
 use crate::message::{Body, RecoveryResponse};
 use crate::position::{BOOTSTRAP_POSITION, draw_first_term, start_generation};
-use crate::wal_record::Fences;
+use crate::wal_record::{Fences, Resumption};
 use crate::{Configuration, Confirmation, ConfirmationRequest, LogPosition, RecoveryWaitReason, ReplicaCondition};
 
 /// After this long without a leader, the replica asks again: the disk that held its target may be gone.
@@ -194,6 +194,7 @@ impl Replica {
         for node in result.list_surveyed_nodes().filter(|&node| node != self.node_id()) {
             // The only log that is left may be older than the configuration, and must campaign in it.
             self.send_configuration(node, context);
+            self.send_resumption(node, context);
             self.send_now(node, Body::RecoveryRequest(survey.nonce), context);
         }
     }
@@ -213,6 +214,7 @@ impl Replica {
         if !context.incarnations.is_peer_number_durable(from) {
             self.require_write(context);
         }
+        self.send_resumption(from, context);
         self.send_when_durable(from, Body::RecoveryResponse(Box::new(response)), context);
     }
 
@@ -336,6 +338,11 @@ impl Replica {
                 }
                 self.recovery.fences.has_unverified_majority |= has_unverified_majority;
                 self.adopt_fence(highest_term, target, starts_generation, context);
+                if has_unverified_majority {
+                    // The fence's write has not started yet.
+                    let fences = &mut self.recovery.fences;
+                    fences.resumption = Some(Resumption { claim, fence_term: fences.recovery_term });
+                }
                 self.nominate_if_learner(source, is_candidate);
             }
         }

@@ -23,6 +23,7 @@ pub(super) struct RestartCheck {
 impl Replica {
     /// Call it after the node has opened the replica from its disk.
     pub fn start_restart_check(&mut self, context: &mut Context) {
+        self.opened_term = self.log().last_position().term;
         if self.recovery.is_intact() && self.is_voter() {
             let (nonce, positions) = (context.random.random(), BTreeMap::new());
             self.restart_check = Some(RestartCheck { nonce, positions, elapsed_ticks: 0 });

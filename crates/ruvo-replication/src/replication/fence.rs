@@ -24,6 +24,11 @@ impl Replication {
             }
             None => {}
         }
+        if header.and_then(|it| it.lacking_record).is_some_and(|it| self.context.incarnations.handle_lacking_record(it))
+        {
+            self.context.is_disk_behind = true;
+            self.recover_if_disk_is_behind();
+        }
         for (member, number) in header.into_iter().flat_map(|header| header.list_numbers(node)) {
             if self.context.incarnations.raise_peer_number(member, number) {
                 self.update_all_replicas(|replica, context| replica.repeat_recovery_request(member, context));

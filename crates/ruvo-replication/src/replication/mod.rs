@@ -71,13 +71,14 @@ impl Replication {
         seed: [u8; 32],
     ) -> Result<Self, OpenError> {
         startup::claim_disk(&storage, cluster_id)?;
+        let disk_condition = storage.condition();
         let stored = startup::load_node(&storage).inspect_err(|error| storage.record_failure(error))?;
         let next_tick = now.instant + options.tick_interval;
         let (mut random, (table, table_record)) = (ChaCha8Rng::from_seed(seed), stored.incarnations);
         let mut context = Context {
             node_id,
             options,
-            incarnations: Incarnations::new(table, table_record, random.random()),
+            incarnations: Incarnations::new(table, table_record, disk_condition, random.random()),
             random,
             wall_time_ms: now.wall_time_ms,
             instant: now.instant,

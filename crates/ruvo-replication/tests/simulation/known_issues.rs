@@ -4,14 +4,8 @@ use ruvo_replication::Options;
 
 use crate::authority::lose_entries_undetectably;
 use crate::cluster::Cluster;
+use crate::old_disks::reboot_nodes;
 use crate::scenarios::{SHARD, count_committed, restart_and_converge, run_load, start_cluster};
-
-fn reboot_nodes(cluster: &mut Cluster, nodes: &[usize]) {
-    for &node in nodes {
-        cluster.stop_node(node, true);
-        cluster.machines[node].disk.reboot();
-    }
-}
 
 /// Returns whether any entry is committed in 20 s of proposals.
 fn commits_entries(cluster: &mut Cluster) -> bool {
@@ -40,30 +34,6 @@ fn voters_that_all_reboot_with_old_disks_start_a_new_epoch() {
     reboot_nodes(&mut cluster, &[0, 1, 2]);
     cluster.machines.iter().zip(&images).for_each(|(machine, image)| machine.disk.restore_image(image));
     assert_ne!(restart_and_converge(&mut cluster), (0, 20), "committed entries are lost in the same epoch");
-}
-
-#[test]
-#[should_panic(expected = "one old disk replaced the log of the majority")]
-fn disk_image_of_a_lost_history_does_not_win_a_recovery() {
-    let mut cluster = start_cluster(1, Options::default());
-    cluster.checker.permits_epoch_change = true;
-    let first_images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
-    // Each recovery raises the term by up to 4,096, and the second history has only one.
-    let first_term = cluster.get_status(0, SHARD).unwrap().term;
-    while cluster.get_status(0, SHARD).unwrap().term < first_term + 10_000 {
-        reboot_nodes(&mut cluster, &[0, 1, 2]);
-        assert_eq!(restart_and_converge(&mut cluster), (0, 20));
-    }
-    let lost_image = cluster.machines[0].disk.save_image();
-    reboot_nodes(&mut cluster, &[0, 1, 2]);
-    cluster.machines.iter().zip(&first_images).for_each(|(machine, image)| machine.disk.restore_image(image));
-    restart_and_converge(&mut cluster);
-    run_load(&mut cluster, 5);
-    assert_eq!(restart_and_converge(&mut cluster).1, 25);
-
-    reboot_nodes(&mut cluster, &[0, 1, 2]);
-    cluster.machines[0].disk.restore_image(&lost_image);
-    assert_eq!(restart_and_converge(&mut cluster).1, 25, "one old disk replaced the log of the majority");
 }
 
 #[test]

@@ -15,6 +15,7 @@ mod invalid_input;
 mod known_issues;
 mod large_values;
 mod moves;
+mod old_disks;
 mod process;
 mod random_faults;
 mod scenarios;

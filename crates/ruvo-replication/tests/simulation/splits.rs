@@ -158,6 +158,9 @@ fn a_split_that_is_replayed_after_a_recovery_creates_a_child_that_must_recover()
         cluster.machines[2].disk.restore_image(&image);
         if expected_condition == ReplicaCondition::Recovering {
             cluster.machines[2].disk.reboot();
+            // A running peer would reveal that the disk is old.
+            [0, 1].into_iter().for_each(|node| cluster.stop_node(node, true));
+            [0, 1].into_iter().for_each(|node| cluster.start_node_without_map(node));
         }
         // The parent recovers, and its process restarts once more, before it writes the split.
         cluster.machines[2].is_store_stalled = true;
