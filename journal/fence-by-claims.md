@@ -41,6 +41,18 @@ A model tester then downgraded three nodes until they had recycled their WAL, an
 still had their numbers, which they had lost, so two intact disks counted as lost and every shard stopped. The store now has a copy of the
 node's own number, for which nothing waits: `claim_outlasts_an_earlier_release_that_recycles_the_wal`.
 
+## Numbers after a downgrade
+
+Two leads of independent model testers were real, and each has a test that failed before its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A kill between a claim and the commit of its copy left the earlier copy, so the node was fenced after a later downgrade | Each start repeats a missing copy | `start_repeats_the_copy_of_a_claim_that_a_kill_has_interrupted` |
+| A replacement that joined under an earlier release had number 1 after its upgrade, so its original passed the fence, or even fenced it, and sends were lost | Such a disk claims a number once all of its replicas are current under a leader, and tells its peers | `replacement_that_joined_under_an_earlier_release_fences_the_original_after_its_upgrade` |
+
+A claim at the start would let an upgraded original pass, as it did in the first design. The late claim also exceeds the number that an absent node
+has kept for a disk which was emptied during a downgrade. It costs one WAL sync on the node and on each peer, once.
+
 ## Tests
 
 `tests/simulation/incarnations.rs` in `ruvo-replication` runs two machines as one node. `replacements.rs` has the cases on real processes.
@@ -54,9 +66,7 @@ last claim waits 3 s, and then counts as lost.
 ## What remains
 
 - A replacement that ends between its claim and its first vote still fences the original. No peer can know which of the two it reached.
-- A disk that was emptied during a downgrade counts as lost once after its upgrade, if a node that knew the earlier disk got no message
-  from it meanwhile. That node cannot tell it from a replaced one.
-- A model tester started nodes without their disks, and then mounted those. After another reboot they keep their epochs, which the first
-  design did not. After a mere restart the sync counter has the empty disk's ID, so they count as lost. Treating any other ID as a reboot
-  would hide a majority of old disks, and a counter that says whether its disk has voted is a new format, which I did not attempt.
+- A replaced machine that returns with an empty disk takes over from its running replacement. That equals an intended replacement of a machine that still
+  runs: the same node starts with the same empty disk, and only the operator's intent differs. It surveys like any empty disk, so nothing is lost.
+- Disks that are [mounted late](late-mounted-disks.md) count as lost.
 - The claim is the node's, so a replacement that has joined one shard makes the original's disk count as lost in all of them.

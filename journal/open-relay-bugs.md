@@ -36,11 +36,8 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | Bug | Found by | Why it has none |
 |---|---|---|
 | Forked maps are merged case by case | Seeds | No failing seed replays on this code |
-| Reverted disks [repeat a term](old-disks.md), up to 1 in 4,096 | Seeds | It needs a seed that any change shifts |
 | A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if this version first started that cluster and no other node was downgraded | Review | It needs an earlier release's executable |
-| A disk that was emptied during a downgrade [counts as lost](fence-by-claims.md#what-remains) once a node returns that missed the downgrade | Review | The same |
 | A burst of several MB can be [repeated on a slow link](large-entry-on-slow-links.md#many-short-frames) between two nodes that share no shard | Review | Not reproduced. It needs a large cluster and shaped links, which take root |
-| A [stale notice](stop-notices.md) stops a node with replicas, or a partition hides its withdrawal | Review | Never reproduced |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
 | A suspended replica that misses a split gets [no trims for the child](suspended-replica-missed-trims.md#limits), and can stay full | Tester | Not written; found after the last fixes |
 | A disk without its last few MiB [frees nothing](suspended-replica-missed-trims.md#limits), and a [new journal](flush-without-space.md) without space ends the node | Review | Not written. The first is how `disk_that_another_program_fills_delivers_and_then_recovers` starts |

@@ -10,6 +10,7 @@
 //!    that never joins fences nothing.
 //! 3. Any other process of that node is a *contender*. It stops if the holder of the claim answers a notice about it.
 //!    If the holder is silent instead, a fenced contender counts its disk as lost, and takes 0.
+//! 4. A disk of an earlier release claims a number once all of its replicas have caught up with their leaders.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -145,10 +146,7 @@ pub(crate) struct Incarnations {
 impl IncarnationTable {
     /// Adapts the table to a disk that an earlier release has written since. That release neither claims nor sees claims.
     pub fn adapt_to_earlier_release(&mut self, has_voted: bool, store: &dyn Store) -> Result<(), StorageError> {
-        let copy = store.get(CLAIM_KEY)?.map(Incarnation::decode).transpose();
-        let copy =
-            copy.map_err(|error| StorageError::corrupt(format!("the stored claim cannot be decoded: {error}")))?;
-        let number = self.own.number.max(copy.map_or(FIRST_INCARNATION, |claim| claim.number));
+        let number = self.own.number.max(read_copied_number(store)?);
         let number = if has_voted { number } else { 0 };
         *self = Self { own: Incarnation { number, is_claimed: has_voted }, peers: BTreeMap::new() };
         Ok(())
@@ -217,11 +215,21 @@ impl Incarnations {
     /// Starts to store a claim, unless the node has one. The clock exceeds the numbers that only unasked nodes have.
     pub fn start_claim(&mut self, wall_time_ms: u64, random: &mut impl Rng) {
         if self.needs_claim() {
-            let clock_number = wall_time_ms.saturating_mul(CLAIM_RANGE).min(MAX_CLOCK_INCARNATION);
-            let base = clock_number.max(self.table.own.number).max(self.highest_reported_number);
-            let number = base.saturating_add(random.random_range(1..CLAIM_RANGE));
-            (self.table.own, self.is_dirty) = (Incarnation { number, is_claimed: true }, true);
+            self.start_new_claim(wall_time_ms, random);
         }
+    }
+
+    /// Whether the disk votes under the number that every disk of an earlier release has.
+    pub fn has_shared_number(&self) -> bool {
+        self.table.own == Incarnation { number: FIRST_INCARNATION, is_claimed: true }
+    }
+
+    /// Like [`Self::start_claim`], but replaces a present claim.
+    pub fn start_new_claim(&mut self, wall_time_ms: u64, random: &mut impl Rng) {
+        let clock_number = wall_time_ms.saturating_mul(CLAIM_RANGE).min(MAX_CLOCK_INCARNATION);
+        let base = clock_number.max(self.table.own.number).max(self.highest_reported_number);
+        let number = base.saturating_add(random.random_range(1..CLAIM_RANGE));
+        (self.table.own, self.is_dirty) = (Incarnation { number, is_claimed: true }, true);
     }
 
     /// Gives up the claim. With `keeps_number`, the peers still fence this disk if another one has claimed since.
@@ -285,6 +293,11 @@ impl Incarnations {
         (self.durable_table, self.durable_record) = (table, record);
         let own = self.table.own;
         self.durable_table.own == own && std::mem::replace(&mut self.header.incarnation, own) != own
+    }
+
+    /// Whether the copy in `store` precedes the disk's number.
+    pub fn lacks_claim_copy(&self, store: &dyn Store) -> Result<bool, StorageError> {
+        Ok(read_copied_number(store)? < self.table.own.number)
     }
 
     /// Returns the write of the claim's copy. Nothing waits for it.
@@ -385,6 +398,13 @@ impl Incarnations {
             HolderState::Silent | HolderState::Unknown => None,
         }
     }
+}
+
+/// Returns the number in the store's copy of the claim, or [`FIRST_INCARNATION`] without one.
+fn read_copied_number(store: &dyn Store) -> Result<u64, StorageError> {
+    let copy = store.get(CLAIM_KEY)?.map(Incarnation::decode).transpose();
+    let copy = copy.map_err(|error| StorageError::corrupt(format!("the stored claim cannot be decoded: {error}")))?;
+    Ok(copy.map_or(FIRST_INCARNATION, |claim| claim.number))
 }
 
 /// Whether a node that has stored `highest_number` ignores the messages with `number`.

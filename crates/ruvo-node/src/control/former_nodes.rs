@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use ruvo_controller::ClusterMap;
+use ruvo_controller::{ClusterMap, NodeInfo, NodeState};
 use ruvo_protocol::NodeId;
 use ruvo_storage::DiskCondition;
 
@@ -61,11 +61,22 @@ impl ControlView<'_> {
         for node_id in
             select_former_nodes(&self.context.cluster_map, self.context.node_id, self.state.former_nodes.round_index)
         {
-            if self.context.cluster_map.has_removed(node_id) {
-                self.context.output.send_to_peer(node_id, Kind::Removal(Removal { is_confirmed }));
+            let map = &self.context.cluster_map;
+            if let Some(node) = map.find_node(node_id).filter(|_| map.has_removed(node_id)) {
+                let removal = Removal { is_confirmed, node_version: node.version };
+                self.context.output.send_to_peer(node_id, Kind::Removal(removal));
             } else {
                 self.announce_map_version(node_id);
             }
+        }
+    }
+
+    /// Ignores a `removal` that a merge of forked maps has undone, which keeps the row's version and makes it draining.
+    pub fn handle_removal_notice(&mut self, removal: Removal) {
+        let (map, node_id) = (&self.context.cluster_map, self.context.node_id);
+        let is_undone = |node: &NodeInfo| node.state == NodeState::Draining && node.version == removal.node_version;
+        if removal.node_version == 0 || !map.find_node(node_id).is_some_and(is_undone) {
+            self.handle_removal();
         }
     }
 
@@ -102,7 +113,7 @@ fn select_former_nodes(map: &ClusterMap, node_id: NodeId, round_index: usize) ->
 #[cfg(test)]
 mod tests {
     use prost::Message;
-    use ruvo_controller::{NodeState, Policy};
+    use ruvo_controller::Policy;
     use ruvo_protocol::{ClusterId, Now};
     use ruvo_storage::SimulatedDisk;
 
@@ -124,7 +135,7 @@ mod tests {
             Node::bootstrap(&config, &disk.open().unwrap()).unwrap();
             let mut node = Node::open(config, disk.open().unwrap(), now, [0; 32]).unwrap();
             node.context().output.bootstrap_id = Some(1);
-            let messages = vec![PeerMessage { kind: Some(Kind::Removal(Removal { is_confirmed })) }];
+            let messages = vec![PeerMessage { kind: Some(Kind::Removal(Removal { is_confirmed, node_version: 0 })) }];
             let frame = PeerFrame { messages, bootstrap_id: Some(2), ..PeerFrame::default() };
             node.handle_peer_frame(NodeId(source), frame.encode_to_vec().into(), now);
             assert_eq!(node.is_removed(), is_removed, "source {source}, is_confirmed {is_confirmed}");
@@ -140,7 +151,7 @@ mod tests {
         [Duration::ZERO, MAP_READ_TIMEOUT].map(|delay| {
             let now = Now { instant: now.instant + delay, ..now };
             change_node(&mut node, now);
-            deliver_message(&mut node, Kind::Removal(Removal { is_confirmed: true }), now);
+            deliver_message(&mut node, Kind::Removal(Removal { is_confirmed: true, node_version: 0 }), now);
             node.is_removed()
         })
     }
@@ -163,6 +174,20 @@ mod tests {
             deliver_message(node, Kind::Control(ruvo_controller::encode_json(&message).into()), now);
         });
         assert_eq!(results, [false, false]);
+    }
+
+    #[test]
+    fn node_with_replicas_ignores_only_the_notice_of_a_removal_that_a_merge_has_undone() {
+        for (node_version, is_removed) in [(7, false), (8, true), (0, true)] {
+            let config = NodeConfig { node_id: NodeId(1), cluster_map: build_map(3), options: Default::default() };
+            let (disk, now) = (SimulatedDisk::new(0), Now { instant: Instant::now(), wall_time_ms: 0 });
+            Node::bootstrap(&config, &disk.open().unwrap()).unwrap();
+            let mut node = Node::open(config, disk.open().unwrap(), now, [0; 32]).unwrap();
+            let row = &mut node.context().cluster_map.nodes[1];
+            (row.state, row.version) = (NodeState::Draining, 7);
+            deliver_message(&mut node, Kind::Removal(Removal { is_confirmed: true, node_version }), now);
+            assert_eq!(node.is_removed(), is_removed, "node_version {node_version}");
+        }
     }
 
     #[test]

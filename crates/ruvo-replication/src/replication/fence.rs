@@ -3,7 +3,9 @@
 use ruvo_protocol::NodeId;
 
 use super::Replication;
+use crate::context::Context;
 use crate::incarnations::{IncarnationHeader, NoticeAction};
+use crate::replica::Replica;
 use crate::{Event, ReplicaCondition};
 
 impl Replication {
@@ -39,6 +41,19 @@ impl Replication {
 
     pub(super) fn tick_incarnations(&mut self) {
         self.context.incarnations.tick().for_each(|node| self.context.peers.send_empty_message(node));
+        let Context { incarnations, wall_time_ms, random, .. } = &mut self.context;
+        // A disk that was replaced under an earlier release has that number too, and must not claim before it is current.
+        let mut statuses = self.replicas.values().map(Replica::status);
+        if incarnations.has_shared_number() && statuses.all(|status| status.is_current && status.leader.is_some()) {
+            incarnations.start_new_claim(*wall_time_ms, random);
+        }
+    }
+
+    /// Stores the copy of the claim that has become durable, and tells the peers, since two followers exchange nothing.
+    pub(super) fn handle_durable_claim(&mut self) {
+        self.context.commit_records(self.context.incarnations.build_claim_copy(), Vec::new());
+        self.update_all_replicas(Replica::handle_durable_claim);
+        Vec::from_iter(self.list_peers()).into_iter().for_each(|node| self.context.peers.mark_due(node));
     }
 
     /// All replicas share the WAL, so the others may have forgotten their promises too.

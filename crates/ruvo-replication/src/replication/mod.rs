@@ -106,6 +106,10 @@ impl Replication {
             removable_shards: Default::default(),
             have_members_changed: false,
         };
+        // The previous process may have ended before it stored the copy of its claim.
+        if context.incarnations.lacks_claim_copy(&*context.storage.store)? {
+            context.commit_records(context.incarnations.build_claim_copy(), Vec::new());
+        }
         stored.garbage.into_iter().for_each(|region| context.garbage.add_region(region));
         context
             .claims
@@ -203,8 +207,7 @@ impl Replication {
                 self.context.wal_latency.record_completion(now.instant);
                 let (header, mut cursor) = self.context.wal_writer.finish_append(position);
                 if self.context.incarnations.finish_append(header.incarnations, position) {
-                    self.context.commit_records(self.context.incarnations.build_claim_copy(), Vec::new());
-                    self.update_all_replicas(Replica::handle_durable_claim);
+                    self.handle_durable_claim();
                 }
                 for update in header.updates {
                     let locations = Vec::from_iter(update.entries.iter().map(|entry| cursor.locate_next(entry)));

@@ -1,9 +1,12 @@
 //! Two machines, or two disks, take turns as node 0.
 
+use ruvo_protocol::NodeId;
 use ruvo_replication::{Options, ReplicaCondition};
+use ruvo_storage::{Storage, WriteBatch};
 
 use crate::cluster::{Cluster, Machine};
 use crate::moves::{set_target, start_sparse_cluster};
+use crate::old_disks::reboot_nodes;
 use crate::scenarios::{SHARD, count_committed, restart_and_converge, run_load, start_cluster, wipe_node};
 
 /// Pauses node 0, starts an empty machine in its stead, and returns the original.
@@ -69,6 +72,21 @@ pub fn mount_disks_late(reboots_again: bool) -> u64 {
     let (epoch, entry_count) = restart_and_converge(&mut cluster);
     assert_eq!(entry_count, 20);
     epoch
+}
+
+/// Checks that node 0 is not fenced after an earlier release has recycled its WAL.
+fn assert_claim_outlasts_downgrade(cluster: &mut Cluster) {
+    append_as_earlier_release(cluster);
+    cluster.start_node(0);
+    cluster.run_until(2000, |cluster| cluster.is_converged());
+}
+
+/// Stops node 0, and appends a record header with an empty table of incarnations and without `keeps_incarnations`.
+fn append_as_earlier_release(cluster: &mut Cluster) -> Storage {
+    cluster.stop_node(0, true);
+    let storage = cluster.machines[0].disk.open().unwrap();
+    storage.wal.append(&[[2, 0x12, 0]]).unwrap();
+    storage
 }
 
 fn is_replaced(machine: &Machine) -> bool {
@@ -241,14 +259,43 @@ fn resumed_original_stops_although_a_leader_proves_its_loss_first() {
 #[test]
 fn claim_outlasts_an_earlier_release_that_recycles_the_wal() {
     let mut cluster = start_cluster(1, Options::default());
+    assert_claim_outlasts_downgrade(&mut cluster);
+}
+
+#[test]
+fn start_repeats_the_copy_of_a_claim_that_a_kill_has_interrupted() {
+    let mut cluster = start_cluster(1, Options::default());
+    reboot_nodes(&mut cluster, &[0]);
+    cluster.machines[0].is_store_stalled = true;
+    restart_and_converge(&mut cluster);
     cluster.stop_node(0, true);
-    // A record header with only an empty table of incarnations, and without `keeps_incarnations`.
-    cluster.machines[0].disk.open().unwrap().wal.append(&[[2, 0x12, 0]]).unwrap();
-    cluster.start_node(0);
-    cluster.run_until(2000, |cluster| cluster.is_converged());
+    cluster.machines[0].is_store_stalled = false;
+    restart_and_converge(&mut cluster);
+    assert_claim_outlasts_downgrade(&mut cluster);
 }
 
 #[test]
 fn disks_that_are_mounted_before_another_reboot_keep_the_epoch() {
     assert_eq!(mount_disks_late(true), 0);
+}
+
+#[test]
+fn replacement_that_joined_under_an_earlier_release_fences_the_original_after_its_upgrade() {
+    let mut cluster = start_cluster(1, Options::default());
+    let original = start_replacement(&mut cluster);
+    cluster.run_until(5000, |cluster| cluster.is_converged());
+    cluster.run_for(100);
+    let mut batch = WriteBatch::new();
+    batch.delete(&b"incarnation"[..]);
+    append_as_earlier_release(&mut cluster).store.commit(batch).unwrap();
+    cluster.run_for(100);
+    for node in [1, 2] {
+        // Like every message of an earlier release, an empty one has no incarnation.
+        cluster.update_node(node, |process, now| {
+            process.replication.handle_peer_message(NodeId(0), Default::default(), now).unwrap();
+        });
+    }
+    cluster.start_node(0);
+    cluster.run_for(1000);
+    assert_original_is_fenced(&mut cluster, original);
 }

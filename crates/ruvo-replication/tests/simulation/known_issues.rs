@@ -60,6 +60,29 @@ fn shard_serves_after_a_power_loss_while_the_controller_waits() {
 }
 
 #[test]
+#[should_panic(expected = "two leaders have one term")]
+fn reverted_disks_that_draw_the_same_number_repeat_no_term() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    (0..3).for_each(|node| cluster.stop_node(node, true));
+    let (images, random) =
+        ([0, 1].map(|node| cluster.machines[node].disk.save_machine_image()), cluster.random.clone());
+    let terms = [(); 2].map(|()| {
+        cluster.run_for(1000 - cluster.time_ms % 100);
+        cluster.random = random.clone();
+        for (node, image) in images.iter().enumerate() {
+            cluster.machines[node].disk.restore_machine_image(image);
+            cluster.start_node(node);
+        }
+        cluster.run_until(5000, |cluster| cluster.get_status(0, SHARD).unwrap().is_current);
+        let term = cluster.get_status(0, SHARD).unwrap().term;
+        (0..2).for_each(|node| cluster.stop_node(node, true));
+        term
+    });
+    assert_ne!(terms[0], terms[1], "two leaders have one term");
+}
+
+#[test]
 #[should_panic(expected = "current disks count as lost")]
 fn disks_that_are_mounted_before_a_restart_keep_the_epoch() {
     assert_eq!(crate::incarnations::mount_disks_late(false), 0, "current disks count as lost");
