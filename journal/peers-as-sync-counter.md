@@ -17,6 +17,9 @@ not build that: a single old disk would then start an epoch at each power loss o
 A leader can now be the one that recovers. Its followers ignored its fence until their election timeout, which made
 `a_forced_recovery_of_a_conflicting_group_supersedes_the_other` miss its 1 s. They now forget a leader that sends one.
 
+At first the controller's replica counted as lost too. `idle_source_reveals_that_its_destination_was_rolled_back` then stopped on real processes: the other
+three nodes revealed all three old disks, and the controller waited for `recover-shard`. It has no sends and its own checks, so it recovers as after a reboot.
+
 ## Tests
 
 `peer_reveals_a_disk_that_is_reverted_with_its_sync_counter` and `peer_reveals_a_majority_that_reboots_with_old_disks` fail without the check. No test resumes a
@@ -25,4 +28,4 @@ running process from a snapshot.
 ## Cost
 
 About 12 bytes in each replication message. An old disk that a peer reveals counts as lost instead of rebooted. So a majority of them starts an epoch even if the
-third voter has every entry, and the controller then waits for `recover-shard`.
+third voter has every entry.

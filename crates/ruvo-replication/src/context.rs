@@ -33,7 +33,7 @@ pub(crate) struct Context {
     pub is_catching_up: bool,
     /// Every node understands this version.
     pub feature_version: u32,
-    /// A peer has just proved that this disk lacks a write that it confirmed.
+    /// A leader has just proved that this disk lacks an entry that it acknowledged.
     pub is_disk_behind: bool,
     /// Followers are suspended, unless their quorums need them.
     pub is_disk_full: bool,

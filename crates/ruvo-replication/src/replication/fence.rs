@@ -22,14 +22,16 @@ impl Replication {
             Some(NoticeAction::Stop) => self.context.emit(Event::ProcessReplaced),
             Some(NoticeAction::Recover) => {
                 tracing::error!("this node has run with another disk, so its replicas recover");
-                self.recover_all_replicas(false);
+                self.recover_all_replicas(false, ReplicaCondition::Lost);
             }
             None => {}
         }
         if header.and_then(|it| it.lacking_record).is_some_and(|it| self.context.incarnations.handle_lacking_record(it))
         {
-            self.context.is_disk_behind = true;
-            self.recover_if_disk_is_behind();
+            tracing::error!(%node, "that node has heard of writes that the disk lacks, so its replicas recover");
+            // The controller has no acknowledged sends, and its leader asks every node for a newer map. As lost, a majority
+            // of its replicas would stop every shard until an operator acts.
+            self.recover_all_replicas(true, ReplicaCondition::Recovering);
         }
         for (member, number) in header.into_iter().flat_map(|header| header.list_numbers(node)) {
             if self.context.incarnations.raise_peer_number(member, number) {
@@ -61,18 +63,19 @@ impl Replication {
         if std::mem::take(&mut self.context.is_disk_behind) {
             tracing::error!("the disk lacks entries that it acknowledged, so its replicas recover");
             // The holder of the node's claim may have acknowledged them, and may still run.
-            self.recover_all_replicas(true);
+            self.recover_all_replicas(true, ReplicaCondition::Lost);
         }
     }
 
-    /// Makes every replica leave Raft, and recover as from a disk that lacks confirmed writes.
-    fn recover_all_replicas(&mut self, keeps_number: bool) {
+    /// Makes every replica leave Raft, and recover as lost, or in `controller_condition` if it has no range.
+    fn recover_all_replicas(&mut self, keeps_number: bool, controller_condition: ReplicaCondition) {
         self.context.incarnations.abandon_claim(keeps_number);
         // Votes and acknowledgements from before would now pass the fence.
         self.context.peers.discard_messages();
         self.update_all_replicas(|replica, context| {
             replica.discard_held_messages();
-            replica.start_recovery(ReplicaCondition::Lost, context);
+            let has_range = replica.newest_committed_configuration().range().is_some();
+            replica.start_recovery(if has_range { ReplicaCondition::Lost } else { controller_condition }, context);
         });
     }
 }
