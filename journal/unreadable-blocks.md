@@ -20,6 +20,10 @@ A file whose only block was lost still stopped the device. If no other block is 
 it back (`unreadable_only_block_is_a_gap_until_sync_supplies_it`). Only the preloaded library has tested that: a file system that reads the last block to
 extend a file keeps failing the call.
 
+A model tester then read that this probe also succeeds on tiered storage, whose cache returns a new block while the disk behind it is away. A test
+confirmed that a whole file was then discarded. The new block now counts only if exactly one block has failed
+(`disk_that_reads_only_new_blocks_fails_the_call_and_discards_no_content`). Such an outage still looks like damage for a file of one block, or if the cache has another block of the file.
+
 **Test.** `unreadable_blocks` in the device tests, with a preloaded library that fails reads.
 
 **Cost.** One more read of each file's last block per erasure.

@@ -4,6 +4,7 @@
 //! page cache. The database holds the file's committed length, so both change atomically: the file is synced before a
 //! commit, and whatever lies beyond that length belongs to no transaction.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::ops::Range;
@@ -249,7 +250,7 @@ impl PayloadFile {
         for _ in 0..READ_ATTEMPT_COUNT {
             match self.read_range(range.clone()) {
                 Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
-                Err(error) if is_medium_error(&error) && (self.is_disk_readable() || self.can_read_new_block()) => {}
+                Err(error) if is_medium_error(&error) && self.is_disk_readable() => {}
                 result => return result.map(Some),
             }
         }
@@ -265,9 +266,19 @@ impl PayloadFile {
         let spread_indexes = (0..PROBED_BLOCK_COUNT).map(|index| index * last_index / PROBED_BLOCK_COUNT);
         // After pruning, those may all be holes, and the remaining items are mostly at the end.
         let offsets = spread_indexes.chain((0..=last_index).rev()).map(|index| index * BLOCK_BYTES);
-        let blocks = offsets.map(|offset| self.read_range(offset..self.committed_length.min(offset + BLOCK_BYTES)));
-        let data_blocks = blocks.filter(|block| !block.as_ref().is_ok_and(|bytes| bytes.iter().all(|&byte| byte == 0)));
-        data_blocks.take(2 * PROBED_BLOCK_COUNT as usize).any(|block| block.is_ok())
+        let blocks =
+            offsets.map(|offset| (offset, self.read_range(offset..self.committed_length.min(offset + BLOCK_BYTES))));
+        let data_blocks =
+            blocks.filter(|(_, block)| !block.as_ref().is_ok_and(|bytes| bytes.iter().all(|&byte| byte == 0)));
+        let mut failed_offsets = BTreeSet::new();
+        for (offset, block) in data_blocks.take(2 * PROBED_BLOCK_COUNT as usize) {
+            if block.is_ok() {
+                return true;
+            }
+            failed_offsets.insert(offset);
+        }
+        // A cache returns a new block during an outage of the disk behind it, which is likelier than the loss of several.
+        failed_offsets.len() == 1 && self.can_read_new_block()
     }
 
     /// Whether the disk returns a block that is written beyond the items, for a file that has no other one with data.

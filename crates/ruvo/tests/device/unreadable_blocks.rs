@@ -63,6 +63,18 @@ fn disk_that_reads_nothing_fails_the_call_and_discards_no_content() {
 }
 
 #[test]
+fn disk_that_reads_only_new_blocks_fails_the_call_and_discards_no_content() {
+    let cluster = TestCluster::start();
+    let phone = SdkDevice::create_account(&cluster);
+    let conversation_id = phone.open_conversation(&SdkDevice::create_account(&cluster));
+    let text = "x".repeat(20_000);
+    phone.send(conversation_id, &text);
+    let (phone, history) = read_history(&cluster, phone, conversation_id, "xxxx", u16::MAX);
+    assert_eq!(history["error"]["code"], "io_failure");
+    assert!(phone.read_texts(conversation_id) == [text]);
+}
+
+#[test]
 fn transient_read_errors_discard_no_content_of_a_file_of_any_size() {
     let cluster = TestCluster::start();
     for text_bytes in [100, 20_000] {
