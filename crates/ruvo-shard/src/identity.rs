@@ -19,6 +19,11 @@ use crate::mailbox::Mailbox;
 use crate::partition::parse_shard_hash;
 use crate::shard::{Shard, ShardEvent};
 
+/// The feature version that has `ShardRequest.limits_claims`.
+pub const CLAIM_LIMIT_FEATURE_VERSION: u32 = 3;
+/// Of this many last one-time keys of a device, each other account gets one.
+const RESERVED_KEY_COUNT: usize = 16;
+
 /// A refusal goes to the requester. A storage error ends the process.
 pub enum RequestError {
     Refused(Error),
@@ -165,7 +170,10 @@ impl Shard {
             }
             Kind::RedeemToken(redeem) => self.redeem_token(device?.account_id, &redeem)?,
             Kind::PublishPrekeys(publish) => self.publish_prekeys(device?, origin.incarnation, publish)?,
-            Kind::ClaimPrekeys(claim) => return self.claim_prekeys(&claim),
+            Kind::ClaimPrekeys(claim) => {
+                let is_limited = request.limits_claims && origin.account_id != claim.account_id;
+                return self.claim_prekeys(&claim, is_limited.then_some(&origin.account_id));
+            }
             Kind::StoreLinkRecord(StoreLinkRecord { put, node_time_ms, lifetime_ms }) => {
                 let Some(expires_at_ms) = self.retention.compute_expiry_ms(node_time_ms, lifetime_ms) else {
                     return Err(Error::new(ErrorCode::Unavailable, "the shard has no time entry yet").into());
@@ -374,6 +382,9 @@ impl Shard {
         if request.publication_sequence > record.publication_sequence {
             record.publication_sequence = request.publication_sequence;
             let mut one_time_keys = self.read_one_time_keys(device, &record).map_err(Storage)?;
+            if !request.one_time_keys.is_empty() {
+                record.claimant_ids.clear();
+            }
             one_time_keys.extend(request.one_time_keys);
             one_time_keys.drain(..one_time_keys.len().saturating_sub(MAX_ONE_TIME_KEY_COUNT));
             record.fallback_key = request.fallback_key.or(record.fallback_key);
@@ -382,18 +393,22 @@ impl Shard {
         Ok(())
     }
 
-    fn claim_prekeys(&mut self, request: &wire::ClaimPrekeys) -> RequestResult {
+    /// With a `claimant_id`, that account cannot use up the one-time keys of a device.
+    fn claim_prekeys(&mut self, request: &wire::ClaimPrekeys, claimant_id: Option<&Bytes>) -> RequestResult {
         let account_id = AccountId::try_from(&request.account_id[..])?;
         self.accounts.get(account_id).map_err(Storage)?.ok_or_else(|| build_unknown_account_error(account_id))?;
         let mut prekeys = Vec::new();
         for &device_index in &request.device_indexes {
             let device = DeviceAddress { account_id, device_index: DeviceIndex(device_index) };
             let Some((incarnation, _)) = self.find_incarnation(device).map_err(Storage)? else { continue };
-            let record = self.read_keys(device, incarnation).map_err(Storage)?;
+            let mut record = self.read_keys(device, incarnation).map_err(Storage)?;
             let mut one_time_keys = self.read_one_time_keys(device, &record).map_err(Storage)?;
-            let is_fallback = one_time_keys.is_empty();
+            let claimant_id = claimant_id.filter(|_| one_time_keys.len() <= RESERVED_KEY_COUNT);
+            let is_fallback =
+                one_time_keys.is_empty() || claimant_id.is_some_and(|id| record.claimant_ids.contains(id));
             let prekey = if is_fallback { record.fallback_key.clone() } else { Some(one_time_keys.remove(0)) };
             if !is_fallback {
+                record.claimant_ids.extend(claimant_id.cloned());
                 self.write_keys(device, record, one_time_keys);
             }
             prekeys.push(wire::ClaimedPrekey { device_index, prekey, is_fallback });

@@ -57,7 +57,7 @@ pub use compact_checkpoint::COMPACT_CHECKPOINT_FEATURE_VERSION;
 pub use early_trims::TrimScan;
 pub use envelope_log::{EnvelopeView, UnstoredBytes};
 pub use history::PositionStatus;
-pub use identity::LoginKeys;
+pub use identity::{CLAIM_LIMIT_FEATURE_VERSION, LoginKeys};
 pub use login_prefetch::LoginPrefetch;
 pub use mailbox::Mailbox;
 pub use mailbox_reader::{MailboxReader, Page, PageRead, ReadStatus};

@@ -31,7 +31,7 @@ impl DevicesView<'_> {
             request_id: 0,
             origin: Some(build_origin(device, 0)),
             kind: Some(shard_request::Kind::RemovePushToken(RemovePushToken { token })),
-            fence: None,
+            ..ShardRequest::default()
         };
         let key = self.shards.find_route_key(device.account_id.shard_hash(), &self.context.cluster_map);
         self.shards.submit_command(key, command::Kind::Request(request), self.context.now.instant);

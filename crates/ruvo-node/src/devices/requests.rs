@@ -153,8 +153,18 @@ impl DevicesView<'_> {
         let session = self.state.connections.get_session(connection_id);
         let fence = session.filter(|session| overwrites_value && !session.is_requests_only()).map(|it| it.fence);
         let (reply_node_id, feature_version) = (self.context.node_id.0, self.context.cluster_map.feature_version);
-        let request =
-            copy_message(&ShardRequest { reply_node_id, request_id, origin, kind: Some(kind), fence, feature_version });
+        let limits_claims =
+            matches!(kind, Kind::ClaimPrekeys(_)) && feature_version >= ruvo_shard::CLAIM_LIMIT_FEATURE_VERSION;
+        let kind = Some(kind);
+        let request = copy_message(&ShardRequest {
+            reply_node_id,
+            request_id,
+            origin,
+            kind,
+            fence,
+            feature_version,
+            limits_claims,
+        });
         let key = self.shards.find_route_key(request.shard_hash(), &self.context.cluster_map);
         if matches!(requester, Requester::Device { .. })
             && !self.state.requests.unresponsive_shards.admit_request(key, request_id)

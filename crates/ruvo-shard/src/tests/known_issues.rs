@@ -1,6 +1,6 @@
 //! Open bugs. Each test asserts the promise, and is expected to fail. See `journal/open-relay-bugs.md`.
 
-use ruvo_protocol::wire::{ClaimPrekeys, ErrorCode, PublishPrekeys};
+use ruvo_protocol::wire::ErrorCode;
 
 use super::requests::get_error_code;
 use super::*;
@@ -42,22 +42,6 @@ fn token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump() {
     }));
     let error_code = get_error_code(shard.request(second.build_origin(), redeem));
     assert_eq!(error_code, Some(ErrorCode::InvalidToken), "the token served a second account");
-}
-
-#[test]
-#[should_panic(expected = "one account took every one-time key")]
-fn one_account_cannot_claim_all_one_time_keys_of_another() {
-    let [owner, other] = [1, 2].map(TestAccount::new);
-    let mut shard = TestShard::new(HashRange::FULL, &[&owner, &other]);
-    let one_time_keys = vec![build_prekey("one-time"); 20];
-    let publish = PublishPrekeys { publication_sequence: 1, one_time_keys, fallback_key: None };
-    assert_eq!(shard.request(owner.build_origin(), Kind::PublishPrekeys(publish)), None);
-    let count_keys =
-        |shard: &mut TestShard| shard.shard.read_login_keys(owner.device, INCARNATION).unwrap().one_time_key_count;
-    assert_eq!(count_keys(&mut shard), 20);
-    let claim = Kind::ClaimPrekeys(ClaimPrekeys { account_id: owner.id().to_bytes(), device_indexes: vec![1] });
-    (0..20).for_each(|_| drop(shard.request(other.build_origin(), claim.clone())));
-    assert_ne!(count_keys(&mut shard), 0, "one account took every one-time key");
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod clocks;
 mod compact_checkpoints;
 mod early_trims;
 mod forwarding;
+mod key_claims;
 mod known_issues;
 mod mailboxes;
 mod peeks;
@@ -148,6 +149,7 @@ impl TestShard {
             origin: Some(origin),
             kind: Some(kind),
             feature_version: FEATURE_VERSION,
+            limits_claims: true,
             ..ShardRequest::default()
         };
         match self.apply(command::Kind::Request(request)).pop() {
