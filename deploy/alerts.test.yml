@@ -46,6 +46,20 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="RuvoReplicasMissing", alertstate="firing", job="ruvo", severity="critical"}'
             value: 1
+  # Two of the three empty nodes have copied their other shards.
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_ready{job="ruvo", instance="a"}', values: '0x20'}
+      - {series: 'ruvo_missing_replicas{job="ruvo", instance="b"}', values: '1x20'}
+      - {series: 'ruvo_missing_replicas{job="ruvo", instance="c"}', values: '2x20'}
+      - {series: 'ruvo_missing_replicas{job="ruvo", instance="d"}', values: '0x20'}
+      - {series: 'ruvo_led_range_ratio{job="ruvo", instance="d"}', values: '0.5x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoReplicasMissing", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoReplicasMissing", alertstate="firing", job="ruvo", severity="critical"}'
+            value: 1
   # Two disks of shard 1 are stalled, and one of shard 2.
   - interval: 1m
     input_series:

@@ -40,12 +40,15 @@ groups:
       # An empty node creates no replica without the controller, so a shard with only such nodes has no series.
       - alert: RuvoReplicasMissing
         expr: >-
-          count by (job) (ruvo_ready{job="ruvo"} == 0 unless on (instance) ruvo_shard_leader{job="ruvo"}) >= 3
+          count by (job) (
+            ruvo_missing_replicas{job="ruvo"} > 0
+            or on (instance) (ruvo_ready{job="ruvo"} == 0 unless on (instance) ruvo_shard_leader{job="ruvo"})
+          ) >= 3
           and sum by (job) (ruvo_led_range_ratio{job="ruvo"}) < 1 - 1e-9
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Some accounts have no leader, and several nodes have none of their replicas"
+          summary: "Some accounts have no leader, and several nodes lack replicas"
           runbook: docs/monitoring.md#ruvoreplicasmissing
       - alert: RuvoSendsStuck
         expr: >-

@@ -20,6 +20,9 @@ pub struct NodeStatus {
     /// Whether the controller has yet to confirm that map, after a reboot or the loss of the disk.
     #[serde(default)]
     pub is_map_unconfirmed: bool,
+    /// The groups that its map places on it, and of which it has no replica.
+    #[serde(default)]
+    pub missing_replica_count: usize,
     /// Identifies the run of `--bootstrap` and the recoveries of the controller from which its cluster descends, once it knows that.
     pub history_id: Option<u64>,
     /// The nodes from another history of the cluster that it has met.

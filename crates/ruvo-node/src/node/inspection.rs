@@ -47,8 +47,9 @@ impl Node {
             Some(_) => self.shards.find_local_shard(group.first_hash).is_some(),
             None => shards.iter().any(|shard| shard.shard_id == group.shard_id),
         };
-        let is_complete = self.control.is_stored_map_confirmed()
-            && self.context.cluster_map.list_node_groups(self.context.node_id).all(has_group);
+        let groups = self.context.cluster_map.list_node_groups(self.context.node_id);
+        let missing_replica_count = groups.filter(|group| !has_group(group)).count();
+        let is_complete = self.control.is_stored_map_confirmed() && missing_replica_count == 0;
         let list_followers = |is_silent| {
             let silences = self.context.replication.list_follower_silences();
             silences
@@ -64,6 +65,7 @@ impl Node {
                 && shards.iter().all(is_ready),
             map_version: self.context.cluster_map.version,
             is_map_unconfirmed: !self.control.is_stored_map_confirmed(),
+            missing_replica_count,
             history_id: self.context.cluster_map.find_history_id().or(self.context.output.bootstrap_id),
             bootstrap_conflict: self.control.describe_conflict(&self.context.cluster_map),
             awaited_node: self.control.find_awaited_node(&self.context),
