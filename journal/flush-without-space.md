@@ -13,4 +13,12 @@
 - **Rejected:** running fjall without workers, since only they can rotate its journal. Reopening the database, since snapshots keep it locked.
 - **A trap:** after a failure that has already switched the `current` file, the worker's own attempt would overwrite the version that it names,
   while the process exits. The flush lock is therefore never released in that case.
-- **Limit:** the worker creates the next journal after 64 MB. If exactly that fails, or the first write to it, the node still exits, and loses nothing.
+
+## The next journal
+
+The worker creates it after 64 MB, at a flush, and a failure ends the node without a loss. So a commit that may cause that first creates an unnamed file, and
+waits while that fails for lack of space (`commit_waits_while_the_next_journal_cannot_be_created`). That covers a quota of inodes.
+
+It does not cover a disk that fills between that probe and the worker's call, or the first write to the new journal:
+`commit_waits_if_the_disk_fills_just_before_the_next_journal_is_created` fails. The journal cannot be created in advance, since fjall requires that it does not
+exist, and its rotation is private.

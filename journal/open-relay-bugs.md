@@ -24,10 +24,10 @@ A disk cannot show that it is old. Each remedy that was considered trades acknow
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
 | Before `finalize-upgrade`, a rollback makes a cursor skip envelopes | Tester | Feature version 1 has no branches | `rollback_before_the_upgrade_is_finalized_requires_a_resync` |
-| Lowering the retention leaves envelopes from before `finalize-upgrade` for up to 1% of the old one | Tester | [Nothing recorded their ages](lowered-retention.md) | `lowered_retention_applies_to_the_envelopes_from_before_the_upgrade_is_finalized` |
-| A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | [The jump reclaimed its record](token-reuse-after-a-clock-jump.md), and nothing tells it from an unused one | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
+| Lowering the retention leaves envelopes from before `finalize-upgrade` for up to 1% of the old one | Tester | [Proof](lowered-retention.md#envelopes-from-before-the-upgrade): an old and a recent envelope leave the same state | `lowered_retention_applies_to_the_envelopes_from_before_the_upgrade_is_finalized` |
+| A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | [Proof](token-reuse-after-a-clock-jump.md): the jump reclaimed its record, and nothing tells it from an unused one | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
 | A silent node that proxies a connection stalls its device for up to 170 s | Tester | The standby knows only the node at the connection's end, and [may share the proxy](silent-proxy.md) | `standby_takes_over_from_a_silent_node_that_proxies_the_connection` |
-| Any account can claim all of a device's one-time keys | Review | [No quota closes it](one-time-key-claims.md) | `one_account_cannot_claim_all_one_time_keys_of_another` |
+| A disk that fills in the moment before the store creates its next journal ends the node | Review | Attempted: [a probe](flush-without-space.md#the-next-journal) covers only a lasting lack of space, since fjall's worker creates the file | `commit_waits_if_the_disk_fills_just_before_the_next_journal_is_created` |
 
 A test on real processes repeats its trigger up to five times if a stall of the machine could hide the bug once.
 
@@ -39,6 +39,4 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if this version first started that cluster and no other node was downgraded | Review | It needs an earlier release's executable |
 | A burst of several MB can be [repeated on a slow link](large-entry-on-slow-links.md#many-short-frames) between two nodes that share no shard | Review | Not reproduced. It needs a large cluster and shaped links, which take root |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
-| A suspended replica that misses a split gets [no trims for the child](suspended-replica-missed-trims.md#limits), and can stay full | Tester | Not written; found after the last fixes |
-| A disk without its last few MiB [frees nothing](suspended-replica-missed-trims.md#limits), and a [new journal](flush-without-space.md) without space ends the node | Review | Not written. The first is how `disk_that_another_program_fills_delivers_and_then_recovers` starts |
 | Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |

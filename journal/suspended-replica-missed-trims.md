@@ -22,8 +22,4 @@ A snapshot was not throttled, nor was a catch-up whose shard had no quorum with 
 
 Below twice that size, or while a checkpoint waits, the catch-up continues. Waiting would then never end, and only later entries can free space.
 
-## Limits
-
-- Deleting needs a commit of the store, so a disk without its last few MiB frees nothing. A catch-up whose data really does not fit gets there.
-- A follower that has missed a split gets only the trims of the parent's half. An independent model tester confirmed that such a disk stays full.
-  No fix was attempted; the follower would have to ask each child's leader too.
+Later fixes cover [a missed split](suspended-replica-missed-a-split.md) and [a disk without any space](disk-without-space-freed-nothing.md).

@@ -6,6 +6,10 @@ With feature version 1, a token's record is deleted when the shard's time passes
 is the same whether that token was used or not, and a token has an expiry but no time of issue. So a shard must treat alike a used token, an
 unused one and a new one with the same expiry.
 
+As two executions on 0.1.0: a backend issues the tokens A and B with one expiry, an account signs up with A in the first and with B in the second, and all clocks
+jump. An account's record does not name its token, and the log is released, so every node has the same state in both. After the upgrade, a sign-up with A must
+fail in the first and succeed in the second. Only the device that used the token knows which, and it need not return. Anything that this version records comes too late.
+
 | Option | Why not |
 |---|---|
 | Refuse every token that expires before the highest time that the shard has seen | After a jump of a year, nobody signs up for a year. That was [the original bug](wrong-clocks.md) |

@@ -303,6 +303,11 @@ impl StateWriter {
         self.write(key, None);
     }
 
+    /// Whether it has no write yet.
+    pub fn is_empty(&self) -> bool {
+        self.batch.is_empty()
+    }
+
     pub(crate) fn new(region: StateRegion) -> Self {
         Self { region, batch: WriteBatch::new() }
     }

@@ -76,7 +76,10 @@ pub fn sweep_chunks(
     step.finish_mailbox();
 
     let is_behind = resume_key.is_some();
-    if is_behind || elapsed_ms < pass_ms {
+    if !is_behind && elapsed_ms < pass_ms && writer.is_empty() {
+        // The next step repeats the scan, which costs a full disk less than a commit.
+        return Ok(false);
+    } else if is_behind || elapsed_ms < pass_ms {
         record.next_key = resume_key.unwrap_or(end_key.max(start_key)).into();
     } else {
         record = SweepRecord { started_at_ms: retention.get_latest_time_ms(), next_key: Bytes::new() };

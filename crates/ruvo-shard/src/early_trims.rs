@@ -25,9 +25,10 @@ pub struct TrimScan {
 }
 
 impl Shard {
-    /// Asks for the trims of the accounts from `first_account_id` on, which is empty at the start of a pass.
-    pub fn build_trim_request(&self, first_account_id: Bytes) -> TrimRequest {
-        TrimRequest { first_hash: self.range.first, position: Some(self.get_applied_position()), first_account_id }
+    /// Asks the owner of `first_hash`, which is this shard or a later child, for the trims of its accounts from
+    /// `first_account_id` on. That is empty at the start of a pass.
+    pub fn build_trim_request(&self, first_hash: u64, first_account_id: Bytes) -> TrimRequest {
+        TrimRequest { first_hash, position: Some(self.get_applied_position()), first_account_id }
     }
 
     /// Returns `None` unless this replica has applied every entry that the requester has.
@@ -44,10 +45,11 @@ impl Shard {
         if page.position != Some(position) {
             return Ok(false);
         }
+        // A child has its own periods. The parent's also date the envelopes from before the split.
+        let retention = page.retention.as_ref().filter(|_| page.first_hash == self.range.first);
         let expired_period = self.get_latest_retention().expired_period;
-        let mut is_changed = page.retention.as_ref().is_some_and(|it| it.expired_period > expired_period);
-        if let Some(retention) = page.retention.as_ref().filter(|it| it.expired_period > self.retention.expired_period)
-        {
+        let mut is_changed = retention.is_some_and(|it| it.expired_period > expired_period);
+        if let Some(retention) = retention.filter(|it| it.expired_period > self.retention.expired_period) {
             // The sweep follows that clock, so the checkpoints continue.
             (self.later_retention, self.is_modified) = (Some((position, retention.clone())), true);
         }

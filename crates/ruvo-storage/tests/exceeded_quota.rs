@@ -12,7 +12,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use common::{verify_records, write_record};
-use ruvo_storage::{DiskCondition, Storage, StorageError, StorageOptions, WriteBatch};
+use ruvo_storage::{DiskCondition, Storage, StorageError, StorageOptions, ValuePlacement, WriteBatch};
 
 use crate::claim::CLAIM;
 
@@ -50,15 +50,66 @@ fn write_records_across_an_exceeded_quota() {
 }
 
 #[test]
-fn flush_that_lacks_space_waits_and_loses_nothing() {
+#[ignore = "is the child process of another test"]
+fn fill_a_journal_with_an_exceeded_quota() {
+    let Some(marker_path) = std::env::var_os("QUOTA_MARKER_PATH").map(PathBuf::from) else { return };
+    let root = marker_path.parent().unwrap();
+    let options = StorageOptions { value_placement: ValuePlacement::Inline, ..StorageOptions::default() };
+    let storage = Storage::open(&root.join("data"), &root.join("run"), &options, CLAIM).unwrap();
+    storage.activate().unwrap();
+    fs::write(&marker_path, "").unwrap();
+    let commit_megabyte = || {
+        let mut batch = WriteBatch::new();
+        (0..=u8::MAX).for_each(|index| batch.put([1, index], vec![1; 4_000]));
+        storage.store.commit(batch)
+    };
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            (0..100).try_for_each(|_| commit_megabyte())?;
+            // A worker creates the journal, and may fail later.
+            while !root.join("data/store/1.jnl").exists() {
+                commit_megabyte()?;
+            }
+            Ok::<_, StorageError>(())
+        });
+        while fs::metadata(&marker_path).unwrap().len() < FAILED_WRITE_COUNT && !writer.is_finished() {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        fs::remove_file(&marker_path).unwrap();
+        writer.join().unwrap().expect("a commit failed instead of waiting");
+    });
+}
+
+/// Runs the test `test_name` in a process with the library `library_name` and the environment's `variables`.
+fn run_child_test(test_name: &str, library_name: &str, variables: &[(&str, &str)]) {
     let (directory, library_directory) = (tempfile::tempdir_in("/dev/shm").unwrap(), tempfile::tempdir().unwrap());
     let mut command = Command::new(std::env::current_exe().unwrap());
-    command.args(["--ignored", "--nocapture"]).env("QUOTA_MARKER_PATH", directory.path().join("marker"));
-    let output = command
-        .env("LD_PRELOAD", preload::compile_library("exceeded_quota", library_directory.path()))
-        .output()
-        .unwrap();
+    command.args(["--ignored", "--nocapture", "--exact", test_name]).envs(variables.iter().copied());
+    command.env("QUOTA_MARKER_PATH", directory.path().join("marker"));
+    let output =
+        command.env("LD_PRELOAD", preload::compile_library(library_name, library_directory.path())).output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{test_name} did not run");
+}
+
+#[test]
+fn flush_that_lacks_space_waits_and_loses_nothing() {
+    run_child_test("write_records_across_an_exceeded_quota", "exceeded_quota", &[]);
+}
+
+#[test]
+fn commit_waits_while_the_next_journal_cannot_be_created() {
+    run_child_test("fill_a_journal_with_an_exceeded_quota", "exceeded_inode_quota", &[]);
+}
+
+/// An open bug. See `journal/open-relay-bugs.md`.
+mod known_issues {
+    #[test]
+    #[should_panic(expected = "a commit failed instead of waiting")]
+    fn commit_waits_if_the_disk_fills_just_before_the_next_journal_is_created() {
+        let variables = [("QUOTA_SPARES_PROBES", "1")];
+        super::run_child_test("fill_a_journal_with_an_exceeded_quota", "exceeded_inode_quota", &variables);
+    }
 }
 
 /// A failed write of the journal cannot be repeated, unlike a failed allocation.
@@ -76,7 +127,5 @@ fn journal_has_allocated_space_beyond_each_commit() {
         fs::metadata(&journal_path).unwrap().blocks() * 512
             - contents.iter().rposition(|&byte| byte != 0).unwrap() as u64
     });
-    // Each step of the allocation has 256 KiB, and is repeated at least once in ten commits.
-    slack_lengths.nth(29);
-    assert!(slack_lengths.max() >= Some(256 << 10));
+    assert!(slack_lengths.all(|length| length >= 2 << 20));
 }

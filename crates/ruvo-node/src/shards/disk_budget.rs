@@ -13,6 +13,8 @@ use crate::peer_wire::DiskLevel;
 const FAN_OUT_WINDOW: Duration = Duration::from_millis(500);
 /// Sends that can add this much are counted apart from smaller ones, so that neither kind displaces the other.
 const MIN_LARGE_FAN_OUT_BYTES: u64 = 1 << 20;
+/// Below this, a commit uses the reserve of the store, which is left to deletions.
+const MIN_CHECKPOINT_SPACE_BYTES: u64 = 1 << 20;
 
 pub struct DiskBudget {
     /// The free space below which the disk is low.
@@ -64,7 +66,8 @@ impl DiskBudget {
 
     /// Whether a checkpoint with `envelope_bytes` leaves the space for the WAL and for the checkpoints that delete them.
     pub fn can_write(&self, envelope_bytes: u64) -> bool {
-        envelope_bytes <= self.projected_bytes - (self.min_free_bytes / 4).min(self.projected_bytes / 2)
+        self.projected_bytes >= MIN_CHECKPOINT_SPACE_BYTES
+            && envelope_bytes <= self.projected_bytes - (self.min_free_bytes / 4).min(self.projected_bytes / 2)
     }
 
     /// Whether all pending copies leave the disk normal, or `copied_bytes` of them leave it not full and free exhausted

@@ -1,5 +1,6 @@
 //! A replica that a full disk keeps from applying its log gets the trims from its leader, so that its checkpoints free space.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use ruvo_protocol::NodeId;
@@ -7,6 +8,7 @@ use ruvo_shard::format::{TrimPage, TrimRequest};
 use ruvo_storage::{Job, JobQueue, StorageError};
 
 use super::ShardsView;
+use super::replica::Replica;
 use crate::effect::{Effect, JobOutput, JobResult};
 use crate::peer_wire::{DiskLevel, peer_message};
 
@@ -14,22 +16,30 @@ use crate::peer_wire::{DiskLevel, peer_message};
 const MAX_TRIM_SCAN_COUNT: usize = 4;
 
 impl ShardsView<'_> {
-    /// Requests one page, for such replicas in turn. Call it once per tick.
+    /// Requests one page, for such replicas in turn, and for each shard that has a part of their hashes now. Call it once per tick.
     pub fn request_trims(&mut self) {
         if self.state.get_node_disk_level(self.context.node_id) == DiskLevel::Normal {
             return;
         }
-        let (replicas, last_id) = (&self.state.replicas, self.state.last_trimmed_shard_id);
-        let mut candidates =
-            replicas.range((Bound::Excluded(last_id), Bound::Unbounded)).chain(replicas.range(..=last_id));
-        let candidate = candidates.find_map(|(&shard_id, replica)| {
-            let is_stalled = !replica.is_leader && (!replica.is_available() || replica.is_splitting());
-            Some((shard_id, replica, replica.leader.filter(|_| is_stalled)?))
-        });
-        let Some((shard_id, replica, leader)) = candidate else { return };
-        let request = replica.shard.build_trim_request(replica.next_trimmed_account_id.clone());
-        self.context.output.send_to_peer(leader, peer_message::Kind::TrimRequest(request));
-        self.state.last_trimmed_shard_id = shard_id;
+        let map = &self.context.cluster_map;
+        let is_stalled = |replica: &Replica| !replica.is_leader && (!replica.is_available() || replica.is_splitting());
+        let mut sources = BTreeMap::new();
+        for (&shard_id, replica) in self.state.replicas.iter().filter(|(_, replica)| is_stalled(replica)) {
+            let range = replica.shard.range();
+            sources.extend(replica.leader.map(|leader| ((shard_id, range.first), vec![leader])));
+            // The routes of these rows follow the replica's own leader. Of a row's nodes, only its leader answers.
+            let children = &map.shards[map.find_shard_index(range.first) + 1..=map.find_shard_index(range.last)];
+            sources.extend(children.iter().map(|row| ((shard_id, row.first_hash), row.list_nodes().collect())));
+        }
+        let later_sources = sources.range((Bound::Excluded(self.state.last_trim_source), Bound::Unbounded));
+        let Some((&(shard_id, first_hash), node_ids)) = later_sources.chain(&sources).next() else { return };
+        let replica = &self.state.replicas[&shard_id];
+        let first_account_id = replica.next_trimmed_account_ids.get(&first_hash).cloned().unwrap_or_default();
+        let request = replica.shard.build_trim_request(first_hash, first_account_id);
+        for &node_id in node_ids.iter().filter(|&&node_id| node_id != self.context.node_id) {
+            self.context.output.send_to_peer(node_id, peer_message::Kind::TrimRequest(request.clone()));
+        }
+        self.state.last_trim_source = (shard_id, first_hash);
     }
 
     pub fn handle_trim_request(&mut self, node_id: NodeId, request: TrimRequest) {
@@ -50,10 +60,11 @@ impl ShardsView<'_> {
     }
 
     pub fn handle_trim_page(&mut self, page: TrimPage) -> Result<(), StorageError> {
-        let Some(shard_id) = self.state.find_local_shard(page.first_hash) else { return Ok(()) };
-        let replica = self.state.get_replica_mut(shard_id);
-        replica.is_checkpoint_required |= replica.shard.apply_trim_page(&page)?;
-        replica.next_trimmed_account_id = page.next_account_id.to_vec().into();
+        // A replica that has missed a split overlaps the child's, which is empty.
+        for replica in self.state.replicas.values_mut().filter(|it| it.shard.range().contains(page.first_hash)) {
+            replica.is_checkpoint_required |= replica.shard.apply_trim_page(&page)?;
+            replica.next_trimmed_account_ids.insert(page.first_hash, page.next_account_id.to_vec().into());
+        }
         Ok(())
     }
 }

@@ -69,8 +69,8 @@ pub struct Shards {
     submissions: Submissions,
     query_usage: QueryUsage,
     reading_peek_count: usize,
-    /// The last replica for which trims were requested, and the requests of other nodes that wait for the store.
-    last_trimmed_shard_id: ShardId,
+    /// The last replica and first hash for which trims were requested, and the requests of other nodes that wait for the store.
+    last_trim_source: (ShardId, u64),
     trim_scan_count: usize,
     restored_accounts: Option<RestoredAccounts>,
 }
@@ -99,7 +99,7 @@ impl Shards {
             submissions: Submissions::default(),
             query_usage: QueryUsage::default(),
             reading_peek_count: 0,
-            last_trimmed_shard_id: ShardId(0),
+            last_trim_source: (ShardId(0), 0),
             trim_scan_count: 0,
             restored_accounts,
         }

@@ -41,8 +41,8 @@ pub struct Replica {
     pub(super) checkpoint: CheckpointState,
     pub(super) is_checkpoint_required: bool,
     pub(super) log_writer: LogWriter,
-    /// Where the requests for trims continue.
-    pub(super) next_trimmed_account_id: Bytes,
+    /// Where the requests for trims continue, by the first hash of the shard that answers them.
+    pub(super) next_trimmed_account_ids: BTreeMap<u64, Bytes>,
 }
 
 /// Whether a replica can serve devices.
@@ -74,7 +74,7 @@ impl Replica {
             checkpoint: CheckpointState::Idle { began_at: now },
             is_checkpoint_required: false,
             log_writer: LogWriter::new(now),
-            next_trimmed_account_id: Bytes::new(),
+            next_trimmed_account_ids: BTreeMap::new(),
         }
     }
 

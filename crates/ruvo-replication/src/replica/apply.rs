@@ -24,6 +24,21 @@ pub(crate) enum EntryReader {
 
 impl Replica {
     pub fn write_checkpoint(&mut self, checkpoint: Checkpoint, build: CheckpointBuilder, context: &mut Context) {
+        self.commit_checkpoint(checkpoint, build, false, context);
+    }
+
+    /// Does nothing if a snapshot has replaced the state of `next`.
+    pub fn rewrite_previous_checkpoint(&mut self, next: Checkpoint, build: CheckpointBuilder, context: &mut Context) {
+        self.commit_checkpoint(Checkpoint { state_id: next.state_id, ..self.checkpoint }, build, true, context);
+    }
+
+    fn commit_checkpoint(
+        &mut self,
+        checkpoint: Checkpoint,
+        build: CheckpointBuilder,
+        is_rewrite: bool,
+        context: &mut Context,
+    ) {
         if checkpoint.state_id != self.checkpoint.state_id || self.snapshot_receiver.is_installing() {
             return;
         }
@@ -35,14 +50,13 @@ impl Replica {
         let (shard, reader, record) = (self.shard, self.create_state_reader(context), self.build_record(checkpoint));
         self.run_job(JobQueue::StoreWrite, context, move |storage| {
             let mut batch = reader.build_batch(build)?;
-            record.write(shard, &mut batch);
-            storage.store.commit(batch).map(|()| ReplicaCompletion::CheckpointWritten(record))
+            // Such a commit would only use up the reserve of a full disk.
+            if !(is_rewrite && batch.is_empty()) {
+                record.write(shard, &mut batch);
+                storage.store.commit(batch)?;
+            }
+            Ok(ReplicaCompletion::CheckpointWritten(record))
         });
-    }
-
-    /// Does nothing if a snapshot has replaced the state of `next`.
-    pub fn rewrite_previous_checkpoint(&mut self, next: Checkpoint, build: CheckpointBuilder, context: &mut Context) {
-        self.write_checkpoint(Checkpoint { state_id: next.state_id, ..self.checkpoint }, build, context);
     }
 
     /// Returns the record for a `checkpoint` of the current state.

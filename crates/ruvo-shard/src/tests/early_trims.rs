@@ -33,7 +33,7 @@ impl Replicas {
 
     fn read_page(&mut self) -> Option<crate::format::TrimPage> {
         self.leader.write_checkpoint();
-        let scan = self.leader.shard.prepare_trim_scan(self.follower.shard.build_trim_request(Bytes::new()));
+        let scan = self.leader.shard.prepare_trim_scan(self.follower.shard.build_trim_request(0, Bytes::new()));
         scan.map(|scan| scan.run().unwrap())
     }
 

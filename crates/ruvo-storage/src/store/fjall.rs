@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy, PartitioningPolicy};
-use fjall::{AbstractTree, Database, KeyspaceCreateOptions, KvSeparationOptions, LsmError};
+use fjall::{AbstractTree, Database, KeyspaceCreateOptions, KvSeparationOptions, LsmError, OwnedWriteBatch};
 
 use super::compaction::{CompactionThread, build_inactive_strategy};
 use super::fjall_files::{discard_last_batch, persist_files, verify_version_files};
@@ -100,14 +100,14 @@ impl FjallStore {
         result.map_err(|error| convert_error("write", &self.writer.path, error.into()))
     }
 
-    /// Waits until compactions keep up, and the journal and the next flush fit on the disk.
-    fn wait_until_writable(&self, batch_bytes: u64) -> Result<()> {
+    /// Waits until compactions keep up, and `batch` fits into the journal's reserve, or with the next flush on the disk.
+    fn wait_until_writable(&self, batch: &OwnedWriteBatch, batch_bytes: u64) -> Result<()> {
         let mut is_logged = false;
         loop {
             self.compaction_thread.take_failure()?;
             let required_bytes = 2 * batch_bytes + self.writer.get_memtable_bytes() + MIN_AVAILABLE_BYTES;
             let available_bytes = read_disk_space(&self.writer.path)?.available_bytes;
-            let delay = if available_bytes < required_bytes {
+            let delay = if available_bytes < required_bytes && !self.writer.has_reserve_for(batch, batch_bytes) {
                 if !std::mem::replace(&mut is_logged, true) {
                     tracing::warn!(available_bytes, required_bytes, "the disk is full; store commits wait for space");
                 }
@@ -139,14 +139,14 @@ impl Store for FjallStore {
 
     fn commit(&self, batch: WriteBatch) -> Result<()> {
         let batch_bytes = batch.size_bytes() as u64;
-        self.wait_until_writable(batch_bytes)?;
-        self.release_old_versions()?;
         let deletion_count = batch.count_deletions();
         let mut engine_batch = self.writer.create_batch();
         batch.apply_writes(|key, value| match value {
             Some(value) => engine_batch.insert(&self.writer.keyspace, key, value),
             None => engine_batch.remove(&self.writer.keyspace, key),
         });
+        self.wait_until_writable(&engine_batch, batch_bytes)?;
+        self.release_old_versions()?;
         self.writer.commit_batch(engine_batch, batch_bytes, false)?;
         self.compaction_thread.count_deletions(deletion_count);
         Ok(())

@@ -7,13 +7,14 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, MutexGuard};
 
 use fjall::{AbstractTree, Database, Keyspace, OwnedWriteBatch, PersistMode};
 use parking_lot::Mutex;
-use rustix::fs::FallocateFlags;
+use rustix::fs::{FallocateFlags, OFlags};
 
 use super::fjall::convert_error;
 use super::fjall_files::{CurrentVersion, find_used_length, list_journals};
@@ -25,6 +26,12 @@ use crate::file_system::DISK_SPACE_POLL_INTERVAL;
 const BATCH_OVERHEAD_BYTES: u64 = 26;
 const ITEM_OVERHEAD_BYTES: u64 = 21;
 const ALLOCATION_STEP_BYTES: u64 = 256 << 10;
+/// Allocated beyond each commit, where no other writer can take it, so that deletions can free a disk without any space.
+const JOURNAL_RESERVE_BYTES: u64 = 2 << 20;
+/// At least the memtable's bytes for each item beside its key and value.
+const MEMTABLE_ITEM_OVERHEAD_BYTES: u64 = 128;
+/// After each rotation of the memtable, a worker replaces a journal that is longer than this.
+const MAX_JOURNAL_LENGTH: u64 = 64_000_000;
 /// A flush that lacks space writes until the disk is full, so it is repeated less often than other writes.
 const FLUSH_RETRY_FACTOR: u32 = 10;
 
@@ -88,12 +95,18 @@ impl KeyspaceWriter {
 
     /// Commits `batch`, whose keys and values have `content_bytes`. Flushes the memtable if it is full, or `requires_flush`.
     pub fn commit_batch(&self, batch: OwnedWriteBatch, content_bytes: u64, requires_flush: bool) -> Result<()> {
-        let journal_bytes = BATCH_OVERHEAD_BYTES + batch.len() as u64 * ITEM_OVERHEAD_BYTES + content_bytes;
-        self.retry_while_disk_full(1, || match self.allocate_journal_space(journal_bytes) {
-            Err(error) if error.is_disk_full() => Err(error),
+        let journal_bytes = compute_journal_bytes(&batch, content_bytes);
+        let may_flush = requires_flush || !self.has_memtable_space(&batch, content_bytes);
+        self.retry_while_disk_full(1, || {
+            let result =
+                self.allocate_journal_space(journal_bytes).and_then(|length| match length > MAX_JOURNAL_LENGTH {
+                    true if may_flush => self.probe_file_creation(),
+                    _ => Ok(()),
+                });
             // The commit needs neither a free descriptor nor a file system that can allocate.
-            _ => Ok(()),
+            result.or_else(|error| if error.is_disk_full() { Err(error) } else { Ok(()) })
         })?;
+        self.journal_space.lock().used_length += journal_bytes;
         self.run_with_flush_lock(|flush_guard| {
             self.publisher.commit_batch(batch).map_err(|error| convert_error("write", &self.path, error))?;
             if requires_flush || self.get_memtable_bytes() > self.max_memtable_bytes {
@@ -101,6 +114,12 @@ impl KeyspaceWriter {
             }
             self.retry_while_disk_full(FLUSH_RETRY_FACTOR, || self.flush_sealed_memtables(flush_guard))
         })
+    }
+
+    /// Whether the journal has allocated space for `batch`, and no flush follows it. It then needs no free space.
+    pub fn has_reserve_for(&self, batch: &OwnedWriteBatch, content_bytes: u64) -> bool {
+        self.has_memtable_space(batch, content_bytes)
+            && self.allocate_journal_space(compute_journal_bytes(batch, content_bytes)).is_ok()
     }
 
     /// Calls `compact`, and removes its output if it fails.
@@ -160,8 +179,20 @@ impl KeyspaceWriter {
         }
     }
 
-    /// Allocates the next `bytes` of the active journal, which is a sparse file. Free space says nothing of a user's quota.
-    fn allocate_journal_space(&self, bytes: u64) -> Result<()> {
+    fn has_memtable_space(&self, batch: &OwnedWriteBatch, content_bytes: u64) -> bool {
+        let batch_bytes = content_bytes + batch.len() as u64 * MEMTABLE_ITEM_OVERHEAD_BYTES;
+        self.get_memtable_bytes() + batch_bytes <= self.max_memtable_bytes
+    }
+
+    /// Fails if a worker could not create the next journal now, as with an exceeded quota of inodes.
+    fn probe_file_creation(&self) -> Result<()> {
+        let result = fs::File::options().write(true).custom_flags(OFlags::TMPFILE.bits() as i32).open(&self.path);
+        result.map(drop).map_err(|error| StorageError::io("create a file in", &*self.path, error))
+    }
+
+    /// Allocates the next `bytes` of the active journal, which is a sparse file, and returns its length with them. Free
+    /// space says nothing of a user's quota.
+    fn allocate_journal_space(&self, bytes: u64) -> Result<u64> {
         let convert_error = |error: std::io::Error| StorageError::io("allocate", &*self.path, error);
         let path = list_journals(&self.path).map_err(convert_error)?.pop().unwrap_or_default();
         let open_journal = || fs::File::options().read(true).write(true).open(&path).map_err(convert_error);
@@ -170,14 +201,21 @@ impl KeyspaceWriter {
             let used_length = find_used_length(&open_journal()?).map_err(convert_error)?;
             *space = JournalSpace { path: path.clone(), used_length, allocated_length: used_length };
         }
-        if space.used_length + bytes > space.allocated_length {
-            let (offset, length) = (space.used_length, bytes + ALLOCATION_STEP_BYTES);
-            rustix::fs::fallocate(open_journal()?, FallocateFlags::KEEP_SIZE, offset, length)
+        let (start, end) = (space.used_length, space.used_length + bytes);
+        let mut allocate = |required_end: u64, step_bytes: u64| {
+            if required_end > space.allocated_length {
+                rustix::fs::fallocate(
+                    open_journal()?,
+                    FallocateFlags::KEEP_SIZE,
+                    start,
+                    required_end + step_bytes - start,
+                )
                 .map_err(|error| convert_error(error.into()))?;
-            space.allocated_length = offset + length;
-        }
-        space.used_length += bytes;
-        Ok(())
+                space.allocated_length = required_end + step_bytes;
+            }
+            Ok(end)
+        };
+        allocate(end + JOURNAL_RESERVE_BYTES, ALLOCATION_STEP_BYTES).or_else(|_| allocate(end, 0))
     }
 
     fn flush_sealed_memtables(&self, flush_guard: &FlushGuard<'_>) -> Result<()> {
@@ -210,4 +248,8 @@ impl KeyspaceWriter {
         }
         Ok(())
     }
+}
+
+fn compute_journal_bytes(batch: &OwnedWriteBatch, content_bytes: u64) -> u64 {
+    BATCH_OVERHEAD_BYTES + batch.len() as u64 * ITEM_OVERHEAD_BYTES + content_bytes
 }

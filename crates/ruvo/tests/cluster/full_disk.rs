@@ -8,9 +8,11 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use ruvo_cluster::{LocalCluster, LocalNode};
+use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_protocol::wire::ErrorCode;
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, FEATURE_VERSION, ShardId};
 use ruvo_relay::RelayConfig;
+use ruvo_session::test_identity::TestAccount;
 
 use crate::device::Device;
 use crate::fixture::{TestCluster, create_options, wait_until, write_feature_version};
@@ -177,6 +179,12 @@ async fn shards_continue_without_one_full_disk_which_restarts_and_catches_up() {
 /// Gives node 0 a small disk, fills it with envelopes until its replicas are suspended, and then trims those.
 async fn fill_first_disk_and_trim(cluster: &TestCluster) -> Conversation {
     let mut conversation = Conversation::create(cluster).await;
+    fill_first_disk(cluster, &mut conversation).await;
+    trim_mailboxes(cluster, &mut conversation).await;
+    conversation
+}
+
+async fn fill_first_disk(cluster: &TestCluster, conversation: &mut Conversation) {
     separate_first_disk(cluster);
     conversation.sender.body_bytes = 50_000;
     let shard_count = cluster.list_shard_ids().len();
@@ -186,6 +194,9 @@ async fn fill_first_disk_and_trim(cluster: &TestCluster) -> Conversation {
         }
         conversation.send_messages(10).await;
     }
+}
+
+async fn trim_mailboxes(cluster: &TestCluster, conversation: &mut Conversation) {
     conversation.assert_delivered().await;
     for recipient in &mut conversation.recipients {
         recipient.disconnect().await;
@@ -196,7 +207,51 @@ async fn fill_first_disk_and_trim(cluster: &TestCluster) -> Conversation {
             result["mailboxes"][0]["trimmed_sequence"] == conversation.sender.session.completed_sequence()
         })
     });
-    conversation
+}
+
+#[tokio::test]
+async fn suspended_replica_that_misses_a_split_gets_the_trims_of_the_child() {
+    let Some(cluster) = start_cluster_on_tmpfs("3000m", 3) else { return };
+    let mut conversation = Conversation::create(&cluster).await;
+    let range = cluster.cluster_map().find_range(0);
+    let is_in_upper_half =
+        |&seed: &u128| (range.last / 2 + 1..=range.last).contains(&TestAccount::derive_account_id(seed).shard_hash());
+    let mut recipient =
+        Device::sign_up(cluster.client_config(), TestAccount::new((1_000..).find(is_in_upper_half).unwrap())).await;
+    recipient.disconnect().await;
+    conversation.recipients = vec![recipient];
+    fill_first_disk(&cluster, &mut conversation).await;
+    cluster.run_admin(&["split-shard", "0"]);
+    trim_mailboxes(&cluster, &mut conversation).await;
+    assert_first_node_rejoins_quorum(&cluster, &mut conversation, "the trims").await;
+    check_and_remove_nodes(&cluster);
+}
+
+#[tokio::test]
+async fn disk_without_a_free_block_deletes_trimmed_envelopes() {
+    let Some(cluster) = start_cluster_on_tmpfs("3000m", 3) else { return };
+    let mut conversation = Conversation::create(&cluster).await;
+    let node = separate_first_disk(&cluster);
+    // These have 90 MB, so their deletion makes the disk normal. Each checkpoint keeps the WAL from growing.
+    conversation.sender.body_bytes = 50_000;
+    for _ in 0..6 {
+        conversation.send_messages(300 / conversation.recipients.len() as u64).await;
+        wait_until("the checkpoints", || {
+            let shards = cluster.get_node_state(0).unwrap().shards;
+            let mut shards = shards.iter().filter(|it| it.shard_id != CONTROLLER_SHARD_ID);
+            shards.all(|it| it.replica.checkpoint_index == it.replica.last_index)
+        });
+    }
+    fill_disk(&node.data_directory().join("filler"));
+    let shard_count = cluster.list_shard_ids().len();
+    wait_until("the disk level", || cluster.get_node_state(0).is_some_and(|node| node.is_disk_low));
+    conversation.sender.body_bytes = 100;
+    while count_suspended_replicas(&cluster) != Some(shard_count) {
+        conversation.send_messages(1).await;
+    }
+    trim_mailboxes(&cluster, &mut conversation).await;
+    assert_first_node_rejoins_quorum(&cluster, &mut conversation, "the trims").await;
+    check_and_remove_nodes(&cluster);
 }
 
 #[tokio::test]
