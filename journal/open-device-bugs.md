@@ -33,8 +33,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A backup sends a cancelled message | The simulator | [Only the lost store knew of the cancellation](indistinguishable-executions.md#a-cancellation-that-reached-nobody) | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody` |
 | A former member keeps a voided message | The simulator | [It may not read the later confirmation](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | Members diverge after a reverted deletion | A review | [A reverted deletion looks like a forged notice](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
-| An unblock that repeats a lost one is undone | A tester | The log's entries [have no identity](unblock-after-relay-restore.md#a-returning-device-missed-an-unblock) | D `returning_device_sees_an_unblock_that_repeats_one_that_the_relay_has_lost` |
-| A lost unblock is undone | Reading | A device [repeats the blocks](unblock-after-relay-restore.md) that the relay lacks | D `unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block` |
 | Two restored accounts keep a false gap | Reading | [Nothing records the conversation of a lost operation](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a lasting gap | A tester | [It looks like a new member whose add is missing](indistinguishable-executions.md#an-outsider) | M `outsider_that_names_an_unknown_add_opens_no_gap` |
 | A restored outbox stays held | The simulator | [No device can exclude a first copy](restored-outbox-holds.md) | D `restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy` |

@@ -154,7 +154,7 @@ impl Shard {
         }
     }
 
-    fn edit_account_log(
+    pub(crate) fn edit_account_log(
         &mut self,
         account_id: AccountId,
         edit: impl FnOnce(&mut AccountLogRecord),
@@ -200,7 +200,8 @@ impl AccountLogRecord {
     fn estimate_bytes(&self) -> usize {
         let entry_count = self.ended_incarnations.len() + self.unblocked_account_ids.len() + self.blocks.len();
         let tag_count = self.received_change_tags.len() + self.sent_change_tags.len();
-        size_of::<Self>() + (entry_count + tag_count) * ENTRY_BYTES
+        let time_count = self.block_times.as_ref().map_or(0, |times| times.entries.len());
+        size_of::<Self>() + (entry_count + tag_count + time_count) * ENTRY_BYTES
     }
 
     fn add_received_tag(&mut self, recipient: &RecipientView<'_>, sender_id: &[u8], is_withheld: bool) {

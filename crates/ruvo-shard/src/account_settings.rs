@@ -10,7 +10,7 @@ use crate::account::Account;
 use crate::format::AccountLogRecord;
 use crate::identity::RequestError::Storage;
 use crate::identity::RequestResult;
-use crate::{Shard, ShardEvent, check_limit};
+use crate::{Shard, ShardEvent, block_times, check_limit};
 
 impl Shard {
     pub(crate) fn set_push_token(
@@ -41,13 +41,40 @@ impl Shard {
         incarnation: u64,
         set: &SetBlocked,
         has_account_log: bool,
-    ) -> RequestResult<()> {
+        node_time_ms: Option<u64>,
+    ) -> RequestResult {
         let account_id = AccountId::try_from(&set.account_id[..])?;
         if account_id == origin.account_id {
             return Err(Error::new(ErrorCode::Malformed, "an account cannot block itself").into());
         }
+        let Some(node_time_ms) = node_time_ms else {
+            return self.change_block(origin, incarnation, account_id, set.is_blocked, has_account_log).map(|()| None);
+        };
+        self.authorize_origin(origin, incarnation)?;
+        let mut times = self.read_account_log(origin.account_id).map_err(Storage)?.block_times.unwrap_or_default();
+        let last_time_ms = block_times::get_time(&times, account_id);
+        let is_repetition = set.original_time_ms > 0;
+        let time_ms =
+            if is_repetition { set.original_time_ms } else { node_time_ms.max(last_time_ms.saturating_add(1)) };
+        if !is_repetition || time_ms > last_time_ms {
+            self.change_block(origin, incarnation, account_id, set.is_blocked, has_account_log)?;
+            let blocked_ids = &self.authorize_change(origin, incarnation)?.blocked_account_ids;
+            block_times::set_time(&mut times, account_id, time_ms, blocked_ids);
+            self.edit_account_log(origin.account_id, |log| log.block_times = Some(times)).map_err(Storage)?;
+        }
+        Ok(set.returns_time.then_some(response::Kind::BlockTimeMs(time_ms.max(last_time_ms))))
+    }
+
+    fn change_block(
+        &mut self,
+        origin: DeviceAddress,
+        incarnation: u64,
+        account_id: AccountId,
+        is_blocked: bool,
+        has_account_log: bool,
+    ) -> RequestResult<()> {
         let blocked_ids = &mut self.authorize_change(origin, incarnation)?.blocked_account_ids;
-        match (blocked_ids.binary_search(&account_id), set.is_blocked) {
+        match (blocked_ids.binary_search(&account_id), is_blocked) {
             (Err(index), true) => {
                 check_limit("blocked account count", blocked_ids.len() + 1, MAX_BLOCKED_ACCOUNT_COUNT)?;
                 blocked_ids.insert(index, account_id);
@@ -67,7 +94,12 @@ impl Shard {
         Ok(())
     }
 
-    pub(crate) fn list_blocked_accounts(&mut self, origin: DeviceAddress, incarnation: u64) -> RequestResult {
+    pub(crate) fn list_blocked_accounts(
+        &mut self,
+        origin: DeviceAddress,
+        incarnation: u64,
+        has_block_times: bool,
+    ) -> RequestResult {
         self.authorize_origin(origin, incarnation)?;
         let account = self.accounts.get(origin.account_id).map_err(Storage)?;
         let blocked_ids = &account.expect("an authorized origin has an account").blocked_account_ids;
@@ -76,7 +108,7 @@ impl Shard {
         let counted_ids = account_ids.iter().filter(|_| self.history_position().is_some());
         let withheld_write_counts = counted_ids.clone().map(|id| log.get_withheld_write_count(id)).collect();
         let withheld_counts = counted_ids.map(|account_id| log.get_withheld_count(account_id)).collect();
-        let AccountLogRecord { unblock_count, unblocked_account_ids, received_change_tags, .. } = log;
+        let AccountLogRecord { unblock_count, unblocked_account_ids, received_change_tags, block_times, .. } = log;
         let list = BlockedAccounts {
             account_ids,
             unblock_count,
@@ -84,6 +116,7 @@ impl Shard {
             withheld_counts,
             withheld_write_counts,
             change_tags: received_change_tags,
+            times: has_block_times.then(|| block_times.unwrap_or_default()),
         };
         Ok(Some(response::Kind::BlockedAccounts(list)))
     }

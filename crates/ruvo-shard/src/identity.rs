@@ -9,6 +9,7 @@ use ruvo_storage::StorageError;
 use crate::account::{Account, Device};
 use crate::account_log::ACCOUNT_LOG_FEATURE_VERSION;
 use crate::authorization::{build_revoked_error, build_superseded_error, build_unknown_account_error};
+use crate::block_times::BLOCK_TIME_FEATURE_VERSION;
 use crate::format::shard_request::Kind;
 use crate::format::{
     DeviceListRecord, ExpiringRecord, KeyRecord, MailboxRecord, OneTimeKeyRecord, Origin, RedeemToken, SendState,
@@ -148,6 +149,7 @@ impl Shard {
         let malformed = || Error::new(ErrorCode::Malformed, "the request lacks a required field");
         let is_about_origin = request.find_foreign_id().is_none();
         let has_account_log = request.feature_version >= ACCOUNT_LOG_FEATURE_VERSION;
+        let has_block_times = request.feature_version >= BLOCK_TIME_FEATURE_VERSION;
         let origin = request.origin.unwrap_or_default();
         let device = origin.parse_device().ok_or_else(malformed);
         if is_about_origin {
@@ -191,12 +193,17 @@ impl Shard {
             }
             Kind::SetPushToken(set) => self.set_push_token(device?, origin.incarnation, set.token)?,
             Kind::RemovePushToken(remove) => self.remove_push_token(device?, &remove.token)?,
-            Kind::SetBlocked(set) => self.set_blocked(device?, origin.incarnation, &set, has_account_log)?,
+            Kind::SetBlocked(set) => {
+                let node_time_ms = Some(request.node_time_ms).filter(|&time_ms| has_block_times && time_ms > 0);
+                return self.set_blocked(device?, origin.incarnation, &set, has_account_log, node_time_ms);
+            }
             Kind::DeleteAccount(_) => {
                 self.authorize_origin(device.clone()?, origin.incarnation)?;
                 self.delete_account(device?.account_id).map_err(Storage)?;
             }
-            Kind::ListBlockedAccounts(_) => return self.list_blocked_accounts(device?, origin.incarnation),
+            Kind::ListBlockedAccounts(_) => {
+                return self.list_blocked_accounts(device?, origin.incarnation, has_block_times);
+            }
             Kind::ListIncarnations(_) => return self.list_incarnations(device?, origin.incarnation),
             Kind::PeekEnvelope(_) | Kind::ListMailboxSenders(_) => {
                 return Err(Error::new(ErrorCode::Malformed, "the request needs a job that reads mailboxes").into());

@@ -12,6 +12,7 @@ mod account_state;
 mod archived_watermarks;
 mod authorization;
 mod backlog;
+mod block_times;
 mod checkpoint;
 mod chunk;
 mod chunk_sweep;

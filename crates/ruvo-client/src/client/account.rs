@@ -27,7 +27,8 @@ impl Client {
     /// the sender, or ends that. What was withheld can still arrive by sync: from another member of a group at any time,
     /// and from the sender afterwards.
     pub fn set_blocked(&self, account_id: AccountId, is_blocked: bool, timeout: impl Into<Deadline>) -> Result<()> {
-        let request = request::Kind::SetBlocked(SetBlocked { account_id: account_id.to_bytes(), is_blocked });
+        let request =
+            SetBlocked { account_id: account_id.to_bytes(), is_blocked, original_time_ms: 0, returns_time: true };
         let deadline = &timeout.into();
         if !is_blocked {
             // A block whose call has timed out may be in effect, and this is the last chance to open its gap.
@@ -35,8 +36,11 @@ impl Client {
             // The repetition of a lost block would follow the unblock, which the relay would not log for other devices.
             self.wait_for_call(Call::CurrentBlocks, deadline)?;
         }
-        self.send_request(request, deadline)?;
-        self.change_device(|device| device.record_block_change(account_id, is_blocked))
+        let time_ms = match self.send_request(request::Kind::SetBlocked(request), deadline)? {
+            Some(response::Kind::BlockTimeMs(time_ms)) => Some(time_ms),
+            _ => None,
+        };
+        self.change_device(|device| device.record_block_change(account_id, is_blocked, time_ms))
     }
 
     /// Returns the accounts that this account blocks, ascending.

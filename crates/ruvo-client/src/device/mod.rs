@@ -209,8 +209,10 @@ impl Device {
     }
 
     /// Stores a block or its end that the relay has acknowledged, and fetches the blocked accounts again.
-    pub fn record_block_change(&mut self, account_id: AccountId, is_blocked: bool) -> Result<()> {
-        self.run_transaction(|Self { sync, context, .. }| sync.record_block_change(context, account_id, is_blocked))
+    pub fn record_block_change(&mut self, account_id: AccountId, is_blocked: bool, time_ms: Option<u64>) -> Result<()> {
+        self.run_transaction(|Self { sync, context, .. }| {
+            sync.record_block_change(context, account_id, is_blocked, time_ms)
+        })
     }
 
     fn reset_session_state(&mut self) {

@@ -155,6 +155,8 @@ impl DevicesView<'_> {
         let (reply_node_id, feature_version) = (self.context.node_id.0, self.context.cluster_map.feature_version);
         let limits_claims =
             matches!(kind, Kind::ClaimPrekeys(_)) && feature_version >= ruvo_shard::CLAIM_LIMIT_FEATURE_VERSION;
+        let node_time_ms =
+            if matches!(kind, Kind::SetBlocked(_)) { self.context.estimate_cluster_time_ms() } else { 0 };
         let kind = Some(kind);
         let request = copy_message(&ShardRequest {
             reply_node_id,
@@ -164,6 +166,7 @@ impl DevicesView<'_> {
             fence,
             feature_version,
             limits_claims,
+            node_time_ms,
         });
         let key = self.shards.find_route_key(request.shard_hash(), &self.context.cluster_map);
         if matches!(requester, Requester::Device { .. })

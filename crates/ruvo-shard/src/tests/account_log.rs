@@ -59,7 +59,8 @@ fn ended_blocks_are_logged_from_feature_version_2() {
     let [account, other] = [1, 2].map(TestAccount::new);
     let mut shard = TestShard::new(RANGE, &[&account]);
     for (feature_version, is_blocked) in [(1, true), (1, false), (2, true), (2, false), (2, false)] {
-        let kind = Some(Kind::SetBlocked(SetBlocked { account_id: other.id().to_bytes(), is_blocked }));
+        let kind =
+            Some(Kind::SetBlocked(SetBlocked { account_id: other.id().to_bytes(), is_blocked, ..Default::default() }));
         let origin = Some(account.build_origin());
         shard.apply(command::Kind::Request(ShardRequest { origin, kind, feature_version, ..ShardRequest::default() }));
     }
@@ -105,7 +106,8 @@ fn change_tags_are_kept_for_removals_withheld_sends_and_the_sender() {
         shard.apply(command::Kind::AcceptSend(send));
     };
     let set_blocked = |shard: &mut TestShard, is_blocked| {
-        let block = Kind::SetBlocked(SetBlocked { account_id: sender.id().to_bytes(), is_blocked });
+        let block =
+            Kind::SetBlocked(SetBlocked { account_id: sender.id().to_bytes(), is_blocked, ..Default::default() });
         assert_eq!(shard.request(recipient.build_origin(), block), None);
     };
     let list_received_tags = |shard: &mut TestShard| -> Vec<_> {
@@ -139,7 +141,8 @@ fn withheld_sends_are_counted_without_rewriting_the_log() {
     let mut shard = TestShard::new(RANGE, &[&recipient, &sender]);
     shard.apply(command::Kind::StartBranch(1));
     for account_id in (0..500).map(|index| AccountId(u128::to_be_bytes(index))).chain([sender.id()]) {
-        let block = Kind::SetBlocked(SetBlocked { account_id: account_id.to_bytes(), is_blocked: true });
+        let block =
+            Kind::SetBlocked(SetBlocked { account_id: account_id.to_bytes(), is_blocked: true, ..Default::default() });
         assert_eq!(shard.request(recipient.build_origin(), block), None);
     }
     shard.write_checkpoint();
@@ -165,4 +168,42 @@ fn withheld_sends_are_counted_without_rewriting_the_log() {
         shard.write_checkpoint();
         shard.restart();
     }
+}
+
+#[test]
+fn repeated_change_of_a_block_applies_only_if_it_is_the_latest() {
+    let account = TestAccount::new(1);
+    let mut shard = TestShard::new(RANGE, &[&account]);
+    let mut apply_request = |kind, feature_version| {
+        let (origin, kind) = (Some(account.build_origin()), Some(kind));
+        let request = ShardRequest { origin, kind, feature_version, node_time_ms: 100, ..ShardRequest::default() };
+        shard.apply(command::Kind::Request(request)).into_iter().find_map(|event| match event {
+            ShardEvent::RequestCompleted { response, .. } => response.kind,
+            _ => None,
+        })
+    };
+    let mut set_blocked = |number: u128, is_blocked, original_time_ms, feature_version| {
+        let account_id = number.to_be_bytes().to_vec().into();
+        let set = SetBlocked { account_id, is_blocked, original_time_ms, returns_time: true };
+        let time = apply_request(Kind::SetBlocked(set), feature_version);
+        match apply_request(Kind::ListBlockedAccounts(ListBlockedAccounts {}), feature_version) {
+            Some(response::Kind::BlockedAccounts(list)) => (time, list),
+            response => panic!("expected blocked accounts, got {response:?}"),
+        }
+    };
+    let (time, list) = set_blocked(0, true, 50, 2);
+    assert_eq!((time, list.times), (None, None));
+    for (is_blocked, original_time_ms, expected) in [
+        (false, 0, (100, 0)),
+        (true, 100, (100, 0)),
+        (true, 200, (200, 1)),
+        (false, 150, (200, 1)),
+        (true, 0, (201, 1)),
+    ] {
+        let (time, list) = set_blocked(0, is_blocked, original_time_ms, 3);
+        assert_eq!((time, list.account_ids.len()), (Some(response::Kind::BlockTimeMs(expected.0)), expected.1));
+    }
+    (1..=257).for_each(|number| drop(set_blocked(number, false, 300 + number as u64, 3)));
+    let times = set_blocked(258, false, 900, 3).1.times.unwrap();
+    assert_eq!((times.entries.len(), times.entries[0].time_ms, times.discarded_time_ms), (257, 201, 302));
 }

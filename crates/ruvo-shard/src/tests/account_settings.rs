@@ -17,7 +17,7 @@ const LOWER_HALF: HashRange = HashRange { first: 0, last: u64::MAX / 2 };
 const UPPER_HALF: HashRange = HashRange { first: u64::MAX / 2 + 1, last: u64::MAX };
 
 fn build_block(account_id: AccountId, is_blocked: bool) -> Kind {
-    Kind::SetBlocked(SetBlocked { account_id: account_id.to_bytes(), is_blocked })
+    Kind::SetBlocked(SetBlocked { account_id: account_id.to_bytes(), is_blocked, ..Default::default() })
 }
 
 /// A send's ID and its trace ID equal its sequence.

@@ -39,7 +39,11 @@ pub fn build_block(
     let blocked_index =
         Some(scheduler.random.draw_index(ledger.accounts.len())).filter(|&index| index != account_index)?;
     ledger.accounts[account_index].blocks.entry(blocked_index).or_insert(Exclusion::Requested);
-    let block = SetBlocked { account_id: ledger.get_account_id(blocked_index).to_bytes(), is_blocked: true };
+    let block = SetBlocked {
+        account_id: ledger.get_account_id(blocked_index).to_bytes(),
+        is_blocked: true,
+        ..Default::default()
+    };
     Some((request::Kind::SetBlocked(block), Expectation::Block { account_index, blocked_index }))
 }
 

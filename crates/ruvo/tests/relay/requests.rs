@@ -78,8 +78,9 @@ fn complete_request_at_node(
 #[test]
 fn paused_node_does_not_revert_later_changes() {
     let cluster = start_cluster(build_cluster_options());
-    let build_block =
-        |is_blocked| request::Kind::SetBlocked(wire::SetBlocked { account_id: vec![1; 16].into(), is_blocked });
+    let build_block = |is_blocked| {
+        request::Kind::SetBlocked(wire::SetBlocked { account_id: vec![1; 16].into(), is_blocked, ..Default::default() })
+    };
     let build_record =
         |record: &'static str| request::Kind::PutRecoveryRecord(wire::PutRecoveryRecord { record: record.into() });
     let old_changes = [build_block(false), build_record("old")];
@@ -137,7 +138,7 @@ fn recovery_login_loses_its_access_when_the_key_is_replaced() {
     let replace_key = request::Kind::AppendDeviceList(wire::AppendDeviceList { entry, fallback_key: None });
     assert_eq!(complete_request(&mut owner, &replace_key), Ok(None));
 
-    let block = wire::SetBlocked { account_id: vec![1; 16].into(), is_blocked: true };
+    let block = wire::SetBlocked { account_id: vec![1; 16].into(), is_blocked: true, ..Default::default() };
     for request in [
         request::Kind::DeleteAccount(wire::DeleteAccount {}),
         request::Kind::SetBlocked(block),

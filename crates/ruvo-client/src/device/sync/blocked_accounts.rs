@@ -9,6 +9,7 @@ use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{self, ListBlockedAccounts, SetBlocked, request};
 
 use super::HistorySync;
+use super::block_changes::BlockChanges;
 use super::gaps::start_gap;
 use super::withheld_changes::{ReceivedChangeTags, record_withheld_changes};
 use crate::device::context::Context;
@@ -28,7 +29,7 @@ pub struct BlockedAccounts {
     /// Whether a request was made after the last possible change.
     is_requested: bool,
     is_awaited: bool,
-    /// The unanswered requests that repeat blocks which the relay has lost.
+    /// The unanswered requests that repeat blocks and unblocks which the relay has lost.
     restoration_count: usize,
     /// Whether the next list follows their answers. A block that it lacks was refused.
     is_restored: bool,
@@ -77,8 +78,10 @@ impl HistorySync {
         context: &mut Context,
         account_id: AccountId,
         is_blocked: bool,
+        time_ms: Option<u64>,
     ) -> Result<()> {
         self.invalidate_blocked_accounts();
+        BlockChanges::load(&context.store)?.record(&context.store, account_id, is_blocked, time_ms)?;
         match list_blocks(context)?.find(|block| block.account_id == account_id) {
             Some(block) if !is_blocked => self.end_block(context, block),
             None if is_blocked => {
@@ -109,23 +112,35 @@ impl HistorySync {
             return Ok(());
         }
         let account_ids: BTreeSet<AccountId> = parse_ids(&list.account_ids).collect();
-        let unseen_count = list.unblock_count - count_seen_unblocks(&context.progress, list);
-        let unseen_count = usize::try_from(unseen_count).unwrap_or(usize::MAX);
+        let seen_count = count_seen_unblocks(&context.progress, list);
+        let unseen_count = usize::try_from(list.unblock_count - seen_count).unwrap_or(usize::MAX);
         let unblocked_ids: Vec<AccountId> =
             parse_ids(list.unblocked_account_ids.iter().rev().take(unseen_count)).collect();
         let knows_all_unblocks = context.progress.are_unblocks_logged && unseen_count == unblocked_ids.len();
-        let is_restored = std::mem::take(&mut self.blocked_accounts.is_restored);
-        if !is_restored && (knows_all_unblocks || context.progress.must_restore_blocks) {
-            let is_lost = |id: &AccountId| !account_ids.contains(id) && !unblocked_ids.contains(id);
-            for account_id in list_blocks(context)?.map(|block| block.account_id).filter(is_lost) {
-                let request = SetBlocked { account_id: account_id.to_bytes(), is_blocked: true };
+        let changes = BlockChanges::load(&context.store)?;
+        if !std::mem::take(&mut self.blocked_accounts.is_restored) {
+            let mut requests = list.times.as_ref().map(|times| changes.compare(times)).unwrap_or_default();
+            if knows_all_unblocks || context.progress.must_restore_blocks {
+                // Without its time, a block is lost if the relay has neither it nor a new unblock.
+                let is_lost = |id: &AccountId| !account_ids.contains(id) && !unblocked_ids.contains(id);
+                for id in list_blocks(context)?.map(|block| block.account_id).filter(is_lost) {
+                    let request = SetBlocked { account_id: id.to_bytes(), is_blocked: true, ..SetBlocked::default() };
+                    requests.entry(id).or_insert(Some(request));
+                }
+            }
+            for request in requests.into_values().flatten() {
                 uplink.send_request(request::Kind::SetBlocked(request), Purpose::LostBlock);
                 self.blocked_accounts.restoration_count += 1;
             }
             if self.blocked_accounts.restoration_count > 0 {
+                // A repeated unblock takes the place of the lost one in the log, and must open its gap again.
+                let Progress { unblock_count, last_unblocked_ids, .. } = &mut context.progress;
+                let lost_count = std::mem::replace(unblock_count, seen_count) - seen_count;
+                last_unblocked_ids.drain(..lost_count.min(last_unblocked_ids.len() as u64) as usize);
                 return Ok(());
             }
         }
+        changes.replace(&context.store, list.times.as_ref(), &account_ids)?;
         context.progress.must_restore_blocks = false;
         // History positions start with the same feature version as that log.
         context.progress.are_unblocks_logged = context.progress.incarnation.position.is_some();

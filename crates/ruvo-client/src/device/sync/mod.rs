@@ -20,6 +20,7 @@
 //! - `damage` adds the dots of damaged headers to that, which become holes on the requester.
 
 mod answers;
+mod block_changes;
 mod blocked_accounts;
 mod cutoffs;
 mod damage;

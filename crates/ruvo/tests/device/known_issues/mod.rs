@@ -1,7 +1,6 @@
 //! Open bugs, which `journal/open-device-bugs.md` lists. Each test asserts the promised behavior in its last assertion,
 //! and expects only that one to fail. When a bug is fixed, move its test to the module of its subject.
 
-mod clients;
 mod forgeries;
 mod holds;
 mod leaks;

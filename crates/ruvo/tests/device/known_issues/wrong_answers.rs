@@ -1,7 +1,7 @@
 //! Results, members, gaps and messages that differ from what happened.
 
 use crate::deleted_admins::{create_ordered_group, delete_account};
-use crate::fixture::{TIMEOUT, TestCluster};
+use crate::fixture::TestCluster;
 use crate::hold_evidence::{is_member, set_blocked};
 use crate::lost_removals::trim_mailboxes;
 use crate::outbox::create_group;
@@ -55,23 +55,6 @@ fn members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin(
     (0..2).for_each(|_| run_sync_rounds(&[&admin, &successor, &member]));
     let [first, second] = [&admin, &successor].map(|device| device.list_members(group_id).unwrap());
     assert_eq!(first, second, "the former admin and its successor list different members");
-}
-
-#[test]
-#[should_panic(expected = "the unblocked account is blocked again")]
-fn unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block() {
-    let cluster = TestCluster::start();
-    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let phone = laptop.link_device(&cluster);
-    run_sync_rounds(&[&phone, &laptop]);
-    back_up_relay(&cluster);
-    set_blocked(&laptop, &friend, true);
-    phone.sync_once();
-    set_blocked(&laptop, &friend, false);
-    restore_relay(&cluster);
-
-    run_sync_rounds(&[&phone, &laptop]);
-    assert!(laptop.list_blocked_accounts(TIMEOUT).unwrap().is_empty(), "the unblocked account is blocked again");
 }
 
 #[test]
