@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use super::membership::{Status, Window};
 use super::{Findings, Oracle, is_earlier_in_store};
 use crate::record::{
-    AccountNumber, Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, EarlierCopy, NEVER,
-    Observation, Operation, Stage, View,
+    Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, EarlierCopy, NEVER, Observation,
+    Operation, Stage, View,
 };
 
 impl Oracle<'_> {
@@ -156,7 +156,7 @@ impl Oracle<'_> {
     }
 
     /// Whether no account of the group has lost a store, or the device lists two other accounts that are certainly
-    /// members. One cannot confirm its own membership. Nobody can if an admin has lost a change of members.
+    /// members. One cannot confirm its own membership. Nobody can if a change of the members is lost.
     fn can_confirm_members(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
         let is_intact = |account| {
             self.has_all_headers(account, conversation) || self.list_adds(conversation, account).next().is_none()
@@ -167,39 +167,24 @@ impl Oracle<'_> {
         let (account, window) = (self.get_account(observation), Window::cover_observation(observation));
         let Some(View { members, .. }) = observation.views.get(&conversation) else { return false };
         let is_witness = |it| it != account && self.find_status(conversation, it, &window) == Status::Member;
+        // A restore of the relay can take the tag that names the group of a counted change.
+        let may_hold_group = |change: &Operation| {
+            (change.account == account || members.get(&change.account) == Some(&true))
+                && (change.conversation == conversation || self.record.relay_restored_at > Some(change.created_at))
+        };
         members.keys().filter(|&&it| is_witness(it)).count() > 1
-            && !members.iter().any(|(&member, &is_admin)| is_admin && self.has_lost_member_change(member))
-            && !(self.is_admin_with_pending_resignation(conversation, observation)
-                && self.has_lost_member_change(account))
+            && !self.record.operations.iter().any(|change| may_hold_group(change) && self.is_lost_member_change(change))
     }
 
-    /// Whether the observed account is an admin on a member's device, while its own view has its unsent leaving or
-    /// demotion. A former member's view may have outdated roles.
-    fn is_admin_with_pending_resignation(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
-        let account = self.get_account(observation);
-        let mut views = self.final_observations.iter().filter_map(|other| {
-            other.views.get(&conversation).filter(|view| view.members.contains_key(&self.get_account(other)))
-        });
-        views.any(|view| view.members.get(&account) == Some(&true))
-            && self.record.operations.iter().any(|it| {
-                (it.device, it.conversation, it.settled_at) == (observation.device, conversation, NEVER)
-                    && matches!(it.action, Action::Remove(target) | Action::Demote(target) if target == account)
-            })
-    }
-
-    /// Whether `account` may have uploaded a change of members that none of its devices has got back. The relay's count
-    /// does not name the group.
-    fn has_lost_member_change(&self, account: AccountNumber) -> bool {
-        let devices = self.record.devices.iter().filter(|device| device.account == account && !device.is_lost);
-        self.record.operations.iter().any(|change| {
-            change.account == account
-                && change.action.changes_members()
-                && (matches!(change.earlier_copy, EarlierCopy::Missing | EarlierCopy::Replaced)
-                    && self.may_lose_uploaded_copy(change)
-                    || change.compute_earliest_upload_time() <= change.discarded_at
-                        && !self.is_durable(change)
-                        && devices.clone().all(|device| !device.stored_headers.contains(&change.number)))
-        })
+    /// Whether `change` is a change of members that may have been uploaded, and that no device of its author has got back.
+    fn is_lost_member_change(&self, change: &Operation) -> bool {
+        let mut devices = self.record.devices.iter().filter(|it| it.account == change.account && !it.is_lost);
+        change.action.changes_members()
+            && (matches!(change.earlier_copy, EarlierCopy::Missing | EarlierCopy::Replaced)
+                && self.may_lose_uploaded_copy(change)
+                || change.compute_earliest_upload_time() <= change.discarded_at
+                    && !self.is_durable(change)
+                    && devices.all(|device| !device.stored_headers.contains(&change.number)))
     }
 
     pub(super) fn check_reorderings(&self, device: DeviceNumber, findings: &mut Findings) {

@@ -12,30 +12,12 @@ use ruvo_client::{Client, DeviceId, Error, Result, StateScope};
 use super::{CALL_TIMEOUT, Users};
 use crate::monitor::{self, Monitor};
 use crate::record::{AccountNumber, Action, Cancellation, Device, DeviceNumber, EarlierCopy, NEVER, Operation, Stage};
+use crate::scenario::Feature;
 use crate::system::{self, Time};
 use crate::world;
 
 /// What a device has transmitted reaches the relay within this time.
 const MAX_TRANSMISSION_TIME: Duration = Duration::from_secs(1);
-/// The errors that say what is wrong with a user's request or with the relay, and so are no fault of the SDK.
-const EXPECTED_ERROR_CODES: [&str; 16] = [
-    "timeout",
-    "account_lost",
-    "device_unlisted",
-    "device_revoked",
-    "device_superseded",
-    "unknown_account",
-    "unknown_device",
-    "last_device",
-    "link_pending",
-    "link_expired",
-    "not_member",
-    "not_admin",
-    "senior_admin",
-    "last_admin",
-    "missing_membership",
-    "members_changed",
-];
 
 #[derive(Default)]
 pub struct App {
@@ -85,13 +67,37 @@ impl Users {
         world::run_as(device, function).inspect_err(|error| {
             self.log_action(device, format_args!("gets {}: {error}", error.code()));
             world::increment_counter(&format!("errors.{}", error.code()));
-            // The call has found that the message's header is damaged.
-            let is_explained =
-                error.code() == "unknown_message" && !self.record.borrow().devices[device].damaged_headers.is_empty();
-            if !EXPECTED_ERROR_CODES.contains(&error.code()) && !is_explained {
+            if !self.is_error_explained(device, error) {
                 self.record.borrow_mut().report_violation("unexpected_error", device, format_args!("{error:?}"));
             }
         })
+    }
+
+    /// Whether the seed has an action or a fault that can cause `error` on `device`, which is then no fault of the SDK.
+    fn is_error_explained(&self, device: DeviceNumber, error: &Error) -> bool {
+        let record = self.record.borrow();
+        let (state, is_relay_restored) = (&record.devices[device], record.relay_restored_at.is_some());
+        let has_feature = |feature| self.scenario.has_feature(feature);
+        let has_member_change = || record.operations.iter().any(|operation| operation.action.changes_members());
+        let has_second_device = || record.devices.iter().filter(|it| it.account == state.account).count() > 1;
+        match error.code() {
+            "timeout" => true,
+            "account_lost" | "device_unlisted" | "unknown_account" | "unknown_device" => is_relay_restored,
+            "device_revoked" => has_second_device(),
+            "device_superseded" => state.was_restored || is_relay_restored,
+            "last_device" => has_feature(Feature::Revocation),
+            "link_pending" | "link_expired" => has_feature(Feature::Link),
+            "not_member" | "not_admin" | "senior_admin" | "members_changed" => has_member_change(),
+            "last_admin" => has_feature(Feature::Membership),
+            "missing_membership" => has_second_device() || self.scenario.features.iter().any(|it| it.causes_loss()),
+            // The call has found a damaged header of the message, or of its edit or delete.
+            "unknown_message" => state.damaged_headers.iter().any(|&number| {
+                let operation = &record.operations[number];
+                operation.account == state.account
+                    && matches!(operation.action, Action::Send | Action::Edit { .. } | Action::Delete(_))
+            }),
+            _ => false,
+        }
     }
 
     /// Opens the app if necessary, and calls its client. The user does what an error asks for.
