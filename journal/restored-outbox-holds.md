@@ -9,14 +9,28 @@
 | Test | `restored_message_of_a_former_member_fails_without_its_first_copy` |
 | Cost | If its first copy arrives later, the failure is withdrawn only then |
 
-The other three are open. Their accounts are members, and every automatic end breaks a promise: the current members may include one that must not read
-the message, the earlier members may omit one that must, and a failure erases the text. The app can release or cancel. The oracle reports these
-holds because it asks only whether the members can be known. It got no exemption for them.
+## The device's own add, and a damaged first copy
 
-Two tests show that the choice cannot be made from the add's author either. In `restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy` the device itself added the members after the message,
-so I considered sending it to the earlier ones. But `added_members_get_a_restored_message_unless_a_founder_has_its_first_copy` has the same add, from a store that never had the message, and the added members must get it.
+| | |
+|---|---|
+| Found by | The device simulator: the other seeds above |
+| Cause | The hold ended only when the device had all of its operations. Any damaged header of its own could have been a cancellation, and any add could have preceded the message |
+| Fix | An add by the same device follows the message, so the backup's recipients are right once every member has answered. A damaged header keeps its status in the database, which tells a message from a no-op, and answers now pass that on |
+| Tests | `restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy`, which was expected to fail, and `backup_sends_a_message_whose_only_first_copy_is_damaged`, which has the cause of seed 36005323 |
+| Cost | One field in `DamagedConversation` and one in the state of a stream. An earlier device omits the first, and its damage holds as before. If a clone made the add, the added members miss a message that was never sent |
 
-Seed 36005323 still fails, and has no add. The first copy expired for the other members, and its header was damaged on the account's other device. The damaged dot could have been the no-op of a cancellation.
+I had argued that the add's author decides nothing, because one test has the same add from a store that never had the message. That test's founder can tell that nothing was sent, so the
+hold ends there before the new rule applies. Seed 36005323 replays only at its commit, and I did not run it with the fix.
+
+## What remains
+
+| Case | Outcome |
+|---|---|
+| Another device made the add | No fix is possible after a restore of the relay. In one execution the message was written and sent before the add, and every copy is lost. In the other it was written offline after the add, and never sent. The backup, the members and the relay are the same, except for the reading of a clock that may be wrong. The added member must not read the first, and must get the second. A failure would erase the only text of the first, which was acknowledged |
+| The no-op of a cancellation is damaged on every device that has it (seed 94000353) | The hold is right, since the message was cancelled, but only the app ends it. The damaged row has a key of its message that would identify it, which I did not build |
+
+Without a restore of the relay, a tag for every send, like the [change tags](change-tags.md), would tell whether a first copy exists. That is a write of the account log for each message, and I did not build it.
+The oracle reports these holds, and has no exemption for them.
 
 ## Two seeds that had no diagnosis
 

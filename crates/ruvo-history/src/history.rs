@@ -27,6 +27,7 @@ use std::collections::BTreeSet;
 
 pub use change_tags::ChangeTag;
 pub use create::{Change, Created, Draft, StateScope};
+pub use first_copies::FirstCopyNeed;
 pub use holes::Hole;
 pub use outbox::{Recipients, Sealed};
 pub use prune::PrunedPage;

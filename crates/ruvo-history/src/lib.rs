@@ -43,8 +43,9 @@ mod version_vector;
 pub use content::Content;
 pub use error::{HistoryError, OperationError, StoreError};
 pub use history::{
-    Change, ChangeTag, Changes, Conflict, ConversationSummary, Created, Digest, Draft, History, Hole, LocalDevice,
-    Member, Message, PrunedPage, Recipients, Sealed, StateScope, SyncCursor, SyncFilter, SyncPage, SyncRequest,
+    Change, ChangeTag, Changes, Conflict, ConversationSummary, Created, Digest, Draft, FirstCopyNeed, History, Hole,
+    LocalDevice, Member, Message, PrunedPage, Recipients, Sealed, StateScope, SyncCursor, SyncFilter, SyncPage,
+    SyncRequest,
 };
 pub use ids::{ConversationId, Dot, Identity, Lane, MembershipId, OperationId, Position, Stream};
 pub use membership::MembershipCache;

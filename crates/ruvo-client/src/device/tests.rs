@@ -639,6 +639,7 @@ fn mutated_device_messages_cause_no_error() {
         let gaps = Some(ReportedGaps { account_ids: vec![peer.account_id().to_bytes()], ..ReportedGaps::default() });
         kinds.push(device_message::Kind::SyncRequestFragment(SyncRequestFragment { offset: 0, data, is_last: true }));
         let damaged_conversations = vec![crate::wire::DamagedConversation {
+            no_op_dots: None,
             conversation_id: version.conversation_id.clone(),
             dots: version.version_vector.clone(),
             direct_peer: peer.account_id().to_bytes(),

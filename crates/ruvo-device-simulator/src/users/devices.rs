@@ -86,7 +86,7 @@ impl Users {
             "device_revoked" => has_second_device(),
             "device_superseded" => state.was_restored || is_relay_restored,
             "last_device" => has_feature(Feature::Revocation),
-            "link_pending" | "link_expired" => has_feature(Feature::Link),
+            "link_pending" | "link_expired" => self.apps[device].id.is_none(),
             "not_member" | "not_admin" | "senior_admin" | "members_changed" => has_member_change(),
             "last_admin" => has_feature(Feature::Membership),
             "missing_membership" => has_second_device() || self.scenario.features.iter().any(|it| it.causes_loss()),

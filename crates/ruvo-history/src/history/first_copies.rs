@@ -6,23 +6,37 @@ use super::History;
 use crate::merge::Subject;
 use crate::{Action, ConversationId, Header, HistoryError, Lane, OperationHandle, Payload, Placement, Record, Role};
 
+/// How much the missing first copy of a backup's pending operation decides about its readers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FirstCopyNeed {
+    /// It is stored, or it would have the backup's recipients.
+    None,
+    /// This device has added members after it created the operation. They must not read a first copy, and need not read
+    /// an operation that has none, so the backup's recipients are right if no device can tell.
+    Optional,
+    /// Another device has added a member at an unknown time, or damage may have removed the no-op of a cancellation.
+    Required,
+}
+
 impl History<'_> {
-    /// Whether the pending operation `handle` is from a backup, and a first copy that is not stored would decide who may
-    /// read it: an account was added since the backup, or damage may have removed the no-op that cancelled it.
-    pub fn needs_first_copy(&mut self, handle: OperationHandle) -> Result<bool, HistoryError> {
+    /// Returns whether the pending operation `handle` must wait for its first copy.
+    pub fn check_first_copy(&mut self, handle: OperationHandle) -> Result<FirstCopyNeed, HistoryError> {
         let header = self.load_record(handle)?.header;
         if !header.is_restored() || header.placement.reserved_timestamp != 0 || !self.lacks_first_copy(&header)? {
-            return Ok(false);
+            return Ok(FirstCopyNeed::None);
         }
         let (payload, address) = (&header.payload, self.local_device.address);
         // A former member can send it to nobody, whoever was added.
         if self.list_published_members(payload.conversation_id)?.iter().all(|it| it.account_id != address.account_id) {
-            return Ok(false);
+            return Ok(FirstCopyNeed::None);
         }
         let damaged_dots = self.list_damaged_dots(payload.conversation_id)?;
+        let no_op_dots = self.select_possible_no_ops(payload.conversation_id, &damaged_dots)?;
+        if no_op_dots.iter().any(|(stream, _)| (stream.device, stream.lane) == (address, payload.lane)) {
+            return Ok(FirstCopyNeed::Required);
+        }
         // A member gets the current conversation state whether or not it is in its audience.
-        Ok(damaged_dots.iter().any(|(stream, _)| (stream.device, stream.lane) == (address, payload.lane))
-            || payload.lane == Lane::Message && self.omits_added_member(&header)?)
+        if payload.lane == Lane::Message { self.check_added_members(&header) } else { Ok(FirstCopyNeed::None) }
     }
 
     /// Declares that the group lacks no operation of this device. The reissued messages, edits and state without another
@@ -120,9 +134,9 @@ impl History<'_> {
             && self.find_failure_code(header)?.is_none())
     }
 
-    /// Whether the restored message or edit `header` omits a member that it would address if it were created now, or
-    /// addresses one that was removed and added again since.
-    fn omits_added_member(&mut self, header: &Header) -> Result<bool, HistoryError> {
+    /// Examines the members that the restored message or edit `header` omits and would address if it were created now, and
+    /// those that it addresses and that were removed and added again since.
+    fn check_added_members(&mut self, header: &Header) -> Result<FirstCopyNeed, HistoryError> {
         let Payload { conversation_id, audience, action, .. } = &header.payload;
         let membership = self.load_membership(*conversation_id)?;
         let view = membership.extend_view(audience.last().cloned().unwrap_or_default(), header.placement.min_timestamp);
@@ -134,9 +148,17 @@ impl History<'_> {
                 && membership.has_role(account_id, Role::Member)
                 && !membership.includes_current_add(&view, account_id)
         };
-        Ok(self.list_published_members(*conversation_id)?.iter().any(|member| {
-            (addressed_ids.binary_search(&member.account_id).is_err() || was_added_again(member.account_id))
-                && target_ids.as_ref().is_none_or(|ids| ids.binary_search(&member.account_id).is_ok())
-        }))
+        let mut members = self.list_published_members(*conversation_id)?;
+        members.retain(|it| target_ids.as_ref().is_none_or(|ids| ids.binary_search(&it.account_id).is_ok()));
+        let mut need = FirstCopyNeed::None;
+        for account_id in members.iter().map(|member| member.account_id) {
+            let is_addressed = addressed_ids.binary_search(&account_id).is_ok();
+            if !is_addressed && membership.is_added_only_by(account_id, header.device()) {
+                need = FirstCopyNeed::Optional;
+            } else if !is_addressed || was_added_again(account_id) {
+                return Ok(FirstCopyNeed::Required);
+            }
+        }
+        Ok(need)
     }
 }

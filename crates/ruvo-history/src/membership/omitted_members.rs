@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_protocol::AccountId;
+use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::Membership;
 use crate::{Header, MembershipId, Role};
@@ -38,6 +38,12 @@ impl Membership {
             adds.filter(move |add| !old_ids.contains(&self.get_id(add)))
         });
         adds.map(|add| timestamps[add.node_index]).min().filter(|&timestamp| timestamp < u64::MAX)
+    }
+
+    /// Whether `device` has created every add through which `account_id` is currently a member.
+    pub fn is_added_only_by(&self, account_id: AccountId, device: DeviceAddress) -> bool {
+        let mut adds = self.list_live_grants(account_id, Role::Member, &self.current).peekable();
+        adds.peek().is_some() && adds.all(|add| self.nodes[add.node_index].copies[0].device() == device)
     }
 
     /// Returns the accounts that get the content of `header`, ascending, or `None` if one of its views is incomplete.

@@ -2,6 +2,8 @@
 
 use ruvo_history::StateScope;
 
+use ruvo_history::FirstCopyNeed;
+
 use super::*;
 
 pub fn create_messages<const N: usize>(
@@ -237,9 +239,9 @@ fn restored_message_needs_its_first_copy_once_a_removed_recipient_is_added_again
     let [handle] = create_messages(&mut author, id, ["secret"]);
     let mut restored = restore_backup(&author, 1, &[handle]);
     restored.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([2])), 20));
-    assert!(!restored.open_history().needs_first_copy(handle).unwrap());
+    assert_eq!(restored.open_history().check_first_copy(handle).unwrap(), FirstCopyNeed::None);
     restored.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([2])), 30));
-    assert!(restored.open_history().needs_first_copy(handle).unwrap());
+    assert_eq!(restored.open_history().check_first_copy(handle).unwrap(), FirstCopyNeed::Required);
 }
 
 #[test]
@@ -286,8 +288,8 @@ fn restored_message_of_a_former_member_fails_without_its_first_copy() {
     let [handle] = create_messages(&mut author, id, ["text"]);
     let mut restored = restore_backup(&author, 1, &[handle]);
     restored.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([2])), 20));
-    assert!(restored.open_history().needs_first_copy(handle).unwrap());
+    assert_eq!(restored.open_history().check_first_copy(handle).unwrap(), FirstCopyNeed::Required);
     restored.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 30));
-    assert!(!restored.open_history().needs_first_copy(handle).unwrap());
+    assert_eq!(restored.open_history().check_first_copy(handle).unwrap(), FirstCopyNeed::None);
     assert_eq!(restored.open_history().update_pending_operations(id).unwrap().len(), 1);
 }

@@ -2,9 +2,12 @@
 
 use ruvo_client::{Change, ConversationId, FailureReason, HoldReason};
 
+use crate::change_tags::get_final_hold_reason;
 use crate::damage::damage_file;
 use crate::fixture::{TIMEOUT, TestCluster};
+use crate::lost_removals::trim_mailboxes;
 use crate::outbox::create_group;
+use crate::removals::stores_text;
 use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
 
 /// Returns a restored admin with a pending message, the only other founder, two members that were added after the backup
@@ -37,6 +40,37 @@ fn added_members_get_a_restored_message_unless_a_founder_has_its_first_copy() {
         assert_converged(&[&founder], group_id, &["pending"]);
         assert_converged(&[&first, &second], group_id, (!is_sent).then_some("pending").as_slice());
     }
+}
+
+#[test]
+fn restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy() {
+    let cluster = TestCluster::start();
+    let [admin, founder, first, second] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[founder.account_id()])).conversation_id;
+    founder.sync_once();
+    admin.send_text(group_id, "before the add").unwrap();
+    let [restored, restored_founder] = [&admin, &founder].map(|device| device.copy(&cluster));
+    admin.publish(group_id, Change::AddMembers(vec![first.account_id(), second.account_id()]));
+    trim_mailboxes(&cluster, &[admin, founder], group_id);
+
+    assert_eq!(get_final_hold_reason(&[&restored, &restored_founder, &first, &second], group_id), None);
+    assert_eq!(restored_founder.read_texts(group_id), ["before the add"]);
+    assert!([&first, &second].iter().all(|device| !stores_text(device, "before the add")));
+}
+
+#[test]
+fn backup_sends_a_message_whose_only_first_copy_is_damaged() {
+    let cluster = TestCluster::start();
+    let [admin, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[author.account_id()])).conversation_id;
+    run_sync_rounds(&[&author, &admin]);
+    let receipt = author.send_text(group_id, "pending").unwrap();
+    let restored = author.copy(&cluster);
+    run_sync_rounds(&[&author, &admin]);
+    let admin = damage_file(admin, "headers", &receipt.operation_id.0);
+
+    assert_eq!(get_final_hold_reason(&[&restored, &admin], group_id), None);
+    assert_eq!(admin.read_texts(group_id), ["pending"]);
 }
 
 #[test]

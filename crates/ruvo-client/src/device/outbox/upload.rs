@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Instant;
 
-use ruvo_history::{ConversationId, Recipients};
+use ruvo_history::{ConversationId, FirstCopyNeed, Recipients};
 use ruvo_protocol::AccountId;
 
 use super::key_waits::AwaitedAccounts;
@@ -217,11 +217,13 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         if self.sync.may_hide_member_change(context, id, Some(entry.handle))? {
             return Ok(Some(HoldReason::MembershipGap));
         }
-        if context.history.run(&context.store, |history| history.needs_first_copy(entry.handle))? {
-            if !self.sync.has_own_operations(context, id)? {
+        let need = context.history.run(&context.store, |history| history.check_first_copy(entry.handle))?;
+        if need != FirstCopyNeed::None {
+            if self.sync.has_own_operations(context, id)? {
+                context.history.run(&context.store, |history| history.discard_reissued_views(id))?;
+            } else if need == FirstCopyNeed::Required || self.sync.awaits_own_operations(context, id)? {
                 return Ok(Some(HoldReason::RestoredOutbox));
             }
-            context.history.run(&context.store, |history| history.discard_reissued_views(id))?;
         }
         Ok(None)
     }

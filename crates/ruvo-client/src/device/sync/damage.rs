@@ -32,6 +32,7 @@ pub(super) fn report_damage(
             complete.damaged_conversations.push(DamagedConversation {
                 conversation_id: id.to_bytes(),
                 dots: dots.encode(),
+                no_op_dots: Some(history.select_possible_no_ops(id, &dots)?.encode()),
                 direct_peer: direct_peer.map(AccountId::to_bytes).unwrap_or_default(),
             });
         }
@@ -55,7 +56,8 @@ pub(super) fn record_reported_damage(
         return Ok(());
     }
     let (own_account_id, view) = (context.account_id(), GapView::load(context)?);
-    for conversation in conversations {
+    for mut conversation in conversations {
+        let no_op_dots = conversation.no_op_dots.take().and_then(|bytes| VersionVector::decode(bytes).ok());
         let Some((id, direct_peer, mut dots)) = parse_conversation(conversation, own_account_id) else {
             context.report_invalid_envelope(peer, "damaged_conversations has an invalid entry");
             continue;
@@ -67,6 +69,7 @@ pub(super) fn record_reported_damage(
             dots.retain_streams(|stream| may_be_addressed || stream.lane == Lane::Private);
             if history.is_shared(id, peer.account_id)? {
                 history.add_reported_dots(id, direct_peer, &dots)?;
+                history.add_lost_messages(id, &dots, no_op_dots.as_ref().unwrap_or(&dots))?;
             }
             Ok(())
         })?;

@@ -7,7 +7,7 @@ use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::gap_view::GapView;
-use super::group_suppliers::has_pending_offer;
+use super::group_suppliers::{find_answered_suppliers, has_pending_offer};
 use super::review::is_waiting_for_own_devices;
 use super::send_counts::has_unmatched_send_id;
 use super::{ANSWER_TIMEOUT_MS, HistorySync, advance_sync_clock, compute_past_time, resolve_peers};
@@ -51,6 +51,16 @@ impl Device {
 }
 
 impl HistorySync {
+    /// Whether an own device or a member has yet to answer that may have operations of the own gap in the group `id`.
+    pub(in crate::device) fn awaits_own_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
+        let Some(gap) = context.store.gaps().find(context.account_id())? else { return Ok(false) };
+        let peers = context.store.sync_peers().load_all()?;
+        let members = context.history.run(&context.store, |history| history.list_published_members(id))?;
+        Ok(!resolve_peers(context, gap.account_id)?.is_some_and(|devices| gap.is_answered_by_all(&peers, &devices))
+            || find_answered_suppliers(context, &peers, id, &members, gap)?.is_none()
+            || !context.store.unverified().is_empty()?)
+    }
+
     /// Returns the `opened_at` of the own gap if it waits for the correspondents that the relay knows.
     pub(in crate::device) fn find_record_request(&self, context: &Context) -> Result<Option<u64>> {
         let own_gap = context.progress.own_gap;

@@ -11,17 +11,18 @@ use crate::sdk_device::SdkDevice;
 
 #[test]
 #[should_panic(expected = "the restored outbox stays held")]
-fn restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy() {
+fn restored_outbox_is_sent_or_fails_after_an_add_of_another_device_and_the_loss_of_its_first_copy() {
     let cluster = TestCluster::start();
     let [admin, founder, first, second] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
     let group_id = admin.upload(admin.create_group(&[founder.account_id()])).conversation_id;
     founder.sync_once();
-    admin.send_text(group_id, "pending").unwrap();
-    let [restored, restored_founder] = [&admin, &founder].map(|device| device.copy(&cluster));
+    founder.send_text(group_id, "pending").unwrap();
+    let [restored, restored_admin] = [&founder, &admin].map(|device| device.copy(&cluster));
+    founder.sync_once();
     admin.publish(group_id, Change::AddMembers(vec![first.account_id(), second.account_id()]));
     trim_mailboxes(&cluster, &[admin, founder], group_id);
 
-    let reason = get_final_hold_reason(&[&restored, &restored_founder, &first, &second], group_id);
+    let reason = get_final_hold_reason(&[&restored, &restored_admin, &first, &second], group_id);
     assert_ne!(reason, Some(HoldReason::MembershipGap));
     assert_eq!(reason, None, "the restored outbox stays held");
 }
