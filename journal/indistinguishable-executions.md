@@ -48,8 +48,3 @@ must send it. Sending the cancellation ahead of a hold would shorten the window 
 A deletion notice has no authorization, so a device accepts it only while the relay confirms the deletion. After the restore, the admin's device gets the same notice and the same answer of the relay as
 if a member had forged the notice to take over the group. The members that have accepted it cannot drop it, because their history is a function of its operations and the successor has built on it. A certificate
 of the deletion, signed by the relay, would tell the two apart. It would also leave an account that works again without its groups.
-
-## An outsider
-
-A message that names an unknown add is the same for its recipient whether that add is genuine and delayed, or [invented](outsider-holes.md). For a genuine one, the gap is the only sign that a member is missing. Answers of all
-devices of all admins could refute it, unless one of them has lost a store. The SDK could then hide the gap, but the history could not, and only a modified client causes it.

@@ -10,6 +10,7 @@ mod inherited_state;
 mod maintenance;
 mod migration;
 mod outbox;
+mod outsiders;
 mod pending;
 mod placement;
 mod provenance;

@@ -54,6 +54,7 @@ impl History<'_> {
             add_hole(author, id_count as u64 + u64::from(awaits_content), resolution.lacks_membership);
             Ok(())
         })?;
+        self.list_refuted_outsiders(conversation_id)?.iter().for_each(|(account_id, _)| _ = holes.remove(account_id));
         Ok(holes.into_values().collect())
     }
 

@@ -182,12 +182,14 @@ impl History<'_> {
             let streams = self.list_streams(id, Some(self.local_account_id()))?;
             private_count = streams.iter().filter(|it| it.0.lane == Lane::Private && it.1.has_hole()).count() as u64;
         }
+        let (refuted_count, refuted_stream_count) = self.count_refuted_holes(id)?;
         Ok(ConversationSummary {
             id,
             direct_peer: state.decode_direct_peer()?,
             unread_count: state.unread_count,
             buffered_count: state.buffered_count,
-            has_gap: (state.waiting_count > 0 || state.incomplete_stream_count > private_count)
+            has_gap: (state.waiting_count > refuted_count
+                || state.incomplete_stream_count > private_count + refuted_stream_count)
                 && !self.lacks_only_unreadable_operations(id)?
                 || self.has_unknown_members(id)?
                 || self.may_lack_omitted_value(id)?,

@@ -188,6 +188,9 @@ impl History<'_> {
         add_if(&mut state.unread_count, is_unread);
         add_if(&mut state.buffered_count, resolution.status.is_buffered());
         add_if(&mut state.waiting_count, resolution.is_waiting());
+        if let Ok(index) = state.find_refuted_outsider(dot.stream.device.account_id) {
+            add_if(&mut state.refuted_outsiders[index].waiting_count, resolution.is_waiting());
+        }
         let sum = state.digest_sum().wrapping_add(resolution.digest_term.wrapping_mul(i128::from(sign) as u128));
         (state.digest_high, state.digest_low) = ((sum >> 64) as u64, sum as u64);
         Ok(())

@@ -85,18 +85,6 @@ fn deleted_admin_cannot_undo_the_changes_of_its_successor() {
 }
 
 #[test]
-#[should_panic(expected = "the outsider has opened a gap")]
-fn outsider_that_names_an_unknown_add_opens_no_gap() {
-    let ([admin, mut member, mut outsider], id) = create_group(2);
-    // Only the outsider ever has this add.
-    let mut other_device = link_device(&admin, 0);
-    other_device.publish(id, build_add(2), 10);
-    outsider.sync_from(&mut other_device);
-    member.receive([&outsider.send_text(id, "names the add", 20)]);
-    assert!(!get_summary(&mut member, id).has_gap, "the outsider has opened a gap");
-}
-
-#[test]
 #[should_panic(expected = "the messages are out of order")]
 fn messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost() {
     let ([mut author, ..], id) = create_direct_conversation();

@@ -3,15 +3,17 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::ConversationId;
+use ruvo_history::{ConversationId, Member};
 use ruvo_protocol::AccountId;
 
+use super::gap_view::GapView;
 use super::group_suppliers::{has_supplier_answered, list_suppliers};
 use super::review::is_waiting_for_own_devices;
 use super::{ANSWER_TIMEOUT_MS, HistorySync, advance_sync_clock, compute_past_time, resolve_peers};
-use crate::Result;
 use crate::device::context::Context;
 use crate::store::tables::conversation_gaps::HoleRow;
+use crate::store::tables::gaps::GapRow;
+use crate::{GapCause, Result};
 
 impl HistorySync {
     pub(super) fn review_holes(&mut self, context: &mut Context) -> Result<()> {
@@ -23,7 +25,10 @@ impl HistorySync {
             if !self.review_membership(context, id)? || !has_reported_admins {
                 self.changed_conversations.insert(id);
             }
-            let holes = update_holes(context, id)?;
+            let mut holes = update_holes(context, id)?;
+            if refute_outsiders(context, id, &holes)? {
+                holes = update_holes(context, id)?;
+            }
             self.ask_about_holes(context, id, &holes)?;
         }
         Ok(())
@@ -68,6 +73,57 @@ impl HistorySync {
         }
         Ok(())
     }
+}
+
+/// Whether this device has every add of the group `id` that its account was sent: no gap affects the group, and only
+/// accounts without an add have holes.
+pub(super) fn has_all_adds(context: &mut Context, view: &GapView, id: ConversationId) -> Result<bool> {
+    if !context.progress.are_unblocks_logged
+        || !context.store.unverified().is_empty()?
+        || !context.store.deferred_envelopes().list_senders()?.is_empty()
+    {
+        return Ok(false);
+    }
+    context.history.run(&context.store, |history| {
+        if history.has_unknown_members(id)? || view.affects_conversation(history, id)? {
+            return Ok(false);
+        }
+        history
+            .list_holes(id)?
+            .iter()
+            .try_fold(true, |has_all, hole| Ok(has_all && !history.may_have_joined(id, hole.account_id)?))
+    })
+}
+
+/// Ends those `holes` of the group `id` whose account has no add on this device nor on one of each admin, and has not
+/// supplied one within `ANSWER_TIMEOUT_MS`. Returns whether there are any.
+fn refute_outsiders(context: &mut Context, id: ConversationId, holes: &[HoleRow]) -> Result<bool> {
+    let timeout_at = compute_past_time(context, ANSWER_TIMEOUT_MS);
+    let holes: Vec<_> = holes.iter().filter(|row| row.opened_at < timeout_at).collect();
+    if holes.is_empty() || !id.is_group() || !has_all_adds(context, &GapView::load(context)?, id)? {
+        return Ok(false);
+    }
+    let (peers, mut is_any_refuted) = (context.store.sync_peers().load_all()?, false);
+    let members = context.history.run(&context.store, |history| history.list_published_members(id))?;
+    // A former member does not know the current admins.
+    if members.iter().all(|member| member.account_id != context.account_id()) {
+        return Ok(false);
+    }
+    let admins: Vec<_> =
+        members.into_iter().filter(|it| it.is_admin && it.account_id != context.account_id()).collect();
+    for &HoleRow { hole, opened_at } in holes {
+        let has_denied_add = |admin: &Member| {
+            let answers =
+                GapRow::new(hole.account_id, GapCause::Expiry, opened_at).list_answers(&peers, admin.account_id);
+            let mut reports = answers.map(|peer| &peer.reported_gaps);
+            reports.any(|it| it.is_complete(id) || it.complete_add_group_ids.contains(&id.to_bytes()))
+        };
+        if admins.iter().all(has_denied_add) {
+            context.history.run(&context.store, |history| history.refute_outsider(id, hole.account_id))?;
+            is_any_refuted = true;
+        }
+    }
+    Ok(is_any_refuted)
 }
 
 /// Whether `account_id` is another account whose changes of the members of the group `id` would have no effect.

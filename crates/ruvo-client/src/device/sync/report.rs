@@ -9,6 +9,7 @@ use super::HistorySync;
 use super::gap_view::GapView;
 use super::group_answers::record_group_answer;
 use super::group_suppliers::select_filter;
+use super::holes::has_all_adds;
 use super::member_changes::compute_coverage;
 use super::send_counts::list_lost_change_tags;
 use crate::Result;
@@ -23,6 +24,8 @@ const MAX_REPORTED_ID_COUNT: usize = 6_000;
 /// The missing membership operations that fit besides them, in all and for one group.
 const MAX_MEMBERSHIP_COUNT: usize = 64;
 const MAX_GROUP_MEMBERSHIP_COUNT: usize = 8;
+/// The `complete_add_group_ids` that fit besides them.
+const MAX_ADD_GROUP_COUNT: usize = 64;
 
 impl HistorySync {
     /// Records `peer` if the answer that is being planned for it may be incomplete. It omits the operations that wait
@@ -196,6 +199,12 @@ fn report_to_correspondent(
         };
         if is_supplied {
             record_group_answer(context, id, peer, request, coverage)?;
+            if !is_complete
+                && report.complete_add_group_ids.len() < MAX_ADD_GROUP_COUNT
+                && has_all_adds(context, &view, id)?
+            {
+                report.complete_add_group_ids.push(id.to_bytes());
+            }
         }
         let group_ids = match (is_supplied, is_complete) {
             _ if !is_member && filter == SyncFilter::Author(own_account_id) => &mut report.former_group_ids,

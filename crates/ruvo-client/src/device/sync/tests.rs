@@ -105,6 +105,43 @@ fn hole_of_an_outsider_holds_a_group_only_until_one_member_answers() {
 }
 
 #[test]
+fn hole_of_an_outsider_is_a_gap_only_until_every_admin_has_denied_its_add() {
+    let (mut fixture, mut outsider) = (Fixture::new(), TestDevice::new(3, 1));
+    let (id, admin, member) = (fixture.group_id, fixture.admin.local_device.address, fixture.member);
+    let unknown_add = fixture.admin.publish(id, Change::AddMembers(vec![outsider.account_id()]), 20);
+    outsider.receive(fixture.creation.iter().chain(&unknown_add));
+    let messages = [30, 31, 32, 33].map(|time_ms| outsider.send_text(id, "names an unknown add", time_ms));
+    fixture.scripted.device.context.progress.are_unblocks_logged = true;
+    let has_gap_after = |fixture: &mut Fixture, elapsed_ms, answer: Option<(DeviceAddress, ReportedGaps)>| {
+        let (context, sync) = (&mut fixture.scripted.device.context, &mut fixture.sync);
+        context.relay_time_ms += elapsed_ms;
+        if let Some((peer, gaps)) = answer {
+            let request_id = sync.schedule_request(context, peer, RequestState::Sent).unwrap();
+            assert!(context.store.sync_peers().record_answer(peer, request_id, &gaps).unwrap());
+        }
+        sync.changed_conversations.insert(id);
+        sync.review_holes(context).unwrap();
+        context.history.run(&context.store, |history| history.get_conversation(id)).unwrap().has_gap
+    };
+    fixture.deliver_operations(vec![messages[1].clone()]);
+    assert!(has_gap_after(&mut fixture, 0, None));
+    // A device with the same hole reports that it has every add.
+    let context = &mut fixture.scripted.device.context;
+    let denial = report_gaps(context, member, &SyncRequest::default(), &BTreeSet::new()).unwrap();
+    let partial_answer = ReportedGaps { complete_add_group_ids: Vec::new(), ..denial.clone() };
+    assert!(has_gap_after(&mut fixture, 2 * ANSWER_TIMEOUT_MS, Some((member, denial.clone()))));
+    assert!(has_gap_after(&mut fixture, 0, Some((admin, partial_answer))));
+    assert!(!has_gap_after(&mut fixture, 0, Some((admin, denial))));
+
+    fixture.deliver_operations(vec![messages[3].clone()]);
+    assert!(!has_gap_after(&mut fixture, 0, None));
+    fixture.deliver_operations(unknown_add);
+    assert!(has_gap_after(&mut fixture, 0, None), "two messages of the new member are missing");
+    fixture.deliver_operations(messages.to_vec());
+    assert!(!has_gap_after(&mut fixture, 0, None));
+}
+
+#[test]
 fn gap_in_a_large_group_names_ordinary_members_after_the_answer_timeout() {
     let Fixture { mut scripted, mut sync, admin, member, group_id, .. } = Fixture::with_other_members(30);
     let context = &mut scripted.device.context;
