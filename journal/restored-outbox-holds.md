@@ -38,3 +38,14 @@ The oracle reports these holds, and has no exemption for them.
 |---|---|---|
 | 9542, `endless_hold`, with the options of [seed 9009](new-device-denied-leaving.md) | 522c032 | Every member holds the group with `lacks_counted_changes` of the admin. Its only change was an add in a backup's outbox. The original store synced until it crashed, and the backup later sent its own copy. I infer that the first copy was counted and then lost, which is [the known hold](lost-removals.md#saved-send-ids-are-the-only-evidence). The oracle does not recognize it here |
 | 12090 with `--all-features`, `display_order` | ec989a7, with a change of admission that was never merged | The author's restored backup showed its own cancelled message as pending, and so after its sealed ones, for one sync. It then got the no-op and reported the failure. No other device displayed that message |
+
+## An edit of a cancelled message reported a change of members
+
+| | |
+|---|---|
+| Found by | The device simulator, with seed 94002262, once it accepted `members_changed` only in a seed with a change of members |
+| Symptom | A restored backup edited a message that the original store had cancelled. The edit failed with `members_changed` |
+| Cause | That was the reason for every failure without one of its own |
+| Fix | An edit whose message has failed gets the message's reason |
+| Test | `edit_in_a_backup_fails_for_the_reason_of_its_cancelled_message` |
+| Cost | None |

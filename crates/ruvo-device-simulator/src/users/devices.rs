@@ -88,6 +88,10 @@ impl Users {
             "last_device" => has_feature(Feature::Revocation),
             "link_pending" | "link_expired" => self.apps[device].id.is_none(),
             "not_member" | "not_admin" | "senior_admin" | "members_changed" => has_member_change(),
+            // The user has edited a backup's message that the original store has cancelled.
+            "operation_cancelled" => {
+                record.operations.iter().any(|it| it.device == device && it.is_restored && it.cancellation.is_some())
+            }
             "last_admin" => has_feature(Feature::Membership),
             "missing_membership" => has_second_device() || self.scenario.features.iter().any(|it| it.causes_loss()),
             // The call has found a damaged header of the message, or of its edit or delete.

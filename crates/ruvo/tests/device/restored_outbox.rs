@@ -1,6 +1,6 @@
 //! A backup's operation is held while a gap hides what the original store did with it, if that decides who reads it.
 
-use ruvo_client::{Change, ConversationId, FailureReason, HoldReason};
+use ruvo_client::{Change, Content, ConversationId, FailureReason, HoldReason};
 
 use crate::change_tags::get_final_hold_reason;
 use crate::damage::damage_file;
@@ -103,6 +103,23 @@ fn backup_does_not_send_a_cancelled_message_whose_no_op_is_damaged() {
     restored.send(group_id, "later");
     admin.sync_once();
     assert_eq!(admin.read_texts(group_id), ["later"]);
+}
+
+#[test]
+fn edit_in_a_backup_fails_for_the_reason_of_its_cancelled_message() {
+    let cluster = TestCluster::start();
+    let ([admin, author, member], group_id) = create_group(&cluster);
+    let author = author.lose_mailbox(&cluster, group_id);
+    let message_id = author.send_text(group_id, "cancelled").unwrap().operation_id;
+    assert_eq!(author.sync_once().held_count, 1);
+    let restored = author.copy(&cluster);
+    author.cancel_held_operations(group_id, None).unwrap();
+    run_sync_rounds(&[&author, &admin, &member]);
+
+    restored.submit(group_id, Change::Edit { message_id, content: Content::from_text("edited") }).unwrap();
+    run_sync_rounds(&[&restored, &admin, &member]);
+    let failures = restored.list_failed_operations(group_id).unwrap();
+    assert_eq!(Vec::from_iter(failures.iter().map(|failure| failure.reason)), [FailureReason::Cancelled; 2]);
 }
 
 #[test]

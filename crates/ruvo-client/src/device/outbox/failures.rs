@@ -5,6 +5,7 @@ use ruvo_history::{
     StateScope,
 };
 
+use super::load_header;
 use crate::device::context::Context;
 use crate::store::tables::outbox::OutboxEntry;
 use crate::{Event, Result};
@@ -88,6 +89,12 @@ pub(super) fn record_update_failures(
             HistoryError::NotAdmin { account_id, .. } if account_id == own_account_id => FailureReason::NotAdmin,
             HistoryError::Undone { failure_code, .. } => {
                 CODED_REASONS.get(failure_code as usize).copied().unwrap_or(FailureReason::Cancelled)
+            }
+            // An edit fails with its message.
+            HistoryError::UnknownMessage { message_id } => {
+                let conversation_id = load_header(context, handle)?.payload.conversation_id;
+                let failure = context.store.failures().find(conversation_id, message_id)?;
+                failure.map_or(FailureReason::MembersChanged, |failure| failure.reason)
             }
             _ => FailureReason::MembersChanged,
         };
