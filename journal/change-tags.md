@@ -42,3 +42,16 @@ My first version counted only published copies of a tagged change as stored. A r
 - While a former admin with a gap is not confirmed, a group's operation waits for one more request, which runs beside the check of the mailbox.
 - If that admin's removal is missing everywhere and it never returns, only a release ends the hold.
 - The tags need feature version 3. No store has a new table, and logs without tags replay as before.
+
+## A group of two stayed held although the counts excluded a change
+
+| | |
+|---|---|
+| Found by | The device simulator, in 19 of about 2,500 seeds, once its exemption for a group of two was disabled |
+| Symptom | An admin and the only other member had both lost a message of the admin. Only a release ended the admin's hold |
+| Cause | A member cannot confirm its own membership, and the relay's counts served only as evidence for a loss |
+| Fix | If the relay has the counts of every device that may have lost something, and they show no missing change in the group, the member's answer suffices |
+| Test | `restored_admin_holds_a_group_of_two_only_if_the_relay_has_counted_a_change_of_it` |
+| Cost | A device of version 0.1.0 has random bits instead of that count, which match in 1 of 256 cases. If its lost removal is then missing on the removed member too, that member reads on |
+
+The hold remains where the counts are incomplete: after a restore of the relay, and after most repeated restores of a device.

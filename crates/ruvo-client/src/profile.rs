@@ -201,6 +201,9 @@ pub struct OwnGap {
     /// The relay has counted changes of members that the device lacks.
     #[serde(default)]
     pub lacks_counted_changes: bool,
+    /// The relay has the counts of every device whose operations may be missing, so no other change is missing.
+    #[serde(default)]
+    pub has_all_counts: bool,
 }
 
 /// What the relay's last accepted send revealed about another copy of the device.

@@ -116,3 +116,22 @@ fn lost_change_of_members_holds_no_group_once_the_restored_outbox_has_sent_it_ag
     other_member.send_text(group_id, "text").unwrap();
     assert_eq!(get_final_hold_reason(&[other_member, admin, member], group_id), None);
 }
+
+#[test]
+fn restored_admin_holds_a_group_of_two_only_if_the_relay_has_counted_a_change_of_it() {
+    for (is_removed, expected_reason) in [(false, None), (true, Some(HoldReason::MembershipGap))] {
+        let cluster = TestCluster::start();
+        let devices = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+        let group_id = devices[0].upload(devices[0].create_group(&[devices[1].account_id()])).conversation_id;
+        run_sync_rounds(&devices.each_ref());
+        let restored = devices.each_ref().map(|device| device.copy(&cluster));
+        devices[0].send(group_id, "lost");
+        if is_removed {
+            devices[0].publish(group_id, build_removal(&devices[1]));
+        }
+        trim_mailboxes(&cluster, &devices, group_id);
+
+        restored[0].send_text(group_id, "text").unwrap();
+        assert_eq!(get_final_hold_reason(&restored.each_ref(), group_id), expected_reason);
+    }
+}

@@ -195,7 +195,8 @@ impl HistorySync {
         if context.store.gaps().insert(gap)? {
             if gap.account_id == context.account_id() && gap.device_index.is_none() {
                 let own_gap = &mut context.progress.own_gap;
-                (own_gap.has_shared_operations, own_gap.has_read_record) = (false, false);
+                (own_gap.has_shared_operations, own_gap.has_read_record, own_gap.has_all_counts) =
+                    (false, false, false);
             }
             // The account may have started a conversation that no device of this one knows.
             context.invalidate_recovery_record();

@@ -68,6 +68,13 @@ impl Suspect {
                 || (is_relay_loss && gap.list_answers(peers, gap.account_id).next().is_some()))
     }
 
+    /// Whether this is the own account's gap, and the relay has counted every change of members that it may hide.
+    fn is_counted(self, context: &Context) -> Result<bool> {
+        let own_gap = context.store.gaps().find(context.account_id())?;
+        Ok(context.progress.own_gap.has_all_counts
+            && own_gap.is_some_and(|it| (it.account_id, it.opened_at) == (self.gap.account_id, self.gap.opened_at)))
+    }
+
     /// Whether the gap's cause shows that its account has sent something.
     fn has_sent(self) -> bool {
         !matches!(self.gap.cause, GapCause::RelayLoss | GapCause::Restore | GapCause::NewDevice)
@@ -519,7 +526,9 @@ fn is_exhausted(
             || !(suspect.may_concern_others
                 && !suspect.is_outsider
                 && lacks_counted_changes(context, id, peers, gap)?)
-                && confirms_members(context, id, &witnesses, suspect)?))
+                // The counts show that the own account has not removed the only witness.
+                && (suspect.is_counted(context)?
+                    || confirms_members(context, id, &witnesses, suspect)?)))
 }
 
 /// Whether an account has yet to answer that a lost or restored device of the own account may have added to a group.

@@ -171,6 +171,9 @@ impl HistorySync {
             !state.is_restored && authors.iter().all(|author| complete_devices.contains(&author.device_index));
         let mut indexes =
             authors.iter().map(|author| author.device_index).chain(state.is_restored.then_some(own_index));
+        if !self.send_counts.is_awaited() {
+            state.has_all_counts = indexes.clone().all(|index| self.send_counts.has_counts(index));
+        }
         state.lacks_counted_changes =
             !state.has_shared_operations && indexes.any(|index| has_unmatched_send_id(context, index));
         if state != old_state {

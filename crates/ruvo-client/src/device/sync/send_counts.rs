@@ -63,11 +63,17 @@ pub struct SendCounts {
     stored_counts: Option<OperationCounts>,
     is_awaited: bool,
     complete_devices: BTreeSet<DeviceIndex>,
+    /// The devices of which the relay has counted every operation that may be missing.
+    counted_devices: BTreeSet<DeviceIndex>,
 }
 
 impl SendCounts {
     pub fn is_awaited(&self) -> bool {
         self.is_awaited
+    }
+
+    pub fn has_counts(&self, index: DeviceIndex) -> bool {
+        self.counted_devices.contains(&index)
     }
 
     /// Returns the devices of which nothing is missing for the own gap, and asks the relay about operations that have
@@ -104,6 +110,9 @@ impl SendCounts {
     fn compare_counts(&mut self, counts: &OperationCounts, index: DeviceIndex, ends: &[IncarnationEnd]) {
         if ends.iter().all(|&end| counts.count_missing_operations(index, end) == 0) {
             self.complete_devices.insert(index);
+        }
+        if ends.iter().all(|&end| counts.count_missing_operations(index, end) <= MAX_MISSING_COUNT) {
+            self.counted_devices.insert(index);
         }
     }
 }
