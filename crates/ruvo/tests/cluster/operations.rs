@@ -173,9 +173,13 @@ async fn the_authority_is_replaced_without_a_restart() {
     Device::sign_up(&ClientConfig { ca_certificate, ..cluster.client_config().clone() }, TestAccount::new(1 << 20))
         .await;
 
-    // The old key would sign certificates that name the new authority.
+    // The old key must not sign certificates that name the new authority.
+    fs::write(directory.join("ca.pem"), &new_authority).unwrap();
     let (exit_code, result) = try_admin(&cluster, &["issue-certificate", "--certificate", "x", "--private-key", "y"]);
-    assert!(exit_code == 1 && result.to_string().contains("does not belong"), "{result}");
+    assert!(exit_code == 1 && result.to_string().contains("belongs to no certificate"), "{result}");
+    write_authorities(&format!("{new_authority}{old_authority}"));
+    replace_credential(&cluster, &["issue-certificate"], &directory.join("admin"));
+    assert_eq!(get_certificate(0)["serial_number"], old_serial_number);
     fs::rename(directory.join("next.key"), directory.join("ca.key")).unwrap();
     let admin_paths = ["admin.pem", "admin.key"].map(|name| directory.join(name));
     let read_admin_credential = || admin_paths.each_ref().map(|path| fs::read(path).unwrap());
