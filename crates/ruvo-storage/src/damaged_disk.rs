@@ -1,8 +1,8 @@
 //! Reads what is still readable in a data or quarantine directory, without changing it.
 
 use std::ops::ControlFlow;
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
@@ -21,6 +21,12 @@ pub struct DamagedDisk {
     directory: Arc<dyn Directory>,
     store: Arc<dyn StoreView>,
     has_all_commits: bool,
+    /// The number of the store's last commit, if it is readable.
+    commit_count: Option<u64>,
+    store_path: PathBuf,
+    scratch_directory: PathBuf,
+    /// Opened at the first damaged block. See [`Self::open_journals`].
+    journals: OnceLock<Option<Box<Self>>>,
 }
 
 impl DamagedDisk {
@@ -29,8 +35,26 @@ impl DamagedDisk {
         let store_path = directory.join(STORE_NAME);
         let (engine, has_all_files) = FjallCopy::open_damaged(&store_path, scratch_directory)?;
         let directory = Arc::new(OsDirectory { path: directory.to_owned(), uses_direct_io: false, _lock: None });
-        let has_all_commits = has_all_files && CountedStore::read_counts(&*engine).is_ok();
-        Ok(Self { store: create_read_only_view(engine, directory.clone()), directory, has_all_commits })
+        Ok(Self::new(directory, engine, has_all_files, store_path, scratch_directory))
+    }
+
+    fn new(
+        directory: Arc<dyn Directory>,
+        engine: Arc<dyn StoreView>,
+        has_all_files: bool,
+        store_path: PathBuf,
+        scratch_directory: &Path,
+    ) -> Self {
+        let commit_count = CountedStore::read_counts(&*engine).ok().map(|counts| counts.store_commit_count);
+        Self {
+            store: create_read_only_view(engine, directory.clone()),
+            directory,
+            has_all_commits: has_all_files && commit_count.is_some(),
+            commit_count,
+            store_path,
+            scratch_directory: scratch_directory.to_owned(),
+            journals: OnceLock::new(),
+        }
     }
 
     /// The store, whose reads fail where it is damaged.
@@ -45,6 +69,15 @@ impl DamagedDisk {
         start: &[u8],
         end: &[u8],
         mut visit: impl FnMut(&[u8], Bytes) -> Result<()>,
+    ) -> Result<bool> {
+        self.scan_around_damage(start, end, &mut visit)
+    }
+
+    fn scan_around_damage(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        visit: &mut dyn FnMut(&[u8], Bytes) -> Result<()>,
     ) -> Result<bool> {
         let mut is_complete = self.has_all_commits;
         let mut next_start = Some(start.to_vec());
@@ -63,7 +96,17 @@ impl DamagedDisk {
                     // Only the value is damaged.
                     KeyProbe::Found(key) => Some([&key[..], &[0]].concat()),
                     KeyProbe::End => None,
-                    KeyProbe::Damaged => self.find_end_of_damage(&start, end)?,
+                    KeyProbe::Damaged => {
+                        let end_of_damage = self.find_end_of_damage(&start, end)?;
+                        if let Some(journals) = self.open_journals()? {
+                            journals.scan_around_damage(
+                                &start,
+                                end_of_damage.as_deref().map_or(end, |it| it.min(end)),
+                                visit,
+                            )?;
+                        }
+                        end_of_damage
+                    }
                 };
             }
         }
@@ -74,6 +117,22 @@ impl DamagedDisk {
     pub fn visit_wal_records(&self, visit: impl FnMut(WalPosition, Bytes) -> Result<()>) -> Result<()> {
         let manifest = Manifest::read(&*self.directory).or_else(|error| check_damage(error).map(|_| None))?;
         visit_valid_records(&*self.directory, manifest.map(|manifest| manifest.wal_salt), visit)
+    }
+
+    /// Returns the disk without its tables, unless the journals lack a commit after their first. Each of their values is then
+    /// the last one of its key, although a damaged block of any table fails a scan of that key.
+    fn open_journals(&self) -> Result<Option<&Self>> {
+        if self.journals.get().is_none() {
+            let engine = FjallCopy::open_journals(&self.store_path, &self.scratch_directory);
+            let engine = engine.map(Some).or_else(|error| check_damage(error).map(|_| None))?;
+            let journals = engine.map(|engine| Self {
+                journals: None.into(),
+                ..Self::new(self.directory.clone(), engine, false, self.store_path.clone(), &self.scratch_directory)
+            });
+            let is_current = |it: &Self| it.commit_count.is_some() && it.commit_count >= self.commit_count;
+            self.journals.get_or_init(|| journals.filter(is_current).map(Box::new));
+        }
+        Ok(self.journals.get().and_then(Option::as_deref))
     }
 
     fn find_first_key(&self, start: &[u8], end: &[u8]) -> Result<KeyProbe> {

@@ -89,9 +89,24 @@ fn damaged_journal_loses_only_one_commit_and_only_if_no_table_has_it() {
 
 #[test]
 fn damaged_table_loses_only_one_block() {
-    let (is_complete, lost_key_count, _) = salvage_after_damage(16 << 10, 400, "tables");
-    // A block of 16 KiB has about 40 of these values.
-    assert!(!is_complete && (1..=45).contains(&lost_key_count), "{lost_key_count} keys were lost");
+    // A later journal would lack those commits too. One with a gap may have replaced values, and so is not used.
+    let damage_journals: [fn(&Path); 2] = [
+        |directory| fs::remove_file(directory.join("store/0.jnl")).unwrap(),
+        |directory| erase_journal_bytes(directory, 1_500_000..1_501_000),
+    ];
+    for damage_journal in damage_journals {
+        let (is_complete, lost_key_count, _) = salvage_after(16 << 10, 400, |directory| {
+            assert!(damage_files(directory, "tables") > 0);
+            damage_journal(directory);
+        });
+        // A block of 16 KiB has about 40 of these values.
+        assert!(!is_complete && (1..=45).contains(&lost_key_count), "{lost_key_count} keys were lost");
+    }
+}
+
+#[test]
+fn damaged_table_loses_no_key_that_the_journal_has() {
+    assert_eq!(salvage_after_damage(16 << 10, 400, "tables"), (false, 0, 0));
 }
 
 #[test]

@@ -87,8 +87,13 @@ impl FjallCopy {
         Self::rebuild(store_path, scratch_directory, true).map(|copy| copy.into_view(true)).or_else(|error| {
             tracing::warn!(error = %check_damage(error)?, "reading only the store's journals");
             let has_no_table = has_table_files(store_path).is_ok_and(|has_tables| !has_tables);
-            Ok(Self::rebuild(store_path, scratch_directory, false)?.into_view(has_no_table))
+            Ok(Self::open_journals(store_path, scratch_directory)?.into_view(has_no_table))
         })
+    }
+
+    /// Opens only the commits in the journals of the store at `store_path`, which the tables may also have.
+    pub fn open_journals(store_path: &Path, scratch_directory: &Path) -> Result<Arc<Self>> {
+        Self::rebuild(store_path, scratch_directory, false)
     }
 
     fn into_view(self: Arc<Self>, has_all_tables: bool) -> (Arc<dyn StoreView>, bool) {
