@@ -43,12 +43,13 @@ node's own number, for which nothing waits: `claim_outlasts_an_earlier_release_t
 
 ## Numbers after a downgrade
 
-Two leads of independent model testers were real, and each has a test that failed before its fix.
+Independent model testers found these, the first two by reading. Each has a test that failed before its fix.
 
 | Fault | Fix | Test |
 |---|---|---|
 | A kill between a claim and the commit of its copy left the earlier copy, so the node was fenced after a later downgrade | Each start repeats a missing copy | `start_repeats_the_copy_of_a_claim_that_a_kill_has_interrupted` |
 | A replacement that joined under an earlier release had number 1 after its upgrade, so its original passed the fence, or even fenced it, and sends were lost | Such a disk claims a number once all of its replicas are current under a leader, and tells its peers | `replacement_that_joined_under_an_earlier_release_fences_the_original_after_its_upgrade` |
+| A reverted node on which the earlier release had failed to start kept an old number, which its peers had forgotten. A peer's old disk later fenced it, and every shard stopped | The same claim, after any write of an earlier release | `old_disk_of_a_peer_does_not_fence_a_node_that_was_reverted_and_downgraded` |
 
 A claim at the start would let an upgraded original pass, as it did in the first design. The late claim also exceeds the number that an absent node
 has kept for a disk which was emptied during a downgrade. It costs one WAL sync on the node and on each peer, once.

@@ -25,9 +25,12 @@ pub struct ControllerRecovery {
     /// The version of the first map with this recovery, or 0 if a node of an earlier release has dropped it.
     #[serde(default)]
     pub map_version: u64,
+    /// Whether the leader's disk was from a backup. A node of an earlier release drops it.
+    #[serde(default)]
+    pub is_restored: bool,
 }
 
-/// Copies of one record may differ in `map_version`.
+/// Copies of one record may differ in `map_version` and `is_restored`.
 impl PartialEq for ControllerRecovery {
     fn eq(&self, other: &Self) -> bool {
         (self.recovery_id, &self.voters, self.configuration_version, self.last_node_id)
@@ -44,6 +47,8 @@ pub struct ControllerMembers {
     pub move_version: u64,
     /// The `move_version` of the configuration in the map's row of the controller.
     pub row_move_version: u64,
+    /// Whether the leader's disk is from a backup, and no leader has confirmed its map since.
+    pub is_restored: bool,
 }
 
 impl ClusterMap {
@@ -65,7 +70,8 @@ impl ClusterMap {
 
     /// Describes a recovery from this map, by a controller with `members`.
     pub(crate) fn describe_recovery(&self, recovery_id: u64, members: ControllerMembers) -> ControllerRecovery {
-        let (row, ControllerMembers { voters, move_version, row_move_version }) = (&self.controller, members);
+        let (row, ControllerMembers { voters, move_version, row_move_version, is_restored }) =
+            (&self.controller, members);
         // The row follows a move only after a report, and it may have been lost or be from a fork.
         let is_ahead_of_row =
             voters.iter().all(|&id| row.has_node(id)) && voters.iter().any(|id| !row.replicas.contains(id));
@@ -75,7 +81,14 @@ impl ClusterMap {
         let configuration_version =
             move_version.max(row.configuration_version + u64::from(is_ahead_of_row || has_row_missed_move));
         let last_node_id = self.nodes.last().expect("a map has a node").node_id;
-        ControllerRecovery { recovery_id, voters, configuration_version, last_node_id, map_version: self.version + 1 }
+        ControllerRecovery {
+            recovery_id,
+            voters,
+            configuration_version,
+            last_node_id,
+            map_version: self.version + 1,
+            is_restored,
+        }
     }
 
     /// Whether the map lists every recovery from which it descends.
@@ -104,7 +117,10 @@ impl ClusterMap {
         let mut voter_sets = self.list_groups().flat_map(|group| std::iter::once(&group.replicas).chain(&group.target));
         let has_unknown_group =
             voter_sets.any(|voters| has_majority(voters, |node_id| node_id > recovery.last_node_id));
-        (has_controller_moved || has_unknown_group).then_some(recovery)
+        // The restored shards start their epochs without asking this voter, which may have the only copy of their last sends.
+        let has_unasked_voter = recovery.is_restored
+            && self.shards.iter().flat_map(|shard| &shard.replicas).any(|&node_id| node_id > recovery.last_node_id);
+        (has_controller_moved || has_unknown_group || has_unasked_voter).then_some(recovery)
     }
 }
 

@@ -10,7 +10,7 @@
 //!    that never joins fences nothing.
 //! 3. Any other process of that node is a *contender*. It stops if the holder of the claim answers a notice about it.
 //!    If the holder is silent instead, a fenced contender counts its disk as lost, and takes 0.
-//! 4. A disk of an earlier release claims a number once all of its replicas have caught up with their leaders.
+//! 4. A disk that an earlier release has written claims a number once all of its replicas have caught up with their leaders.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -42,6 +42,9 @@ pub(crate) struct IncarnationTable {
     /// The highest number of each node that has sent a message.
     #[prost(btree_map = "uint32, fixed64", tag = "2")]
     peers: BTreeMap<u32, u64>,
+    /// Whether an earlier release has written the disk since its last claim.
+    #[prost(bool, tag = "3")]
+    is_inherited: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -148,7 +151,7 @@ impl IncarnationTable {
     pub fn adapt_to_earlier_release(&mut self, has_voted: bool, store: &dyn Store) -> Result<(), StorageError> {
         let number = self.own.number.max(read_copied_number(store)?);
         let number = if has_voted { number } else { 0 };
-        *self = Self { own: Incarnation { number, is_claimed: has_voted }, peers: BTreeMap::new() };
+        *self = Self { own: Incarnation { number, is_claimed: has_voted }, peers: BTreeMap::new(), is_inherited: true };
         Ok(())
     }
 
@@ -219,9 +222,9 @@ impl Incarnations {
         }
     }
 
-    /// Whether the disk votes under the number that every disk of an earlier release has.
-    pub fn has_shared_number(&self) -> bool {
-        self.table.own == Incarnation { number: FIRST_INCARNATION, is_claimed: true }
+    /// Whether the disk votes under a number from before an earlier release. Another disk may have it, or a higher one.
+    pub fn has_inherited_number(&self) -> bool {
+        self.table.own.is_claimed && (self.table.is_inherited || self.table.own.number == FIRST_INCARNATION)
     }
 
     /// Like [`Self::start_claim`], but replaces a present claim.
@@ -230,6 +233,7 @@ impl Incarnations {
         let base = clock_number.max(self.table.own.number).max(self.highest_reported_number);
         let number = base.saturating_add(random.random_range(1..CLAIM_RANGE));
         (self.table.own, self.is_dirty) = (Incarnation { number, is_claimed: true }, true);
+        self.table.is_inherited = false;
     }
 
     /// Gives up the claim. With `keeps_number`, the peers still fence this disk if another one has claimed since.

@@ -52,7 +52,12 @@ impl Model {
             NodeId(0),
             map.clone(),
             0,
-            ControllerMembers { voters: map.controller.replicas.clone(), move_version: 0, row_move_version: 0 },
+            ControllerMembers {
+                voters: map.controller.replicas.clone(),
+                move_version: 0,
+                row_move_version: 0,
+                is_restored: false,
+            },
             0,
             Now { instant: now, wall_time_ms: 0 },
         );

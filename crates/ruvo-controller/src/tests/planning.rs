@@ -286,8 +286,12 @@ fn controller_that_lost_entries_overrides_them() {
     let restored_map = model.map.clone();
     model.set_state(0, NodeState::Draining).unwrap();
     let now = Now { instant: model.now, wall_time_ms: 1_000_000 };
-    let members =
-        ControllerMembers { voters: restored_map.controller.replicas.clone(), move_version: 0, row_move_version: 0 };
+    let members = ControllerMembers {
+        voters: restored_map.controller.replicas.clone(),
+        move_version: 0,
+        row_move_version: 0,
+        is_restored: false,
+    };
     let delta = Controller::new(NodeId(1), restored_map, u64::MAX, members, 0, now).poll_delta().unwrap();
     assert!(model.map.apply_delta(delta));
     assert_eq!(model.map.nodes[0].state, NodeState::Active);
@@ -308,8 +312,10 @@ fn map_does_not_refute_a_recovery_by_voters_whose_move_it_lacks() {
     let map = build_map(6, 3, 1);
     let voters = Vec::from_iter((0..6).map(NodeId).filter(|&node_id| !map.controller.has_node(node_id)));
     let is_refuted = |move_version| {
-        let recovery =
-            map.describe_recovery(1, ControllerMembers { voters: voters.clone(), move_version, row_move_version: 0 });
+        let recovery = map.describe_recovery(
+            1,
+            ControllerMembers { voters: voters.clone(), move_version, row_move_version: 0, is_restored: false },
+        );
         map.find_stale_recovery(&[recovery]).is_some()
     };
     assert_eq!([0, 5].map(is_refuted), [true, false]);
@@ -325,7 +331,12 @@ fn recovered_row_refutes_no_recovery_by_the_voters_of_a_later_move() {
         [(recovered_version, 5, false), (recovered_version, 20, true), (20, 0, true)]
     {
         map.controller.configuration_version = row_version;
-        let members = ControllerMembers { voters: [4, 3, 5].map(NodeId).into(), move_version: 13, row_move_version };
+        let members = ControllerMembers {
+            voters: [4, 3, 5].map(NodeId).into(),
+            move_version: 13,
+            row_move_version,
+            is_restored: false,
+        };
         assert_eq!(map.find_stale_recovery(&[map.describe_recovery(1, members)]).is_some(), is_refuted);
     }
 }
@@ -335,7 +346,12 @@ fn target_with_a_majority_of_unknown_nodes_refutes_a_recovery() {
     let mut map = build_map(3, 3, 1);
     let recovery = map.describe_recovery(
         1,
-        ControllerMembers { voters: map.controller.replicas.clone(), move_version: 0, row_move_version: 0 },
+        ControllerMembers {
+            voters: map.controller.replicas.clone(),
+            move_version: 0,
+            row_move_version: 0,
+            is_restored: false,
+        },
     );
     for (target, is_refuted) in [([0, 1, 3], false), ([0, 4, 3], true)] {
         map.shards[0].set_replicas([0, 2, 3].map(NodeId).into(), target.map(NodeId).into());

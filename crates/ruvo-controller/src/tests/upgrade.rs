@@ -5,7 +5,12 @@ use super::*;
 /// Returns the controller's map after a new epoch of the first three nodes.
 fn recover_controller() -> ClusterMap {
     let mut map = ClusterMap { feature_version: 1, ..build_map(3, 3, 1) };
-    let members = ControllerMembers { voters: map.controller.replicas.clone(), move_version: 0, row_move_version: 0 };
+    let members = ControllerMembers {
+        voters: map.controller.replicas.clone(),
+        move_version: 0,
+        row_move_version: 0,
+        is_restored: false,
+    };
     let now = Now { instant: Instant::now(), wall_time_ms: 1_000_000 };
     let mut controller = Controller::new(NodeId(0), map.clone(), 7, members, 0, now);
     map.apply_delta(controller.poll_delta().unwrap());

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use rand::RngExt;
 use ruvo_controller::{
-    CONTROLLER_SHARD_ID, ClusterMap, Command, CommandError, Controller, ControllerMembers, Message, encode_json,
+    CONTROLLER_SHARD_ID, Command, CommandError, Controller, ControllerMembers, Message, encode_json,
 };
 use ruvo_protocol::NodeId;
 use ruvo_replication::{Event, Replication};
@@ -14,6 +14,7 @@ use ruvo_storage::StorageError;
 use super::map_store::decode_stored_delta;
 use super::reconciliation::build_configuration;
 use super::{Control, ControlView};
+use crate::context::Context;
 
 /// The key of the map in the state of the controller's group.
 const CHECKPOINT_KEY: &[u8] = b"map";
@@ -101,7 +102,7 @@ impl ControlView<'_> {
         let Some(replica) = &mut self.state.replica else { return };
         let Some(controller) = replica.get_controller() else { return };
         if is_recovery {
-            let members = describe_members(&self.context.replication, &self.context.cluster_map);
+            let members = describe_members(self.context, self.state.map_store.is_restored);
             let recovery_id = controller.record_shard_recovery(members, self.context.rng.random());
             if self.context.cluster_map.find_recoveries_through(recovery_id).is_none() {
                 return;
@@ -179,7 +180,7 @@ impl ControlView<'_> {
             {
                 self.context.replication.notify_non_member(CONTROLLER_SHARD_ID, leader_id);
             }
-            let members = describe_members(&self.context.replication, &self.context.cluster_map);
+            let members = describe_members(self.context, self.state.map_store.is_restored);
             // A node without a map may have adopted an ID from its peers, which would take any other for a conflict.
             let bootstrap_id = self.context.output.bootstrap_id.unwrap_or_else(|| self.context.rng.random());
             let controller = Controller::new(
@@ -223,11 +224,12 @@ fn request_read(last_read_id: &mut u64, replication: &mut Replication) -> u64 {
     *last_read_id
 }
 
-fn describe_members(replication: &Replication, map: &ClusterMap) -> ControllerMembers {
-    let configuration = replication.configuration(CONTROLLER_SHARD_ID);
+fn describe_members(context: &Context, is_restored: bool) -> ControllerMembers {
+    let (map, configuration) = (&context.cluster_map, context.replication.configuration(CONTROLLER_SHARD_ID));
     ControllerMembers {
         voters: configuration.list_voters().collect(),
         move_version: configuration.move_version(),
         row_move_version: build_configuration(map, &map.controller).map_or(0, |it| it.move_version()),
+        is_restored,
     }
 }

@@ -44,9 +44,9 @@ impl Replication {
     pub(super) fn tick_incarnations(&mut self) {
         self.context.incarnations.tick().for_each(|node| self.context.peers.send_empty_message(node));
         let Context { incarnations, wall_time_ms, random, .. } = &mut self.context;
-        // A disk that was replaced under an earlier release has that number too, and must not claim before it is current.
+        // A disk that was replaced under an earlier release has such a number too, and must not claim before it is current.
         let mut statuses = self.replicas.values().map(Replica::status);
-        if incarnations.has_shared_number() && statuses.all(|status| status.is_current && status.leader.is_some()) {
+        if incarnations.has_inherited_number() && statuses.all(|status| status.is_current && status.leader.is_some()) {
             incarnations.start_new_claim(*wall_time_ms, random);
         }
     }

@@ -89,6 +89,19 @@ fn append_as_earlier_release(cluster: &mut Cluster) -> Storage {
     storage
 }
 
+/// Makes the peers of node 0 hear an earlier release, and then starts that node.
+fn upgrade_after_contact(cluster: &mut Cluster) {
+    cluster.run_for(100);
+    for node in [1, 2] {
+        // Like every message of an earlier release, an empty one has no incarnation.
+        cluster.update_node(node, |process, now| {
+            process.replication.handle_peer_message(NodeId(0), Default::default(), now).unwrap();
+        });
+    }
+    cluster.start_node(0);
+    cluster.run_for(1000);
+}
+
 fn is_replaced(machine: &Machine) -> bool {
     machine.process.as_ref().unwrap().is_replaced
 }
@@ -288,14 +301,32 @@ fn replacement_that_joined_under_an_earlier_release_fences_the_original_after_it
     let mut batch = WriteBatch::new();
     batch.delete(&b"incarnation"[..]);
     append_as_earlier_release(&mut cluster).store.commit(batch).unwrap();
-    cluster.run_for(100);
-    for node in [1, 2] {
-        // Like every message of an earlier release, an empty one has no incarnation.
-        cluster.update_node(node, |process, now| {
-            process.replication.handle_peer_message(NodeId(0), Default::default(), now).unwrap();
-        });
-    }
-    cluster.start_node(0);
-    cluster.run_for(1000);
+    upgrade_after_contact(&mut cluster);
     assert_original_is_fenced(&mut cluster, original);
+}
+
+#[test]
+fn old_disk_of_a_peer_does_not_fence_a_node_that_was_reverted_and_downgraded() {
+    let mut cluster = start_cluster(1, Options::default());
+    let image = cluster.machines[0].disk.save_image();
+    reboot_nodes(&mut cluster, &[0]);
+    restart_and_converge(&mut cluster);
+    let peer_image = cluster.machines[1].disk.save_image();
+    reboot_nodes(&mut cluster, &[0]);
+    cluster.machines[0].disk.restore_image(&image);
+    // This start stands for one of the earlier release, which marks the replicas and exits.
+    cluster.start_node(0);
+    drop(append_as_earlier_release(&mut cluster));
+    upgrade_after_contact(&mut cluster);
+    restart_and_converge(&mut cluster);
+    run_load(&mut cluster, 20);
+
+    cluster.stop_node(1, true);
+    cluster.machines[1].disk.restore_image(&peer_image);
+    cluster.start_node(1);
+    for _ in 0..1000 {
+        cluster.run_for(10);
+        assert_eq!(cluster.get_status(0, SHARD).unwrap().condition, ReplicaCondition::Intact);
+    }
+    assert_eq!(restart_and_converge(&mut cluster), (0, 40));
 }

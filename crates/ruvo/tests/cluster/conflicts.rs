@@ -472,3 +472,43 @@ fn discard_of_one_unlisted_replica_keeps_the_other() {
     }
     cluster.run_admin(&["status", "--wait", "2m"]);
 }
+
+#[tokio::test]
+async fn restored_nodes_do_not_supersede_an_added_node_that_was_down() {
+    let mut cluster = TestCluster::start();
+    // A shard that splits after the backup would need `recover-shard`.
+    cluster.run_admin(&["set-policy", "shards_per_node=1"]);
+    let mut conversation = Conversation::create(&cluster).await;
+    let directory = tempfile::tempdir().unwrap();
+    let backup_path = directory.path().join("backup").into_os_string().into_string().unwrap();
+    cluster.run_admin(&["backup", "--output", &backup_path]);
+    cluster.add_nodes(1).unwrap();
+    // Node 3 replaces node 0 in every shard, and is in each quorum once node 1 is down.
+    cluster.run_admin(&["drain-node", "0", "--wait", "2m"]);
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    kill_nodes(&cluster.nodes()[1..2]);
+    conversation.send_messages(20).await;
+    let (first_nodes, added_nodes) = cluster.nodes().split_at(3);
+    kill_nodes(cluster.nodes());
+    restore_backup(&cluster, first_nodes, &backup_path);
+    start_nodes(first_nodes);
+    wait_until("the restored nodes to serve", || {
+        (0..3).all(|it| cluster.get_node_state(it).is_some_and(|it| it.ready))
+    });
+    start_nodes(added_nodes);
+    wait_until("node 3 to report a conflict", || {
+        assert!(!has_file(&added_nodes[0], "superseded-"), "the backup has superseded the replicas of node 3");
+        cluster.get_node_state(3).is_some_and(|node| node.bootstrap_conflict.is_some())
+    });
+    cluster.wait_for_advice("restore it again");
+
+    kill_nodes(first_nodes);
+    restore_backup(&cluster, first_nodes, &backup_path);
+    cluster.start_stopped_nodes();
+    for recipient in &mut conversation.recipients {
+        recipient.allows_epoch_change = true;
+        recipient.catch_up().await;
+        recipient.resyncs.clear();
+    }
+    conversation.assert_delivered().await;
+}
