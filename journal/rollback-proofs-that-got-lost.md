@@ -46,3 +46,15 @@ Two recovered epochs have no order, so a return to one needed a source with an a
 recovered epochs that it has left, and each answer names them. The source pairs each with that answer's position, as if it had seen the
 change. The list decides nothing in the destination's state, so it needs no feature version, and it is empty until a shard's second recovery.
 `return_to_a_recovered_epoch_that_the_source_never_saw_starts_an_epoch` was an expected failure before.
+
+## Two epochs that do not know each other
+
+A recovery from an old backup lacks the epoch that it replaces, so its answers cannot name it. If the disks of that lost epoch return, the source's answer is from
+an unknown epoch, exactly as just after that recovery. Only time separates the two. An answer in a recovered epoch now has the destination's wall time. A
+leader takes it as proof if its state does not descend from that epoch, and the time is after both its generation and its last proof.
+
+A first design remembered each handled epoch in the list of 8 instead. On paper that never ends: each new epoch evicts one, whose idle source then starts the next.
+The time only grows, so each answer starts at most one epoch. A wrong clock can cause that one needlessly, or hide the return as before.
+
+`return_to_an_epoch_that_a_recovery_has_lost_starts_one_epoch` and `source_keeps_the_time_of_an_answer_from_an_epoch_that_its_destination_has_lost` test the two sides.
+It costs 6 bytes in each answer of a recovered shard.

@@ -15,10 +15,9 @@ impl Shard {
     /// Lists what the owner of `hash` must have if it is in the same epoch: first the position of its last answer, and
     /// then, for each epoch that it has left, a position from after that.
     pub fn list_destination_positions(&self, hash: u64) -> impl Iterator<Item = DestinationPosition> {
-        self.find_answered_range(hash).into_iter().flat_map(|answered| {
-            let last_answer = DestinationPosition { epoch: answered.epoch, position: answered.position };
-            [last_answer].into_iter().chain(answered.former_epochs.iter().copied())
-        })
+        self.find_answered_range(hash)
+            .into_iter()
+            .flat_map(|answered| [answered.get_last_answer()].into_iter().chain(answered.former_epochs.iter().copied()))
     }
 
     /// Returns the lowest hash from `start_hash` on that begins an answered range, or that is the answered `split_hash`.
@@ -77,18 +76,23 @@ impl Shard {
 }
 
 impl AnsweredRange {
+    fn get_last_answer(&self) -> DestinationPosition {
+        DestinationPosition { epoch: self.epoch, position: self.position, answered_at_s: self.answered_at_s }
+    }
+
     fn replace_answer(&mut self, answer: DestinationPosition, former_epochs: &[u64], last_hash: u64) {
-        let DestinationPosition { epoch, position } = answer;
+        let DestinationPosition { epoch, position, answered_at_s } = answer;
         // This source may have had no answer in the epochs that the destination has left.
         for &former_epoch in former_epochs.iter().filter(|&&it| it != self.epoch) {
             if self.former_epochs.iter().all(|it| it.epoch != former_epoch) {
-                self.former_epochs.push(DestinationPosition { epoch: former_epoch, position });
+                self.former_epochs.push(DestinationPosition { epoch: former_epoch, position, answered_at_s: 0 });
             }
         }
         if self.position.is_some() && self.epoch != epoch {
-            self.former_epochs.push(DestinationPosition { epoch: self.epoch, position });
+            self.former_epochs.push(DestinationPosition { position, ..self.get_last_answer() });
         }
         self.former_epochs.drain(..self.former_epochs.len().saturating_sub(MAX_FORMER_EPOCH_COUNT));
         (self.epoch, self.position, self.last_hash) = (epoch, position, Some(last_hash));
+        self.answered_at_s = answered_at_s;
     }
 }

@@ -33,7 +33,7 @@ impl Shard {
 
     /// Returns `None` unless this replica has applied every entry that the requester has.
     pub fn prepare_trim_scan(&self, request: TrimRequest) -> Option<TrimScan> {
-        let DestinationPosition { epoch, position } = request.position?;
+        let DestinationPosition { epoch, position, .. } = request.position?;
         let is_valid = request.first_account_id.len() <= size_of::<AccountId>();
         (is_valid && epoch == self.epoch && self.check_position(position?) == PositionStatus::Included)
             .then(|| TrimScan { state: self.state.snapshot(), request, retention: self.retention.clone() })
@@ -80,7 +80,7 @@ impl Shard {
     }
 
     fn get_applied_position(&self) -> DestinationPosition {
-        DestinationPosition { epoch: self.epoch, position: self.history_position() }
+        DestinationPosition { epoch: self.epoch, position: self.history_position(), answered_at_s: 0 }
     }
 }
 

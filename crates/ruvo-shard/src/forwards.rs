@@ -112,7 +112,8 @@ impl Shard {
             }
         }
         let position = self.history_position().filter(|_| header.branch_id != 0);
-        let destination_position = position.map(|_| DestinationPosition { epoch: self.epoch, position });
+        let destination_position =
+            position.map(|_| DestinationPosition { epoch: self.epoch, position, answered_at_s: 0 });
         let former_epochs = position.map(|_| self.history.former_epochs.clone()).unwrap_or_default();
         let ack =
             ForwardAck { header: Some(header), results, destination_position, former_epochs, ..ForwardAck::default() };

@@ -10,7 +10,7 @@ use ruvo_protocol::wire::HistoryPosition;
 
 use crate::destination_positions::MAX_FORMER_EPOCH_COUNT;
 use crate::format::command::Kind;
-use crate::format::{Branch, DestinationPosition, HistoryRecord, LogEntry};
+use crate::format::{Branch, CheckPosition, DestinationPosition, HistoryRecord, LogEntry};
 use crate::shard::{Shard, ShardEvent};
 
 /// Older branches are forgotten, once the outbox has nothing of them.
@@ -93,6 +93,21 @@ impl Shard {
     /// Whether this shard answered a batch at `answer` in its present epoch, and has lost that entry.
     pub fn has_lost_answer(&self, answer: DestinationPosition) -> bool {
         answer.epoch == self.epoch && answer.position.is_some_and(|it| self.check_position(it) == PositionStatus::Lost)
+    }
+
+    /// Whether `answer` is from an epoch that this state does not descend from, and that ran after `recovered_at_s` and
+    /// after the last proof. The shard has then returned to a history that it had already lost.
+    pub fn has_missed_epoch(&self, answer: DestinationPosition, recovered_at_s: u64) -> bool {
+        answer.answered_at_s > recovered_at_s.max(self.history.covered_until_s)
+            && answer.epoch != self.epoch
+            && !self.history.former_epochs.contains(&answer.epoch)
+    }
+
+    pub(crate) fn apply_position_check(&mut self, check: CheckPosition) {
+        if self.range.contains(check.shard_hash) && check.answer.is_some_and(|answer| self.has_lost_answer(answer)) {
+            self.history.covered_until_s = self.history.covered_until_s.max(check.covered_until_s);
+            self.start_epoch_after_rollback();
+        }
     }
 
     pub(crate) fn start_epoch_if_lost(&mut self, answer: DestinationPosition) {

@@ -221,11 +221,7 @@ impl Shard {
                 Some(Kind::AdvanceTime(time)) => self.retention.advance_time(&time),
                 Some(Kind::AdvanceClock(reading)) => self.retention.advance_clock(&reading),
                 Some(Kind::SetAccountState(change)) => self.set_account_state(&change)?,
-                Some(Kind::CheckPosition(check)) => {
-                    if let Some(answer) = check.answer.filter(|_| self.range.contains(check.shard_hash)) {
-                        self.start_epoch_if_lost(answer);
-                    }
-                }
+                Some(Kind::CheckPosition(check)) => self.apply_position_check(check),
                 Some(Kind::StartBranch(id)) => self.start_branch(id),
                 Some(Kind::Request(request)) => {
                     let node_id = NodeId(request.reply_node_id);

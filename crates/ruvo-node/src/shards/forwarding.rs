@@ -132,6 +132,7 @@ impl ShardsView<'_> {
         if let Some(cost) = header.backlog_cost {
             ack.pause_ms = self.schedule_backlog_page(cost);
         }
+        ack.destination_position.iter_mut().for_each(|answer| self.set_answer_time(answer));
         self.routing().send_to_node(NodeId(header.source_node_id), peer_message::Kind::ForwardAck(ack));
     }
 

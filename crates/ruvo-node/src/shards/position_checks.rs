@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::wire::HistoryPosition;
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{NodeId, ShardId, extract_generation};
 use ruvo_replication::is_recovered_epoch;
 use ruvo_shard::format::{CheckPosition, DestinationPosition, command};
 
@@ -17,6 +17,9 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// No history includes this position.
 const UNREACHABLE_POSITION: HistoryPosition = HistoryPosition { branch_id: 0, index: u64::MAX };
+
+/// From this version on, every replica keeps its former epochs, so an answer from another one shows a loss.
+const FORMER_EPOCH_FEATURE_VERSION: u32 = 3;
 
 pub struct PositionChecks {
     /// The first hash of the last destination.
@@ -52,13 +55,24 @@ impl ShardsView<'_> {
         self.send_to_leader(key, peer_message::Kind::PositionCheck(PositionCheck { first_hash, positions }));
     }
 
+    /// Dates the `answer` that this node is about to give. A first epoch needs no time, since it precedes all others.
+    pub(super) fn set_answer_time(&self, answer: &mut DestinationPosition) {
+        if is_recovered_epoch(answer.epoch) && self.context.cluster_map.feature_version >= FORMER_EPOCH_FEATURE_VERSION
+        {
+            answer.answered_at_s = self.context.now.wall_time_ms / 1000;
+        }
+    }
+
     /// Gives the leader the proof that it lacks this replica's entries. The replica is copied to a file, and rejoins.
     pub fn discard_diverged_replica(&mut self, shard_id: ShardId) {
         tracing::error!(%shard_id, "the leader has other entries at this replica's log positions");
         let replica = &self.state.replicas[&shard_id];
         let key = replica.get_route_key();
-        let positions =
-            vec![DestinationPosition { epoch: replica.shard.epoch(), position: replica.shard.history_position() }];
+        let positions = vec![DestinationPosition {
+            epoch: replica.shard.epoch(),
+            position: replica.shard.history_position(),
+            answered_at_s: 0,
+        }];
         self.send_to_leader(key, peer_message::Kind::PositionCheck(PositionCheck { first_hash: key.0, positions }));
         self.context.replication.discard_replica(shard_id);
     }
@@ -72,14 +86,22 @@ impl ShardsView<'_> {
         let shard = &self.state.replicas[&shard_id].shard;
         // Only a shard with a branch has the feature version of that command.
         let positions = check.positions.into_iter().filter(|_| shard.history_position().is_some());
+        // A generation is the Unix time of the recovery that started it.
+        let recovered_at_s = extract_generation(self.context.replication.replica_status(shard_id).term);
         // A first epoch precedes every other, so any answer from a recovered one is lost, even if the source knows no other.
-        let positions = positions.map(|answer| {
-            let is_later_epoch = is_recovered_epoch(answer.epoch) && !is_recovered_epoch(shard.epoch());
-            let proof = DestinationPosition { epoch: shard.epoch(), position: Some(UNREACHABLE_POSITION) };
-            if is_later_epoch { proof } else { answer }
-        });
-        for position in positions.filter(|&position| shard.has_lost_answer(position)) {
-            let check = CheckPosition { shard_hash: check.first_hash, answer: Some(position) };
+        let is_later_epoch = |answer: DestinationPosition| {
+            (is_recovered_epoch(answer.epoch) && !is_recovered_epoch(shard.epoch()))
+                || shard.has_missed_epoch(answer, recovered_at_s)
+        };
+        let proof =
+            DestinationPosition { epoch: shard.epoch(), position: Some(UNREACHABLE_POSITION), answered_at_s: 0 };
+        for answer in positions {
+            let covered_until_s = answer.answered_at_s.max(self.context.now.wall_time_ms / 1000);
+            let answer = if is_later_epoch(answer) { proof } else { answer };
+            if !shard.has_lost_answer(answer) {
+                continue;
+            }
+            let check = CheckPosition { shard_hash: check.first_hash, answer: Some(answer), covered_until_s };
             self.state.submissions.submit(key, command::Kind::CheckPosition(check), self.context.now.instant);
         }
     }
@@ -128,20 +150,32 @@ mod tests {
         (nodes, now)
     }
 
-    #[test]
-    fn answer_from_a_recovered_epoch_ends_a_first_epoch_only() {
+    /// Gives the leader of shard 0 each answer, an epoch and a time, and returns whether each starts an epoch.
+    fn check_answers<const N: usize>(answers: [(u64, u64); N]) -> [bool; N] {
         let ((mut nodes, mut now), shard_id) = (start_nodes(), ShardId(0));
-        let mut epochs = Vec::new();
-        for _ in 0..2 {
+        answers.map(|(epoch, answered_at_s)| {
             let mut leader =
                 nodes.iter_mut().map(Node::shards).find(|it| it.state.replicas[&shard_id].is_leader).unwrap();
-            let position = leader.state.replicas[&shard_id].shard.history_position();
-            let positions = vec![DestinationPosition { epoch: u64::MAX, position }];
+            let shard = &leader.state.replicas[&shard_id].shard;
+            let (previous_epoch, position) = (shard.epoch(), shard.history_position());
+            let positions = vec![DestinationPosition { epoch, position, answered_at_s }];
             leader.handle_position_check(NodeId(1), PositionCheck { first_hash: 0, positions });
             run_nodes(&mut nodes, &mut now);
-            epochs.push(nodes[0].shards().state.replicas[&shard_id].shard.epoch());
-        }
-        assert!(is_recovered_epoch(epochs[0]) && epochs[1] == epochs[0], "{epochs:x?}");
+            let epoch = nodes[0].shards().state.replicas[&shard_id].shard.epoch();
+            is_recovered_epoch(epoch) && epoch != previous_epoch
+        })
+    }
+
+    #[test]
+    fn answer_from_a_recovered_epoch_ends_a_first_epoch_only() {
+        assert_eq!(check_answers([(u64::MAX, 0); 2]), [true, false]);
+    }
+
+    #[test]
+    fn return_to_an_epoch_that_a_recovery_has_lost_starts_one_epoch() {
+        let start_s = (1 << 40) / 1000;
+        let (earlier, later) = ((u64::MAX - 1, start_s), (u64::MAX - 2, start_s + 25));
+        assert_eq!(check_answers([(u64::MAX, 0), earlier, later, later]), [true, false, true, false]);
     }
 
     #[test]

@@ -62,17 +62,3 @@ fn lowered_retention_applies_to_the_envelopes_from_before_the_upgrade_is_finaliz
     assert!(shard.read_bodies(&recipient, 0).is_err());
     assert!(shard.read_bodies(&recipient, 1).is_err(), "an envelope outlived the lowered retention");
 }
-
-#[test]
-#[should_panic(expected = "the send is lost in the same epoch")]
-fn return_to_an_epoch_that_a_recovery_has_lost_starts_an_epoch() {
-    let mut fixture = super::forwarding::Fixture::with_branches();
-    // Two recoveries continue the same copy, so neither epoch knows of the other.
-    fixture.destination.write_checkpoint();
-    fixture.destination.shard.apply_epoch(u64::MAX);
-    fixture.send(1, "lost");
-    assert_eq!(fixture.forward_first_item(), []);
-    fixture.destination.roll_back(2);
-    fixture.destination.shard.apply_epoch(u64::MAX - 1);
-    assert!(fixture.check_positions(), "the send is lost in the same epoch");
-}

@@ -50,7 +50,11 @@ impl Fixture {
     pub(super) fn check_positions(&mut self) -> bool {
         let (shard_hash, epoch) = (self.destination.shard.range().first, self.destination.shard.epoch());
         for answer in self.source.shard.list_destination_positions(shard_hash).map(Some) {
-            self.destination.apply(command::Kind::CheckPosition(CheckPosition { shard_hash, answer }));
+            self.destination.apply(command::Kind::CheckPosition(CheckPosition {
+                shard_hash,
+                answer,
+                covered_until_s: 0,
+            }));
         }
         self.destination.shard.epoch() != epoch
     }
@@ -248,8 +252,8 @@ fn only_the_owner_of_a_hash_checks_its_position() {
     shard.start_branch(1);
     let (epoch, position) = (shard.shard.epoch(), Some(HistoryPosition { branch_id: 2, index: 9 }));
     for (shard_hash, expected_change) in [(100, false), (99, true)] {
-        let answer = Some(DestinationPosition { epoch, position });
-        shard.apply(command::Kind::CheckPosition(CheckPosition { shard_hash, answer }));
+        let answer = Some(DestinationPosition { epoch, position, answered_at_s: 0 });
+        shard.apply(command::Kind::CheckPosition(CheckPosition { shard_hash, answer, covered_until_s: 0 }));
         assert_eq!(shard.shard.epoch() != epoch, expected_change);
     }
 }
@@ -381,4 +385,28 @@ fn return_to_a_recovered_epoch_that_the_source_never_saw_starts_an_epoch() {
     fixture.destination.roll_back(3);
     assert!(fixture.check_positions(), "the send is lost in the same epoch");
     assert!(!fixture.check_positions(), "one rollback starts two epochs");
+}
+
+#[test]
+fn source_keeps_the_time_of_an_answer_from_an_epoch_that_its_destination_has_lost() {
+    let mut fixture = Fixture::with_branches();
+    // Two recoveries continue the same copy, so neither epoch knows of the other.
+    fixture.destination.write_checkpoint();
+    fixture.destination.shard.apply_epoch(u64::MAX);
+    fixture.send(1, "lost");
+    let mut ack = fixture.forward(0).unwrap();
+    ack.destination_position.as_mut().unwrap().answered_at_s = 100;
+    fixture.record_progress(Some(ack));
+    fixture.destination.roll_back(2);
+    fixture.destination.shard.apply_epoch(u64::MAX - 1);
+    fixture.send(2, "later");
+    let ack = fixture.forward(1);
+    assert_eq!(fixture.record_progress(ack), []);
+
+    let Fixture { source, destination, .. } = &fixture;
+    let has_missed_epoch = |recovered_at_s| {
+        let mut answers = source.shard.list_destination_positions(destination.shard.range().first);
+        answers.any(|answer| destination.shard.has_missed_epoch(answer, recovered_at_s))
+    };
+    assert_eq!([99, 100].map(has_missed_epoch), [true, false]);
 }
