@@ -69,5 +69,7 @@ last claim waits 3 s, and then counts as lost.
 - A replacement that ends between its claim and its first vote still fences the original. No peer can know which of the two it reached.
 - A replaced machine that returns with an empty disk takes over from its running replacement. That equals an intended replacement of a machine that still
   runs: the same node starts with the same empty disk, and only the operator's intent differs. It surveys like any empty disk, so nothing is lost.
+- A claim from a clock that was far ahead outranks those after a restore of all nodes. A peer's disk from before that restore then fences the current one, which
+  counts as lost once. This is by reading; that node cannot tell it from a replaced machine.
 - Disks that are [mounted late](late-mounted-disks.md) count as lost.
 - The claim is the node's, so a replacement that has joined one shard makes the original's disk count as lost in all of them.

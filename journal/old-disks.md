@@ -1,7 +1,8 @@
 # Which losses and outages with old disks no design avoids
 
 Each open bug here has two runs that the running nodes cannot tell apart, and that need different actions. A node's
-[incarnation](fence-by-claims.md) adds evidence only if the node has recovered between the image and the rollback.
+[incarnation](fence-by-claims.md) adds evidence only if the node has recovered between the image and the rollback, and a
+[peer](peers-as-sync-counter.md) only if it has heard from the node since the image. So in each first run, the peers that still run were cut off from the time of the image.
 
 | Bug | The other run | What a fix would give up |
 |---|---|---|
@@ -11,15 +12,19 @@ Each open bug here has two runs that the running nodes cannot tell apart, and th
 | One dead and one rebooted replica stop a shard | The rebooted disk is old, and it and the dead node had a send that the third lacks | That send. The running node's log cannot show it: it may have been cut off while the others committed |
 | After a total power loss, a dead controller node stops every shard | The shard's disks are from before a move that only the dead node and one old disk recorded | The sends that the shard's former voters would acknowledge |
 
-## The image of a lost history
+## Attempts
 
-After a silent rollback, both histories have acknowledged sends under the same sequences, so one must lose. The later one should win,
-but terms decide. Three ways to order them failed on paper:
+I built the other result for four of them, and ran the 158 tests of `ruvo-replication`'s simulation. All four were reverted.
 
-- Terms from the clock need a new generation, which starts an epoch at every power loss.
-- A configuration entry after each such recovery would expose the fork, but the lost history has those entries too, with higher versions.
-- The image now has a lower incarnation, so its replicas count as lost. Ignoring its log as well is safe only if a majority stored the
-  higher number on its own disk, and not from a peer's message. Otherwise it discards the only copy of a send when the other disks are older still.
+| Design | Failed tests | What they show |
+|---|---|---|
+| A restarted voter waits for every other one before it helps to elect a leader | 12 | The reverted voter elects nobody. Nor does a voter that has only crashed beside a dead one, as in `a_follower_that_skips_the_split_completes_the_childs_quorum` |
+| A reboot of all voters starts an epoch | 9 | The old disks are noticed. But `power_loss_on_every_node_keeps_the_epoch` fails, as do both tests of random faults, and the sends are lost all the same |
+| A rebooted voter stops waiting after 1 s, if a quorum has kept its disks | 6 | The shard serves with a dead replica. But `former_voters_that_reboot_with_old_disks_never_lead` fails: old disks start a second history |
+| A rebooted majority stops waiting for the controller after 5 s | 2 | The shard serves, and the same test fails |
+
+Each count includes the bug's own expected failure. A repeated term is not silent: the next entry names the leader's branches, and the replica that differs starts an epoch.
+The [image of a lost history](image-of-a-lost-history.md) did have evidence, and is fixed.
 
 ## Narrowing the outages
 

@@ -7,17 +7,18 @@ Models found all of these. "Tester" is an independent model on real processes, "
 
 ## A recovery lacks the evidence
 
-A disk cannot show that it is old. Each remedy that was considered trades acknowledged data for availability, or the reverse
-([old-disks.md](old-disks.md), [relay-limits.md](relay-limits.md), [recovery-review.md](recovery-review.md)).
+A disk cannot show that it is old. For each bug, two runs that need different results look the same to every running node.
+[old-disks.md](old-disks.md) has those runs, and the tests that the other result broke when it was built.
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
-| A disk that is reverted with its sync counter votes, and entries are lost in the same epoch | Review | The voter that has them is silent for 1 s | `voter_that_is_reverted_with_its_sync_counter_loses_no_entry_silently` |
-| All voters reboot with old disks, and keep the epoch | Review | That looks like a power loss until a witness connects | `voters_that_all_reboot_with_old_disks_start_a_new_epoch` |
-| Disks that are [mounted late](fence-by-claims.md#what-remains) count as lost, unless the machines reboot again | Tester | The start without them replaced the sync counter | `disks_that_are_mounted_before_a_restart_keep_the_epoch` |
+| A disk that is reverted with its sync counter votes, and entries are lost in the same epoch | Review | The voter that has them is silent, and [no running peer](peers-as-sync-counter.md) has heard of a later write. Narrowed; the rest is impossible, and an attempt failed | `voter_that_is_reverted_with_its_sync_counter_loses_no_entry_silently` |
+| All voters reboot with old disks, and keep the epoch | Review | Without such a peer, that equals a power loss until a witness connects. Narrowed; the rest is impossible, and an attempt failed | `voters_that_all_reboot_with_old_disks_start_a_new_epoch` |
+| Such disks repeat a term, up to 1 in 4,096 | Seeds | Only a random part can separate the two elections. Impossible to exclude | `reverted_disks_that_draw_the_same_number_repeat_no_term` |
+| Disks that are mounted late count as lost, unless the machines reboot again | Tester | They look like old images. Impossible, and [an attempt failed](late-mounted-disks.md) | `disks_that_are_mounted_before_a_restart_keep_the_epoch` |
 | Former or reinstalled nodes serve as a second cluster. If they were removed and exit, `status` shows no conflict | Tester | Their map lacks the current nodes, so [their inputs equal a new cluster's](second-cluster-is-undetectable.md) | `nodes_that_are_bootstrapped_again_acknowledge_nothing_that_the_cluster_lacks` |
-| One dead and one rebooted replica stop a shard | Tester | The dead one may have the only copy of a send | `shard_serves_with_one_dead_and_one_rebooted_replica` |
-| After a total power loss, one dead node of the controller stops every shard | Review | The same for the controller, which must confirm each rebooted majority | `shard_serves_after_a_power_loss_while_the_controller_waits` |
+| One dead and one rebooted replica stop a shard | Tester | The dead one may have the only copy of a send. Impossible, and an attempt failed | `shard_serves_with_one_dead_and_one_rebooted_replica` |
+| After a total power loss, one dead node of the controller stops every shard | Review | The same for the controller, which must confirm each rebooted majority. Impossible, and an attempt failed | `shard_serves_after_a_power_loss_while_the_controller_waits` |
 
 ## Others
 
@@ -35,7 +36,10 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 
 | Bug | Found by | Why it has none |
 |---|---|---|
-| Forked maps are merged case by case | Seeds | No failing seed replays on this code |
+| Forked maps are merged case by case | Seeds | No fault is known: no seed fails on this code ([seed-scans.md](seed-scans.md)) |
+| An [image of a lost history](image-of-a-lost-history.md#cost-and-limits) wins by its term, if the rollback had no reboot or also set the clocks back | Seeds | Nothing then orders the two histories, so there is no result to assert |
+| A replaced machine that returns with an empty disk takes over from its replacement | Tester | It [equals an intended replacement](fence-by-claims.md#what-remains), so there is no result to assert |
+| A partition hides the [withdrawal of a request to stop](stop-notices.md), so a node needs a restart | Review | It equals a partition from a history that still runs |
 | A node that has run only 0.1.0 reports a [false conflict](downgrade-loses-bootstrap-id.md) at its upgrade, if this version first started that cluster and no other node was downgraded | Review | It needs an earlier release's executable |
 | A burst of several MB can be [repeated on a slow link](large-entry-on-slow-links.md#many-short-frames) between two nodes that share no shard | Review | Not reproduced. It needs a large cluster and shaped links, which take root |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
