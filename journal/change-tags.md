@@ -35,13 +35,24 @@ The tests are in `crates/ruvo/tests/device/change_tags.rs`. Three of them were e
 
 My first version counted only published copies of a tagged change as stored. A restored outbox that still had the change then held it, waiting for itself.
 
+An independent model tester found three more faults of it:
+
+| Fault | Fix |
+|---|---|
+| Any device of the former admin ended the confirmation's wait, even one that lacked the removal. That voided it | All of its devices must answer |
+| The hold of the admin's removal, which ignores that admin's gap, saved the time of another gap as confirmed. That covered every earlier gap | The time is saved only if the operation has ignored no gap |
+| All recipients had the same tag, so a backup of the relay showed the group's members | The nonce depends on the recipient. The stored senders still show who has shared a group with an admin |
+
+The first two share the test `missing_removal_holds_the_group_despite_another_gap_and_another_device_of_its_former_admin`. The second was older than the tags, and had a sibling that I found by reading:
+the end of a message's hold also ended the later hold of an add for a withheld write, so the new member got the overwritten value (`hold_of_a_message_that_ends_does_not_end_that_of_a_later_add`).
+
 ## Cost
 
 - A recipient has 9 more bytes in such a send, and 8 in the log. A removal reads and writes the account log of each member. Neither was timed.
 - The relay keeps up to 128 tags for an account, about 3.5 KB, and a login fetches up to 64. It learns which sends are removals, and keeps their senders.
 - While a former admin with a gap is not confirmed, a group's operation waits for one more request, which runs beside the check of the mailbox.
 - If that admin's removal is missing everywhere and it never returns, only a release ends the hold.
-- The tags need feature version 3. No store has a new table, and logs without tags replay as before.
+- The tags need feature version 3. No store has a new table, and logs without tags replay as before. An unreleased build with version 3 and without tags ignores such sends, so it must not share a cluster with this one.
 
 ## A group of two stayed held although the counts excluded a change
 

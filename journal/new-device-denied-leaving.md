@@ -19,9 +19,11 @@ device confirms the members only in an answer that it gives after it has receive
 | Found by | A model's reading; the test then reproduced it |
 | Symptom | The account that had left read later messages on its new device, after a third member had been restored from a backup |
 | Cause | That member took any device's answer as the account's denial, and confirmed the members. Its answer did not show the assumption |
-| Fix | It makes the assumption about another account only for a gap that a loss on the relay has opened, which is the case that it exists for |
+| Fix | The answer reports the assumption. A requester whose own gap shows that the account has sent something then takes it for no witness |
 | Test | `restored_member_does_not_deny_the_leaving_of_an_account_whose_new_device_has_answered` |
-| Cost | A restored or new device confirms a group's members only once it lacks nothing of them, or all of a member's devices have answered. No format changes |
+| Cost | One field in answers. Earlier versions neither set nor read it |
 
-A field in the answer would also have covered a loss on the relay. But that loss replaces the cause of the requester's earlier gaps, so the requester then makes the assumption itself:
-that is [the lost leaving](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost).
+My first fix dropped the assumption instead, except after a loss on the relay. An independent model tester showed that regression: three restored members, two with an unused tablet, held their group
+for good (`restored_members_confirm_the_group_although_each_has_an_unused_device`). I had read the reason for the assumption as specific to the relay.
+
+A loss on the relay replaces the cause of the requester's earlier gaps, so the requester then makes the assumption itself: that is [the lost leaving](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost).

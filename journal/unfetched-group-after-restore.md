@@ -10,3 +10,6 @@
 | Cost | A mailbox does not mark where its epoch starts. So a group that was created between the restore and the device's return also has a gap and a hold, until a member without the gap has answered |
 
 The loss of a store needs no such rule. The other copy trims its mailbox in order, so an add that is still there is followed by all of its group's envelopes.
+
+An independent model tester then found the sibling: the restored mailbox had the add of another account, to a group that the reader knew. Such an add now extends the loss too, unless the reader joins
+only afterwards (`add_of_another_account_in_a_restored_mailbox_opens_a_gap_for_that_account`).

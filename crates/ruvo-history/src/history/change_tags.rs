@@ -3,11 +3,12 @@
 
 use std::collections::BTreeSet;
 
+use ruvo_protocol::AccountId;
 use serde::{Deserialize, Serialize};
 
 use super::History;
 use crate::merge::Subject;
-use crate::{ConversationId, Header, HistoryError, compute_hash};
+use crate::{ConversationId, Header, HistoryError, MembershipId, compute_hash};
 
 /// A nonce in the upper 32 bits, and in the lower ones a hash of that nonce and a group's ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,9 +21,14 @@ impl ChangeTag {
         Self(u64::from(nonce) << u32::BITS | u64::from(read_prefix(hash)))
     }
 
-    /// Returns the tag that all copies of the membership operation `header` have.
-    pub fn from_header(header: &Header) -> Self {
-        Self::new(header.payload.conversation_id, read_prefix(header.compute_membership_id().0))
+    /// Returns the tag that all copies of the operation `membership_id` of the group `id` have for `recipient`. Equal tags
+    /// would leave the list of the members in the relay's store.
+    pub fn derive(id: ConversationId, membership_id: MembershipId, recipient: AccountId) -> Self {
+        Self::new(id, read_prefix(compute_hash([&membership_id.0[..], &recipient.0])))
+    }
+
+    fn from_header(header: &Header, recipient: AccountId) -> Self {
+        Self::derive(header.payload.conversation_id, header.compute_membership_id(), recipient)
     }
 
     /// Whether this is a tag of the group `id`. One of another group matches with a probability of 2^-32.
@@ -36,15 +42,16 @@ fn read_prefix(hash: [u8; 32]) -> u32 {
 }
 
 impl History<'_> {
-    /// Whether one of `tags` is of the group `id`, and no copy of its operation is stored, not even in a restored outbox.
+    /// Whether one of the `tags` for `recipient` is of the group `id`, and no copy of its operation is stored, not even in a restored outbox.
     pub fn lacks_tagged_change(
         &mut self,
         id: ConversationId,
+        recipient: AccountId,
         tags: impl IntoIterator<Item = ChangeTag>,
     ) -> Result<bool, HistoryError> {
         let mut tags: BTreeSet<_> = tags.into_iter().filter(|tag| tag.matches_group(id)).collect();
         if !tags.is_empty() {
-            self.scan_changes(id, |header| _ = tags.remove(&ChangeTag::from_header(header)))?;
+            self.scan_changes(id, |header| _ = tags.remove(&ChangeTag::from_header(header, recipient)))?;
         }
         Ok(!tags.is_empty())
     }
@@ -53,7 +60,8 @@ impl History<'_> {
     pub fn list_own_change_tags(&mut self) -> Result<BTreeSet<(ChangeTag, u64)>, HistoryError> {
         let mut tags = BTreeSet::new();
         self.scan_own_changes(|header| {
-            _ = tags.insert((ChangeTag::from_header(header), header.dot().stream.incarnation))
+            _ = tags
+                .insert((ChangeTag::from_header(header, header.device().account_id), header.dot().stream.incarnation))
         })?;
         Ok(tags)
     }
@@ -77,5 +85,18 @@ impl History<'_> {
         let headers = records.iter().map(|record| &*record.header);
         headers.filter(|header| header.payload.changes_roles()).for_each(visit);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tags_of_one_change_differ_between_recipients_and_match_only_their_group() {
+        let [id, other_id] = [1, 3].map(|byte| ConversationId([byte; 16]));
+        let tags = [1, 2].map(|byte| ChangeTag::derive(id, MembershipId([7; 32]), AccountId([byte; 16])));
+        assert!(tags[0].0 >> u32::BITS != tags[1].0 >> u32::BITS && tags[0].0 as u32 != tags[1].0 as u32);
+        assert!(tags.iter().all(|tag| tag.matches_group(id) && !tag.matches_group(other_id)));
     }
 }

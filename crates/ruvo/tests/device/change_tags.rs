@@ -2,7 +2,7 @@
 
 use ruvo_client::{Change, ConversationId, HoldReason};
 
-use crate::fixture::TestCluster;
+use crate::fixture::{TIMEOUT, TestCluster};
 use crate::hold_evidence::{expire_envelopes, is_member, set_blocked};
 use crate::lost_removals::trim_mailboxes;
 use crate::outbox::create_group;
@@ -133,5 +133,37 @@ fn restored_admin_holds_a_group_of_two_only_if_the_relay_has_counted_a_change_of
 
         restored[0].send_text(group_id, "text").unwrap();
         assert_eq!(get_final_hold_reason(&restored.each_ref(), group_id), expected_reason);
+    }
+}
+
+#[test]
+fn missing_removal_holds_the_group_despite_another_gap_and_another_device_of_its_former_admin() {
+    for has_other_gap in [false, true] {
+        println!("has_other_gap is {has_other_gap}");
+        let cluster = TestCluster::start();
+        let devices = [(); 4].map(|()| SdkDevice::create_account(&cluster));
+        let [creator, admin, removed, member] = &devices;
+        let tablet = if has_other_gap { member } else { admin }.link_device(&cluster);
+        let group_id =
+            creator.upload(creator.create_group(&devices.each_ref().map(|it| it.account_id()))).conversation_id;
+        creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
+        run_sync_rounds(&[creator, admin, removed, member, &tablet]);
+        let mut online_devices = vec![creator, removed, member];
+        match has_other_gap {
+            true => _ = tablet.send(group_id, "expired"),
+            false => online_devices.push(&tablet),
+        }
+        admin.publish(group_id, build_removal(removed));
+        expire_envelopes(&cluster);
+        if has_other_gap {
+            member.revoke_device(tablet.device_id(), TIMEOUT).unwrap();
+        }
+        creator.submit(group_id, build_removal(admin)).unwrap();
+        assert_eq!(get_final_hold_reason(&online_devices, group_id), None);
+
+        creator.send_text(group_id, "secret").unwrap();
+        assert_eq!(get_final_hold_reason(&online_devices, group_id), Some(HoldReason::MembershipGap));
+        run_sync_rounds(&devices.each_ref());
+        assert!(!stores_text(removed, "secret") && !is_member(creator, group_id, removed));
     }
 }

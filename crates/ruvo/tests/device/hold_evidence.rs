@@ -234,3 +234,39 @@ fn group_that_a_restored_mailbox_reveals_has_a_gap_until_its_members_answer() {
     run_sync_rounds(&[&author, &reader, &creator]);
     assert_converged(&[&reader, &creator], group_id, &["after the backup"]);
 }
+
+#[test]
+fn add_of_another_account_in_a_restored_mailbox_opens_a_gap_for_that_account() {
+    let cluster = TestCluster::start();
+    let [creator, reader] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = create_group(&creator, &[&reader], 0);
+    let author = SdkDevice::create_account(&cluster);
+    creator.publish(group_id, Change::AddMembers(vec![author.account_id()]));
+    author.sync_once();
+    back_up_relay(&cluster);
+    author.send(group_id, "after the backup");
+    restore_relay(&cluster);
+
+    // The reader notices the loss before it applies the add.
+    reader.list_blocked_accounts(TIMEOUT).unwrap();
+    run_sync_rounds(&[&reader, &creator]);
+    assert!(reader.has_gap(group_id) && creator.has_gap(group_id));
+    run_sync_rounds(&[&author, &reader, &creator]);
+    assert_converged(&[&reader, &creator], group_id, &["after the backup"]);
+}
+
+#[test]
+fn hold_of_a_message_that_ends_does_not_end_that_of_a_later_add() {
+    let cluster = TestCluster::start();
+    let [admin, writer, blocker, witness] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = create_group(&admin, &[&writer, &blocker, &witness], 0);
+    admin.publish(group_id, build_write("old title"));
+    [&admin, &blocker].into_iter().for_each(|device| set_blocked(device, &writer, true));
+    writer.publish(group_id, build_write("new title"));
+    admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
+    [true, false].into_iter().for_each(|is_blocked| set_blocked(&admin, &witness, is_blocked));
+    admin.send_text(group_id, "held").unwrap();
+    run_sync_rounds(&[&admin, &blocker]);
+    assert_eq!(admin.sync_once().pending_count, 0);
+    assert_add_waits_for_new_title(&cluster, &admin, &[&blocker], &witness, group_id);
+}

@@ -239,3 +239,18 @@ fn restored_member_does_not_deny_the_leaving_of_an_account_whose_new_device_has_
     assert_eq!(restored.read_texts(group_id), ["secret"]);
     assert!(tablet.read_texts(group_id).is_empty());
 }
+
+#[test]
+fn restored_members_confirm_the_group_although_each_has_an_unused_device() {
+    let cluster = TestCluster::start();
+    let (devices, group_id) = create_group(&cluster);
+    let tablets = [&devices[1], &devices[2]].map(|device| device.link_device(&cluster));
+    run_sync_rounds(&Vec::from_iter(devices.iter().chain(&tablets)));
+    let restored = devices.each_ref().map(|device| device.copy(&cluster));
+    devices.iter().for_each(|device| _ = device.send(group_id, "lost"));
+    run_sync_rounds(&devices.each_ref());
+
+    restored.iter().for_each(|device| _ = device.send_text(group_id, "text").unwrap());
+    (0..2).for_each(|_| run_sync_rounds(&restored.each_ref()));
+    assert_eq!(restored[0].read_texts(group_id), ["text"; 3]);
+}

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use prost::Message;
-use ruvo_history::{Action, ChangeTag, Lane, Operation};
+use ruvo_history::{Action, ChangeTag, Header, Lane, Operation};
 use ruvo_protocol::wire::{DeviceHeader, PushPriority, Recipient};
 use ruvo_protocol::{AccountId, DeviceAddress, derive_trace_id};
 
@@ -117,10 +117,12 @@ impl PreparedAudience {
         let headers = operations.iter().map(|operation| &*operation.header);
         let membership_header = headers.clone().find(|header| header.payload.is_membership_operation());
         let change = headers.clone().find(|header| operations.len() == 1 && header.payload.changes_roles());
-        // A repeated tag would tell the relay that two sends have the same group.
-        let change_tag = change
-            .map(ChangeTag::from_header)
-            .or_else(|| membership_header.map(|header| ChangeTag::new(header.payload.conversation_id, rand::random())));
+        let change_id = change.map(|header| header.compute_membership_id());
+        let build_tag = |header: &Header, account_id| match change_id {
+            Some(membership_id) => ChangeTag::derive(header.payload.conversation_id, membership_id, account_id),
+            // A repeated tag would tell the relay that two sends have the same group.
+            None => ChangeTag::new(header.payload.conversation_id, rand::random()),
+        };
         let writes_state = operations.iter().any(|operation| operation.header.payload.writes_group_state());
         // Only another account's message notifies the user. Read markers and account state wake nobody.
         for recipient in recipients.iter_mut().filter(|_| is_shared) {
@@ -129,7 +131,11 @@ impl PreparedAudience {
             recipient.set_push_priority(if notifies { PushPriority::High } else { PushPriority::Normal });
             recipient.keeps_members = membership_header.is_none() && !notifies;
             // The own account's tags are those of the changes that its send IDs count.
-            recipient.change_tag = change_tag.filter(|_| change.is_some() || !is_own).map_or(0, |tag| tag.0);
+            if let Some(header) = membership_header.filter(|_| change.is_some() || !is_own)
+                && let Ok(account_id) = AccountId::try_from(&recipient.account_id[..])
+            {
+                recipient.change_tag = build_tag(header, account_id).0;
+            }
             recipient.removes_members = change.is_some_and(|header| header.payload.removes_other_member());
             recipient.writes_state = writes_state;
         }

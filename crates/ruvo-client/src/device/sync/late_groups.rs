@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::{Action, AuthenticOperation, Header};
+use ruvo_history::{Action, AuthenticOperation, ConversationId, Header};
 use ruvo_protocol::AccountId;
 
 use super::membership_merge::apply_timely_adds;
@@ -27,16 +27,17 @@ impl HistorySync {
         source: Source,
     ) -> Result<()> {
         let list_groups_before = |lost_at: u64, counts_adds: bool| -> BTreeSet<_> {
-            let headers = operations.iter().filter(|_| lost_at > 0).map(|operation| &operation.operation().header);
+            let headers = operations.iter().map(|operation| &operation.operation().header);
             headers
                 .filter(|header| reveals_membership(header, context.account_id(), counts_adds))
-                .filter(|header| header.time_ms().is_some_and(|it| context.progress.read_sync_time(it) <= lost_at))
+                .filter(|header| is_dated_before(context, header, lost_at))
                 .map(|header| header.payload.conversation_id)
                 .collect()
         };
         // Another copy of the store trims an add before the group's later envelopes. A restored mailbox can end with the add.
         let store_loss_ids = list_groups_before(context.progress.recovered_at, source == Source::Sync);
-        let relay_loss_ids = list_groups_before(context.progress.unknown_senders_at, true);
+        let mut relay_loss_ids = list_groups_before(context.progress.unknown_senders_at, true);
+        relay_loss_ids.extend(list_groups_with_lost_members(context, &operations)?);
         if !store_loss_ids.is_empty() && GapView::load(context)?.has_lost_own_conversations() {
             for id in store_loss_ids {
                 // A lost or restored device may have had the only copy of a message. A member's complete answer ends that.
@@ -50,6 +51,30 @@ impl HistorySync {
         accept::apply_operations(context, operations)?;
         self.extend_gap_to_members(context, relay_loss_ids)
     }
+}
+
+/// Returns the groups of this account to which one of `operations` has added others before the relay's last loss.
+fn list_groups_with_lost_members(
+    context: &mut Context,
+    operations: &[AuthenticOperation],
+) -> Result<Vec<ConversationId>> {
+    let headers = operations.iter().map(|operation| &operation.operation().header);
+    let adds = headers.filter(|header| {
+        matches!(&header.payload.action, Action::ChangeMembers { add_members, .. } if !add_members.is_empty())
+            && is_dated_before(context, header, context.progress.unknown_senders_at)
+    });
+    let mut group_ids = Vec::new();
+    // An account that joins later gets the earlier adds too, and has lost nothing of their members.
+    for id in BTreeSet::from_iter(adds.map(|header| header.payload.conversation_id)) {
+        let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
+        group_ids.extend(members.iter().any(|member| member.account_id == context.account_id()).then_some(id));
+    }
+    Ok(group_ids)
+}
+
+/// Whether `header` precedes the loss at `lost_at`, which is a reading of the sync clock, or 0 without a loss.
+fn is_dated_before(context: &Context, header: &Header, lost_at: u64) -> bool {
+    lost_at > 0 && header.time_ms().is_some_and(|time_ms| context.progress.read_sync_time(time_ms) <= lost_at)
 }
 
 /// Whether `header` shows that `account_id` was in its group. Unless `counts_adds` is true, only its removal does, which the

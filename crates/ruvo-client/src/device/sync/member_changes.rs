@@ -31,6 +31,8 @@ struct Suspect {
     /// It is a hole of an account that can have changed nothing unless its add is missing. Any member that lacks no
     /// change resolves it, and the account need not answer.
     is_outsider: bool,
+    /// Its account may not be assumed to have sent nothing, neither here nor by a witness.
+    needs_proof: bool,
     /// What a member's answer must confirm to resolve it.
     coverage: Coverage,
 }
@@ -38,7 +40,8 @@ struct Suspect {
 impl Suspect {
     fn new(gap: GapRow, may_concern_others: bool) -> Self {
         let (is_unconfirmed_admin, hides_removal, is_outsider) = (false, false, false);
-        Self { gap, may_concern_others, is_unconfirmed_admin, hides_removal, is_outsider, coverage: Coverage::Members }
+        let (needs_proof, coverage) = (has_sent(gap), Coverage::Members);
+        Self { gap, may_concern_others, is_unconfirmed_admin, hides_removal, is_outsider, needs_proof, coverage }
     }
 
     fn from_state_gap(gap: GapRow) -> Self {
@@ -47,25 +50,22 @@ impl Suspect {
 
     /// Whether a device of `account_id` has answered, since the gap opened, that it lacks nothing of this kind in the group `id`.
     fn has_witness(self, peers: &Peers, id: ConversationId, account_id: AccountId) -> bool {
-        // A device that lacks operations of its own account assumes that none concerns the group: see `is_denied_by_author`.
-        let needs_own_operations = account_id == self.gap.account_id && self.has_sent() && !self.may_concern_others;
         self.gap.list_answers(peers, account_id).map(|peer| &peer.reported_gaps).any(|report| {
+            // A device may assume that the missing operations of an ordinary member concern no group: see `is_denied_by_author`.
+            let is_assumed =
+                if account_id == self.gap.account_id { report.includes(account_id) } else { report.assumes_no_leaving };
             report.get_coverage(id) >= self.coverage
-                && (!needs_own_operations || !report.includes(account_id) || report.is_complete(id))
+                && (!is_assumed || !self.needs_proof || self.may_concern_others || report.is_complete(id))
         })
     }
 
-    /// Whether an ordinary member that is not known to have sent anything is the own account, or has answered from any device
-    /// since a loss on the relay. One unused device would otherwise hold the group for everybody.
-    ///
-    /// After the loss of only this store, a requester may know that a third account has sent something, and no answer would
-    /// tell it of the assumption.
-    fn is_denied_by_author(self, context: &Context, peers: &Peers) -> bool {
-        let (gap, is_relay_loss) = (self.gap, self.gap.opened_at <= context.progress.unknown_senders_at);
+    /// Whether an ordinary member that is not known to have sent anything has answered from any device. One unused device
+    /// would otherwise hold the group for everybody after a loss.
+    fn is_denied_by_author(self, peers: &Peers, own_account_id: AccountId) -> bool {
+        let author = self.gap.account_id;
         !self.may_concern_others
-            && !self.has_sent()
-            && (gap.account_id == context.account_id()
-                || (is_relay_loss && gap.list_answers(peers, gap.account_id).next().is_some()))
+            && !self.needs_proof
+            && (author == own_account_id || self.gap.list_answers(peers, author).next().is_some())
     }
 
     /// Whether this is the own account's gap, and the relay has counted every change of members that it may hide.
@@ -74,11 +74,11 @@ impl Suspect {
         Ok(context.progress.own_gap.has_all_counts
             && own_gap.is_some_and(|it| (it.account_id, it.opened_at) == (self.gap.account_id, self.gap.opened_at)))
     }
+}
 
-    /// Whether the gap's cause shows that its account has sent something.
-    fn has_sent(self) -> bool {
-        !matches!(self.gap.cause, GapCause::RelayLoss | GapCause::Restore | GapCause::NewDevice)
-    }
+/// Whether the cause of `gap` shows that its account has sent something.
+fn has_sent(gap: GapRow) -> bool {
+    !matches!(gap.cause, GapCause::RelayLoss | GapCause::Restore | GapCause::NewDevice)
 }
 
 impl HistorySync {
@@ -97,7 +97,7 @@ impl HistorySync {
         }
         // A later removal in the outbox does not undo what its account has changed before.
         let all_members = context.history.run(&context.store, |history| history.list_published_members(id))?;
-        let mut members = all_members.clone();
+        let (mut members, gap_count) = (all_members.clone(), gaps.len());
         let header = handle.map(|handle| load_header(context, handle)).transpose()?;
         let action = header.as_ref().map(|header| &header.payload.action);
         if let Some(Action::ChangeMembers { removals, is_provisional: true, .. }) = action {
@@ -116,8 +116,9 @@ impl HistorySync {
         }
         let check = context.store.group_checks().load(id)?;
         let mut suspects = list_suspects(context, id, &members, &gaps, check)?;
+        let mut state_suspects = list_state_suspects(context, id, &gaps, check)?;
         if matches!(action, Some(Action::ChangeMembers { add_members, .. }) if !add_members.is_empty()) {
-            suspects.extend(list_state_suspects(context, id, &gaps, check)?);
+            suspects.append(&mut state_suspects);
         }
         suspects.retain(|suspect| suspect.gap.opened_at > check.confirmed_at);
         let Some(opened_at) = suspects.iter().map(|suspect| suspect.gap.opened_at).max() else { return Ok(false) };
@@ -144,7 +145,16 @@ impl HistorySync {
                 return self.ask_witnesses(context, &mut peers, id, &all_members, opened_at).map(|()| true);
             }
         }
-        context.store.group_checks().save(id, GroupCheck { confirmed_at: opened_at, ..check }).map(|()| false)
+        // `confirmed_at` covers every earlier gap, including those that hold only other operations than this one.
+        let mut confirms_all_gaps = members.len() == all_members.len() && gaps.len() == gap_count;
+        state_suspects.retain(|it| (check.confirmed_at + 1..=opened_at).contains(&it.gap.opened_at));
+        for suspect in state_suspects {
+            confirms_all_gaps = confirms_all_gaps && is_resolved(context, id, &all_members, &peers, suspect)?;
+        }
+        if confirms_all_gaps {
+            context.store.group_checks().save(id, GroupCheck { confirmed_at: opened_at, ..check })?;
+        }
+        Ok(false)
     }
 
     /// Whether one of `blocks` has withheld a change by an admin among the `members` of the group `id`, and the other
@@ -252,6 +262,28 @@ pub(super) fn compute_coverage(
     })
 }
 
+/// Whether [`compute_coverage`] confirms the group `id` only because one device of another member has answered, although this
+/// store may have lost that member's leaving. After a loss on the relay, each requester makes the same assumption.
+pub(super) fn assumes_no_leaving(
+    context: &mut Context,
+    id: ConversationId,
+    gaps: &[GapRow],
+    peers: &Peers,
+) -> Result<bool> {
+    let members = context.history.run(&context.store, |history| history.list_published_members(id))?;
+    for suspect in list_suspects(context, id, &members, gaps, context.store.group_checks().load(id)?)? {
+        if !suspect.may_concern_others
+            && !suspect.needs_proof
+            && suspect.gap.account_id != context.account_id()
+            && suspect.gap.opened_at > context.progress.unknown_senders_at
+            && !is_resolved(context, id, &members, peers, Suspect { needs_proof: true, ..suspect })?
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Whether this device has every write of the state of the group `id` that any device can still supply.
 fn has_current_state(context: &mut Context, id: ConversationId, gaps: &[GapRow], peers: &Peers) -> Result<bool> {
     let members = context.history.run(&context.store, |history| history.list_published_members(id))?;
@@ -264,7 +296,7 @@ fn has_current_state(context: &mut Context, id: ConversationId, gaps: &[GapRow],
                 !context.progress.are_unblocks_logged || find_withheld_state(context, id, gap)?.is_some()
             } else {
                 !(is_private(context, gap)
-                    || suspect.is_denied_by_author(context, peers)
+                    || suspect.is_denied_by_author(peers, context.account_id())
                     || is_resolved(context, id, &members, peers, suspect)?)
             }
         {
@@ -288,7 +320,9 @@ fn has_current_members(context: &mut Context, id: ConversationId, gaps: &[GapRow
     }
     // The members would otherwise wait for each other, since an outsider can give all of them the same hole.
     for suspect in suspects.into_iter().filter(|suspect| !suspect.is_outsider) {
-        if !suspect.is_denied_by_author(context, peers) && !is_resolved(context, id, &members, peers, suspect)? {
+        if !suspect.is_denied_by_author(peers, context.account_id())
+            && !is_resolved(context, id, &members, peers, suspect)?
+        {
             return Ok(false);
         }
     }
@@ -408,7 +442,9 @@ fn lacks_counted_changes(context: &mut Context, id: ConversationId, peers: &Peer
         tag_lists.push(list_lost_change_tags(&context.progress));
     }
     Ok(tag_lists.iter().any(Vec::is_empty)
-        || context.history.run(&context.store, |history| history.lacks_tagged_change(id, tag_lists.concat()))?)
+        || context
+            .history
+            .run(&context.store, |history| history.lacks_tagged_change(id, gap.account_id, tag_lists.concat()))?)
 }
 
 /// Whether answers have supplied every change that `suspect` may hide, or have shown that no device can.
@@ -452,30 +488,32 @@ fn are_answered(
     context.store.unverified().is_empty()
 }
 
-/// Whether a former admin among `suspects` has sent something that this device lacks, and neither it nor a member that has
-/// all of its control operations has answered. Members with the same gap do not show that it has added nobody.
+/// Whether a former admin among `suspects` has sent something that this device lacks, and neither all of its devices nor a member
+/// with all of its control operations has answered. Members with the same gap do not show that it has added nobody.
 ///
 /// Unless the admin is blocked, it has `RETRY_INTERVAL_MS` to answer. A modified client could otherwise keep its power. The
 /// confirmation would void a missing removal and end its hold, so it also waits until that hold is released.
 fn lacks_changes_of_former_admin(
-    context: &Context,
+    context: &mut Context,
     id: ConversationId,
     members: &[Member],
     peers: &Peers,
     suspects: &[Suspect],
 ) -> Result<bool> {
     let confirmed_at = context.store.group_checks().load(id)?.confirmed_at;
-    let is_unanswered = |&&suspect: &&Suspect| {
-        let (gap, suspect) = (suspect.gap, Suspect { coverage: Coverage::State, ..suspect });
-        let may_hide_change = suspect.is_unconfirmed_admin
-            && suspect.has_sent()
+    for &suspect in suspects.iter().filter(|suspect| suspect.is_unconfirmed_admin) {
+        let (gap, state_suspect) = (suspect.gap, Suspect { coverage: Coverage::State, ..suspect });
+        let may_hide_change = has_sent(gap)
             && (gap.cause == GapCause::Block || gap.opened_at > compute_past_time(context, RETRY_INTERVAL_MS))
-            && !members.iter().any(|member| suspect.has_witness(peers, id, member.account_id));
-        (may_hide_change || (suspect.hides_removal && gap.opened_at > confirmed_at))
-            && gap.list_answers(peers, gap.account_id).next().is_none()
-    };
-    let account_ids = suspects.iter().filter(is_unanswered).map(|suspect| suspect.gap.account_id);
-    Ok(!list_answering_accounts(context, account_ids)?.is_empty())
+            && !members.iter().any(|member| state_suspect.has_witness(peers, id, member.account_id))
+            && !list_answering_accounts(context, [gap.account_id])?.is_empty()
+            && !resolve_peers(context, gap.account_id)?.is_some_and(|devices| gap.is_answered_by_all(peers, &devices));
+        let holds_group = suspect.hides_removal && gap.opened_at > confirmed_at;
+        if may_hide_change || (holds_group && !is_exhausted(context, id, members, peers, suspect)?) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether members have answered that they lack no change. One of them cannot vouch for its own membership.
@@ -492,7 +530,7 @@ fn is_witnessed(
     let mut witnesses = BTreeSet::new();
     for &Member { account_id, .. } in members.iter().filter(|it| suspect.has_witness(peers, id, it.account_id)) {
         // A change omits a member that its author does not know, and leaves no gap there.
-        let is_addressed = !suspect.has_sent()
+        let is_addressed = !has_sent(suspect.gap)
             || suspect.is_outsider
             || context
                 .history

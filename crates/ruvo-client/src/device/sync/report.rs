@@ -10,7 +10,7 @@ use super::gap_view::GapView;
 use super::group_answers::record_group_answer;
 use super::group_suppliers::select_filter;
 use super::holes::has_all_adds;
-use super::member_changes::compute_coverage;
+use super::member_changes::{assumes_no_leaving, compute_coverage};
 use super::send_counts::list_lost_change_tags;
 use crate::Result;
 use crate::device::context::Context;
@@ -197,6 +197,9 @@ fn report_to_correspondent(
             true => compute_coverage(context, id, &gaps, &peers)?,
             false => Coverage::Unconfirmed,
         };
+        if coverage > Coverage::Unconfirmed && !is_complete && !report.assumes_no_leaving {
+            report.assumes_no_leaving = assumes_no_leaving(context, id, &gaps, &peers)?;
+        }
         if is_supplied {
             record_group_answer(context, id, peer, request, coverage)?;
             if !is_complete

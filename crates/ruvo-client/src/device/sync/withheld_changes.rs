@@ -65,8 +65,9 @@ pub(super) fn find_withheld_change(
 
 /// Whether the relay has accepted a removal by `author` from the group `id` that this device lacks.
 pub(super) fn lacks_removal(context: &mut Context, id: ConversationId, author: AccountId) -> Result<bool> {
+    let own_account_id = context.account_id();
     let tags = context.change_tags.removals.get(&author).into_iter().flatten().copied();
-    context.history.run(&context.store, |history| history.lacks_tagged_change(id, tags))
+    context.history.run(&context.store, |history| history.lacks_tagged_change(id, own_account_id, tags))
 }
 
 impl HistorySync {
