@@ -29,14 +29,14 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
 | A later message overtakes a held one | A tester | [Every alternative breaks another promise](order-across-conversations.md#a-held-message) | D `direct_message_follows_an_earlier_held_message_to_the_same_recipient` |
-| A backup that is restored twice misorders messages | The simulator | Each restore estimates their times anew | M `messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost` |
+| A backup that is restored twice misorders messages | The simulator | Each restore estimates their times anew, and [the attempt without an estimate lost a write](restored-copies.md#a-backup-that-is-restored-twice) | M `messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost` |
 | A backup sends a cancelled message | The simulator | [Only the lost store knew of the cancellation](indistinguishable-executions.md#a-cancellation-that-reached-nobody) | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody` |
 | A former member keeps a voided message | The simulator | [It may not read the later confirmation](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | Members diverge after a reverted deletion | A review | [A reverted deletion looks like a forged notice](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | Two restored accounts keep a false gap | Reading | [Nothing records the conversation of a lost operation](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | A restored outbox stays held after another device's add, or after damage to every copy of its cancellation | The simulator | Narrowed. [No device can exclude a first copy](restored-outbox-holds.md#what-remains): a proof for a restored relay, and otherwise not attempted | D `restored_outbox_is_sent_or_fails_after_an_add_of_another_device_and_the_loss_of_its_first_copy` |
 | Only a release ends a `membership_gap` hold | The simulator | [Only a member knows of its lost leaving](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline` |
-| A large restored outbox blocks the device | A tester | Each page of first copies moves every later restored copy | M `first_copies_of_a_restored_outbox_are_applied_with_linear_work`, which counts updates |
+| A large restored outbox slows the device | A tester | Each step that applies first copies moves every later restored copy: [narrowed](restored-copies.md#the-cost-of-first-copies) from each page | M `first_copies_of_a_restored_outbox_are_applied_with_linear_work`, which counts updates |
 
 ## Without a test
 

@@ -383,7 +383,7 @@ pub fn apply_operations(context: &mut Context, operations: Vec<AuthenticOperatio
     if may_add_correspondent(context, &operations)? {
         context.history.mark_control_operation();
     }
-    context.history.run(&context.store, |history| history.apply(&operations))?;
+    context.history.apply_operations(&context.store, &operations)?;
     let headers = operations.iter().map(|it| &it.operation().header);
     for header in headers.filter(|it| it.placement.is_cutoff_complete || !it.placement.current_state.is_empty()) {
         context.history.run(&context.store, |history| history.report_named_dots(header))?;

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_history::{
-    Conflict, ConversationId, History, HistoryError, Identity, LocalDevice, MembershipCache, OperationHandle,
-    OperationId,
+    AuthenticOperation, Conflict, ConversationId, History, HistoryError, Identity, LocalDevice, MembershipCache,
+    OperationHandle, OperationId,
 };
 
 use crate::Result;
@@ -18,6 +18,8 @@ pub struct HistoryAccess {
     changes: HistoryChanges,
     /// The operations that a call returned without their damaged content.
     damaged_handles: Vec<OperationHandle>,
+    /// The operations that may move restored copies.
+    unplaced_handles: Vec<OperationHandle>,
 }
 
 /// The sum of the changes of several calls.
@@ -45,6 +47,7 @@ impl HistoryAccess {
             membership_cache: MembershipCache::default(),
             changes: HistoryChanges::default(),
             damaged_handles: Vec::new(),
+            unplaced_handles: Vec::new(),
         }
     }
 
@@ -73,6 +76,19 @@ impl HistoryAccess {
         self.changes.has_control_operation |= !changes.memberships.is_empty();
         self.damaged_handles.extend(changes.damaged_handles);
         Ok(value)
+    }
+
+    /// Applies `operations`. Call [`Self::place_restored_copies`] before the app can read the result.
+    pub fn apply_operations(&mut self, store: &Store, operations: &[AuthenticOperation]) -> Result<()> {
+        let handles = self.run(store, |history| history.apply_without_placement(operations))?;
+        self.unplaced_handles.extend(handles);
+        Ok(())
+    }
+
+    /// Moves the restored copies once for all pages of a step.
+    pub fn place_restored_copies(&mut self, store: &Store) -> Result<()> {
+        let handles = std::mem::take(&mut self.unplaced_handles);
+        self.run(store, |history| history.place_restored_copies(handles))
     }
 
     pub fn has_damaged_contents(&self) -> bool {
@@ -119,5 +135,6 @@ impl HistoryAccess {
     pub fn reset(&mut self, incarnation: u64) {
         self.set_incarnation(incarnation);
         self.take_changes();
+        self.unplaced_handles.clear();
     }
 }

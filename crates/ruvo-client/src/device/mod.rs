@@ -223,6 +223,7 @@ impl Device {
 
     /// Reacts to what the history's calls in this transaction have changed.
     fn absorb_history_changes(&mut self) -> Result<()> {
+        self.context.history.place_restored_copies(&self.context.store)?;
         self.context.history.discard_damaged_contents(&self.context.store)?;
         let changes = self.context.history.take_changes();
         self.context.counters.applied_count += changes.applied_count;

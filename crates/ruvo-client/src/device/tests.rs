@@ -4,6 +4,7 @@ mod aborted_transactions;
 mod admission;
 mod deleted_members;
 mod receiving;
+mod restored_copies;
 mod sealing;
 mod signed_operations;
 

@@ -63,8 +63,9 @@ impl<'a> Dots<'a> {
         limit: usize,
     ) -> Result<Vec<OperationHandle>, StoreError> {
         self.flush()?;
-        let sql =
-            "SELECT bucket, entries FROM history_dots WHERE stream_key = ? AND bucket BETWEEN ? AND ? ORDER BY bucket";
+        // With bare parameters as bounds, SQLite would compile the statement again for each call.
+        let sql = "SELECT bucket, entries FROM history_dots
+                   WHERE stream_key = ? + 0 AND bucket BETWEEN ? + 0 AND ? + 0 ORDER BY bucket";
         let (mut statement, (first, last)) = (self.database.prepare(sql)?, counters.into_inner());
         let parse_row =
             |row: &rusqlite::Row<'_>| Ok(decode_bucket((stream_key, row.get(0)?), row.get_ref(1)?.as_blob()?));

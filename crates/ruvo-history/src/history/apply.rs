@@ -17,6 +17,16 @@ impl History<'_> {
     ///
     /// A batch resolves each message and each group's membership once, so batches of thousands are the fastest.
     pub fn apply(&mut self, operations: &[AuthenticOperation]) -> Result<(), HistoryError> {
+        let handles = self.apply_without_placement(operations)?;
+        self.place_restored_copies(handles)
+    }
+
+    /// Like [`Self::apply`], but restored copies keep their positions. Pass the results of any number of calls to
+    /// [`Self::place_restored_copies`] before a query or a commit. Each first copy may move all later restored copies.
+    pub fn apply_without_placement(
+        &mut self,
+        operations: &[AuthenticOperation],
+    ) -> Result<Vec<OperationHandle>, HistoryError> {
         let mut new_operations = Vec::with_capacity(operations.len());
         let mut repeated_dots = Vec::new();
         for AuthenticOperation(operation) in operations {
@@ -35,7 +45,9 @@ impl History<'_> {
         for operation in repeated_dots {
             self.apply_repeated_dot(operation)?;
         }
-        Ok(self.flush()?)
+        let handles = std::mem::take(&mut self.working_set.unplaced_handles);
+        self.flush()?;
+        Ok(handles)
     }
 
     /// Returns the status that an operation of the message lane would have if it were applied now, which for a known one

@@ -8,9 +8,18 @@ use std::collections::BTreeSet;
 
 use super::History;
 use crate::merge::Subject;
-use crate::{Action, Dot, Header, OperationHandle, Record, StoreError};
+use crate::{Action, Dot, Header, HistoryError, OperationHandle, Record, StoreError};
 
 impl History<'_> {
+    /// Completes the calls of [`Self::apply_without_placement`] that have returned `handles`.
+    pub fn place_restored_copies(&mut self, handles: Vec<OperationHandle>) -> Result<(), HistoryError> {
+        if handles.is_empty() {
+            return Ok(());
+        }
+        self.working_set.unplaced_handles.extend(handles);
+        Ok(self.flush()?)
+    }
+
     /// Makes the next flush update the restored copies among the new or replaced `handle` and its dependents.
     /// `has_restored_copy` is whether any record of its subject is one.
     pub(super) fn invalidate_restored_copies(
