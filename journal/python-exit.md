@@ -21,3 +21,7 @@ the handler, which CPython does after calling all of them.
 
 That tester also saw 7 of 540 exits abort. A daemon thread's call raised `CancelledError`, and the thread was ended while it
 printed the traceback. Such a call now waits forever: `test_call_of_a_daemon_thread_prints_nothing_at_exit`.
+
+**Two more aborts,** found by a model tester. `atexit` never calls a handler that is registered during the exit, so an app that first imported `ruvo` there
+aborted. It does release that handler, which now acts if no Python code is running: that tells the interpreter's release from that of `multiprocessing`. And an app that kept the result of
+`gc.get_objects()` kept the handler alive, so the collector no longer tracks it. Test: the variants of `test_interpreter_exits_while_events_arrive`.

@@ -41,6 +41,36 @@ for _ in range(8):
 client.connect()
 has_event.wait()
 """
+# Like `APP_SOURCE`, but it first imports `ruvo` in an exit handler, or retains every object that the collector lists.
+UNUSUAL_EXIT_SOURCE = """
+import asyncio, atexit, gc, sys, threading, time
+
+class SlowFinalizer:
+    def __del__(self, sleep=time.sleep):
+        sleep(1)
+
+async def follow_events(client, has_event):
+    async for event in client.subscribe():
+        has_event.set()
+
+def start_app():
+    import ruvo
+
+    client, has_event = asyncio.run(ruvo.open_device(sys.argv[1])), threading.Event()
+    for _ in range(8):
+        asyncio.run_coroutine_threadsafe(follow_events(client, has_event), loop)
+    client.connect()
+    has_event.wait()
+
+loop, sys.finalizer = asyncio.new_event_loop(), SlowFinalizer()
+threading.Thread(target=loop.run_forever, daemon=True).start()
+if sys.argv[2] == "late_import":
+    atexit.register(start_app)
+else:
+    start_app()
+    sys.objects = gc.get_objects()
+    sys.objects.remove(sys.finalizer)
+"""
 # Its daemon thread starts calls after the last exit handler.
 LATE_CALL_SOURCE = """
 import asyncio, atexit, sys, threading, time
@@ -79,18 +109,20 @@ async def test_close_ends_starting_calls_and_releases_the_directory(
         assert {type(result) for result in results} == {RuvoError.Disconnected}
 
 
+@pytest.mark.parametrize("variant", ["usual", "late_import", "retained_objects"])
 async def test_interpreter_exits_while_events_arrive(
-    laptop: Client, friend: Client, conversation_id: str, tmp_path: Path
+    laptop: Client, friend: Client, conversation_id: str, tmp_path: Path, variant: str
 ) -> None:
     friend.close()
     laptop.connect()
+    source, expected_output = (APP_SOURCE, b"[]\n" * 2) if variant == "usual" else (UNUSUAL_EXIT_SOURCE, b"")
     for _ in range(3):
-        command = [sys.executable, "-c", APP_SOURCE, str(tmp_path / "friend")]
+        command = [sys.executable, "-c", source, str(tmp_path / "friend"), variant]
         app = asyncio.ensure_future(asyncio.to_thread(subprocess.run, command, capture_output=True, timeout=TIMEOUT))
         while not app.done():
             laptop.send_text(conversation_id, "text")
             await asyncio.sleep(0.02)
-        assert (app.result().returncode, app.result().stdout) == (0, b"[]\n" * 2), app.result().stderr
+        assert (app.result().returncode, app.result().stdout) == (0, expected_output), app.result().stderr
 
 
 async def test_call_of_a_daemon_thread_prints_nothing_at_exit(laptop: Client, tmp_path: Path) -> None:

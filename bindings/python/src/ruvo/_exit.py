@@ -8,6 +8,7 @@ import asyncio
 import atexit
 import ctypes
 import os
+import sys
 import threading
 import time
 from collections.abc import Awaitable, Callable
@@ -111,9 +112,17 @@ class _ExitHandler:
         self.is_called = True
 
     def __del__(self) -> None:
-        # `multiprocessing` releases the handlers of a child without calling them.
-        if self.is_called:
+        # `multiprocessing` releases the handlers of a child without calling them. So does the interpreter with one
+        # that was registered during its exit, but then no Python code is running.
+        if self.is_called or sys._getframe().f_back is None:
             _stop_callbacks()
+
+
+def _register_exit_handler() -> None:
+    handler = _ExitHandler()
+    # `gc.get_objects` must not list it, since any other reference would delay its release.
+    ctypes.PYFUNCTYPE(None, ctypes.py_object)(("PyObject_GC_UnTrack", ctypes.pythonapi))(handler)
+    atexit.register(handler)
 
 
 def _forget_parent_calls() -> None:
@@ -122,5 +131,5 @@ def _forget_parent_calls() -> None:
     _callbacks.clear()
 
 
-atexit.register(_ExitHandler())
+_register_exit_handler()
 os.register_at_fork(after_in_child=_forget_parent_calls)
