@@ -82,6 +82,19 @@ pub fn repeat_delivery_receipts(context: &mut Context, author: AccountId) -> Res
     Ok(())
 }
 
+/// Plans the receipt of the conversation `id` again for an `author` that has a gap. Sync supplies no receipt that a block
+/// or an expiry has lost.
+pub fn repeat_lost_receipt(context: &mut Context, id: ConversationId, author: AccountId) -> Result<()> {
+    if context.progress.sends_delivery_receipts
+        && author != context.account_id()
+        && !list_received_dots(context, id, author)?.is_empty()
+    {
+        context.store.receipts().insert_due(id, author)?;
+        context.has_more_work = true;
+    }
+    Ok(())
+}
+
 /// The receipts for a blocked account stay due, since the device must look offline to it.
 pub fn upload_delivery_receipts(context: &mut Context, uplink: &mut Uplink<'_>, sync: &HistorySync) -> Result<()> {
     if !context.progress.sends_delivery_receipts || !sync.is_ready() {
@@ -117,15 +130,8 @@ fn send_delivery_receipt(
     id: ConversationId,
     author: AccountId,
 ) -> Result<bool> {
-    let (member_count, known) = context.history.run(&context.store, |history| {
-        Ok((history.list_members(id)?.len(), history.get_version_vector(id, author)?))
-    })?;
-    let mut vector = VersionVector::default();
-    for (stream, counters) in known.iter() {
-        if stream.device.account_id == author && stream.lane == Lane::Message {
-            vector.insert(stream, counters.clone());
-        }
-    }
+    let member_count = context.history.run(&context.store, |history| history.list_members(id))?.len();
+    let vector = list_received_dots(context, id, author)?;
     let receipt = DeliveryReceipt { conversation_id: id.to_bytes(), version_vector: vector.encode() };
     if member_count > MAX_MEMBER_COUNT || receipt.version_vector.len() > MAX_OPERATION_BYTES {
         return Ok(true);
@@ -140,6 +146,12 @@ fn send_delivery_receipt(
     }
     context.sent_receipts.entry(author).or_default().insert(id);
     Ok(true)
+}
+
+fn list_received_dots(context: &mut Context, id: ConversationId, author: AccountId) -> Result<VersionVector> {
+    let mut vector = context.history.run(&context.store, |history| history.get_version_vector(id, author))?;
+    vector.retain_streams(|stream| stream.device.account_id == author && stream.lane == Lane::Message);
+    Ok(vector)
 }
 
 /// Returns no account while the device lacks the membership operations that name them.

@@ -81,6 +81,22 @@ fn blocked_account_gets_its_receipt_only_after_the_unblock() {
 }
 
 #[test]
+fn receipt_that_a_block_has_withheld_is_repeated_after_the_unblock() {
+    let cluster = TestCluster::start();
+    let [author, reader] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    reader.set_delivery_receipts(true).unwrap();
+    let id = author.open_conversation(&reader);
+    let message_id = author.send(id, "text");
+    author.set_blocked(reader.account_id(), true, TIMEOUT).unwrap();
+    run_sync_rounds(&[&reader, &author]);
+    assert_eq!(author.get_delivery(id, message_id).unwrap().delivered_accounts, []);
+
+    author.set_blocked(reader.account_id(), false, TIMEOUT).unwrap();
+    run_sync_rounds(&[&author, &reader]);
+    assert_eq!(author.get_delivery(id, message_id).unwrap().delivered_accounts, [reader.account_id()]);
+}
+
+#[test]
 fn receipts_are_optional_and_count_only_for_the_recipients_of_a_message() {
     let cluster = TestCluster::start();
     let [laptop, member, silent_member, late_member] = [(); 4].map(|()| SdkDevice::create_account(&cluster));

@@ -15,6 +15,7 @@ use super::report::report_gaps;
 use super::{HistorySync, Reachability, check_reachability};
 use crate::crypto::outbound_megolm;
 use crate::device::context::Context;
+use crate::device::delivery_receipts::repeat_lost_receipt;
 use crate::device::uplink::Uplink;
 use crate::store::tables::sync_peers::RequestState;
 use crate::store::tables::sync_transfers::{ConversationTransfer, Transfer};
@@ -77,6 +78,9 @@ impl HistorySync {
             request.conversations.iter().map(|version| (&version.conversation_id[..], version)).collect();
         let mut named_group_ids = BTreeSet::new();
         for id in context.history.run(&context.store, |history| history.list_shared_conversations(peer.account_id))? {
+            if !request.has_no_gap {
+                repeat_lost_receipt(context, id, peer.account_id)?;
+            }
             let version = versions.get(&id.0[..]).map_or_else(Default::default, |&version| version.clone());
             if let Some(transfer) = compare_versions(context, peer, id, version)? {
                 named_group_ids.extend(transfer.asks_all_authors.then_some(id));
