@@ -52,8 +52,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
 | A revoked device's valid messages are missing, with a gap, while no member has the promised cutoff | A tester | Narrowed. The rest is [indistinguishable from a forgery](waiting-for-a-cutoff.md#what-remains) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
-| An upgraded store does not open on a full disk | A tester | Its migration must commit: 44 to 300 KiB for small stores | Not written; found after the last fixes |
 | Thousands of invalid claims slow a device | A tester | [One evaluation per claim](membership-claims-cost.md) | Not written |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
 | A send after a cancelled deletion fails with `account_deleted` | A tester | The relay may already have the request, as after a timeout | The failure is reported |
-| Python aborts at exit if it imports `ruvo` in an exit handler, or retains every object | A tester | [The handler](python-exit.md) is then never called, or never released | Not written; found after the last fixes |

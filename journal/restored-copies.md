@@ -34,4 +34,4 @@ second of the earlier one, shows them in the wrong order. It also shows a gap, a
 the backup's last sync.
 
 **Attempt.** Two restores agree only if the minimum depends on the backup alone, and a rule for readers would reorder stored histories. I removed the estimate, so that every restore uses the last sync.
-`write_in_the_backup_of_a_restored_device_replaces_an_earlier_one_that_it_lacks` then failed: the device kept "old" in place of its newer write, for good. That is worse than an order during a gap, so I undid it.
+`write_in_the_backup_of_a_restored_device_replaces_an_earlier_one_that_it_lacks` then failed: the device kept "old" in place of its newer write, for good. That is worse than an order during a gap, so I undid it. 600 seeds of the device simulator did not show that loss.

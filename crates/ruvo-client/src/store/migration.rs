@@ -21,12 +21,31 @@ const STEPS: &[(u32, Step)] = &[
 impl Store {
     /// Migrates a store that has format `version`, in one transaction.
     pub(super) fn migrate(&self, version: u32) -> Result<()> {
-        if version == FORMAT_VERSION {
+        if version == FORMAT_VERSION { Ok(()) } else { self.run_transaction(|| self.apply_steps(version)) }
+    }
+
+    /// Migrates a store that has format `version` in memory, for a disk that accepts no commit. Queries run in that
+    /// transaction, and [`Self::begin`] fails until the migration can be committed.
+    pub(super) fn stage_migration(&self, version: u32) -> Result<()> {
+        self.log.borrow_mut().staged_version = Some(version);
+        if !self.connection.is_autocommit() {
             return Ok(());
         }
-        self.run_transaction(|| {
-            STEPS.iter().filter(|(step_version, _)| *step_version > version).try_for_each(|(_, step)| step(self))?;
-            Ok(self.connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
-        })
+        self.discard_transaction()?;
+        self.connection.execute_batch("PRAGMA cache_spill = OFF; BEGIN")?;
+        self.apply_steps(version).or_else(|error| self.discard_transaction().and(Err(error)))
+    }
+
+    /// Replaces a staged migration with a committed one, or else keeps it.
+    pub(super) fn commit_staged_migration(&self) -> Result<()> {
+        let Some(version) = self.log.borrow_mut().staged_version.take() else { return Ok(()) };
+        let allow_spills = |()| Ok(self.connection.execute_batch("PRAGMA cache_spill = ON")?);
+        let result = self.discard_transaction().and_then(allow_spills).and_then(|()| self.migrate(version));
+        result.or_else(|error| self.stage_migration(version).and(Err(error)))
+    }
+
+    fn apply_steps(&self, version: u32) -> Result<()> {
+        STEPS.iter().filter(|(step_version, _)| *step_version > version).try_for_each(|(_, step)| step(self))?;
+        Ok(self.connection.pragma_update(None, "user_version", FORMAT_VERSION)?)
     }
 }

@@ -94,7 +94,12 @@ impl Store {
             create_schema(&mut connection, options.key.is_some())?;
         }
         let mut store = Self::open_payload_files(options, connection, Some(lock))?;
-        store.migrate(version.unwrap_or(OLDEST_FORMAT_VERSION))?;
+        if let Err(error) = store.migrate(version.unwrap_or(OLDEST_FORMAT_VERSION)) {
+            // The history must stay readable on a full disk. iOS ends a suspended app that has a transaction.
+            let Some(version) = version.filter(|_| !store.options.is_suspendable) else { return Err(error) };
+            tracing::warn!(%error, "cannot migrate the store; the next transaction retries");
+            return store.stage_migration(version).map(|()| store).map_err(|_| error);
+        }
         if store.options.key.is_none()
             && let Err(error) = add_checksums(&mut store.connection)
         {
@@ -112,7 +117,11 @@ impl Store {
         Ok(store)
     }
 
-    fn open_payload_files(options: StoreOptions, connection: Connection, lock: Option<DirectoryLock>) -> Result<Self> {
+    pub(super) fn open_payload_files(
+        options: StoreOptions,
+        connection: Connection,
+        lock: Option<DirectoryLock>,
+    ) -> Result<Self> {
         let open_file = |name: &str| {
             let sql = "SELECT length, key FROM payload_files WHERE name = ?";
             let (length, key) = connection.query_row(sql, [name], |row| row.try_into())?;
@@ -128,7 +137,7 @@ impl Store {
 impl Drop for Store {
     fn drop(&mut self) {
         if self.lock.is_some()
-            && let Err(error) = self.roll_back().and_then(|()| self.empty_log())
+            && let Err(error) = self.discard_transaction().and_then(|()| self.empty_log())
         {
             tracing::warn!(%error, "cannot empty the write-ahead log; the next process retries");
         }

@@ -278,6 +278,30 @@ fn flipped_bit_in_any_page_of_a_plain_database_fails_its_read() {
 }
 
 #[test]
+fn staged_migration_serves_queries_and_is_committed_before_the_first_change() {
+    let (store, directory) = create_store();
+    drop(store);
+    copy_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/store-7/plain"), directory.path());
+    let options = StoreOptions::new(&directory);
+    let connection = open::open_database(&options, rusqlite::OpenFlags::SQLITE_OPEN_READ_WRITE).unwrap();
+    let store = Store::open_payload_files(options.clone(), connection, None).unwrap();
+    let has_earlier_format = || Store::open_snapshot(options.clone()).unwrap().has_earlier_format().unwrap();
+    store.stage_migration(7).unwrap();
+    for _ in 0..2 {
+        store.begin_query().unwrap();
+        assert_eq!(store.query_value::<u32>("SELECT count(*) FROM key_cutoffs", ()).unwrap(), 0);
+        store.roll_back().unwrap();
+        assert!(has_earlier_format() && !store.has_earlier_format().unwrap());
+        // SQLite does that after some errors.
+        store.connection.execute_batch("ROLLBACK").unwrap();
+    }
+    store.begin_query().and_then(|()| store.roll_back()).unwrap();
+    store.run_transaction(|| store.save_state("name", &1)).unwrap();
+    assert!(!has_earlier_format());
+    assert_eq!(Store::open_snapshot(options).unwrap().load_state("name").unwrap(), Some(1));
+}
+
+#[test]
 fn other_program_may_checkpoint_the_log_of_a_killed_process() {
     let (directory, copy) = (create_store_with_long_value(false), tempfile::tempdir().unwrap());
     let store = Store::open(directory.path(), Duration::ZERO).unwrap();

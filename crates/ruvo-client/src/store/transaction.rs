@@ -32,6 +32,8 @@ pub struct LogState {
     durability: Durability,
     /// Whether a deferred commit may not have reached the disk.
     pub is_unsynced: bool,
+    /// The format of the files, while their migration is only in the open transaction.
+    pub staged_version: Option<u32>,
     checkpoint: Option<BackgroundTask<()>>,
 }
 
@@ -44,6 +46,7 @@ impl Store {
 
     /// Starts a transaction.
     pub fn begin(&self, durability: Durability) -> Result<()> {
+        self.commit_staged_migration()?;
         if durability != self.log.borrow().durability {
             self.set_durability(durability)?;
             self.log.borrow_mut().durability = durability;
@@ -53,7 +56,8 @@ impl Store {
 
     /// Starts a transaction that only reads, and ends with [`Self::roll_back`].
     pub fn begin_query(&self) -> Result<()> {
-        self.execute("BEGIN", ()).map(drop)
+        let staged_version = self.log.borrow().staged_version;
+        staged_version.map_or_else(|| self.execute("BEGIN", ()).map(drop), |version| self.stage_migration(version))
     }
 
     /// Fails if SQLite has rolled back the transaction, after which each statement would commit by itself.
@@ -93,8 +97,16 @@ impl Store {
         Ok(())
     }
 
-    /// Discards the transaction.
+    /// Discards the transaction, unless it is a staged migration.
     pub fn roll_back(&self) -> Result<()> {
+        if self.has_staged_migration() { Ok(()) } else { self.discard_transaction() }
+    }
+
+    fn has_staged_migration(&self) -> bool {
+        self.log.borrow().staged_version.is_some()
+    }
+
+    pub(super) fn discard_transaction(&self) -> Result<()> {
         self.list_payload_files().into_iter().for_each(|(_, file)| file.borrow_mut().roll_back());
         // SQLite has already rolled back after some errors, such as a full disk.
         if self.connection.is_autocommit() { Ok(()) } else { self.execute("ROLLBACK", ()).map(drop) }
@@ -121,6 +133,7 @@ impl Store {
     ///
     /// Returns false if another process still reads the log.
     pub fn complete_erasures(&self) -> Result<bool> {
+        self.commit_staged_migration()?;
         for (name, file) in self.list_payload_files() {
             loop {
                 let sql = format!("SELECT location FROM erased_{name} ORDER BY location LIMIT ?");
@@ -138,7 +151,7 @@ impl Store {
     /// Whether [`Self::complete_erasures`] may have something to remove.
     pub(crate) fn has_pending_erasures(&self) -> Result<bool> {
         let sql = "SELECT EXISTS (SELECT 1 FROM erased_contents) OR EXISTS (SELECT 1 FROM erased_headers)";
-        Ok(!self.is_log_empty()? || self.query_value(sql, ())?)
+        Ok(self.has_staged_migration() || !self.is_log_empty()? || self.query_value(sql, ())?)
     }
 
     /// Copies the write-ahead log to the database and truncates it. Returns false if another process still reads it.
@@ -151,7 +164,7 @@ impl Store {
     /// A commit whose sync failed is complete in the log, where the next process would find it after a crash. An empty
     /// transaction overwrites its first page, which breaks the checksums of the others.
     fn invalidate_failed_commit(&self, log: &mut LogState) -> Result<()> {
-        self.roll_back()?;
+        self.discard_transaction()?;
         // A sync would probably fail again, and before the write if the log is empty.
         self.connection.pragma_update(None, "synchronous", "OFF")?;
         let version: Result<u32> = self.query_value("PRAGMA user_version", ());

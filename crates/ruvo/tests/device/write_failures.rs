@@ -1,6 +1,8 @@
 //! A command's result is what happened, wherever the disk starts to fail.
 
 use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use serde_json::Value;
@@ -34,4 +36,26 @@ fn message_is_delivered_if_and_only_if_its_command_did_not_fail() {
     assert_eq!(exit_codes, [0, 1, 3].into());
     friend.sync_once();
     assert_converged(&[&laptop, &friend], conversation_id, &expected_texts);
+}
+
+#[test]
+fn store_of_an_earlier_format_is_readable_while_its_migration_cannot_commit() {
+    let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../ruvo-client/fixtures");
+    for name in ["store-5/plain", "store-6/plain"] {
+        let directory = tempfile::tempdir().unwrap();
+        for entry in fs::read_dir(fixture_directory.join(name)).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+        }
+        let library = build_preload_library(directory.path(), "device/failing_disk.c");
+        let run_command = |arguments: &[&str], first_failing_sync: u16| -> Value {
+            let mut command = Command::new(env!("CARGO_BIN_EXE_ruvo"));
+            command.args(["--json", "device", "--offline", "--dir"]).arg(directory.path()).args(arguments);
+            command.env("LD_PRELOAD", &library).env("FIRST_FAILING_SYNC", first_failing_sync.to_string());
+            serde_json::from_slice(&command.output().unwrap().stdout).unwrap()
+        };
+        let conversations = run_command(&["list-conversations"], 1);
+        assert!(conversations["conversations"][0].is_object(), "{name}: {conversations}");
+        assert_eq!(run_command(&["create-conversation", "--group"], 1)["error"]["code"], "io_failure");
+        assert_eq!(run_command(&["list-conversations"], u16::MAX), conversations);
+    }
 }

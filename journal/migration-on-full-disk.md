@@ -1,0 +1,15 @@
+# An upgraded store did not open on a full disk
+
+**Found by** an independent model tester. With 48 KiB free, the earlier version showed the history, and every call of the new one failed with `io_failure`.
+
+**Cause.** Queries need the current tables, and the open needed the migration's commit.
+
+**Fix.** If that commit fails, the open repeats the migration and leaves its transaction open, with the changed pages in memory. Queries run inside it. Each change first tries the real migration
+again, and fails if that does. The files keep their format until then, so a kill loses nothing.
+
+A copy of the database in memory would have needed no open transaction, but as much memory as the database, and a reopening to write again.
+
+**Tests.** `store_of_an_earlier_format_is_readable_while_its_migration_cannot_commit`, `staged_migration_serves_queries_and_is_committed_before_the_first_change`.
+
+**Cost and limits.** In that state, the open and each failed change run the migration twice, and notifications are `Unavailable`. It is off on iOS, which ends a suspended app that has a transaction.
+The migration from format 5 rewrites every header, and can still fail once it has more than the 256 KiB that a payload file buffers.
