@@ -41,6 +41,9 @@ have noticed the loss. A block without a time is handled as before.
 **Tests.** `returning_device_sees_an_unblock_that_repeats_one_that_the_relay_has_lost`, `unblock_stays_in_effect_after_the_relay_has_lost_it_with_its_block`,
 `latest_change_wins_in_whichever_order_devices_return_after_a_relay_restore`, `repeated_change_of_a_block_applies_only_if_it_is_the_latest`.
 
+A model tester then showed that a full list refused a repeated block that preceded the unblock which had made room for it. Blocks now wait for the answers to the unblocks:
+`lost_unblock_makes_room_for_a_lost_block_in_a_full_list`.
+
 **Cost.** The list, which each login fetches, grows by 27 bytes for each blocked account and for up to 256 unblocked ones.
 
 **Limits.** A device of an earlier version repeats a block as a new one. If the restored relay's clock is behind the time of a lost change, that change beats a contrary new one, unless a device had

@@ -70,7 +70,7 @@ impl Device {
             (Purpose::Claim(peers), _) => uplink.handle_claim(context, &peers, &[])?,
             (Purpose::Publication, _) => context.prekeys.confirm_publication(&mut context.identity, &context.store)?,
             (Purpose::LostRevocation, _) => {}
-            (Purpose::LostBlock, _) => self.sync.handle_restored_block(),
+            (Purpose::LostBlock, _) => self.sync.handle_restored_block(&mut uplink),
             (Purpose::ReadRecord, Some(response::Kind::Record(record))) => {
                 self.record_update.handle_record(context, &mut uplink, &mut self.sync, &record)?;
             }

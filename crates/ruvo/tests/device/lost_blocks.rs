@@ -1,5 +1,8 @@
 //! Blocks and unblocks that a restored relay has lost, and that the devices repeat.
 
+use ruvo_protocol::AccountId;
+use ruvo_protocol::limits::MAX_BLOCKED_ACCOUNT_COUNT;
+
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::hold_evidence::set_blocked;
 use crate::restores::{back_up_relay, restore_relay};
@@ -94,4 +97,20 @@ fn latest_change_wins_in_whichever_order_devices_return_after_a_relay_restore() 
     (0..2).for_each(|_| run_sync_rounds(&[&phone, &laptop, &tablet, &unblocked]));
     assert_eq!(tablet.list_blocked_accounts(TIMEOUT).unwrap(), [blocked_again.account_id()]);
     assert_converged(&[&phone, &laptop, &tablet], conversation_id, &["withheld by the restored block"]);
+}
+
+#[test]
+fn lost_unblock_makes_room_for_a_lost_block_in_a_full_list() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    let build_id = |number: usize| AccountId((number as u128).to_be_bytes());
+    let set_blocked = |number, is_blocked| laptop.set_blocked(build_id(number), is_blocked, TIMEOUT).unwrap();
+    (1..=MAX_BLOCKED_ACCOUNT_COUNT).for_each(|number| set_blocked(number, true));
+    back_up_relay(&cluster);
+    set_blocked(MAX_BLOCKED_ACCOUNT_COUNT, false);
+    set_blocked(0, true);
+    restore_relay(&cluster);
+    assert!(
+        laptop.list_blocked_accounts(TIMEOUT).unwrap() == Vec::from_iter((0..MAX_BLOCKED_ACCOUNT_COUNT).map(build_id))
+    );
 }

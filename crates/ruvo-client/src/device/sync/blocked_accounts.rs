@@ -31,6 +31,8 @@ pub struct BlockedAccounts {
     is_awaited: bool,
     /// The unanswered requests that repeat blocks and unblocks which the relay has lost.
     restoration_count: usize,
+    /// The repeated blocks that wait for those answers, because an unblock may make room for them.
+    queued_blocks: Vec<SetBlocked>,
     /// Whether the next list follows their answers. A block that it lacks was refused.
     is_restored: bool,
 }
@@ -42,6 +44,15 @@ impl BlockedAccounts {
 
     pub fn list_ids(&self) -> impl Iterator<Item = AccountId> {
         self.account_ids.iter().copied()
+    }
+
+    /// Sends `changes`. Without any, it sends the queued blocks once all repetitions are answered.
+    fn repeat_changes(&mut self, uplink: &mut Uplink<'_>, mut changes: Vec<SetBlocked>) {
+        if changes.is_empty() && self.restoration_count == 0 {
+            changes = std::mem::take(&mut self.queued_blocks);
+        }
+        self.restoration_count += changes.len();
+        changes.into_iter().for_each(|it| uplink.send_request(request::Kind::SetBlocked(it), Purpose::LostBlock));
     }
 }
 
@@ -92,9 +103,10 @@ impl HistorySync {
         }
     }
 
-    pub(in crate::device) fn handle_restored_block(&mut self) {
+    pub(in crate::device) fn handle_restored_block(&mut self, uplink: &mut Uplink<'_>) {
         let state = &mut self.blocked_accounts;
         state.restoration_count -= 1;
+        state.repeat_changes(uplink, Vec::new());
         if state.restoration_count == 0 {
             (state.is_requested, state.is_awaited, state.is_restored) = (false, false, true);
         }
@@ -128,10 +140,9 @@ impl HistorySync {
                     requests.entry(id).or_insert(Some(request));
                 }
             }
-            for request in requests.into_values().flatten() {
-                uplink.send_request(request::Kind::SetBlocked(request), Purpose::LostBlock);
-                self.blocked_accounts.restoration_count += 1;
-            }
+            let (blocks, unblocks) = requests.into_values().flatten().partition(|request| request.is_blocked);
+            self.blocked_accounts.queued_blocks = blocks;
+            self.blocked_accounts.repeat_changes(uplink, unblocks);
             if self.blocked_accounts.restoration_count > 0 {
                 // A repeated unblock takes the place of the lost one in the log, and must open its gap again.
                 let Progress { unblock_count, last_unblocked_ids, .. } = &mut context.progress;
