@@ -5,6 +5,8 @@
 - **Cause:** only [one node's salvage merges](merged-salvage.md), and the recovery ranked incomplete states like logs.
 - **Fix:** the recovery refuses to choose. An incomplete state's position now says whether it is from as many directories as the shard had voters.
   If the best one is not, and another replica has an incomplete state, the shard waits, and `status` names the merge. `recover-shard` keeps only the best copy.
+- **A regression,** found by another model tester: with one disk gone, the merge could not end the wait, and the advice discouraged `recover-shard`. It now names that
+  step (`merge_without_a_lost_disk_resumes_after_the_advised_recovery`). A directory without a replica of the shard no longer counts.
 - **Rejected:** a merge among running nodes, which needs a transfer of whole states from followers to the leader before any may serve. And a refusal in
   `salvage`, which cannot know whether the other disks still exist, and would fail scripts that run it on each node.
 - **Test:** `salvage_on_each_node_keeps_every_envelope_that_any_disk_has` follows the advice, and gets every envelope.

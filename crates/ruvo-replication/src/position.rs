@@ -131,7 +131,7 @@ pub(crate) struct IncompleteRank(u64);
 pub(crate) enum SalvageSources {
     OneDisk,
     SeveralDisks,
-    /// As many as the shard had voters.
+    /// As many with a replica of the shard as it had voters.
     AllDisks,
 }
 

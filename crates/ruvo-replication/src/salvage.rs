@@ -112,7 +112,7 @@ pub fn salvage_replicas(
     for ((parent, range), children) in children_by_parent {
         let parents =
             Vec::from_iter(candidates[&parent].iter().filter(|it| it.log.record.configuration.range() == range));
-        let copy = copy_candidates(&parents, sources.len(), &mut state_ids, storage)?;
+        let copy = copy_candidates(&parents, &mut state_ids, storage)?;
         replicas.extend(copy.salvage_children(children, &stored, storage, request)?);
     }
     for (&shard, candidates) in &candidates {
@@ -124,7 +124,7 @@ pub fn salvage_replicas(
         } else if let Some(outcome) = stored.find_refusal(shard, log.get_last_position()) {
             outcome
         } else {
-            let copy = copy_candidates(&Vec::from_iter(candidates), sources.len(), &mut state_ids, storage)?;
+            let copy = copy_candidates(&Vec::from_iter(candidates), &mut state_ids, storage)?;
             log = copy.log;
             copy.salvage_replica(shard, &stored, storage, request)?
         };

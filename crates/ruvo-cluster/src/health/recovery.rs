@@ -41,8 +41,9 @@ impl ClusterSurvey {
                 )
             }
             RecoveryWait::UnmergedSalvage => format!(
-                "its nodes have salvaged different incomplete copies. Stop one, and repeat its `ruvo admin salvage` with the \
-                 damaged directories of all of them after `--from`. {command} instead keeps only the least damaged copy"
+                "its nodes have salvaged different incomplete copies, and none is from the disks of all replicas. Stop one, and \
+                 repeat its `ruvo admin salvage` with their damaged directories after `--from`. If a disk is gone or this \
+                 remains, then run {command}, which keeps the best copy"
             ),
             RecoveryWait::Parent { parent_id } => {
                 format!("it split off from shard {parent_id}, whose recovery takes its range back")

@@ -28,9 +28,14 @@ pub struct AccountStateChange {
 
 impl ShardsView<'_> {
     pub fn submit_account_state(&mut self, change: AccountStateChange) -> bool {
+        self.submit_state_change(change, self.context.cluster_map.feature_version)
+    }
+
+    /// Returns false if `change` needs a later version than `understood_version`, which every node has.
+    pub(super) fn submit_state_change(&mut self, change: AccountStateChange, understood_version: u32) -> bool {
         let feature_version =
             if change.includes_unknown { UNKNOWN_ACCOUNT_FEATURE_VERSION } else { ACCOUNT_STATE_FEATURE_VERSION };
-        if self.context.cluster_map.feature_version < feature_version {
+        if understood_version < feature_version {
             return false;
         }
         let AccountStateChange { account_id, state, change_id, previous_change_id, includes_unknown } = change;

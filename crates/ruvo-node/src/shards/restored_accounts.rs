@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::{AccountId, ShardId};
+use ruvo_shard::ACCOUNT_STATE_FEATURE_VERSION;
 use ruvo_shard::format::AccountState;
 use ruvo_storage::{Job, JobQueue, StorageError, Store, WriteBatch};
 
@@ -125,10 +126,15 @@ impl ShardsView<'_> {
         let account_ids = self.state.list_restored_accounts().filter(|id| range.contains(id.shard_hash()));
         for account_id in Vec::from_iter(account_ids) {
             if let Some(change) = self.state.find_missing_change(shard_id, account_id)? {
-                self.submit_account_state(change);
+                self.repeat_change(change);
             }
         }
         Ok(())
+    }
+
+    /// The operator has finalized the upgrade before any change, so an earlier version in the restored map does not delay it.
+    fn repeat_change(&mut self, change: AccountStateChange) -> bool {
+        self.submit_state_change(change, self.context.cluster_map.feature_version.max(ACCOUNT_STATE_FEATURE_VERSION))
     }
 
     /// Submits the missing changes again, and forgets the others. If `has_all_replicas`, that includes those without a
@@ -139,7 +145,7 @@ impl ShardsView<'_> {
             match self.state.find_local_shard(account_id.shard_hash()) {
                 Some(shard_id) if self.state.get_replica(shard_id).is_available() => {
                     match self.state.find_missing_change(shard_id, account_id)? {
-                        Some(change) => refused_count += usize::from(!self.submit_account_state(change)),
+                        Some(change) => refused_count += usize::from(!self.repeat_change(change)),
                         None => completed_ids.push(account_id),
                     }
                 }

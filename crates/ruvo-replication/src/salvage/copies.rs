@@ -39,21 +39,21 @@ pub(super) struct CopiedState<'a> {
     pub is_complete: bool,
     /// The other candidates of the same epoch, if all are incomplete.
     other_state_ids: Vec<StateId>,
-    /// The disks that were searched, with or without a readable replica.
-    source_count: usize,
+    /// The number of all candidates.
+    candidate_count: usize,
 }
 
 /// Copies `candidates`, which are not empty, until one is complete. Returns that one, or else the first.
 pub(super) fn copy_candidates<'a>(
     candidates: &[&'a Candidate<'_>],
-    source_count: usize,
     state_ids: &mut RangeFrom<StateId>,
     storage: &Storage,
 ) -> Result<CopiedState<'a>, StorageError> {
     let mut first_copy: Option<CopiedState<'_>> = None;
     for (Candidate { source, log }, state_id) in candidates.iter().copied().zip(state_ids) {
         let is_complete = log.record.region().copy_readable(source, &*storage.store, state_id)?;
-        let copy = CopiedState { log, state_id, is_complete, other_state_ids: Vec::new(), source_count };
+        let copy =
+            CopiedState { log, state_id, is_complete, other_state_ids: Vec::new(), candidate_count: candidates.len() };
         match &mut first_copy {
             _ if is_complete => return Ok(copy),
             None => first_copy = Some(copy),
@@ -101,7 +101,9 @@ impl CopiedState<'_> {
         let configurations = request.configurations.get(&shard).into_iter().chain([&self.log.record.configuration]);
         let members = configurations.flat_map(|configuration| configuration.list_members());
         let sources = match self.other_state_ids.is_empty() {
-            _ if self.source_count >= self.log.record.configuration.list_voters().count() => SalvageSources::AllDisks,
+            _ if self.candidate_count >= self.log.record.configuration.list_voters().count() => {
+                SalvageSources::AllDisks
+            }
             true => SalvageSources::OneDisk,
             false => SalvageSources::SeveralDisks,
         };

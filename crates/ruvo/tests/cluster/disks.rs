@@ -234,6 +234,20 @@ async fn salvage_on_each_node_keeps_every_envelope_that_any_disk_has() {
 }
 
 #[tokio::test]
+async fn merge_without_a_lost_disk_resumes_after_the_advised_recovery() {
+    let (cluster, sender, mut recipient) = quarantine_damaged_disks([&[100_000], &[200_000], &[300_000]]).await;
+    let nodes = cluster.nodes();
+    nodes[2].wipe_disk().unwrap();
+    let other_path = nodes[1].data_directory().join("quarantine-1");
+    assert_eq!(salvage_node(&nodes[0], &[other_path.to_str().unwrap(), "--incomplete", "0"]), "incomplete");
+    start_with_unmerged_copies(&cluster);
+    cluster.wait_for_advice("If a disk is gone or this remains, then run `ruvo admin recover-shard 0`");
+    force_complete_recovery(&cluster);
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..MESSAGE_COUNT));
+}
+
+#[tokio::test]
 async fn salvage_resumes_from_the_least_damaged_copy() {
     let offsets = [30_000, 100_000, 200_000, 300_000];
     let (cluster, sender, mut recipient) = quarantine_damaged_disks([&offsets[..1], &offsets, &offsets]).await;

@@ -1,7 +1,6 @@
 //! The operator's suspensions and deletions outlast the restore of an earlier backup.
 
 use std::path::Path;
-use std::time::Duration;
 
 use ruvo_cluster::{LocalCluster, LocalNode};
 use ruvo_controller::{ClusterMap, NodeInfo};
@@ -94,33 +93,30 @@ async fn copied_workstation_adds_to_the_changes_in_a_backup() {
     assert_eq!(text.matches("account_id").count(), 2, "{text}");
 }
 
-/// Restores a backup from before `finalize-upgrade`, so that the nodes cannot repeat the changes until the test lets them.
 #[tokio::test]
-async fn restored_shard_serves_no_account_whose_change_it_has_yet_to_repeat() {
+async fn restore_from_before_the_upgrade_repeats_the_changes_also_for_nodes_without_the_backup() {
     let (cluster, _owner) = start_with_feature_version_1(create_options);
     let sign_up = |seed| Device::prepare(cluster.client_config(), TestAccount::new(seed));
-    let changes = [(1, "suspend-account", "AccountSuspended"), (2, "delete-account", "AccountDeleted")];
-    for (seed, ..) in changes {
+    for seed in 1..=3 {
         sign_up(seed).catch_up().await;
     }
     let backup_path = cluster.directory().join("backup");
     cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
     cluster.run_admin(&["finalize-upgrade"]);
-    for (seed, command, _) in changes {
+    for (seed, command) in
+        [(1, "suspend-account"), (2, "delete-account"), (3, "suspend-account"), (3, "resume-account")]
+    {
         run_account_command(&cluster, command, TestAccount::derive_account_id(seed));
     }
     std::fs::copy(backup_path.join("cluster.toml"), cluster.directory().join("cluster.toml")).unwrap();
-    restore_all_nodes(&cluster, &backup_path);
+    kill_nodes(cluster.nodes());
+    restore_backup(&cluster, &cluster.nodes()[..2], backup_path.to_str().unwrap());
+    cluster.nodes()[2].wipe_disk().unwrap();
+    cluster.start_stopped_nodes();
 
+    assert_refused(sign_up(1), "AccountSuspended").await;
+    assert_refused(sign_up(2), "AccountDeleted").await;
     sign_up(3).catch_up().await;
-    for (seed, ..) in changes {
-        let result = tokio::time::timeout(Duration::from_secs(1), sign_up(seed).attempt_login()).await;
-        assert!(result.is_err(), "{result:?}");
-    }
-    cluster.run_admin(&["finalize-upgrade"]);
-    for (seed, _, expected_code) in changes {
-        assert_refused(sign_up(seed), expected_code).await;
-    }
 }
 
 #[tokio::test]
