@@ -39,9 +39,20 @@ its reads would count as congested, and a send that an overloaded leader has dro
 A fourth model tester traced the rest by counters: neither timeout fired. The slow link counts as a silent leader after 0.75 s, and each resulting change
 of path sends the whole queue again.
 
-**Fix.** A leader counts as silent only if no replication message has arrived on its link for those 0.75 s either. Another path cannot help while the direct
-one delivers. The testers' scripts then exchange 19 and 20 MiB, where 17 are required, and a small send waits 6 s instead of 19 to 46 s (one run each).
-`slow_leader_whose_heartbeats_arrive_is_not_probed_through_a_follower` relays 349 messages without the fix, and none with it.
+**Fix.** A leader whose heartbeats still arrive counts as silent only after a further second for each 256 KiB that is queued for it, and at most 10 s more.
+The test is `slow_leader_is_probed_through_a_follower_later_if_that_would_repeat_a_large_queue`.
+
+A fifth model tester showed that my first version had gone too far: if only one link was congested, a relayed path used to help, and was no longer tried.
+Each cell is one run, and 17 MiB are required.
+
+| Rule while heartbeats arrive | The two bursts' traffic | One link of 12 kB/s: the slowest send |
+|---|---|---|
+| Silent after 0.75 s, as before | 90 to 201 MiB | 1.4 s |
+| Never silent | 19 and 20 MiB | 24 s |
+| Silent after 3 s | 29 and 84 MiB | Not run |
+| **By the queue's size** | 26 and 53 MiB | 1.3 s |
+
+**Cost.** Behind one congested link, a queue of several MB waits up to 10 s longer for another path.
 
 **Limit.** A leader that shares no shard with the forwarding node sends it no heartbeats, so in a large cluster a slow link to one can still change the path.
 I did not measure that.

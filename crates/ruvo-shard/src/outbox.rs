@@ -216,6 +216,11 @@ impl Outbox {
         self.backlogs.find_overlapping(range).is_none().then(|| queue.get_progress())
     }
 
+    /// Returns the size of the queue that starts at `first_hash`, without its backlog.
+    pub fn get_queue_bytes(&self, first_hash: u64) -> u64 {
+        self.queues.get(&first_hash).map_or(0, |queue| queue.bytes)
+    }
+
     /// Returns the first hash of every queue.
     pub fn list_waiting_queues(&self) -> Vec<u64> {
         self.queues.keys().copied().collect()

@@ -18,6 +18,10 @@ const SEARCH_SERIES_GAP: Duration = Duration::from_secs(1);
 const PREFERRED_ROUTE_LIFETIME: Duration = Duration::from_secs(10);
 /// How long any other unused route is kept, and the failure of a node.
 const EXCEPTION_LIFETIME: Duration = Duration::from_secs(600);
+/// The rate at which a slow link must pass its queue, or another path is tried.
+const MIN_TRANSFER_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
+/// Bounds that wait if a heavy load keeps the queue growing.
+const MAX_TRANSFER_TIME: Duration = Duration::from_secs(10);
 
 /// The first hash of a shard, by which nodes address it. Its receiver uses the replica that owns the hash, which is the
 /// parent of a shard that the map has before it exists.
@@ -32,6 +36,8 @@ pub struct Router {
     failed_nodes: BTreeMap<NodeId, Instant>,
     /// Shards with a new leader or a new connection to it. What was sent to them may be lost.
     changed_shards: BTreeSet<RouteKey>,
+    /// The size of this node's outbox queues at the last tick, by the node that leads their destination.
+    queued_bytes: BTreeMap<NodeId, u64>,
 }
 
 struct Route {
@@ -119,6 +125,11 @@ impl Router {
         self.failed_nodes.insert(node_id, now);
     }
 
+    fn estimate_transfer_time(&self, node_id: NodeId) -> Duration {
+        let queued_bytes = self.queued_bytes.get(&node_id).copied().unwrap_or(0);
+        Duration::from_secs_f64(queued_bytes as f64 / MIN_TRANSFER_BYTES_PER_SECOND).min(MAX_TRANSFER_TIME)
+    }
+
     /// Whether `node_id` could not be reached or did not answer, and has sent nothing since.
     pub fn is_silent(&self, node_id: NodeId) -> bool {
         self.failed_nodes.contains_key(&node_id)
@@ -169,14 +180,20 @@ fn guess_leader(key: RouteKey, map: &ClusterMap, failed_nodes: &BTreeMap<NodeId,
 }
 
 impl RoutingView<'_> {
+    /// Sets the size of this node's outbox queues, by the node that leads their destination.
+    pub fn set_queued_bytes(&mut self, queued_bytes: BTreeMap<NodeId, u64>) {
+        self.state.router.queued_bytes = queued_bytes;
+    }
+
     /// Like [`Self::search_leader`], for a shard that has answered nothing for `silence`. A leader whose heartbeats arrive
-    /// is only slow, and a change of path would repeat everything that waits for it.
+    /// also gets the time to receive what is queued for it, all of which a change of path would repeat.
     pub fn search_silent_leader(&mut self, key: RouteKey, silence: Duration) {
         if silence >= LEADER_SILENCE_TIMEOUT
             && let Some(leader) =
                 self.state.router.select_leader(key, &self.context.cluster_map, self.context.now.instant)
             && leader != self.context.node_id
-            && !self.context.replication.has_recent_contact(leader, self.context.now, LEADER_SILENCE_TIMEOUT)
+            && (silence >= LEADER_SILENCE_TIMEOUT + self.state.router.estimate_transfer_time(leader)
+                || !self.context.replication.has_recent_contact(leader, self.context.now, LEADER_SILENCE_TIMEOUT))
         {
             self.state.router.record_silence(leader, self.context.now.instant);
         }

@@ -166,12 +166,15 @@ impl ShardsView<'_> {
         let (now, stall_timeout) = (self.context.now.instant, self.state.compute_stall_timeout());
         let min_timeout =
             if self.context.replication.is_congested() { CONGESTED_RETRY_TIMEOUT } else { Duration::ZERO };
-        let (mut rewound, mut stalled_keys) = (Vec::new(), Vec::new());
+        let (mut rewound, mut stalled_keys, mut queued_bytes) = (Vec::new(), Vec::new(), BTreeMap::new());
         let mut routing = self.routes.as_view(self.context);
         for (&shard_id, replica) in &mut self.state.replicas {
             replica.streams.retain(|&first_hash, stream| {
                 let Some(progress) = replica.shard.outbox().find_progress(first_hash) else { return false };
                 let leader = routing.select_leader(stream.destination);
+                if let Some(leader) = leader {
+                    *queued_bytes.entry(leader).or_default() += replica.shard.outbox().get_queue_bytes(first_hash);
+                }
                 if progress != stream.progress {
                     (stream.progress, stream.progressed_at, stream.retry_timeout) =
                         (progress, now, MIN_STREAM_RETRY_TIMEOUT);
@@ -193,6 +196,7 @@ impl ShardsView<'_> {
                 true
             });
         }
+        routing.set_queued_bytes(queued_bytes);
         self.context.counters.forward_timeout_count += rewound.len() as u64;
         stalled_keys.into_iter().for_each(|(key, silence)| self.routing().search_silent_leader(key, silence));
         rewound.into_iter().for_each(|(shard_id, first_hash)| self.send_batches(shard_id, first_hash));

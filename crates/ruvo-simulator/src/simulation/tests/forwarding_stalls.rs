@@ -1,5 +1,7 @@
 //! How long operations wait in the outboxes of healthy nodes while others fail and return, in virtual time.
 
+use std::ops::RangeInclusive;
+
 use ruvo_controller::{ClusterMap, Policy};
 use ruvo_node::Routing;
 
@@ -15,9 +17,14 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_ELECTION_DURATION: Duration = Duration::from_millis(1_400);
 /// A node has its leaderships back within this time after its return.
 const RETURN_DURATION: Duration = Duration::from_secs(4);
+const MAX_PROBE_DELAY: Duration = Duration::from_secs(5);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
-fn start_traffic(seed: u64, routing: Routing, node_count: u32) -> Simulation {
+fn start_traffic(seed: u64, routing: Routing) -> Simulation {
+    start_sized_traffic(seed, routing, NODE_COUNT, 32..=64)
+}
+
+fn start_sized_traffic(seed: u64, routing: Routing, node_count: u32, body_bytes: RangeInclusive<u64>) -> Simulation {
     let mut simulation = Simulation::new(seed, |random| {
         let mut scenario = Scenario::generate_with_severity(Severity::Minority, random);
         scenario.nodes = (0..node_count).map(build_node_info).collect();
@@ -31,7 +38,7 @@ fn start_traffic(seed: u64, routing: Routing, node_count: u32) -> Simulation {
         (scenario.activity_weights, scenario.activity_interval) =
             (vec![(Activity::Send, 1)], Duration::from_millis(10));
         (scenario.peer_latency, scenario.disk_latency) = (Duration::from_millis(1), Duration::from_millis(2));
-        (scenario.device_latency, scenario.body_bytes) = (Duration::from_millis(1), 32..=64);
+        (scenario.device_latency, scenario.body_bytes) = (Duration::from_millis(1), body_bytes);
         scenario
     });
     simulation.cluster.hosts.iter_mut().for_each(|host| host.config.options.routing = routing);
@@ -83,7 +90,7 @@ fn list_links(failed_ids: &[u32]) -> Vec<(NodeId, NodeId)> {
 #[test]
 fn elections_at_the_return_of_a_wiped_node_cause_no_timeout() {
     for seed in 0..4 {
-        let (mut simulation, node_id) = (start_traffic(seed, Routing::Direct, NODE_COUNT), seed as u32 * 2);
+        let (mut simulation, node_id) = (start_traffic(seed, Routing::Direct), seed as u32 * 2);
         simulation.stop_nodes(&[node_id]);
         simulation.cluster.get_host(NodeId(node_id)).wipe_disk();
         simulation.run_for(Duration::from_secs(1));
@@ -98,7 +105,7 @@ fn elections_at_the_return_of_a_wiped_node_cause_no_timeout() {
 fn silent_zone_delays_forwarding_by_one_election_and_its_return_causes_no_timeout() {
     const FAILED_IDS: [u32; 4] = [0, 3, 6, 9];
     for (seed, routing) in [(0, Routing::Direct), (1, Routing::Direct), (0, Routing::Grid), (6, Routing::Grid)] {
-        let (mut simulation, links) = (start_traffic(seed, routing, NODE_COUNT), list_links(&FAILED_IDS));
+        let (mut simulation, links) = (start_traffic(seed, routing), list_links(&FAILED_IDS));
         links.iter().for_each(|&(from, to)| simulation.cluster.get_peer_link(from, to).partition_count += 1);
         let stall = simulation.measure_outbox_stall(&FAILED_IDS, PEER_TIMEOUT);
         assert!(stall < MAX_ELECTION_DURATION, "seed {seed} with {routing:?} stalled for {stall:?} at the fault");
@@ -119,14 +126,22 @@ fn silent_zone_delays_forwarding_by_one_election_and_its_return_causes_no_timeou
     }
 }
 
-#[test]
-fn slow_leader_whose_heartbeats_arrive_is_not_probed_through_a_follower() {
-    for seed in 0..4 {
-        let mut simulation = start_traffic(seed, Routing::Direct, 3);
-        let relayed_count = simulation.count_relayed_messages();
-        simulation.cluster.hosts.iter_mut().for_each(|host| host.disk_latency = Duration::from_secs(1));
-        let stall = simulation.measure_outbox_stall(&[], Duration::from_secs(5));
-        assert!(stall > Duration::from_secs(1), "seed {seed} stalled for only {stall:?}");
-        assert_eq!(simulation.count_relayed_messages(), relayed_count, "seed {seed}");
+/// Slows all disks, and returns the time until a node probes a leader through a follower, or `MAX_PROBE_DELAY`.
+fn measure_probe_delay(seed: u64, body_bytes: u64) -> Duration {
+    let mut simulation = start_sized_traffic(seed, Routing::Direct, 3, body_bytes..=body_bytes);
+    let (start, relayed_count) = (simulation.scheduler.now, simulation.count_relayed_messages());
+    simulation.cluster.hosts.iter_mut().for_each(|host| host.disk_latency = Duration::from_secs(1));
+    while simulation.count_relayed_messages() == relayed_count && simulation.scheduler.now < start + MAX_PROBE_DELAY {
+        simulation.run_for(SAMPLE_INTERVAL);
     }
+    simulation.scheduler.now - start
+}
+
+#[test]
+fn slow_leader_is_probed_through_a_follower_later_if_that_would_repeat_a_large_queue() {
+    let compute_mean_delay =
+        |body_bytes| (0..4).map(|seed| measure_probe_delay(seed, body_bytes)).sum::<Duration>() / 4;
+    let [small_delay, large_delay] = [64, 120_000].map(compute_mean_delay);
+    assert!(small_delay < Duration::from_secs(3), "small_delay {small_delay:?}");
+    assert!(large_delay > small_delay * 3 / 2, "small_delay {small_delay:?}, large_delay {large_delay:?}");
 }
