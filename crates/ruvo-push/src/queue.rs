@@ -19,7 +19,7 @@ pub struct Statistics {
     pub delivered_count: u64,
     /// Merged with another wake-up of the same device.
     pub collapsed_count: u64,
-    /// Cancelled because the device connected, lost its token or was suspended.
+    /// Cancelled because the device connected, lost its token or was suspended, or a later one preceded the retry.
     pub cancelled_count: u64,
     /// Dropped because the queue was full.
     pub overflow_count: u64,
@@ -36,7 +36,7 @@ pub struct Entry {
     pub wake_up: WakeUp,
     /// When the latest of the merged wake-ups was submitted.
     submitted_at: Instant,
-    /// Identifies it in [`Queue::in_flight_tokens`].
+    /// Identifies it in [`Queue::in_flight_wake_ups`].
     serial_number: u64,
 }
 
@@ -55,8 +55,8 @@ pub struct Queue {
     /// Indexed by priority.
     schedules: [BTreeMap<ScheduleKey, DeviceAddress>; 2],
     next_serial_number: u64,
-    /// The current token of each entry that was taken, and is neither completed nor cancelled.
-    in_flight_tokens: BTreeMap<(DeviceAddress, u64), Token>,
+    /// Each entry that was taken, and is neither completed nor cancelled, with its current token.
+    in_flight_wake_ups: BTreeMap<(DeviceAddress, u64), WakeUp>,
     /// The halves of refused batches. They precede new batches, which bounds their number.
     batch_parts: Vec<Vec<Entry>>,
     /// The latest send of each device in `send_log`.
@@ -73,7 +73,7 @@ impl Queue {
             entries: HashMap::default(),
             schedules: Default::default(),
             next_serial_number: 0,
-            in_flight_tokens: BTreeMap::new(),
+            in_flight_wake_ups: BTreeMap::new(),
             batch_parts: Vec::new(),
             last_sends: HashMap::default(),
             send_log: VecDeque::new(),
@@ -97,12 +97,12 @@ impl Queue {
     /// The device's interval continues: a device that is woken normally connects.
     pub fn cancel(&mut self, device: DeviceAddress) {
         self.statistics.cancelled_count += u64::from(self.remove_entry(device).is_some());
-        self.in_flight_tokens.extract_if((device, 0)..=(device, u64::MAX), |_, _| true).for_each(drop);
+        self.in_flight_wake_ups.extract_if((device, 0)..=(device, u64::MAX), |_, _| true).for_each(drop);
     }
 
     pub fn replace_token(&mut self, device: DeviceAddress, token: Token) {
-        for (_, in_flight_token) in self.in_flight_tokens.range_mut((device, 0)..=(device, u64::MAX)) {
-            in_flight_token.clone_from(&token);
+        for (_, wake_up) in self.in_flight_wake_ups.range_mut((device, 0)..=(device, u64::MAX)) {
+            wake_up.token.clone_from(&token);
         }
         if let Some((entry, _)) = self.entries.get_mut(&device) {
             entry.wake_up.token = token;
@@ -126,7 +126,7 @@ impl Queue {
 
     /// Ends the tracking of a batch that is not sent again.
     pub fn complete_batch(&mut self, batch: &[Entry]) {
-        batch.iter().for_each(|entry| drop(self.in_flight_tokens.remove(&entry.get_key())));
+        batch.iter().for_each(|entry| drop(self.in_flight_wake_ups.remove(&entry.get_key())));
     }
 
     /// Queues the halves of a refused batch, so that only the wake-ups that the gateway refuses alone are dropped.
@@ -149,7 +149,7 @@ impl Queue {
     /// Applies the cancellations and token replacements since `batch` was taken.
     fn update_batch(&mut self, mut batch: Vec<Entry>) -> Vec<Entry> {
         batch.retain_mut(|entry| {
-            let token = self.in_flight_tokens.get(&entry.get_key());
+            let token = self.in_flight_wake_ups.get(&entry.get_key()).map(|wake_up| &wake_up.token);
             self.statistics.cancelled_count += u64::from(token.is_none());
             token.map(|token| entry.wake_up.token.clone_from(token)).is_some()
         });
@@ -169,12 +169,23 @@ impl Queue {
                     self.statistics.expired_count += 1;
                 } else {
                     self.record_send(device, priority, now);
-                    self.in_flight_tokens.insert(entry.get_key(), entry.wake_up.token.clone());
+                    self.cancel_earlier_retries(&entry.wake_up);
+                    self.in_flight_wake_ups.insert(entry.get_key(), entry.wake_up.clone());
                     batch.push(entry);
                 }
             }
         }
         batch
+    }
+
+    /// Prevents the retries that `wake_up` would have absorbed in the queue. They would name an older envelope after it.
+    fn cancel_earlier_retries(&mut self, wake_up: &WakeUp) {
+        let is_absorbed = |earlier: &WakeUp| {
+            earlier.priority <= wake_up.priority
+                && (earlier.epoch != wake_up.epoch || earlier.sequence <= wake_up.sequence)
+        };
+        let keys = (wake_up.device, 0)..=(wake_up.device, u64::MAX);
+        self.in_flight_wake_ups.extract_if(keys, |_, earlier| is_absorbed(earlier)).for_each(drop);
     }
 
     pub fn find_next_due_time(&self, now: Instant) -> Option<Instant> {

@@ -96,6 +96,19 @@ fn failed_wake_up_merges_with_a_later_one_or_expires() {
 }
 
 #[test]
+fn failed_wake_up_is_not_retried_after_a_later_one_of_at_least_its_priority() {
+    let (mut queue, start) = (Queue::new(PushConfig::default()), Instant::now());
+    let later = start + PushConfig::default().normal_priority_interval;
+    [1, 2].into_iter().for_each(|index| queue.submit(build_wake_up(index, High, (10 * index).into()), start));
+    let batch = queue.take_batch(start);
+    queue.submit(build_wake_up(1, High, 11), later);
+    queue.submit(build_wake_up(2, Normal, 21), later);
+    assert_eq!(take_sequences(&mut queue, later), [11, 21]);
+    queue.requeue_batch(batch, later);
+    assert_eq!(take_sequences(&mut queue, later), [20]);
+}
+
+#[test]
 fn random_calls_keep_memory_bounded_and_account_for_every_wake_up() {
     let config = PushConfig { queue_capacity: 20, max_batch_size: 3, ..PushConfig::default() };
     let (mut queue, mut now) = (Queue::new(config), Instant::now());
