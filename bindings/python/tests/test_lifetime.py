@@ -160,3 +160,19 @@ async def test_all_conversations_are_pruned_without_an_id(laptop: Client, conver
     for target_id in [conversation_id, laptop.create_group([]).conversation_id]:
         await laptop.wait_for_acknowledgement(laptop.send_text(target_id, "old"), TIMEOUT)
     assert await laptop.prune_history(None, datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=10)) == 2
+
+
+async def test_subscription_keeps_its_client_open(
+    laptop: Client, friend: Client, conversation_id: str, tmp_path: Path
+) -> None:
+    friend.close()
+    client = await ruvo.open_device(tmp_path / "friend")
+    events = client.subscribe()
+    client.connect()
+    del client
+    await laptop.wait_for_acknowledgement(laptop.send_text(conversation_id, "text"), TIMEOUT)
+    async with asyncio.timeout(TIMEOUT):
+        while not isinstance(await anext(events), ruvo.Event.MessagesChanged):
+            pass
+    del events
+    (await ruvo.open_device(tmp_path / "friend", timeout=TIMEOUT)).close()

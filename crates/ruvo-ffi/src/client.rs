@@ -42,8 +42,9 @@ impl Client {
     }
 
     /// Returns the events from now on. Subscribe before reading what they update.
-    pub fn subscribe(&self) -> Result<Subscription> {
-        Ok(Subscription::new(self.events.upgrade().ok_or(RuvoError::Closed)?.subscribe()))
+    pub fn subscribe(self: Arc<Self>) -> Result<Subscription> {
+        let receiver = self.events.upgrade().ok_or(RuvoError::Closed)?.subscribe();
+        Ok(Subscription::new(self, receiver))
     }
 
     /// Starts to upload, receive and sync in the background, and returns at once. The client reconnects by itself.

@@ -1,10 +1,13 @@
 //! Notifications, as a stream that never runs the app's code on the SDK's threads.
 
+use std::sync::Arc;
+
 use parking_lot::Mutex;
 use ruvo_client::{self as sdk, AccountId, Conflict, ConversationId};
 use tokio::sync::broadcast::error::RecvError;
 use tokio::sync::broadcast::{Receiver, Sender};
 
+use crate::client::Client;
 use crate::error::format_error_chain;
 use crate::outbox::Reason;
 use crate::records::MessageReference;
@@ -92,17 +95,19 @@ pub fn publish_event(sender: &Sender<Event>, event: sdk::Event) {
     let _ = sender.send(event);
 }
 
-/// The events of a client since `subscribe`. It ends when the client is closed.
+/// The events of a client since `subscribe`. It ends when the client is closed, and keeps it open until then.
 #[derive(uniffi::Object)]
 pub struct Subscription {
+    /// Otherwise a garbage collector could close it while the app follows its events.
+    _client: Arc<Client>,
     receiver: tokio::sync::Mutex<Receiver<Event>>,
     // uniffi discards the result of a call that is cancelled just after it completes, so an event waits here instead.
     next_event: Mutex<Option<Event>>,
 }
 
 impl Subscription {
-    pub fn new(receiver: Receiver<Event>) -> Self {
-        Self { receiver: receiver.into(), next_event: Mutex::default() }
+    pub fn new(client: Arc<Client>, receiver: Receiver<Event>) -> Self {
+        Self { _client: client, receiver: receiver.into(), next_event: Mutex::default() }
     }
 }
 
