@@ -18,6 +18,11 @@ use crate::{
 /// The size of a page in [`TestDevice::read_missing`]. It is small, so that most answers have several pages.
 const SYNC_PAGE_BYTES: usize = 2_000;
 
+thread_local! {
+    /// The membership operations that this thread's evaluations have visited. Tests measure work with it.
+    pub static EVALUATED_OPERATION_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+}
+
 /// A store, with the keys and the random numbers of its device.
 pub struct TestDevice<S = MemoryStore> {
     /// The device's address and incarnation.

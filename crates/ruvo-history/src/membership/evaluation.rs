@@ -57,6 +57,7 @@ impl Membership {
     /// Evaluates the operations at `indexes`, which ascend and include all of their parents.
     pub(super) fn evaluate(&self, indexes: impl Iterator<Item = usize>) -> Evaluation {
         let indexes: Vec<_> = indexes.filter(|&index| self.nodes[index].is_valid).collect();
+        crate::testing::EVALUATED_OPERATION_COUNT.with(|count| count.set(count.get().wrapping_add(indexes.len())));
         let initial_values = vec![false; self.nodes.len()];
         let mut evaluation = Evaluation { is_in_force: initial_values.clone(), is_effective: initial_values };
 

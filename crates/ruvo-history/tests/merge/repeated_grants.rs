@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use ruvo_history::testing::EVALUATED_OPERATION_COUNT;
 use ruvo_history::{Action, Header, Removal, Role};
 
 use super::*;
@@ -70,4 +71,27 @@ fn invalid_claims_beside_thousands_of_grants_and_removals_are_evaluated() {
         .chain(std::iter::repeat_n(Action::from_promotion(vec![admin.account_id()]), 2_000));
     member.receive(&build_concurrent_changes(&export_operations(&mut admin, id)[0], actions));
     assert_eq!(list_members(&mut member, id), [0, 1]);
+}
+
+/// A known bug: see `journal/membership-claims-cost.md`.
+#[test]
+#[should_panic(expected = "each claim evaluates all of its ancestors")]
+fn chain_of_adds_and_invalid_claims_is_evaluated_with_linear_work() {
+    const OPERATION_COUNT: usize = 400;
+    let ([mut admin, mut member], id) = create_group(2);
+    let actions = [build_add(member.account_id()), Action::from_promotion(vec![admin.account_id()])];
+    let creation = export_operations(&mut admin, id).remove(0);
+    let mut operations = build_concurrent_changes(&creation, actions.into_iter().cycle().take(OPERATION_COUNT));
+    let mut parent_id = creation.header.compute_membership_id();
+    for operation in &mut operations {
+        let (mut payload, placement) = (operation.header.payload.clone(), operation.header.placement.clone());
+        payload.audience = vec![vec![parent_id]];
+        operation.header = Arc::new(Header::new(payload, placement).sign(|_| [0; 64]));
+        parent_id = operation.header.compute_membership_id();
+    }
+    EVALUATED_OPERATION_COUNT.set(0);
+    member.receive(&operations);
+    assert_eq!(list_members(&mut member, id), [0, 1]);
+    let count = EVALUATED_OPERATION_COUNT.get();
+    assert!(count <= 8 * OPERATION_COUNT, "each claim evaluates all of its ancestors: {count} operations in all");
 }
