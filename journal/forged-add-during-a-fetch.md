@@ -9,24 +9,25 @@ mistake against any member with a gap, by building the forgery on a change in th
 **Fix.**
 
 - For a member, the exemption needs proof that the operation was not addressed to it.
-- A linked or recovered device does not use it in its first hour, except for the group's creation, which the group's ID authenticates. It shows a gap and holds the group,
-  until any member or the author's account supplies the cutoff.
+- A device whose gap may hide the group first waits an hour for any member or the author's account to supply the cutoff. It shows a gap and holds the group meanwhile.
+  The group's creation does not wait, since the group's ID authenticates it.
 - An add [passes the cutoffs on](waiting-for-a-cutoff.md). Without that, the stricter rule refused valid changes from every member that was added after the revocation.
 
 | Tried | Result |
 |---|---|
 | Waiting only while the own account's gap is open | The tester's script still failed: the relay's send counts close that gap before the first answer |
+| Waiting only in the first hour of a device with a `new_device` gap | 9 of 100 seeds of the simulator's new `--theft` mode accepted a forgery. In the five that I examined, no such gap was left, mostly because an expiry had replaced its cause |
 | Voiding the supplier's answer instead of opening a gap | Rejected by reading: operations that wait for a device list are judged after the answer has counted, so the group would not be held |
 | Storing each operation until its ancestors are known, and judging it then | Not built. It protects only founding members, since a forger can branch off before any later add |
 
-**Tests.** `member_cannot_supply_a_forged_add_to_a_new_device_for_an_hour`, `admin_cannot_supply_a_forged_add_that_builds_on_an_unknown_change`, and
-`new_device_accepts_the_changes_before_its_add_after_an_hour_without_their_cutoff`.
+**Tests.** `member_cannot_supply_a_forged_add_of_an_unknown_group_to_a_device_with_a_gap`, `admin_cannot_supply_a_forged_add_that_builds_on_an_unknown_change`, and
+`new_device_accepts_the_changes_before_its_add_after_an_hour_without_their_cutoff`. The device simulator's `--theft` mode draws the order of links, recoveries, syncs and expiries.
 
-**Cost.** If only members without the cutoff answer a new device, the changes of members by a revoked device are missing, with a gap and a hold. That lasts an hour for
+**Cost.** If only members without the cutoff answer such a device, the changes of members by a revoked device are missing, with a gap and a hold. That lasts an hour for
 those before the account's add, and until the cutoff arrives for later ones.
 
 ## What remains
 
-After that hour, and for an account that is newly added, the exemption applies. In one run, a device promotes a member and leaves, its account revokes it and never returns, and
+After that hour, and for a newly added account without a gap, the exemption applies. In one run, a device promotes a member and leaves, its account revokes it and never returns, and
 that member, of an earlier version, adds the account. In the other, a thief signs the same promotion and leaving after the revocation. The device gets the same input, and
 refusing it makes the honest group unusable for good. `member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group` is expected to fail.

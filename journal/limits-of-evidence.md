@@ -38,6 +38,10 @@ An admin supplies a control operation of its own account, which no known key ver
 0.1.0, which sends no abandoned lists, and a device that a relay restore lost has signed it. Refusing it was tried: a new member of such an admin then never showed the
 group's acknowledged messages, as a tester measured. A modified client can imitate that version in every field.
 
+I also built a narrower refusal, of only those operations that were addressed to the device as a member. The planted change was then refused, but so was the honest admin's write in
+`admin_supplies_the_control_operations_of_its_abandoned_list`. Both tests give the device the same kind of input. Version 0.1.0 can send no further record, and evidence of a relay
+restore would only confine the attack to clusters that have had one.
+
 Later members could instead accept a bad signature on which their adder has built. Any member could then show a new one a forged admin without having any key. The bug
 can be fixed once version 0.1.0 is no longer supported.
 

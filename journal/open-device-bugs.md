@@ -9,7 +9,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
 | A revoked key forges operations through a member during a recovery | A tester | The only copy of the valid history [looks the same](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | D `member_supplies_no_forgery_to_an_account_that_has_lost_all_of_its_devices` |
-| A revoked key forges changes of members for a device that fetches the group, if nobody supplies the cutoff within its first hour | A tester | Narrowed by [a real attempt](forged-add-during-a-fetch.md#what-remains); the rest looks like an author that has left | `device::tests::admission::key_cutoffs::member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group` of `ruvo-client` |
+| A revoked key forges changes of members for a device that fetches the group, if nobody supplies the cutoff within an hour | A tester | Narrowed by [a real attempt](forged-add-during-a-fetch.md#what-remains); the rest looks like an author that has left | `device::tests::admission::key_cutoffs::member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group` of `ruvo-client` |
 | A device of an earlier version passes forgeries on | A tester | It does not mark them. [Refusing unmarked ones was built, and lost valid history](recovered-device-passed-forgeries-on.md) | `cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` of `ruvo-client` |
 | A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains) | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
 | A released add gives overwritten state | The simulator | [The adder cannot tell that the value is overwritten](indistinguishable-executions.md#a-released-add) | D `released_add_gives_no_overwritten_state` |
@@ -21,7 +21,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A leaving misses an add of a blocked admin if no other member can supply it | The simulator; a tester | [Nobody can be asked](blocked-admins.md#a-leaving) | D `account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one` |
 | An add races with a leaving | The simulator | [The added account has what it would have without the leaving](indistinguishable-executions.md#an-add-that-races-with-a-leaving) | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
 | A relay restore reverts a revocation | Reading | Only devices have the later entry: [impossible](limits-of-evidence.md#a-revoked-device-after-a-relay-restore) | D `revoked_device_stays_revoked_after_a_relay_restore` |
-| An admin's modified client plants a bad signature, after which later members cannot send | A tester | It [looks like an admin of version 0.1.0](limits-of-evidence.md#an-admins-bad-signature) | `device::tests::admission::admin_cannot_plant_a_change_that_later_members_cannot_verify` of `ruvo-client` |
+| An admin's modified client plants a bad signature, after which later members cannot send | A tester | It [looks like an admin of version 0.1.0](limits-of-evidence.md#an-admins-bad-signature); two refusals were built, and failed honest cases | `device::tests::admission::admin_cannot_plant_a_change_that_later_members_cannot_verify` of `ruvo-client` |
 | A modified client backdates operations | Reading | Its author chooses an operation's time and view, so it looks concurrent: [impossible](limits-of-evidence.md#backdated-operations) | M `creator_that_left_cannot_backdate_a_removal`, `removed_member_cannot_insert_a_backdated_message_before_the_cutoff_is_complete`, `deleted_admin_cannot_undo_the_changes_of_its_successor` |
 
 ## Wrong answers, holds and hangs
@@ -35,6 +35,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Members diverge after a reverted deletion | A review | [A reverted deletion looks like a forged notice](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | Two restored accounts keep a false gap | Reading | [Nothing records the conversation of a lost operation](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | A restored outbox stays held after another device's add, or after damage to every copy of its cancellation | The simulator | Narrowed. [No device can exclude a first copy](restored-outbox-holds.md#what-remains): a proof for a restored relay, and otherwise not attempted | D `restored_outbox_is_sent_or_fails_after_an_add_of_another_device_and_the_loss_of_its_first_copy` |
+| Thousands of invalid claims slow a device | A tester | One evaluation per claim. [A cache was built, and failed the test](membership-claims-cost.md) | `chain_of_adds_and_invalid_claims_is_evaluated_with_linear_work` of `ruvo-history`'s `merge` tests, which counts work |
 | Only a release ends a `membership_gap` hold | The simulator | [Only a member knows of its lost leaving](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline` |
 | A large restored outbox slows the device | A tester | Each step that applies first copies moves every later restored copy: [narrowed](restored-copies.md#the-cost-of-first-copies) from each page | M `first_copies_of_a_restored_outbox_are_applied_with_linear_work`, which counts updates |
 
@@ -52,6 +53,5 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
 | A revoked device's valid messages are missing, with a gap, while no member has the promised cutoff | A tester | Narrowed. The rest is [indistinguishable from a forgery](waiting-for-a-cutoff.md#what-remains) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
-| Thousands of invalid claims slow a device | A tester | [One evaluation per claim](membership-claims-cost.md) | Not written |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
 | A send after a cancelled deletion fails with `account_deleted` | A tester | The relay may already have the request, as after a timeout | The failure is reported |

@@ -268,7 +268,12 @@ fn judge_signer(
         Ok(key) if key.is_active || supplier.account_id == author => return Ok(Verdict::Accepted),
         Ok(key) => {
             let error = OperationError::RetiredKey { device: header.device() };
-            match retired_keys.find_provenance(context, supplier, header, key.fork.as_ref().map(|fork| fork.version))? {
+            let provenance =
+                retired_keys.find_provenance(context, supplier, header, key.fork.as_ref().map(|fork| fork.version))?;
+            if provenance == Provenance::Postponed {
+                super::sync::start_wait(context, author)?;
+            }
+            match provenance {
                 Provenance::Genuine => return keep_used_list(context, header, key).map(|()| Verdict::Accepted),
                 Provenance::Forged => return Ok(Verdict::Invalid(error)),
                 _ if !may_have_received(context, supplier, header)? => {
@@ -279,7 +284,7 @@ fn judge_signer(
                 Provenance::Unconfirmed | Provenance::Postponed if author == context.account_id() => {
                     Verdict::Unconfirmed
                 }
-                provenance @ (Provenance::Unconfirmed | Provenance::Postponed) => {
+                Provenance::Unconfirmed | Provenance::Postponed => {
                     context.refusals.insert(super::sync::Refusal {
                         device: header.device(),
                         conversation_id: header.payload.conversation_id.0,

@@ -9,10 +9,10 @@ use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::context::Context;
 use super::key_cutoffs::Cutoffs;
-use super::sync::{GapView, is_new_device};
-use crate::Result;
+use super::sync::{GapView, has_wait_timed_out};
 use crate::directory::retirements::Retirements;
 use crate::store::tables::unverified::SuppliedOperation;
+use crate::{GapCause, Result};
 
 /// What the device knows about an operation of a retired key.
 #[derive(PartialEq)]
@@ -23,7 +23,7 @@ pub enum Provenance {
     Forged,
     /// The device lacks the cutoff, which an active device of the author's account has promised.
     Unconfirmed,
-    /// The same, but that device may be lost or may not know this one. A new device waits for a limited time.
+    /// The same, but that device may be lost or may not know this one. The wait has a timeout.
     Postponed,
     /// No device may be able to tell.
     Unknown,
@@ -127,7 +127,7 @@ fn judge_without_cutoff(
     if promises.iter().any(|&(_, version)| version > recovery_version) {
         return Ok(Provenance::Unconfirmed);
     }
-    postpone_on_new_device(context, header)
+    postpone_until_timeout(context, header, true)
 }
 
 /// Judges another account's operation whose promised cutoff is missing. A control operation may be from before this account
@@ -147,17 +147,25 @@ fn judge_promised_operation(context: &mut Context, supplier: DeviceAddress, head
     let lacks_view =
         header.payload.audience.is_empty() && matches!(header.payload.action, Action::ChangeMembers { .. });
     match is_addressed.map(|is_addressed| is_addressed || lacks_view) {
-        // A new device does not know yet whether its account has long been a member.
-        Some(false) | None if is_joining => postpone_on_new_device(context, header),
+        Some(false) | None if is_joining => {
+            // The device does not know yet whether its account has long been a member.
+            let may_lack_group = context.store.gaps().load_all()?.iter().any(|gap| {
+                gap.account_id == header.payload.identity.author
+                    || (gap.is_unbounded && gap.cause != GapCause::RelayLoss)
+            });
+            postpone_until_timeout(context, header, may_lack_group)
+        }
         Some(false) if is_admin => Ok(Provenance::Unknown),
         _ => Ok(Provenance::Unconfirmed),
     }
 }
 
 /// A group's ID is the hash of its creation, so no forgery of that changes a genuine group.
-fn postpone_on_new_device(context: &Context, header: &Header) -> Result<Provenance> {
-    let is_creation = matches!(header.payload.action, Action::CreateGroup { .. });
-    Ok(if !is_creation && is_new_device(context)? { Provenance::Postponed } else { Provenance::Unknown })
+fn postpone_until_timeout(context: &mut Context, header: &Header, may_start_wait: bool) -> Result<Provenance> {
+    let is_waiting = !matches!(header.payload.action, Action::CreateGroup { .. })
+        && has_wait_timed_out(context, header.payload.identity.author)?
+            .map_or(may_start_wait, |has_timed_out| !has_timed_out);
+    Ok(if is_waiting { Provenance::Postponed } else { Provenance::Unknown })
 }
 
 /// Fetches the list of each author whose key may be retired without this device's knowledge, since only some members are

@@ -10,8 +10,8 @@ use crate::sdk_device::{
     SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry,
 };
 
-/// Makes a new device's wait for cutoffs older than an hour.
-pub const END_CUTOFF_WAIT: &str = "UPDATE state SET value = CAST('0' AS BLOB) WHERE name = 'first_review_at'";
+/// Makes a device's first wait for a cutoff older than an hour.
+pub const END_CUTOFF_WAIT: &str = "UPDATE state SET value = CAST(json_set(CAST(value AS TEXT), '$[0].started_at', 0) AS BLOB) WHERE name = 'cutoff_waits'";
 const VALID_TEXTS: [&str; 1] = ["pay to account 1111"];
 
 /// A group in which a stolen device of the account of `laptop` has written [`VALID_TEXTS`].

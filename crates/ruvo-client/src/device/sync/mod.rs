@@ -16,12 +16,14 @@
 //! - `requester` sends requests and takes their answers.
 //! - `responder` sends the missing operations, without those of `delivered`, and ends with a `report` of its own gaps.
 //! - `cutoffs` signs and sends the lists of what retired keys wrote, and `unconfirmed` asks for those that are missing.
+//!   `cutoff_waits` bounds the wait for one that may never arrive.
 //! - `group_answers` updates the answers that have become outdated.
 //! - `damage` adds the dots of damaged headers to that, which become holes on the requester.
 
 mod answers;
 mod block_changes;
 mod blocked_accounts;
+mod cutoff_waits;
 mod cutoffs;
 mod damage;
 mod deleted_accounts;
@@ -48,13 +50,14 @@ mod withheld_changes;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+pub(super) use cutoff_waits::{has_wait_timed_out, start_wait};
 pub(super) use gap_view::GapView;
 pub use gaps::open_enrollment_gap;
 pub(super) use late_groups::Source;
 use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 pub(super) use send_counts::{check_replacement_delay, record_replaced_copy};
-pub(super) use unconfirmed::{Refusal, is_new_device};
+pub(super) use unconfirmed::Refusal;
 pub(super) use withheld_changes::ReceivedChangeTags;
 
 use super::context::Context;

@@ -7,15 +7,13 @@ use ruvo_protocol::DeviceAddress;
 use serde::{Deserialize, Serialize};
 
 use super::gaps::start_gap;
-use super::{ANSWER_TIMEOUT_MS, HistorySync, compute_past_time};
+use super::{HistorySync, has_wait_timed_out};
 use crate::device::context::Context;
 use crate::device::key_cutoffs::has_promised_cutoff;
 use crate::store::tables::gaps::GapRow;
 use crate::{GapCause, Result};
 
 const STATE_NAME: &str = "unconfirmed_operations";
-/// The reading of the sync clock at the first review after a link or a recovery.
-const FIRST_REVIEW_STATE_NAME: &str = "first_review_at";
 
 /// Refused operations of one retired device in one conversation.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,7 +24,7 @@ pub struct Refusal {
     /// That of the device's account when the supplier was last asked.
     pub list_version: u32,
     pub changes_members: bool,
-    /// It lasts only while [`is_new_device`] holds.
+    /// It lasts only until the wait for the cutoff times out.
     #[serde(default)]
     pub is_postponed: bool,
     /// The ID of the request to the supplier that followed that, or the arrival of the cutoff.
@@ -67,20 +65,17 @@ impl HistorySync {
     /// Asks the suppliers again once their operations may be accepted: the cutoff has arrived, the account has answered or is
     /// deleted, or its device list has changed. A gap closes when all of its suppliers have answered again.
     pub(in crate::device) fn review_unconfirmed_suppliers(&mut self, context: &mut Context) -> Result<()> {
-        let is_new_device = is_new_device(context)?;
-        if is_new_device && context.store.load_state::<u64>(FIRST_REVIEW_STATE_NAME)?.is_none() {
-            context.store.save_state(FIRST_REVIEW_STATE_NAME, &compute_past_time(context, 0))?;
-        }
         let (old_refusals, mut refusals) = (load_refusals(context)?, BTreeSet::new());
         let (mut due_suppliers, mut deleted_devices) = (BTreeSet::new(), BTreeSet::new());
         let mut supplied_devices = BTreeSet::new();
         for &refusal in &old_refusals {
             let (account_id, id) = (refusal.device.account_id, ConversationId(refusal.conversation_id));
+            let has_timed_out = refusal.is_postponed && has_wait_timed_out(context, account_id)? != Some(false);
             if find_gap(context, refusal.device)?.is_none() {
                 // The account has answered, but it may have pruned a content, or have left before this account joined.
                 if context.history.run(&context.store, |history| history.list_holes(id))?.is_empty() {
                     continue;
-                } else if refusal.is_postponed && is_new_device && !has_promised_cutoff(context, account_id, id)? {
+                } else if refusal.is_postponed && !has_timed_out && !has_promised_cutoff(context, account_id, id)? {
                     refusals.insert(refusal);
                 } else {
                     due_suppliers.insert(refusal.supplier);
@@ -94,9 +89,7 @@ impl HistorySync {
                 due_suppliers.extend((is_deleted || list_version != refusal.list_version).then_some(refusal.supplier));
                 deleted_devices.extend(is_deleted.then_some(refusal.device));
                 let repeated_at = match refusal.repeated_at {
-                    None if (refusal.is_postponed && !is_new_device)
-                        || has_promised_cutoff(context, account_id, id)? =>
-                    {
+                    None if has_timed_out || has_promised_cutoff(context, account_id, id)? => {
                         Some(self.schedule_exchange(context, refusal.supplier)?)
                     }
                     repeated_at => repeated_at,
@@ -116,13 +109,6 @@ impl HistorySync {
         due_suppliers.into_iter().try_for_each(|supplier| self.schedule_exchange(context, supplier).map(drop))?;
         if refusals == old_refusals { Ok(()) } else { context.store.save_state(STATE_NAME, &refusals) }
     }
-}
-
-/// Whether the device still fetches the history after its link or recovery, and began that within `ANSWER_TIMEOUT_MS`.
-pub(in crate::device) fn is_new_device(context: &Context) -> Result<bool> {
-    let is_recent = |reviewed_at: u64| reviewed_at > compute_past_time(context, ANSWER_TIMEOUT_MS);
-    Ok(context.store.gaps().load_all()?.iter().any(|gap| gap.cause == GapCause::NewDevice)
-        && context.store.load_state(FIRST_REVIEW_STATE_NAME)?.is_none_or(is_recent))
 }
 
 /// Whether a change of the members of the group `id` was refused, and its account has yet to answer.

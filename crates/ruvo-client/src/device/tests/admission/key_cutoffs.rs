@@ -221,14 +221,17 @@ fn supply_group_with_forged_add(fixture: &mut Fixture) -> usize {
 }
 
 #[test]
-fn member_cannot_supply_a_forged_add_to_a_new_device_for_an_hour() {
-    for (first_review_at, expected_count) in [(None, 3), (Some(0), 4)] {
+fn member_cannot_supply_a_forged_add_of_an_unknown_group_to_a_device_with_a_gap() {
+    for is_new_device in [false, true] {
         let mut fixture = Fixture::new();
         let context = &mut fixture.scripted.device.context;
         let account_id = context.account_id();
-        open_enrollment_gap(&context.store, &mut context.progress, account_id, true).unwrap();
-        first_review_at.iter().for_each(|time: &u64| context.store.save_state("first_review_at", time).unwrap());
-        assert_eq!(supply_group_with_forged_add(&mut fixture), expected_count);
+        if is_new_device {
+            open_enrollment_gap(&context.store, &mut context.progress, account_id, true).unwrap();
+        } else {
+            fixture.open_author_gap();
+        }
+        assert_eq!(supply_group_with_forged_add(&mut fixture), 3);
     }
 }
 
