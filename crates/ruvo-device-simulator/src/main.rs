@@ -23,7 +23,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
 use crate::scenario::{Feature, Scenario};
-use crate::users::Users;
+use crate::users::{Theft, Users};
 
 /// Simulates devices and their users, and checks the SDK's promises.
 #[derive(Clone, Parser)]
@@ -53,6 +53,9 @@ struct Arguments {
     /// It leaves out the features that lose data.
     #[arg(long)]
     departures: bool,
+    /// Replace the actions and the checks: a member supplies what a thief signs with a revoked device's key.
+    #[arg(long, conflicts_with_all = ["all_features", "churn", "departures", "only", "without"])]
+    theft: bool,
     /// Generate no other features than these.
     #[arg(long, value_delimiter = ',')]
     only: Vec<Feature>,
@@ -112,11 +115,17 @@ fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome 
         (arguments.only.is_empty() || arguments.only.contains(feature))
             && !arguments.without.contains(feature)
             && !(arguments.departures && feature.causes_loss())
+            && (!arguments.theft || *feature == Feature::Expiry)
     };
     let mut scenario = Scenario::generate(seed, arguments.all_features, is_allowed);
     scenario.has_churn |= arguments.churn;
     scenario.has_departures = arguments.departures;
     world::start(&scenario, Duration::from_secs(arguments.cpu_timeout));
+    if arguments.theft {
+        let result = Theft::run(&scenario, directory);
+        let (trace_hash, counters) = world::take_results();
+        return (result, trace_hash, counters);
+    }
     let mut users = Users::new(scenario, directory);
     users.run();
     let record = users.finish();

@@ -7,6 +7,7 @@ mod ending;
 mod enrollment;
 mod relay_faults;
 mod sequences;
+mod theft;
 
 use std::cell::RefCell;
 use std::path::{Path, PathBuf};
@@ -19,6 +20,7 @@ use rand::{RngExt, SeedableRng};
 use ruvo_client::{ClientConfig, RecoveryKey};
 
 use self::devices::App;
+pub use self::theft::Theft;
 use crate::record::{AccountNumber, DeviceNumber, NEVER, Record, Stage};
 use crate::scenario::{Feature, SHORT_RETENTION, Scenario};
 use crate::world::{self, Backup};

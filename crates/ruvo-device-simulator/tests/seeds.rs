@@ -48,6 +48,14 @@ fn acknowledged_operations_are_readable_without_their_senders() {
 }
 
 #[test]
+fn member_supplies_no_forgery_of_a_revoked_device() {
+    let counters = &assert_no_violation("--seed 60 --seed-count 24 --theft")["counters"];
+    for name in ["activities.Supply", "activities.Recover", "activities.Link", "activities.Expire"] {
+        assert!(counters[name].as_u64() > Some(0), "{name} is missing in {counters}");
+    }
+}
+
+#[test]
 fn seeds_replay_in_any_process_and_with_any_thread_count() {
     let [first, second] = [1, 4].map(|count| parse_summary(&run_simulator("--seed 0 --seed-count 6", count)));
     assert_eq!(first, second);

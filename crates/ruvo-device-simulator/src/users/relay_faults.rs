@@ -92,7 +92,7 @@ pub(super) fn start_nodes() {
     world::run_for(ELECTION_DURATION);
 }
 
-fn stop_nodes(indexes: impl IntoIterator<Item = u32>) {
+pub(super) fn stop_nodes(indexes: impl IntoIterator<Item = u32>) {
     for node_id in indexes.into_iter().map(NodeId) {
         tracing::info!("node {node_id} stops");
         world::access(|world| world.relay.stop_node(node_id, &mut world.network, &mut world.scheduler));
@@ -100,7 +100,7 @@ fn stop_nodes(indexes: impl IntoIterator<Item = u32>) {
     world::run_for(RESTART_DELAY);
 }
 
-fn create_backup() -> Option<Backup> {
+pub(super) fn create_backup() -> Option<Backup> {
     world::access(|world| world.relay.request_checkpoints());
     world::run_for(CHECKPOINT_DURATION);
     world::access(|world| world.relay.create_backup()).inspect(|_| tracing::info!("the relay is backed up"))

@@ -52,7 +52,7 @@ struct Host {
 }
 
 impl Relay {
-    pub(super) fn bootstrap(scenario: &Scenario, scheduler: &mut Scheduler) -> Self {
+    pub fn bootstrap(scenario: &Scenario, scheduler: &mut Scheduler) -> Self {
         let build_node_info = |index| {
             NodeInfo::new(NodeId(index), format!("zone-{index}"), [1, 2, 3].map(|port| format!("node-{index}:{port}")))
         };
