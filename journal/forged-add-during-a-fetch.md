@@ -17,6 +17,7 @@ mistake against any member with a gap, by building the forgery on a change in th
 |---|---|
 | Waiting only while the own account's gap is open | The tester's script still failed: the relay's send counts close that gap before the first answer |
 | Waiting only in the first hour of a device with a `new_device` gap | 9 of 100 seeds of the simulator's new `--theft` mode accepted a forgery. In the five that I examined, no such gap was left, mostly because an expiry had replaced its cause |
+| Waiting during any gap from a link or a recovery, and passing cutoffs only to the admins of a large group | A regression that an independent model tester found: a recovered device that was then added to a large group, or by an earlier version, failed with `not_member` for the hour. Every added account now gets the cutoffs, and only a gap in the author's account starts the wait |
 | Voiding the supplier's answer instead of opening a gap | Rejected by reading: operations that wait for a device list are judged after the answer has counted, so the group would not be held |
 | Storing each operation until its ancestors are known, and judging it then | Not built. It protects only founding members, since a forger can branch off before any later add |
 
@@ -24,7 +25,7 @@ mistake against any member with a gap, by building the forgery on a change in th
 `new_device_accepts_the_changes_before_its_add_after_an_hour_without_their_cutoff`. The device simulator's `--theft` mode draws the order of links, recoveries, syncs and expiries.
 
 **Cost.** If only members without the cutoff answer such a device, the changes of members by a revoked device are missing, with a gap and a hold. That lasts an hour for
-those before the account's add, and until the cutoff arrives for later ones.
+those before the account's add, and until the cutoff arrives for later ones. An account that an earlier version adds during such a gap cannot send for that hour.
 
 ## What remains
 

@@ -14,6 +14,9 @@ unanswered request must be for another account's list or prekeys, and be refused
 | A timeout since the last progress | Other traffic of a connected client would restart it |
 | The same for `delete_account` and a device that revokes itself | No later session continues their work, and a missing list can hide a group |
 
+Another tester then filled the window for sync messages with one answer of 21 MB to an unavailable account. `sync` still timed out, and other requesters got no answer.
+An answer now pauses at 4 MiB of incomplete sends to its account, which is also the limit on the unaccepted ones.
+
 **Tests.** `unavailable_shards` in the device tests.
 
-**Cost.** Each new session waits those 5 s again, so a shorter timeout still fails. So does a device whose window for sync messages is full of such sends.
+**Cost.** Each new session waits those 5 s again, so a shorter timeout still fails. So does a device whose window for sync messages is full of such sends, which takes large answers to four accounts.

@@ -6,7 +6,7 @@
 |---|---|---|
 | A valid message stayed missing for a day after its author had supplied the cutoff and a pruned header | The missing content continued an older hole, for which the supplier counted as having answered | The supplier is asked again if a hole remains when the refusal's gap closes |
 | The gap and the hold lasted until the author's account answered, although another member had supplied the cutoff | Nothing else ended them | Once all parts of the cutoff are there, the device asks the suppliers again, and their answers close the gap |
-| Members that were added after a revocation could not supply its cutoff | Only sync answers passed it on | An add sends the group's cutoffs first, to the members that supply it unasked |
+| Members that were added after a revocation could not supply its cutoff | Only sync answers passed it on | An add sends the group's cutoffs first |
 | An honest supplier caused `InvalidEnvelope` events | A wait was reported like a forgery | Only a final refusal is reported |
 
 Replacing the refusal's gap with an ordinary one when the cutoff arrives was rejected. The author's cutoff precedes its answer, which would not have counted for the new gap.

@@ -10,9 +10,9 @@ use ruvo_protocol::{AccountId, DeviceAddress};
 use super::context::Context;
 use super::key_cutoffs::Cutoffs;
 use super::sync::{GapView, has_wait_timed_out};
+use crate::Result;
 use crate::directory::retirements::Retirements;
 use crate::store::tables::unverified::SuppliedOperation;
-use crate::{GapCause, Result};
 
 /// What the device knows about an operation of a retired key.
 #[derive(PartialEq)]
@@ -149,10 +149,10 @@ fn judge_promised_operation(context: &mut Context, supplier: DeviceAddress, head
     match is_addressed.map(|is_addressed| is_addressed || lacks_view) {
         Some(false) | None if is_joining => {
             // The device does not know yet whether its account has long been a member.
-            let may_lack_group = context.store.gaps().load_all()?.iter().any(|gap| {
-                gap.account_id == header.payload.identity.author
-                    || (gap.is_unbounded && gap.cause != GapCause::RelayLoss)
-            });
+            // The recovery record names its fellow members, each of which then has a gap until it answers.
+            let own_gap = context.progress.own_gap;
+            let may_lack_group = (own_gap.is_unbounded && !own_gap.has_read_record)
+                || context.store.gaps().find(header.payload.identity.author)?.is_some();
             postpone_until_timeout(context, header, may_lack_group)
         }
         Some(false) if is_admin => Ok(Provenance::Unknown),

@@ -1,5 +1,6 @@
 //! Everything that the device gives its session: encrypted sends, from their creation to their completion, and requests.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Instant;
@@ -27,6 +28,8 @@ const MAX_UNACCEPTED_BYTES: usize = 16 << 20;
 const MAX_INCOMPLETE_BYTES: usize = 64 << 20;
 /// Sync may fill one part in this many of the window, so that it never delays the user's operations by much.
 const SYNC_WINDOW_DIVISOR: usize = 4;
+/// The size of the incomplete sends for one account at which answers to it pause, so that an unavailable shard stops no others.
+const MAX_ACCOUNT_BYTES: usize = MAX_UNACCEPTED_BYTES / SYNC_WINDOW_DIVISOR;
 
 /// What an [`Uplink`] keeps between the steps of one session.
 #[derive(Default)]
@@ -34,6 +37,9 @@ pub struct UplinkState {
     /// Each incomplete send's part of `queued_bytes`, by sequence.
     byte_ranges: BTreeMap<u64, Range<u64>>,
     total_bytes: usize,
+    /// The recipient of each incomplete send that has only one, and the size of those sends by recipient.
+    sole_recipients: BTreeMap<u64, AccountId>,
+    account_bytes: BTreeMap<AccountId, usize>,
     /// The size of all sends that the session got.
     queued_bytes: u64,
     /// The unanswered requests. There is at most one of each kind per account or device.
@@ -134,6 +140,10 @@ impl<'a> Uplink<'a> {
         self.state.has_sync_capacity(self.session)
     }
 
+    pub fn has_capacity_for(&self, account_id: AccountId) -> bool {
+        self.state.account_bytes.get(&account_id).is_none_or(|&byte_count| byte_count < MAX_ACCOUNT_BYTES)
+    }
+
     /// Whether the completion of the queued send `send_sequence` was handled.
     pub fn is_send_complete(&self, send_sequence: u64) -> bool {
         !self.state.byte_ranges.contains_key(&send_sequence)
@@ -211,7 +221,16 @@ impl<'a> Uplink<'a> {
     /// Releases the capacity of a completed send, and returns whether an earlier one is incomplete.
     pub fn complete_send(&mut self, send_sequence: u64) -> bool {
         let byte_range = self.state.byte_ranges.remove(&send_sequence).unwrap_or_default();
-        self.state.total_bytes -= (byte_range.end - byte_range.start) as usize;
+        let byte_count = (byte_range.end - byte_range.start) as usize;
+        self.state.total_bytes -= byte_count;
+        if let Some(account_id) = self.state.sole_recipients.remove(&send_sequence)
+            && let Entry::Occupied(mut entry) = self.state.account_bytes.entry(account_id)
+        {
+            *entry.get_mut() -= byte_count;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
         self.require_durability();
         send_sequence > self.session.completed_sequence()
     }
@@ -347,6 +366,12 @@ impl<'a> Uplink<'a> {
         self.state.queued_bytes += byte_count as u64;
         self.state.byte_ranges.insert(send_sequence, start..self.state.queued_bytes);
         self.state.total_bytes += byte_count;
+        if let [recipient] = &send.recipients[..]
+            && let Ok(account_id) = AccountId::try_from(&recipient.account_id[..])
+        {
+            self.state.sole_recipients.insert(send_sequence, account_id);
+            *self.state.account_bytes.entry(account_id).or_default() += byte_count;
+        }
         self.session.queue_send(send)?;
         Ok(send_sequence)
     }

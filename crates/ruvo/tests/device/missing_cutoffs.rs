@@ -112,3 +112,32 @@ fn new_device_accepts_the_changes_before_its_add_after_an_hour_without_their_cut
     assert_converged(&[&recovered], id, &["text"]);
     assert_eq!(recovered.list_members(id).unwrap().len(), 3);
 }
+
+#[test]
+fn recovered_device_joins_a_group_with_changes_by_a_revoked_device_although_its_adder_never_returns() {
+    for (other_count, has_cutoff) in [(33, true), (0, false)] {
+        let cluster = TestCluster::start();
+        let [phone, admin] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+        let (laptop, (lost, recovery_key)) =
+            (phone.link_device(&cluster), SdkDevice::create_recoverable_account(&cluster));
+        let other_ids = (0..other_count).map(|_| SdkDevice::create_account(&cluster).account_id());
+        let id =
+            phone.upload(phone.create_group(&Vec::from_iter(other_ids.chain([admin.account_id()])))).conversation_id;
+        phone.publish(id, Change::AddAdmins(vec![admin.account_id()]));
+        if has_cutoff {
+            // The recovered device then has a gap in the account of the revoked one.
+            lost.open_conversation(&phone);
+        }
+        run_sync_rounds(&[&lost, &phone, &laptop, &admin]);
+        laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+        laptop.disconnect();
+        admin.sync_once();
+        let admin = if has_cutoff { admin } else { admin.corrupt_store("DELETE FROM key_cutoffs") };
+        let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+        recovered.sync_once();
+
+        admin.publish(id, Change::AddMembers(vec![recovered.account_id()]));
+        recovered.sync_once();
+        assert_eq!(recovered.list_members(id).unwrap().len(), other_count + 3);
+    }
+}

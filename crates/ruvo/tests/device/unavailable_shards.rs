@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::backfills::{kill_nodes, start_cluster};
 use crate::fixture::TIMEOUT;
-use crate::sdk_device::run_sync_rounds;
+use crate::sdk_device::{generate_texts, run_sync_rounds};
 
 #[test]
 fn sync_after_a_revocation_ends_while_a_correspondents_shard_is_down() {
@@ -46,4 +46,22 @@ fn sync_and_flush_end_without_the_prekeys_of_an_unavailable_account_and_send_its
         let connection = rusqlite::Connection::open(&path).unwrap();
         connection.query_row("SELECT EXISTS (SELECT 1 FROM key_cutoffs)", (), |row| row.get(0)).unwrap()
     });
+}
+
+#[test]
+fn large_answer_to_an_unavailable_account_delays_no_other_answer() {
+    let (cluster, failed_nodes, [sender, friend, absent]) = start_cluster();
+    let [large_id, small_id] = [&absent, &friend].map(|peer| sender.open_conversation(peer));
+    run_sync_rounds(&[&absent, &friend, &sender]);
+    sender.send_all(large_id, &generate_texts(&"x".repeat(90_000), 220));
+    let absent = absent.lose_mailbox(&cluster, large_id);
+    absent.sync_once();
+    sender.send(small_id, "text");
+    let friend = friend.lose_mailbox(&cluster, small_id);
+    friend.sync_once();
+    kill_nodes(&cluster, &failed_nodes);
+
+    sender.sync_once();
+    friend.sync_once();
+    assert_eq!(friend.read_texts(small_id), ["text"]);
 }

@@ -158,7 +158,7 @@ impl HistorySync {
         Ok(())
     }
 
-    /// Sends the cutoffs of the group `id` to those of `added_ids` that will supply it unasked. As far as the window allows,
+    /// Sends the cutoffs of the group `id` to `added_ids`. As far as the window allows,
     /// they precede the group's control operations.
     pub(in crate::device) fn supply_cutoffs_to_new_members(
         &mut self,
@@ -172,8 +172,7 @@ impl HistorySync {
             return Ok(());
         }
         self.cutoffs.has_no_transfers = false;
-        let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
-        for account_id in list_suppliers(&members).filter(|account_id| added_ids.contains(account_id)) {
+        for &account_id in added_ids {
             let all_devices = DeviceAddress { account_id, device_index: ALL_DEVICES };
             for peer in resolve_peers(context, account_id)?.unwrap_or(vec![all_devices]) {
                 part_ids.iter().try_for_each(|&part_id| context.store.key_cutoffs().insert_transfer(peer, part_id))?;

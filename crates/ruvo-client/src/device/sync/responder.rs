@@ -105,13 +105,16 @@ impl HistorySync {
         let peers = context.store.sync_transfers().list_peers()?;
         self.has_transfers = !peers.is_empty();
         let mut page_count = 0;
-        for peer in peers {
+        'peers: for peer in peers {
             match check_reachability(context, uplink, peer)? {
                 Reachability::Waiting => continue,
                 Reachability::Unreachable => context.store.sync_transfers().delete_peer(peer)?,
                 Reachability::Ready => {}
             }
             while let Some((id, transfer)) = context.store.sync_transfers().find_first(peer)? {
+                if !uplink.has_capacity_for(peer.account_id) {
+                    continue 'peers;
+                }
                 if !send_queued_cutoffs(context, uplink, peer)? || !uplink.has_sync_capacity() {
                     return Ok(());
                 }
