@@ -24,3 +24,5 @@ repeats the call for one that works. That needed no change.
 directory could replace the key anyway.
 
 **Limit.** A discarded client of `openDevice`, `completeLink` or `recoverAccount` still locks its directory until it is garbage collected. Nothing is lost.
+An app that holds that client unused, and opens the directory again, makes the same calls, and its second call must wait. The enclosing scope's cancellation tells them apart only
+in part: `withContext` discards a result without one, and a cancelled scope may have passed its client on.

@@ -31,6 +31,8 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A later message overtakes a held one | A tester | [Every alternative breaks another promise](order-across-conversations.md#a-held-message) | D `direct_message_follows_an_earlier_held_message_to_the_same_recipient` |
 | A backup that is restored twice misorders messages | The simulator | Each restore estimates their times anew, and [the attempt without an estimate lost a write](restored-copies.md#a-backup-that-is-restored-twice) | M `messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost` |
 | A backup sends a cancelled message | The simulator | [Only the lost store knew of the cancellation](indistinguishable-executions.md#a-cancellation-that-reached-nobody) | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody` |
+| A preview shows a message that a later removal voids | A review | [Its mailbox has nothing of that removal yet](preview-after-removal.md#a-removal-that-is-not-confirmed-yet): narrowed, and the rest is indistinguishable | `notification::tests::known_issues` of `ruvo-client` |
+| A client that Kotlin's `withTimeout` discards locks its directory until it is collected | Reading | [It looks like one that the app has yet to use](discarded-recovery-key.md): an argument, not an attempt | Kotlin's `knownIssueDiscardedClientReleasesItsDirectory` |
 | A former member keeps a voided message | The simulator | [It may not read the later confirmation](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | Members diverge after a reverted deletion | A review | [A reverted deletion looks like a forged notice](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | Two restored accounts keep a false gap | Reading | [Nothing records the conversation of a lost operation](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
@@ -46,7 +48,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | An answer overtakes an earlier operation of another conversation, if it has a write of state or a change of members, or its requester has a gap | A tester; reading | [Those must be supplied](order-across-conversations.md) | The order of messages has an ordinary test, which shows the early write of state |
 | Devices of earlier versions ignore a successor, hide or misorder messages, evict sessions, and leave no evidence of a removal | Reviews; testers | Their released rules | The suites build no earlier version, and only an upgrade helps |
 | An earlier version's backup over a killed app mixes two states; its header damage is undetected | A tester; the simulator | It has no log file and no checksums | The same |
-| A preview shows a message that a later confirmation voids | A review | The confirmation is not in the mailbox yet | In my attempt the confirmation spared the message, which an answer had supplied. It takes a race with the confirming device |
 | A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and [its header is signed](limits-of-evidence.md#a-retry-to-a-removed-member) | The message precedes the removal, so no promise is there to assert |
 | A blocked admin delays the confirmation of its removal | Reading | [Confirming at once voided an add](blocked-admins.md#a-confirmation) | It matters only with a modified client, whose backdating has tests above |
 | A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |

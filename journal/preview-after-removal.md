@@ -16,3 +16,11 @@ sender's, and the admin's was then missing. A preview now fetches up to 4 lists.
 `preview_reads_the_preceding_envelopes_of_a_new_epoch` and `a_preview_reads_the_envelopes_whose_sequences_were_reused`.
 
 **Cost and limits.** One more connection for each preview between a restore or a rollback and the device's next sync.
+
+## A removal that is not confirmed yet
+
+By a model's review: a message between the two steps of its author's removal was previewed, and then voided. A former member's message that is not voided is now `Unavailable`:
+`unconfirmed_removal_of_the_author_prevents_a_preview`. That includes the rare one that a confirmation before it has spared.
+
+A message that precedes both steps in the mailbox stays a preview. The admin's shard may have accepted the removal and be cut off from the recipient's, so that nothing within the recipient's
+reach differs from a group without a removal. There, the preview must show the message. Asking every admin's shard first would let any one of them disable the group's notifications.

@@ -49,6 +49,25 @@ class ClientTest {
             }
         }
 
+    /** Ends the scope after `call` has returned, as if its timeout had expired then. */
+    private suspend fun <T> discardResult(call: suspend () -> T): T {
+        val results = mutableListOf<T>()
+        assertFailsWith<CancellationException> {
+            withTimeout(1.minutes) { call().also(results::add).also { cancel() } }
+        }
+        return results.single()
+    }
+
+    /** An open bug, which `journal/open-device-bugs.md` lists. The reference delays the collection. */
+    @Test(expected = RuvoException.Timeout::class)
+    fun knownIssueDiscardedClientReleasesItsDirectory() =
+        runWithClients { laptop, _, _ ->
+            laptop.close()
+            discardResult { openDevice(getPath("laptop")) }.use {
+                openDevice(getPath("laptop"), timeout = 100.milliseconds).close()
+            }
+        }
+
     @Test
     fun liveMessageArrivesThroughTheFlow() =
         runWithClients { laptop, friend, conversationId ->
@@ -93,14 +112,6 @@ class ClientTest {
     @Test
     fun callsWhoseResultATimeoutDiscardsCanBeRepeated() =
         runWithClients { _, _, _ ->
-            // The scope ends after the call has returned, as if its timeout had expired then.
-            suspend fun <T> discardResult(call: suspend () -> T): T {
-                val results = mutableListOf<T>()
-                assertFailsWith<CancellationException> {
-                    withTimeout(1.minutes) { call().also(results::add).also { cancel() } }
-                }
-                return results.single()
-            }
             val discarded = discardResult { createAccount(getPath("phone"), config) }
             val account = createAccount(getPath("phone"), config)
             assertEquals(discarded.recoveryKey, account.recoveryKey)

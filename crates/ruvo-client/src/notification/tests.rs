@@ -108,3 +108,35 @@ fn unreadable_envelope_of_the_authors_account_prevents_a_preview() {
     let of_unknown_device = Envelope { sender_device_index: 2, ..envelope.clone() };
     assert_eq!(decrypt(&[of_unknown_device, envelope]), Notification::Unavailable);
 }
+
+/// Returns the preview of a message that its author's removal voids, after `step_count` of the removal's two steps.
+fn preview_during_removal(step_count: usize) -> Notification {
+    let mut recipient = ScriptedDevice::new();
+    let [mut admin, mut author] = [(); 2].map(|()| TestSender::new(&mut recipient, true));
+    let members = vec![recipient.device.membership().address.account_id, author.history.account_id()];
+    let (id, mut operations) = admin.history.publish_draft(Draft::CreateGroup { members }, 1);
+    author.history.receive(&operations);
+    let message = author.history.send_text(id, "voided", 20);
+    operations.extend(admin.history.publish(id, Change::RemoveMembers(vec![author.history.account_id()]), 10));
+    let mut envelopes: Vec<_> = operations.iter().map(|operation| admin.encrypt(operation)).collect();
+    envelopes.truncate(1 + step_count);
+    envelopes.push(author.encrypt(&message));
+    decrypt_notification(recipient.directory.path(), &envelopes).unwrap()
+}
+
+#[test]
+fn unconfirmed_removal_of_the_author_prevents_a_preview() {
+    assert_eq!([1, 2].map(preview_during_removal), [Notification::Unavailable, Notification::Silent]);
+}
+
+/// Open bugs, which `journal/open-device-bugs.md` lists.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the notification shows the voided message")]
+    fn preview_hides_a_message_that_overtakes_the_removal_of_its_author() {
+        let notification = preview_during_removal(0);
+        assert!(!matches!(notification, Notification::Message { .. }), "the notification shows the voided message");
+    }
+}

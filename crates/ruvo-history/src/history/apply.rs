@@ -8,7 +8,7 @@ use crate::merge::{Subject, Winners, resolve};
 use crate::version_vector::subtract;
 use crate::{
     Action, AuthenticOperation, ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationHandle,
-    OperationId, Payload, Record, Resolution, Status, StoreError,
+    OperationId, Payload, Record, Resolution, Role, Status, StoreError,
 };
 
 impl History<'_> {
@@ -51,8 +51,8 @@ impl History<'_> {
     }
 
     /// Returns the status that an operation of the message lane would have if it were applied now, which for a known one
-    /// is [`Status::Inactive`]. The membership operations and deletes among `unapplied` count as stored. It
-    /// changes nothing.
+    /// is [`Status::Inactive`]. The membership operations and deletes among `unapplied` count as stored. A
+    /// former member's message is at best [`Status::Buffered`], since a confirmation may still void it. It changes nothing.
     pub fn preview(
         &mut self,
         AuthenticOperation(operation): &AuthenticOperation,
@@ -74,7 +74,10 @@ impl History<'_> {
         records.extend(deletes.chain([operation]).map(build_new_record));
         let winners = Winners::select(&records);
         resolve(&subject, &mut records, &winners, &membership, self.local_account_id());
-        Ok(records[records.len() - 1].resolution.status)
+        let status = records[records.len() - 1].resolution.status;
+        let is_removed =
+            payload.conversation_id.is_group() && !membership.has_role(payload.identity.author, Role::Member);
+        Ok(if is_removed && status.is_displayed() { Status::Buffered } else { status })
     }
 
     /// Applies an operation whose dot is already known: usually a duplicate.
