@@ -7,7 +7,7 @@
 | `ruvo device watch`, and any command that applies the mailbox | "Resync required", which the relay reports only once | The event had no warning | It has one |
 | Both chat examples | A gap | They never read `has_gap` | They report each change of it |
 | | The delete or edit of a message that 100 others follow | They read only the last 100 | They follow `MessagesChanged` |
-| | The failure of an own message | They ignored `failure_reason` | They print it, also after the last `flush` |
+| | The failure of an own message | They ignored `failure_reason` and `OperationFailed` | They print both, the first also after the last `flush` |
 
 `ruvo-chat` also passed bidirectional overrides to the terminal, and both sent a byte order mark as text.
 

@@ -77,6 +77,8 @@ class Printer:
                 case ruvo.Event.Lagged():
                     self.print_revisions(list(self.printed_lines))
                     self.print_latest_messages(is_connected=True)
+                case ruvo.Event.OperationFailed(_, _, failure):
+                    print(f"Failed: {failure.description}", file=sys.stderr)
                 case ruvo.Event.Disconnected(reason) | ruvo.Event.Stopped(_, reason):
                     print(f"Offline: {reason}", file=sys.stderr)
 

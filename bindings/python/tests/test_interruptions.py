@@ -73,7 +73,8 @@ async def test_closing_or_opening_a_new_device_erases_its_recovery_key(config: s
     (await ruvo.create_account(tmp_path / "closed", config, timeout=TIMEOUT)).client.close()
     await ruvo.create_account(tmp_path / "opened", config, timeout=TIMEOUT)
     await ruvo.open_device(tmp_path / "opened", timeout=TIMEOUT)
-    for name in ["closed", "opened"]:
+    (await ruvo.create_account(tmp_path / "subscribed", config, timeout=TIMEOUT)).client.subscribe()
+    for name in ["closed", "opened", "subscribed"]:
         with pytest.raises(RuvoError.DeviceExists):
             await ruvo.create_account(tmp_path / name, config, timeout=TIMEOUT)
 

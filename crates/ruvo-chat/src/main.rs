@@ -76,6 +76,7 @@ fn run_chat(client: &Client, conversation_id: ConversationId) -> Result<()> {
                     }
                 }
             }
+            Input::Event(Event::OperationFailed(failure)) => eprintln!("Failed: {}", failure.reason),
             Input::Event(Event::Disconnected(reason)) => eprintln!("Offline: {reason}"),
             Input::Event(Event::Stopped(error)) => return Err(error.into()),
             Input::Event(_) => {}

@@ -43,6 +43,7 @@ impl Client {
 
     /// Returns the events from now on. Subscribe before reading what they update.
     pub fn subscribe(self: Arc<Self>) -> Result<Subscription> {
+        self.get_sdk_client()?;
         let receiver = self.events.upgrade().ok_or(RuvoError::Closed)?.subscribe();
         Ok(Subscription::new(self, receiver))
     }
