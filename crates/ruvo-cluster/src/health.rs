@@ -300,7 +300,9 @@ impl ClusterSurvey {
             (Some(status), _) if status.damaged_shards.contains(&shard.shard_id) => "has a damaged replica",
             (Some(status), _) if status.node.withdrawal_reason.is_some() => "is withdrawn",
             (_, Some(replica)) if replica.leader.is_none() => "has no leader",
-            (Some(status), _) if status.is_restart_reserved => "is reserved for a restart by an earlier check-restart",
+            (Some(status), _) if status.is_restart_reserved => {
+                "is reserved for a restart by an earlier check-restart, or for a rebuild"
+            }
             _ => "is catching up",
         };
         format!("node {node_id} {state}")

@@ -53,7 +53,7 @@ impl Administrator {
         survey.find_link_blockers(node_ids, &failures.into_iter().flatten().collect())
     }
 
-    fn set_reservation(&self, nodes: &[AdminNode], reservation_id: u64, duration: Duration) -> Result<()> {
+    pub(crate) fn set_reservation(&self, nodes: &[AdminNode], reservation_id: u64, duration: Duration) -> Result<()> {
         let results = query_nodes(nodes, |node| self.client.reserve_restart(node, reservation_id, duration));
         // A node of an earlier release refuses the request.
         let mut errors = results.into_iter().filter_map(Result::err);

@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Barrier;
 use std::time::Duration;
 
 use ruvo_cluster::{BackupManifest, LocalNode};
@@ -19,7 +20,6 @@ use serde_json::Value;
 use crate::conflicts::restore_backup;
 use crate::device::Device;
 use crate::fixture::{TIMEOUT, TestCluster, run_command, run_successfully, wait_until};
-use crate::operations::try_admin;
 
 /// Compiles `source_name`, a path in the tests' directory, for `LD_PRELOAD`. The build needs the compiler anyway.
 pub fn compile_library(source_name: &str, output_directory: &Path) -> PathBuf {
@@ -479,6 +479,25 @@ async fn damaged_replica_is_rebuilt_alone() {
 }
 
 #[tokio::test]
+async fn rebuild_reserves_its_node_while_it_checks_the_others() {
+    let (cluster, ..) = create_backlog().await;
+    let (node, _) = back_up_damaged_leader(&cluster);
+    // Each command then waits for this node, and is refused.
+    cluster.nodes()[(node.index() + 1) % 3].pause().unwrap();
+    let is_reserved = || cluster.get_node_status(node.index()).unwrap().relay.is_some_and(|it| it.is_restart_reserved);
+    wait_until("a reservation", || {
+        std::thread::scope(|scope| {
+            let command =
+                scope.spawn(|| cluster.administrator().rebuild_replica(ShardId(0), NodeId(node.index() as u32)));
+            let was_reserved = std::iter::repeat_with(is_reserved).find(|&it| it || command.is_finished());
+            assert!(command.join().unwrap().is_err());
+            was_reserved == Some(true)
+        })
+    });
+    assert!(!is_reserved());
+}
+
+#[tokio::test]
 async fn two_damaged_replicas_are_rebuilt_from_the_third() {
     let (cluster, sender, mut recipient) = create_backlog().await;
     cluster.start_stopped_nodes();
@@ -491,13 +510,19 @@ async fn two_damaged_replicas_are_rebuilt_from_the_third() {
         let node = AdminNode::from(&cluster.cluster_map().nodes[index]);
         assert!(verify_backup(&mut client.open_backup(&node, ShardId(0), false).unwrap()).is_err());
     }
-    for &index in &indexes[..2] {
+    wait_until("the undamaged replica to lead", || cluster.find_leader(ShardId(0)).index() == indexes[2]);
+    let barrier = Barrier::new(2);
+    let rebuild_replica = |index: usize| {
         cluster.wait_for_advice(&format!("`ruvo admin rebuild-replica 0 --node {index}`"));
-        wait_until("the rebuild", || {
-            try_admin(&cluster, &["rebuild-replica", "0", "--node", &index.to_string()]).0 == 0
-        });
+        // If both were deleted at once, the shard would start an epoch.
+        barrier.wait();
+        wait_until("the rebuild", || cluster.administrator().rebuild_replica(ShardId(0), NodeId(index as u32)).is_ok());
         wait_until("a snapshot", || cluster.get_node_state(index).unwrap().replication.installed_snapshot_count == 1);
-    }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| rebuild_replica(indexes[0]));
+        rebuild_replica(indexes[1]);
+    });
     cluster.run_admin(&["status", "--wait", "2m"]);
     recipient.assert_received(sender.account_id(), 0..MESSAGE_COUNT).await;
     assert_eq!(list_pids(), pids);
