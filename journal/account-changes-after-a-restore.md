@@ -27,7 +27,8 @@ file (`copied_workstation_adds_to_the_changes_in_a_backup`).
 That tester also read that a copy which administers a restored test cluster writes its deletions into the real backups, whose restore would delete real
 accounts. Both clusters have one ID, so each change now names a node's address. A backup keeps that only if its own map has another, and such a change is
 repeated only by a restore at that address (`change_in_a_cluster_at_other_addresses_does_not_reach_the_original`). Not writing it at all would revert it in a
-cluster that has really moved. A test cluster with the original's addresses, in an isolated network, still cannot be told from it.
+cluster that has really moved. A further tester restored the real cluster on the test's machines, which deleted the account. So such a deletion is now repeated
+as a suspension, with a warning; a cluster that has really moved needs the command again. A test cluster with the original's addresses, in an isolated network, still cannot be told from it.
 
 ## What remains
 

@@ -6,7 +6,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use ruvo_controller::ClusterMap;
-use ruvo_node::AccountStateChange;
+use ruvo_node::{AccountState, AccountStateChange};
 use ruvo_protocol::NodeId;
 use ruvo_relay::read_toml_file;
 use serde::de::DeserializeOwned;
@@ -93,14 +93,20 @@ impl Administrator {
 }
 
 /// Returns the changes in the backup in `directory` that apply to the nodes of `cluster_map`, oldest first, and the number
-/// of those that were made at neither their addresses nor the backup's.
+/// of all that were made at other addresses than the backup's.
 pub(crate) fn select_account_changes(
     directory: &Path,
     cluster_map: &ClusterMap,
 ) -> Result<(Vec<AccountStateChange>, usize)> {
-    let (foreign_changes, changes): (Vec<_>, Vec<_>) =
-        read_changes(directory)?.into_iter().partition(|it| it.is_foreign_to(cluster_map));
-    Ok((changes.into_iter().map(|it| it.change).collect(), foreign_changes.len()))
+    let recorded_changes = read_changes(directory)?;
+    let changes = recorded_changes.iter().filter(|it| !it.is_foreign_to(cluster_map)).map(|it| match it.change.state {
+        // These nodes may have been a test cluster, and a deletion cannot be undone.
+        AccountState::Deleted if it.origin.is_some() => {
+            AccountStateChange { state: AccountState::Suspended, ..it.change }
+        }
+        _ => it.change,
+    });
+    Ok((changes.collect(), recorded_changes.iter().filter(|it| it.origin.is_some()).count()))
 }
 
 /// Only appends to the file in `backup`, since a copy of the workstation's directory may have added other changes.

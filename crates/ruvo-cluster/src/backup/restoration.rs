@@ -25,7 +25,7 @@ pub struct RestoredNode {
     pub shards: Vec<ShardBackup>,
     /// Whether the map of a running node has selected them.
     pub has_current_map: bool,
-    /// The recorded changes of accounts that are not repeated, since they were made in a cluster at other addresses.
+    /// The recorded changes of accounts that were made at other addresses than the backup's.
     pub foreign_change_count: usize,
 }
 

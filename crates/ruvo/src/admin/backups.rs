@@ -53,8 +53,9 @@ pub fn restore_backup(directory: &Path, config_path: &Path, timeout: Duration, o
         &restore_node(directory, &RelayConfig::read(config_path)?, timeout)?;
     if *foreign_change_count > 0 {
         eprintln!(
-            "warning: {foreign_change_count} entries of account-changes.json are not repeated, since their `origin` has neither \
-             the backup's addresses nor this cluster's. Unless that was a test cluster, repeat their commands"
+            "warning: {foreign_change_count} entries of account-changes.json have an `origin` at other addresses than the \
+             backup's. Only those of this cluster's addresses are repeated, with a suspension for each deletion. If they are \
+             from a test cluster, resume those accounts; otherwise repeat their commands"
         );
     }
     output.print_result(restored, || {

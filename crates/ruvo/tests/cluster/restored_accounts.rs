@@ -157,5 +157,8 @@ async fn change_in_a_cluster_at_other_addresses_does_not_reach_the_original() {
     restore_all_nodes(&cluster, &backup_path);
     assert_state(&cluster, account_id, "active");
     restore_test_cluster();
-    assert_state(&test_cluster, account_id, "deleted");
+    assert_state(&test_cluster, account_id, "suspended");
+    run_account_command(&test_cluster, "resume-account", account_id);
+    restore_test_cluster();
+    assert_state(&test_cluster, account_id, "active");
 }
