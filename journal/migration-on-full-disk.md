@@ -13,3 +13,8 @@ A copy of the database in memory would have needed no open transaction, but as m
 
 **Cost and limits.** In that state, the open and each failed change run the migration twice, and notifications are `Unavailable`. It is off on iOS, which ends a suspended app that has a transaction.
 The migration from format 5 rewrites every header, and can still fail once it has more than the 256 KiB that a payload file buffers.
+
+## The index of the log
+
+Another model tester showed that the open still fails with less than 32 KiB free, as it does in the earlier versions. Those delete the `-shm` file when they close, and SQLite must create it to read.
+SQLite's exclusive locking mode would keep it in memory, but would exclude notifications and background checkpoints until the store is opened again. I did not try it.

@@ -33,6 +33,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A backup sends a cancelled message | The simulator | [Only the lost store knew of the cancellation](indistinguishable-executions.md#a-cancellation-that-reached-nobody) | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody` |
 | A preview shows a message that a later removal voids | A review | [Its mailbox has nothing of that removal yet](preview-after-removal.md#a-removal-that-is-not-confirmed-yet): narrowed, and the rest is indistinguishable | `notification::tests::known_issues` of `ruvo-client` |
 | A client that Kotlin's `withTimeout` discards locks its directory until it is collected | Reading | [It looks like one that the app has yet to use](discarded-recovery-key.md): an argument, not an attempt | Kotlin's `knownIssueDiscardedClientReleasesItsDirectory` |
+| An upgraded store needs 32 KiB to open | A tester | [Earlier versions delete the index of its log](migration-on-full-disk.md#the-index-of-the-log); found too late for an attempt | D `store_of_an_earlier_format_is_readable_while_no_file_can_grow` |
 | A former member keeps a voided message | The simulator | [It may not read the later confirmation](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | Members diverge after a reverted deletion | A review | [A reverted deletion looks like a forged notice](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | Two restored accounts keep a false gap | Reading | [Nothing records the conversation of a lost operation](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |

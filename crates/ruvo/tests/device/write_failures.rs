@@ -38,14 +38,19 @@ fn message_is_delivered_if_and_only_if_its_command_did_not_fail() {
     assert_converged(&[&laptop, &friend], conversation_id, &expected_texts);
 }
 
+fn copy_fixture(name: &str) -> tempfile::TempDir {
+    let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../ruvo-client/fixtures").join(name);
+    let directory = tempfile::tempdir().unwrap();
+    for entry in fs::read_dir(fixture_directory).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+    }
+    directory
+}
+
 #[test]
 fn store_of_an_earlier_format_is_readable_while_its_migration_cannot_commit() {
-    let fixture_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../ruvo-client/fixtures");
     for name in ["store-5/plain", "store-6/plain"] {
-        let directory = tempfile::tempdir().unwrap();
-        for entry in fs::read_dir(fixture_directory.join(name)).unwrap().map(Result::unwrap) {
-            fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
-        }
+        let directory = copy_fixture(name);
         let library = build_preload_library(directory.path(), "device/failing_disk.c");
         let run_command = |arguments: &[&str], first_failing_sync: u16| -> Value {
             let mut command = Command::new(env!("CARGO_BIN_EXE_ruvo"));
@@ -57,5 +62,21 @@ fn store_of_an_earlier_format_is_readable_while_its_migration_cannot_commit() {
         assert!(conversations["conversations"][0].is_object(), "{name}: {conversations}");
         assert_eq!(run_command(&["create-conversation", "--group"], 1)["error"]["code"], "io_failure");
         assert_eq!(run_command(&["list-conversations"], u16::MAX), conversations);
+    }
+}
+
+/// Open bugs, which `journal/open-device-bugs.md` lists.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the store needs space for the index of its log")]
+    fn store_of_an_earlier_format_is_readable_while_no_file_can_grow() {
+        let directory = copy_fixture("store-6/plain");
+        let mut command = Command::new("sh");
+        command.args(["-c", r#"trap "" XFSZ; ulimit -f 0; exec "$@""#, "sh", env!("CARGO_BIN_EXE_ruvo")]);
+        command.args(["--json", "device", "--offline", "--dir"]).arg(directory.path()).arg("list-conversations");
+        let result: Value = serde_json::from_slice(&command.output().unwrap().stdout).unwrap();
+        assert!(result["error"].is_null(), "the store needs space for the index of its log: {result}");
     }
 }
