@@ -1,6 +1,6 @@
 //! The operator's suspensions and deletions outlast the restore of an earlier backup.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use ruvo_cluster::{LocalCluster, LocalNode};
 use ruvo_controller::{ClusterMap, NodeInfo};
@@ -133,8 +133,15 @@ async fn account_that_a_restore_has_lost_stays_suspended_with_feature_version_2(
     assert_refused(sign_up(), "AccountSuspended").await;
 }
 
-#[tokio::test]
-async fn change_in_a_cluster_at_other_addresses_does_not_reach_the_original() {
+fn restore_at_other_addresses(cluster: &TestCluster, backup_path: &Path) {
+    cluster.apply_to_nodes(LocalNode::simulate_reboot).unwrap();
+    restore_backup(cluster, cluster.nodes(), backup_path.to_str().unwrap());
+    cluster.apply_to_nodes(LocalNode::start).unwrap();
+    cluster.run_admin(&["status", "--wait", "2m"]);
+}
+
+/// Returns a cluster, a restored copy at other addresses, the backup, and an account that only the copy has deleted.
+async fn delete_account_in_a_copy() -> (TestCluster, TestCluster, PathBuf, AccountId) {
     let (cluster, test_cluster) = (TestCluster::start(), TestCluster::start());
     let account_id = cluster.create_device(ShardId(0)).await.account_id();
     let backup_path = cluster.directory().join("backup");
@@ -145,20 +152,34 @@ async fn change_in_a_cluster_at_other_addresses_does_not_reach_the_original() {
     }
     std::fs::write(test_cluster.directory().join("cluster.toml"), toml::to_string(&test_map).unwrap()).unwrap();
     std::fs::copy(cluster.directory().join("backups.json"), test_cluster.directory().join("backups.json")).unwrap();
-    let restore_test_cluster = || {
-        test_cluster.apply_to_nodes(LocalNode::simulate_reboot).unwrap();
-        restore_backup(&test_cluster, test_cluster.nodes(), backup_path.to_str().unwrap());
-        test_cluster.apply_to_nodes(LocalNode::start).unwrap();
-        test_cluster.run_admin(&["status", "--wait", "2m"]);
-    };
-    restore_test_cluster();
+    restore_at_other_addresses(&test_cluster, &backup_path);
     run_account_command(&test_cluster, "delete-account", account_id);
+    (cluster, test_cluster, backup_path, account_id)
+}
 
+#[tokio::test]
+async fn change_in_a_cluster_at_other_addresses_does_not_reach_the_original() {
+    let (cluster, test_cluster, backup_path, account_id) = delete_account_in_a_copy().await;
     restore_all_nodes(&cluster, &backup_path);
     assert_state(&cluster, account_id, "active");
-    restore_test_cluster();
+    restore_at_other_addresses(&test_cluster, &backup_path);
     assert_state(&test_cluster, account_id, "suspended");
     run_account_command(&test_cluster, "resume-account", account_id);
-    restore_test_cluster();
+    restore_at_other_addresses(&test_cluster, &backup_path);
     assert_state(&test_cluster, account_id, "active");
+}
+
+/// An open bug. See `journal/open-relay-bugs.md`.
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "the test cluster's change reached the real one")]
+    async fn restore_on_the_machines_of_a_test_cluster_repeats_none_of_its_changes() {
+        let (cluster, test_cluster, backup_path, account_id) = delete_account_in_a_copy().await;
+        kill_nodes(cluster.nodes());
+        restore_at_other_addresses(&test_cluster, &backup_path);
+        let state = &test_cluster.run_admin(&["inspect-mailbox", &account_id.to_string()])["state"];
+        assert_eq!(state, "active", "the test cluster's change reached the real one");
+    }
 }
