@@ -35,13 +35,14 @@ The tests are in `crates/ruvo/tests/device/change_tags.rs`. Three of them were e
 
 My first version counted only published copies of a tagged change as stored. A restored outbox that still had the change then held it, waiting for itself.
 
-An independent model tester found three more faults of it:
+An independent model tester found four more faults of it:
 
 | Fault | Fix |
 |---|---|
 | Any device of the former admin ended the confirmation's wait, even one that lacked the removal. That voided it | All of its devices must answer |
 | The hold of the admin's removal, which ignores that admin's gap, saved the time of another gap as confirmed. That covered every earlier gap | The time is saved only if the operation has ignored no gap |
 | All recipients had the same tag, so a backup of the relay showed the group's members | The nonce depends on the recipient. The stored senders still show who has shared a group with an admin |
+| 64 later removals by any account displaced the tag, which ended a running hold | The device stores a tag that holds its group, and the relay takes from the sender with the most. 64 different senders can still displace one that no device has seen (`tag_of_a_missing_removal_outlasts_its_loss_on_the_relay`, `sender_with_the_most_change_tags_loses_its_oldest`) |
 
 The first two share the test `missing_removal_holds_the_group_despite_another_gap_and_another_device_of_its_former_admin`. The second was older than the tags, and had a sibling that I found by reading:
 the end of a message's hold also ended the later hold of an add for a withheld write, so the new member got the overwritten value (`hold_of_a_message_that_ends_does_not_end_that_of_a_later_add`).

@@ -2,6 +2,7 @@
 //! which accounts it unblocked, what its blocks withheld, and the tags of changes of members. It is written from feature
 //! version 2 on.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use ruvo_protocol::wire::{
@@ -208,7 +209,15 @@ impl AccountLogRecord {
         let &RecipientView { change_tag, removes_members, .. } = recipient;
         let sender_account_id = sender_id.to_vec().into();
         let tag = ReceivedChangeTag { sender_account_id, change_tag, removes_members, is_withheld };
-        append_entry(&mut self.received_change_tags, tag, MAX_CHANGE_TAG_COUNT);
+        let tags = &mut self.received_change_tags;
+        tags.push(tag);
+        if tags.len() > MAX_CHANGE_TAG_COUNT {
+            // The sender with the most tags loses its oldest, so that one account cannot displace those of all others.
+            let mut counts = BTreeMap::<_, usize>::new();
+            tags.iter().for_each(|tag| *counts.entry(&tag.sender_account_id).or_default() += 1);
+            let index = (0..tags.len()).min_by_key(|&index| Reverse(counts[&tags[index].sender_account_id]));
+            tags.remove(index.unwrap_or(0));
+        }
     }
 
     fn edit_block(&mut self, blocked_id: &[u8]) -> &mut BlockRecord {
@@ -247,4 +256,24 @@ fn is_complete_chain(records: &[IncarnationRecord]) -> bool {
 fn append_entry<T>(entries: &mut Vec<T>, entry: T, max_count: usize) {
     entries.push(entry);
     entries.drain(..entries.len().saturating_sub(max_count));
+}
+
+#[cfg(test)]
+mod tests {
+    use ruvo_protocol::wire::Recipient;
+
+    use super::*;
+    use crate::recipients::{Recipients, encode_recipients};
+
+    #[test]
+    fn sender_with_the_most_change_tags_loses_its_oldest() {
+        let mut log = AccountLogRecord::default();
+        for change_tag in 1..=100 {
+            let encoded =
+                encode_recipients(&[Recipient { account_id: vec![1; 16].into(), change_tag, ..Recipient::default() }]);
+            let sender_id = if change_tag == 1 { [2; 16] } else { [3; 16] };
+            log.add_received_tag(&Recipients::new(&encoded).next().unwrap(), &sender_id, false);
+        }
+        assert!(log.received_change_tags.iter().map(|tag| tag.change_tag).eq([1].into_iter().chain(38..=100)));
+    }
 }

@@ -7,6 +7,7 @@ use crate::hold_evidence::{expire_envelopes, is_member, set_blocked};
 use crate::lost_removals::trim_mailboxes;
 use crate::outbox::create_group;
 use crate::removals::stores_text;
+use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, run_sync_rounds};
 
 pub fn build_removal(device: &SdkDevice) -> Change {
@@ -166,4 +167,21 @@ fn missing_removal_holds_the_group_despite_another_gap_and_another_device_of_its
         run_sync_rounds(&devices.each_ref());
         assert!(!stores_text(removed, "secret") && !is_member(creator, group_id, removed));
     }
+}
+
+#[test]
+fn tag_of_a_missing_removal_outlasts_its_loss_on_the_relay() {
+    let cluster = TestCluster::start();
+    let ([creator, admin, removed], group_id) = create_group(&cluster);
+    creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
+    run_sync_rounds(&[&creator, &admin, &removed]);
+    back_up_relay(&cluster);
+    admin.publish(group_id, build_removal(&removed));
+    expire_envelopes(&cluster);
+    creator.publish(group_id, build_removal(&admin));
+    creator.send_text(group_id, "secret").unwrap();
+    assert_eq!(get_final_hold_reason(&[&creator, &removed], group_id), Some(HoldReason::MembershipGap));
+
+    restore_relay(&cluster);
+    assert_eq!(get_final_hold_reason(&[&creator, &removed], group_id), Some(HoldReason::MembershipGap));
 }

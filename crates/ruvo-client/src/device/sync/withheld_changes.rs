@@ -3,7 +3,7 @@
 //! The relay does not announce such a send, because the blocked account could then keep the device busy. Its answer also
 //! has the tags of those sends and of removals, which name their group.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_history::{ChangeTag, ConversationId};
 use ruvo_protocol::AccountId;
@@ -15,6 +15,9 @@ use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::device::uplink::{Purpose, Uplink};
 use crate::store::tables::outbox::OutboxEntry;
+
+/// The key of the tags that have shown a former admin's removal to be missing, each with that admin.
+const REMOVALS_KEY: &str = "missing_removals";
 
 /// One check covers all outbox entries that exist when it starts. At most one is in flight.
 #[derive(Default)]
@@ -66,8 +69,20 @@ pub(super) fn find_withheld_change(
 /// Whether the relay has accepted a removal by `author` from the group `id` that this device lacks.
 pub(super) fn lacks_removal(context: &mut Context, id: ConversationId, author: AccountId) -> Result<bool> {
     let own_account_id = context.account_id();
-    let tags = context.change_tags.removals.get(&author).into_iter().flatten().copied();
-    context.history.run(&context.store, |history| history.lacks_tagged_change(id, own_account_id, tags))
+    let mut saved_tags: BTreeSet<(AccountId, ChangeTag)> = context.store.load_state(REMOVALS_KEY)?.unwrap_or_default();
+    let mut tags = context.change_tags.removals.get(&author).cloned().unwrap_or_default();
+    tags.extend(saved_tags.iter().filter(|entry| entry.0 == author).map(|entry| entry.1));
+    tags.retain(|tag| tag.matches_group(id));
+    let is_missing =
+        context.history.run(&context.store, |history| history.lacks_tagged_change(id, own_account_id, tags.clone()))?;
+    // Later removals can displace the tag on the relay, and a restore can lose it.
+    if is_missing && tags.iter().any(|&tag| !saved_tags.contains(&(author, tag))) {
+        let gaps = context.store.gaps().load_all()?;
+        saved_tags.retain(|entry| gaps.iter().any(|gap| gap.account_id == entry.0));
+        saved_tags.extend(tags.into_iter().map(|tag| (author, tag)));
+        context.store.save_state(REMOVALS_KEY, &saved_tags)?;
+    }
+    Ok(is_missing)
 }
 
 impl HistorySync {
