@@ -39,3 +39,14 @@ the regression's case, in which the admin has written a message or an add and ne
 
 A later confirmation that descends from the add would also spare it, without a new wait. I did not build that: a removed admin's modified client could then backdate an add
 whenever its remover had blocked it, even if every other member knew better.
+
+## A demotion that failed later messages
+
+| | |
+|---|---|
+| Found by | The device simulator, with seed 94020075 |
+| Symptom | An account was removed, blocked the admin, and was added again. Its messages failed with `not_member`, because its own demotion preceded them in the outbox |
+| Cause | A block does not hold an account's own leaving or demotion, and sealing one operation addresses all pending ones of its group again |
+| Fix | That exception does not apply to a former member with pending messages, which the block would hold anyway |
+| Test | `own_demotion_in_the_outbox_does_not_fail_a_message_whose_repeated_add_a_block_withholds` |
+| Cost | None |

@@ -93,7 +93,11 @@ impl Users {
                 record.operations.iter().any(|it| it.device == device && it.is_restored && it.cancellation.is_some())
             }
             "last_admin" => has_feature(Feature::Membership),
-            "missing_membership" => has_second_device() || self.scenario.features.iter().any(|it| it.causes_loss()),
+            "missing_membership" => {
+                has_second_device()
+                    || has_feature(Feature::Outage)
+                    || self.scenario.features.iter().any(|it| it.causes_loss())
+            }
             // The call has found a damaged header of the message, or of its edit or delete.
             "unknown_message" => state.damaged_headers.iter().any(|&number| {
                 let operation = &record.operations[number];

@@ -4,7 +4,7 @@ use ruvo_protocol::AccountId;
 
 use super::History;
 use crate::merge::Subject;
-use crate::{Header, HistoryError, Lane, OperationHandle, Record};
+use crate::{ConversationId, Header, HistoryError, Lane, OperationHandle, Record};
 
 impl History<'_> {
     /// If later pending removals withhold the pending message or edit `handle` from their accounts, returns the pending
@@ -26,6 +26,11 @@ impl History<'_> {
             |it: &Record| it.header.payload.action.list_member_removals().any(|it| it.account_id != account_id);
         changes.truncate(changes.iter().rposition(removes_other_account).map_or(0, |index| index + 1));
         Ok(changes.iter().map(|record| record.handle).collect())
+    }
+
+    /// Whether the group `id` has a pending operation in its message lane.
+    pub fn has_pending_message(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
+        Ok(self.find_first_pending(id, Lane::Message)?.is_some())
     }
 
     /// Whether each of `added_ids`, which one sealed operation has added, may read the control operation `header`.

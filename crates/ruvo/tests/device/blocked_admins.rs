@@ -72,3 +72,23 @@ fn members_send_while_the_confirmation_waits_for_a_blocked_admin() {
     assert_eq!(creator.read_texts(group_id), ["first", "second"]);
     assert!([&creator, &member].iter().all(|device| device.sync_once().pending_count == 0));
 }
+
+#[test]
+fn own_demotion_in_the_outbox_does_not_fail_a_message_whose_repeated_add_a_block_withholds() {
+    let cluster = TestCluster::start();
+    let [creator, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = creator.upload(creator.create_group(&[author.account_id()])).conversation_id;
+    creator.publish(group_id, Change::AddAdmins(vec![author.account_id()]));
+    let tablet = author.link_device(&cluster);
+    run_sync_rounds(&[&creator, &author, &tablet]);
+    author.submit(group_id, Change::RemoveAdmins(vec![author.account_id()])).unwrap();
+    author.send_text(group_id, "text").unwrap();
+    creator.publish(group_id, Change::RemoveMembers(vec![author.account_id()]));
+    set_blocked(&tablet, &creator, true);
+    creator.publish(group_id, Change::AddMembers(vec![author.account_id()]));
+
+    author.sync_once();
+    set_blocked(&tablet, &creator, false);
+    run_sync_rounds(&[&author, &creator]);
+    assert_eq!(creator.read_texts(group_id), ["text"]);
+}

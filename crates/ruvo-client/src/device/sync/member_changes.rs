@@ -102,7 +102,10 @@ impl HistorySync {
         let action = header.as_ref().map(|header| &header.payload.action);
         if let Some(Action::ChangeMembers { removals, is_provisional: true, .. }) = action {
             let removed_ids: BTreeSet<_> = removals.iter().map(|removal| removal.account_id).collect();
-            if removed_ids == [context.account_id()].into() {
+            // Sealing it would fail a former member's later messages, although a block may withhold its next add.
+            let fails_messages = all_members.iter().all(|member| member.account_id != context.account_id())
+                && context.history.run(&context.store, |history| history.has_pending_message(id))?;
+            if removed_ids == [context.account_id()].into() && !fails_messages {
                 let blocks: Vec<_> = gaps.extract_if(.., |gap| gap.cause == GapCause::Block).collect();
                 if self.may_hide_add_from_leaving(context, id, &all_members, &blocks)? {
                     return Ok(true);
