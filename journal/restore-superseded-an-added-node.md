@@ -10,9 +10,13 @@ nodes. With fewer, the new epoch outranked its logs.
 
 ## Fix
 
-A recovery records whether its leader was restored. A map with any later voter of a shard refutes such a recovery. The added node then ignores the restored
-ones and keeps its replicas, they stop, and `status` reports the conflict. The operator either discards the added node, or restores again while it runs, which
+A recovery records whether its leader was restored. A later node that still has a shard's entries ignores the nodes that descend from such a recovery, and keeps
+its replicas. They continue to serve, and `status` reports the conflict while it runs. The operator either discards the added node, or restores again while it runs, which
 continues from its logs. `restored_nodes_do_not_supersede_an_added_node_that_was_down` does the latter.
+
+The first version let any map with a later voter refute the restore, which stops the restored nodes. An independent model tester showed two regressions within 20
+minutes: an empty node whose `cluster.toml` listed such a voter stopped every shard, and so did a long-removed machine that booted once. The evidence is now the
+node's own replicas, and it stops only that node. `added_node_with_an_empty_disk_joins_restored_nodes` covers the first.
 
 | Option | Verdict, on paper |
 |---|---|
@@ -22,5 +26,5 @@ continues from its logs. `restored_nodes_do_not_supersede_an_added_node_that_was
 
 ## Cost
 
-An added node that returns with its disk stops a restored cluster until the operator decides, as two such nodes did before. The sends that the restored nodes
-have acknowledged meanwhile are lost by a second restore. An earlier release drops the flag, and behaves as before.
+An added node that returns with its disk does not join until the operator decides. The sends that the restored nodes have acknowledged meanwhile are lost by a
+second restore. An earlier release drops the flag, and behaves as before.

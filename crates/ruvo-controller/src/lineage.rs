@@ -96,15 +96,26 @@ impl ClusterMap {
         self.feature_version >= BRANCH_FEATURE_VERSION
     }
 
+    /// Returns one of another map's `recoveries` that followed a restore from before `node_id` was added, unless this map
+    /// descends from it. Its shards have started their epochs without asking that node.
+    pub fn find_restore_without<'a>(
+        &self,
+        node_id: NodeId,
+        recoveries: &'a [ControllerRecovery],
+    ) -> Option<&'a ControllerRecovery> {
+        recoveries.iter().find(|it| it.is_restored && it.last_node_id < node_id && self.is_no_ancestor(it))
+    }
+
+    fn is_no_ancestor(&self, recovery: &ControllerRecovery) -> bool {
+        !self.recoveries.contains(recovery) && (self.has_all_recoveries() || self.version < recovery.map_version)
+    }
+
     /// Returns the first of another map's `recoveries` from which this map does not descend, if this map refutes it.
     pub fn find_stale_recovery<'a>(&self, recoveries: &'a [ControllerRecovery]) -> Option<&'a ControllerRecovery> {
         if self.recoveries.starts_with(recoveries) {
             return None;
         }
-        let is_no_ancestor = |recovery: &&ControllerRecovery| {
-            !self.recoveries.contains(recovery) && (self.has_all_recoveries() || self.version < recovery.map_version)
-        };
-        let recovery = recoveries.iter().find(is_no_ancestor)?;
+        let recovery = recoveries.iter().find(|recovery| self.is_no_ancestor(recovery))?;
         // If each map has a recovery that the other lacks, only the one from the later state is evidence.
         let rank_base = |it: &ControllerRecovery| (it.last_node_id, it.configuration_version);
         let own_recovery = self.recoveries.iter().find(|own_recovery| !recoveries.contains(own_recovery));
@@ -117,10 +128,7 @@ impl ClusterMap {
         let mut voter_sets = self.list_groups().flat_map(|group| std::iter::once(&group.replicas).chain(&group.target));
         let has_unknown_group =
             voter_sets.any(|voters| has_majority(voters, |node_id| node_id > recovery.last_node_id));
-        // The restored shards start their epochs without asking this voter, which may have the only copy of their last sends.
-        let has_unasked_voter = recovery.is_restored
-            && self.shards.iter().flat_map(|shard| &shard.replicas).any(|&node_id| node_id > recovery.last_node_id);
-        (has_controller_moved || has_unknown_group || has_unasked_voter).then_some(recovery)
+        (has_controller_moved || has_unknown_group).then_some(recovery)
     }
 }
 

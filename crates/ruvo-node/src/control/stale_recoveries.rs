@@ -2,24 +2,60 @@
 //!
 //! Every frame names the recoveries in its sender's map. A node that refutes one ignores the frame, so neither its map nor
 //! its replicas are superseded, and it tells every node. A node whose map descends from that recovery stops serving.
+//!
+//! A node that a restore did not know may have the only copy of its shards' last sends, so it ignores the restored nodes too.
+//! But it proves no second cluster, so those only report it, for as long as it runs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
-use ruvo_controller::{ControllerRecovery, decode_json};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ControllerRecovery, decode_json};
 use ruvo_protocol::NodeId;
+use ruvo_replication::ReplicaCondition;
 
 use super::ControlView;
+use crate::context::Context;
 use crate::peer_wire::peer_message::Kind;
 use crate::peer_wire::{PeerFrame, Probe};
 use crate::timing::CONFLICT_REPORT_LIFETIME;
 
 #[derive(Default)]
 pub struct StaleRecoveries {
-    /// The nodes that this one refutes, each with the ID of the stale recovery and the time of its last frame.
-    stale_nodes: BTreeMap<NodeId, (u64, Instant)>,
-    /// The nodes that refute this one, each with that ID.
+    /// The nodes that this one refutes, each with the reason and the time of its last frame.
+    stale_nodes: BTreeMap<NodeId, (Refutation, Instant)>,
+    /// The nodes that refute this one, each with the ID of the stale recovery.
     refuting_nodes: BTreeMap<NodeId, u64>,
+    /// The nodes that this map's restore did not know, each with the time of its last notice.
+    unasked_nodes: BTreeMap<NodeId, Instant>,
+}
+
+/// Why a node ignores another. Each variant has the ID of a recovery.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Refutation {
+    StaleRecovery(u64),
+    UnawareRestore(u64),
+}
+
+impl Refutation {
+    fn find(recoveries: &[ControllerRecovery], context: &Context) -> Option<Self> {
+        let Context { cluster_map: map, replication, node_id, .. } = context;
+        if let Some(recovery) = map.find_stale_recovery(recoveries) {
+            return Some(Self::StaleRecovery(recovery.recovery_id));
+        }
+        let restore = map.find_restore_without(*node_id, recoveries)?;
+        let shard_ids = replication.list_shards().filter(|&shard_id| shard_id != CONTROLLER_SHARD_ID);
+        let mut replicas = shard_ids.map(|shard_id| replication.replica_status(shard_id));
+        // A lost replica is empty or outdated, or is from a backup itself.
+        let has_entries = replicas.any(|it| it.condition <= ReplicaCondition::Recovering && it.last_index > 1);
+        has_entries.then_some(Self::UnawareRestore(restore.recovery_id))
+    }
+
+    fn build_notice(self) -> Kind {
+        match self {
+            Self::StaleRecovery(recovery_id) => Kind::StaleRecovery(recovery_id),
+            Self::UnawareRestore(recovery_id) => Kind::UnawareRestore(recovery_id),
+        }
+    }
 }
 
 impl StaleRecoveries {
@@ -28,7 +64,7 @@ impl StaleRecoveries {
     }
 
     pub fn list_conflicting_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.stale_nodes.keys().chain(self.refuting_nodes.keys()).copied()
+        self.stale_nodes.keys().chain(self.refuting_nodes.keys()).chain(self.unasked_nodes.keys()).copied()
     }
 }
 
@@ -36,7 +72,7 @@ impl ControlView<'_> {
     /// Returns whether the recoveries of both nodes permit handling the messages of `frame`.
     pub fn check_recoveries(&mut self, source: NodeId, frame: &PeerFrame) -> bool {
         self.context.output.recovery_header.record_frame(source, frame);
-        let StaleRecoveries { stale_nodes, refuting_nodes } = &mut self.state.conflicts.stale_recoveries;
+        let StaleRecoveries { stale_nodes, refuting_nodes, unasked_nodes } = &mut self.state.conflicts.stale_recoveries;
         let map = &self.context.cluster_map;
         let decoded_recoveries: Vec<ControllerRecovery>;
         let recoveries = if frame.recovery_id == 0 || frame.bootstrap_id != map.find_bootstrap_id() {
@@ -60,7 +96,10 @@ impl ControlView<'_> {
         let mut is_query = false;
         for message in &frame.messages {
             match message.kind {
-                Some(Kind::StaleRecovery(0)) => _ = refuting_nodes.remove(&source),
+                Some(Kind::StaleRecovery(0)) => _ = (refuting_nodes.remove(&source), unasked_nodes.remove(&source)),
+                Some(Kind::UnawareRestore(recovery_id)) if map.find_recoveries_through(recovery_id).is_some() => {
+                    unasked_nodes.insert(source, self.context.now.instant);
+                }
                 Some(Kind::StaleRecovery(recovery_id)) if map.find_recoveries_through(recovery_id).is_some() => {
                     refuting_nodes.insert(source, recovery_id);
                 }
@@ -68,10 +107,13 @@ impl ControlView<'_> {
                 _ => {}
             }
         }
-        let Some(&ControllerRecovery { recovery_id, .. }) = map.find_stale_recovery(recoveries) else {
+        let Some(refutation) = Refutation::find(recoveries, self.context) else {
             stale_nodes.remove(&source);
             if is_query {
                 self.context.output.send_to_peer(source, Kind::StaleRecovery(0));
+            }
+            if unasked_nodes.contains_key(&source) {
+                return false;
             }
             // The frame may give replicas the epochs of those recoveries, long before the sender's map arrives.
             if recoveries.len() > map.recoveries.len() && recoveries.starts_with(&map.recoveries) {
@@ -82,12 +124,16 @@ impl ControlView<'_> {
             }
             return true;
         };
-        if stale_nodes.insert(source, (recovery_id, self.context.now.instant)).is_none() {
+        if stale_nodes.insert(source, (refutation, self.context.now.instant)).is_none() {
             tracing::error!(%source, "that node has recovered from a stale state; see `ruvo admin status`");
         }
         // An answer to a notice could cause an endless exchange.
-        if frame.messages.iter().any(|message| !matches!(message.kind, Some(Kind::StaleRecovery(_)))) {
-            self.context.output.send_to_peer(source, Kind::StaleRecovery(recovery_id));
+        if frame
+            .messages
+            .iter()
+            .any(|message| !matches!(message.kind, Some(Kind::StaleRecovery(_) | Kind::UnawareRestore(_))))
+        {
+            self.context.output.send_to_peer(source, refutation.build_notice());
         }
         false
     }
@@ -100,9 +146,10 @@ impl ControlView<'_> {
                 || (map.find_node(node_id).is_none()
                     && self.context.now.instant < *last_frame_at + CONFLICT_REPORT_LIFETIME)
         });
-        for recovery_id in BTreeSet::from_iter(state.stale_nodes.values().map(|&(recovery_id, _)| recovery_id)) {
+        state.unasked_nodes.retain(|_, noticed_at| self.context.now.instant < *noticed_at + CONFLICT_REPORT_LIFETIME);
+        for refutation in BTreeSet::from_iter(state.stale_nodes.values().map(|&(refutation, _)| refutation)) {
             map.list_members()
-                .for_each(|node| self.context.output.send_to_peer(node.node_id, Kind::StaleRecovery(recovery_id)));
+                .for_each(|node| self.context.output.send_to_peer(node.node_id, refutation.build_notice()));
         }
         for node_id in state.list_conflicting_nodes() {
             self.context.output.send_to_peer(node_id, Kind::QueryStaleRecovery(Probe {}));

@@ -103,7 +103,11 @@ impl Node {
             }
             Kind::HopWithdrawal(_) => self.routing().handle_hop_withdrawal(source),
             Kind::Unreachable(unreachable) => self.routing().handle_unreachable(source, NodeId(unreachable.node_id)),
-            Kind::Probe(_) | Kind::ClockReading(_) | Kind::StaleRecovery(_) | Kind::QueryStaleRecovery(_) => {}
+            Kind::Probe(_)
+            | Kind::ClockReading(_)
+            | Kind::StaleRecovery(_)
+            | Kind::QueryStaleRecovery(_)
+            | Kind::UnawareRestore(_) => {}
             Kind::Removal(removal) => self.control().handle_removal_notice(removal),
             // The answer shows that this node is not, or no longer, from another bootstrap.
             Kind::BootstrapConflict(_) => self.context.output.send_to_peer(source, Kind::Probe(Probe {})),

@@ -99,6 +99,7 @@ pub fn is_routed(kind: &Kind) -> bool {
             | Kind::BootstrapConflict(_)
             | Kind::Removal(_)
             | Kind::StaleRecovery(_)
+            | Kind::UnawareRestore(_)
             | Kind::QueryStaleRecovery(_)
     )
 }

@@ -3,6 +3,7 @@
 use ruvo_cluster::{Administrator, LocalNode};
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_protocol::NodeId;
+use ruvo_relay::admin::NodeStatus;
 use ruvo_replication::RecoveryWaitReason;
 use serde_json::json;
 
@@ -473,36 +474,52 @@ fn discard_of_one_unlisted_replica_keeps_the_other() {
     cluster.run_admin(&["status", "--wait", "2m"]);
 }
 
-#[tokio::test]
-async fn restored_nodes_do_not_supersede_an_added_node_that_was_down() {
-    let mut cluster = TestCluster::start();
+/// Backs up three nodes, adds a fourth that alone keeps 20 later messages, and restores the first three without it.
+async fn restore_without_added_node(cluster: &mut TestCluster, backup_path: &str) -> Conversation {
     // A shard that splits after the backup would need `recover-shard`.
     cluster.run_admin(&["set-policy", "shards_per_node=1"]);
-    let mut conversation = Conversation::create(&cluster).await;
-    let directory = tempfile::tempdir().unwrap();
-    let backup_path = directory.path().join("backup").into_os_string().into_string().unwrap();
-    cluster.run_admin(&["backup", "--output", &backup_path]);
+    let mut conversation = Conversation::create(cluster).await;
+    cluster.run_admin(&["backup", "--output", backup_path]);
     cluster.add_nodes(1).unwrap();
     // Node 3 replaces node 0 in every shard, and is in each quorum once node 1 is down.
     cluster.run_admin(&["drain-node", "0", "--wait", "2m"]);
     cluster.run_admin(&["status", "--wait", "2m"]);
     kill_nodes(&cluster.nodes()[1..2]);
     conversation.send_messages(20).await;
-    let (first_nodes, added_nodes) = cluster.nodes().split_at(3);
     kill_nodes(cluster.nodes());
-    restore_backup(&cluster, first_nodes, &backup_path);
-    start_nodes(first_nodes);
-    wait_until("the restored nodes to serve", || {
-        (0..3).all(|it| cluster.get_node_state(it).is_some_and(|it| it.ready))
+    restore_backup(cluster, &cluster.nodes()[..3], backup_path);
+    start_nodes(&cluster.nodes()[..3]);
+    wait_for_first_nodes(cluster, false);
+    conversation
+}
+
+/// Waits until nodes 0 to 2 serve, and all or none of them report a conflict.
+fn wait_for_first_nodes(cluster: &TestCluster, has_conflict: bool) {
+    wait_until("the first nodes to serve", || {
+        let is_expected = |node: NodeStatus| node.ready && node.bootstrap_conflict.is_some() == has_conflict;
+        (0..3).all(|index| cluster.get_node_state(index).is_some_and(is_expected))
     });
+}
+
+#[tokio::test]
+async fn restored_nodes_do_not_supersede_an_added_node_that_was_down() {
+    let (mut cluster, directory) = (TestCluster::start(), tempfile::tempdir().unwrap());
+    let backup_path = directory.path().join("backup").into_os_string().into_string().unwrap();
+    let mut conversation = restore_without_added_node(&mut cluster, &backup_path).await;
+    let (first_nodes, added_nodes) = cluster.nodes().split_at(3);
     start_nodes(added_nodes);
     wait_until("node 3 to report a conflict", || {
         assert!(!has_file(&added_nodes[0], "superseded-"), "the backup has superseded the replicas of node 3");
         cluster.get_node_state(3).is_some_and(|node| node.bootstrap_conflict.is_some())
     });
+    wait_for_first_nodes(&cluster, true);
     cluster.wait_for_advice("restore it again");
+    kill_nodes(added_nodes);
+    wait_for_first_nodes(&cluster, false);
 
     kill_nodes(first_nodes);
+    start_nodes(added_nodes);
+    wait_for_value("node 3 to start", || cluster.get_node_state(3));
     restore_backup(&cluster, first_nodes, &backup_path);
     cluster.start_stopped_nodes();
     for recipient in &mut conversation.recipients {
@@ -511,4 +528,13 @@ async fn restored_nodes_do_not_supersede_an_added_node_that_was_down() {
         recipient.resyncs.clear();
     }
     conversation.assert_delivered().await;
+}
+
+#[tokio::test]
+async fn added_node_with_an_empty_disk_joins_restored_nodes() {
+    let (mut cluster, directory) = (TestCluster::start(), tempfile::tempdir().unwrap());
+    restore_without_added_node(&mut cluster, directory.path().join("backup").to_str().unwrap()).await;
+    cluster.nodes()[3].wipe_disk().unwrap();
+    cluster.start_stopped_nodes();
+    wait_for_first_nodes(&cluster, false);
 }
