@@ -27,6 +27,10 @@ The first version used the last applied entry. An independent model tester showe
 checkpoint, so a fork of up to 30 s passed for an ancestor, and overrode the rule on indexes. The replica now derives the position from its unapplied entries,
 by counting them and reading their branch IDs. An entry that was never committed can thus cause a needless `--keep`.
 
+`fork_that_ends_before_the_index_of_the_split_is_no_ancestor` then failed once under load: after `--keep parent` had returned, the recipient got nothing. In the
+log, the child started its epoch 0.6 s after the parent, before the controller had the parent's report, so I infer that it served that device. The command now
+returns only once no node that answers has the child, and the test asserts that.
+
 ## What remains
 
 The side that is not kept is not delivered, and stays in its file. Both sides have given the same sequences, device indexes and one-time keys

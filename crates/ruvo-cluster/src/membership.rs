@@ -147,7 +147,7 @@ impl Administrator {
     }
 
     /// Calls `find_obstacle` with the committed map until it returns `None`, and returns that map.
-    fn wait_for_map(
+    pub(crate) fn wait_for_map(
         &self,
         expectation: &'static str,
         timeout: Duration,

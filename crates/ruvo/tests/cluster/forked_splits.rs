@@ -60,7 +60,7 @@ async fn assert_fork_needs_a_selection(padding_count: u64, is_salvaged: bool) {
         other_sender.send_messages(&[sender.account_id()], number..number + 1).await;
     }
     other_sender.disconnect().await;
-    cluster.run_admin(&["split-shard", "0"]);
+    let child_id = ShardId(cluster.run_admin(&["split-shard", "0"])["child_shard_id"].as_u64().unwrap() as u32);
     cluster.run_admin(&["status", "--wait", "2m"]);
     // The child and the map stay those of the second history, and only the parent returns to the first.
     let split_backup = cluster.directory().join("split");
@@ -79,6 +79,8 @@ async fn assert_fork_needs_a_selection(padding_count: u64, is_salvaged: bool) {
     let (exit_code, result) = run_command(&["admin", "--config", config_path.to_str().unwrap(), "recover-shard", "0"]);
     assert!(exit_code == 1 && result.to_string().contains("--keep parent"), "{result}");
     cluster.run_admin(&["recover-shard", "0", "--keep", "parent"]);
+    let mut replicas = (0..3).flat_map(|index| cluster.get_node_state(index).unwrap().shards);
+    assert!(replicas.all(|replica| replica.shard_id != child_id), "the superseded child can still serve");
     wait_until("the parent's envelopes", || {
         let account = cluster.administrator().inspect_account(recipient.account_id());
         account.is_ok_and(|account| account.mailboxes[0].waiting_count == MESSAGE_COUNT)
