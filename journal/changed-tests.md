@@ -765,3 +765,28 @@ An independent model reviewer read each change to an existing test, harness or o
 | Former expected failures: the admin port, a restore after moves, a cancelled wake-up, a backup's failure reason, two unknown successors, two forgeries of a revoked key | Now pass. The first uses the admin server without a node | As strict |
 | Models of the controller and of slow links | They report a postponed split and a transfer's progress, as a node does | As strict |
 | Port guards, `edit_database`, `convergence`, ranks in `position.rs`, the store's unit tests, extracted helpers | New interfaces and setup | As strict |
+
+## Review of the changes after 93f96f41
+
+A model that wrote none of the changes read those up to eb4fcbd9, and reread the restorations of the previous section. It ran no test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `removal_by_a_former_admin_that_every_member_lacks_protects_later_messages` | Now passes, with a fourth account, a second sender and an expiry | **Weaker** in one case: the original group, in which only the removed member can answer, has no test |
+| `outsider_that_names_an_unknown_add_opens_no_gap` | Replaced by a test in which the gap ends after an hour and every admin's answer | **Weaker.** The gap still opens, and stays while an admin is away. No expected failure marks that |
+| Device oracle, `can_confirm_members` | A lost change excuses a hold only in its group, unless the relay was restored | Stricter in that, but **weaker** for the device's own account, which no longer has to be an admin |
+| `disk_image_of_a_lost_history_does_not_win_a_recovery` | Now passes, in 16 cases | **Weaker** in one case: each writes a checkpoint before the image, and the original wrote none |
+| `reissue-one-time-key.patch` | Its context changed in f5555f95 | It no longer applied, which ended `injected-bugs/run`. Repaired in c09ab7fb |
+| `change_in_a_cluster_at_other_addresses_does_not_reach_the_original` | The copy's own deletion returns as a suspension | **Weaker,** for the rule that 786afd3c changed |
+| `restored_nodes_do_not_supersede_an_added_node_that_was_down` | The added node starts before the second restore | Stricter in its assertions, but **weaker** in its setup: all nodes no longer start together |
+| Relay simulator | It draws feature version 2 | As strict. The added draw changes the faults of most fixed seeds |
+| Device simulator's expected errors | Each but `timeout` needs a cause in the seed | Stricter. The new `operation_cancelled` was `members_changed` before |
+| `salvage_on_each_node_keeps_every_envelope_that_any_disk_has`, and two other salvages | They wait for the advice of `status`, and follow it | As strict, for the changed rule: the shard waits, and no envelope is lost without the operator's command |
+| `status_names_only_a_rebuild_that_has_an_undamaged_source` | One undamaged replica suffices | As strict, for the changed rule |
+| `deletion_of_an_account_outlasts_a_restore`, `journal_has_allocated_space_beyond_each_commit`, `damaged_table_loses_only_one_block`, `the_authority_is_replaced_without_a_restart` | No wait, a higher bound, or more cases | Stricter |
+| Former expected failures: two unblocks, two holds of another group, a restored outbox, a preview behind a backlog, a sync after a revocation, one-time keys, an unseen epoch | Now pass, with their original triggers | As strict or stricter |
+
+The restorations are real, except for two that are partial:
+
+- `original_serves_after_a_replacement_that_never_joined` makes one replacement of 2 s. At 461c67b it made five, of 1 to 16 s.
+- `controller_from_a_backup_keeps_a_later_retention` repeats its restart until node 2 has the change. A node that loses the change at its first restart passes.
