@@ -59,3 +59,29 @@ The relay's scan of 060f99d has only 17,000 seeds, because I stopped its machine
 At 666c99b, 0 of 4,000 device seeds from 92000000 on fail, and 3 of 8,000 relay seeds from 93000000 on: 93005219, 93005658 and 93007934.
 Each reports a second history after former voters on old disks have formed an outdated quorum. That matches the
 [second cluster](second-cluster-is-undetectable.md), which the oracle excused until then. I read only their last faults, and added no exemption.
+Their traces later showed [two faults](former-voters-after-a-move.md).
+
+## After those fixes
+
+These scans include feature version 2. No seed failed.
+
+| Code | Relay seeds |
+|---|---|
+| With those two fixes | 6,000 from 95000000 |
+| With the [peers' evidence](peers-as-sync-counter.md) | 1,000 from 95010000, and 10,000 from 95100000 |
+| With the [times of answers](rollback-proofs-that-got-lost.md#two-epochs-that-do-not-know-each-other) | 14,000 from 95200000 |
+| With the second fix of a [restore beside an added node](restore-superseded-an-added-node.md), which no seed models | 1,000 from 95300000 |
+
+Six tests that had failed once ran in loops for 14 minutes at a load average near 100. None failed, so none of their causes is confirmed.
+
+| Test | Runs |
+|---|---|
+| `controller_from_a_backup_keeps_a_later_retention` | 141 |
+| `former_voters_that_resumed_from_old_disks_stop_and_keep_their_replicas` | 37 |
+| `reinstalled_controller_waits_for_the_map_of_slow_nodes` | 65 |
+| `split_keeps_connections_open_and_forwards_in_flight` | 130 |
+| `failover_workload_has_no_violations` | 19 |
+| `watch_prints_changes_reconnects_and_lets_other_commands_run` | 274 |
+
+An independent model tester's restore once lost the last send although a replica survived. 12 runs that stopped all nodes 0 or 1 s after a send did not repeat
+that. A send needs only two replicas, so the survivor may have been the third.
