@@ -291,8 +291,6 @@ Confirmations made one case of `check_every_order` 9 operations long, and it sam
 | Stricter: after a loss, a recipient's result may only have an older device list version | It accepted any result |
 | Tests of splits expect the child's ID that follows from its range | IDs are no longer consecutive |
 
-
-
 ## Tests that predate holds and the gaps of pruning
 
 | Test | Why it failed | Now |
@@ -790,3 +788,20 @@ The restorations are real, except for two that are partial:
 
 - `original_serves_after_a_replacement_that_never_joined` makes one replacement of 2 s. At 461c67b it made five, of 1 to 16 s.
 - `controller_from_a_backup_keeps_a_later_retention` repeats its restart until node 2 has the change. A node that loses the change at its first restart passes.
+
+## The device oracle's exemptions, measured
+
+A temporary build judged each seed again with one exemption disabled. The builds differed, since fixes landed meanwhile. The counts are for the 2,500 seeds from 94010000.
+Several thousand more seeds needed the same exemptions, and one needed that for an undetected restore.
+
+| Exemption | Seeds that need it | Change |
+|---|---|---|
+| A hold with fewer than two other members | 29, of which 17 have one | Kept. They led to [a fix](change-tags.md#a-group-of-two-stayed-held-although-the-counts-excluded-a-change), after which some still need it |
+| A hold after an admin's lost change in any group | 0 | Only in that group, or before a restore of the relay |
+| The same for an admin with a pending resignation | 0 | Deleted |
+| Members and admins during a gap | 0 at the end | They are now checked at the end |
+| 16 error codes in every seed, and `unknown_message` after any damaged header | Not measured | Each needs its cause in the seed. That found [a wrong reason](restored-outbox-holds.md#an-edit-of-a-cancelled-message-reported-a-change-of-members), whose right code, `operation_cancelled`, is accepted instead |
+| A leaving during a block | 4 | Kept |
+| An undetected restore, a former member's voided message, an add that races with a leaving, a released add | 0 | Kept, because a directed test shows each bug |
+
+`restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy` and three tests in `change_tags.rs` were expected failures, and now pass with more assertions.

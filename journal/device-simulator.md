@@ -85,4 +85,6 @@ These failed when this was written, and a seed replays only with the same build:
 |---|---|---|
 | None; a directed test | A temporary wrong failure | A former member that lacks the confirmed removal of an admin applies that admin's stale confirmation, and hides its own message until an admin confirms its leaving. Found by [reading](membership-races.md#a-buffered-confirmation-of-a-removed-admin) |
 | 1013581 at 1b90b36 | `stale_state` | An admin lacks a title because it blocks its author, and adds a member. That add is now [held](sync-gaps.md#a-blocked-members-write-of-state), so it takes a release. That member shows the admin's value without a gap until the author reveals the title or the block ends. Naming the author in the add would reveal the block. A flag in the add would need an answer that ends the gap, which nobody can give once the admin has left a group of two |
-| 36005323 and 910004768 at 624efec, and 77200223 with `--only membership,expiry,relay-restore,outage,damage,device-restore,prune` | `endless_hold` | A [`restored_outbox` hold](restored-outbox-holds.md) that no device can end |
+| 36005323 and 910004768 at 624efec, and 77200223 with `--only membership,expiry,relay-restore,outage,damage,device-restore,prune` | `endless_hold` | A [`restored_outbox` hold](restored-outbox-holds.md) that no device can end. It has been narrowed since |
+| 94000353 at 98369856 | `endless_hold` | The same hold, after [damage to every copy of a cancellation](restored-outbox-holds.md#what-remains) |
+| 94030311 at eda20f7d, with `--all-features --churn --only membership,block,link,device-restore,relay-restore,expiry` | `endless_hold` | An acknowledged leaving was withheld, expired, and lost by a restore. An operation names a missing change, which holds the group as documented. I infer that it is the leaving's confirmation, whose equal ID hides the loss from the oracle |

@@ -11,15 +11,16 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A revoked key forges operations through a member during a recovery | A tester | The only copy of the valid history [looks the same](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | D `member_supplies_no_forgery_to_an_account_that_has_lost_all_of_its_devices` |
 | A revoked key forges changes of members for a device that fetches the group, if nobody supplies the cutoff within an hour | A tester | Narrowed by [a real attempt](forged-add-during-a-fetch.md#what-remains); the rest looks like an author that has left | `device::tests::admission::key_cutoffs::member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group` of `ruvo-client` |
 | A device of an earlier version passes forgeries on | A tester | It does not mark them. [Refusing unmarked ones was built, and lost valid history](recovered-device-passed-forgeries-on.md) | `cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` of `ruvo-client` |
-| A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains) | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
-| A released add gives overwritten state | The simulator | [The adder cannot tell that the value is overwritten](indistinguishable-executions.md#a-released-add) | D `released_add_gives_no_overwritten_state` |
+| A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains). A gap for that time was not attempted | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
+| A released add gives overwritten state | The simulator | An attempt [lost the current value without a gap](indistinguishable-executions.md#a-released-add) | D `released_add_gives_no_overwritten_state` |
 | A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count: [impossible](limits-of-evidence.md#a-restore-in-place-during-a-new-epoch) | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
 | A rollback before `finalize-upgrade` skips messages | Reading | That log has no branches | D `rollback_before_the_upgrade_is_finalized_skips_no_message` |
-| A former member hides its own message | A review | [It has the same operations as after a valid confirmation](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_ignores_the_confirmation_of_a_removed_admin` |
-| A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
-| The relay loses a leaving | The simulator | [The device that left looks like any absent one](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
-| A leaving misses an add of a blocked admin if no other member can supply it | The simulator; a tester | [Nobody can be asked](blocked-admins.md#a-leaving) | D `account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one` |
-| An add races with a leaving | The simulator | [The added account has what it would have without the leaving](indistinguishable-executions.md#an-add-that-races-with-a-leaving) | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
+| A former member hides its own message | A review | An attempt [kept voided messages for good](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_ignores_the_confirmation_of_a_removed_admin` |
+| A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives: [a proof](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost) | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
+| The relay loses a leaving | The simulator | The device that left looks like any absent one: [a proof and two attempts](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
+| A leaving misses an add of a blocked admin if no other member can supply it | The simulator; a tester | [Nobody can be asked](blocked-admins.md#a-leaving), and an attempt [held the leaving for the whole block](indistinguishable-executions.md#a-leaving-during-a-block) | D `account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one` |
+| A member reads on if every member lacks its removal by a former admin, and the relay has no tag of it | A tester | An earlier version of the admin or the relay, or a relay restore. Narrowed by [change tags](change-tags.md); [waiting without one was built, and held the group for good](blocked-admins.md#a-confirmation) | D `removal_by_a_former_admin_protects_later_messages_before_the_upgrade_is_finalized` |
+| An add races with a leaving | The simulator | The added account has what it would have without the leaving. Not attempted: [a design with two steps](indistinguishable-executions.md#an-add-that-races-with-a-leaving) | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
 | A relay restore reverts a revocation | Reading | Only devices have the later entry: [impossible](limits-of-evidence.md#a-revoked-device-after-a-relay-restore) | D `revoked_device_stays_revoked_after_a_relay_restore` |
 | An admin's modified client plants a bad signature, after which later members cannot send | A tester | It [looks like an admin of version 0.1.0](limits-of-evidence.md#an-admins-bad-signature); two refusals were built, and failed honest cases | `device::tests::admission::admin_cannot_plant_a_change_that_later_members_cannot_verify` of `ruvo-client` |
 | A modified client backdates operations | Reading | Its author chooses an operation's time and view, so it looks concurrent: [impossible](limits-of-evidence.md#backdated-operations) | M `creator_that_left_cannot_backdate_a_removal`, `removed_member_cannot_insert_a_backdated_message_before_the_cutoff_is_complete`, `deleted_admin_cannot_undo_the_changes_of_its_successor` |
@@ -28,18 +29,19 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
-| A later message overtakes a held one | A tester | [Every alternative breaks another promise](order-across-conversations.md#a-held-message) | D `direct_message_follows_an_earlier_held_message_to_the_same_recipient` |
+| A later message overtakes a held one | A tester | [Every alternative breaks another promise](order-across-conversations.md#a-held-message), unless evidence ends the hold: an argument, and no attempt | D `direct_message_follows_an_earlier_held_message_to_the_same_recipient` |
 | A backup that is restored twice misorders messages | The simulator | Each restore estimates their times anew, and [the attempt without an estimate lost a write](restored-copies.md#a-backup-that-is-restored-twice) | M `messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost` |
-| A backup sends a cancelled message | The simulator | [Only the lost store knew of the cancellation](indistinguishable-executions.md#a-cancellation-that-reached-nobody) | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody` |
+| A backup sends a cancelled message | The simulator | Only the lost store knew of the cancellation: [a proof](indistinguishable-executions.md#a-cancellation-that-reached-nobody) | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody` |
 | A preview shows a message that a later removal voids | A review | [Its mailbox has nothing of that removal yet](preview-after-removal.md#a-removal-that-is-not-confirmed-yet): narrowed, and the rest is indistinguishable | `notification::tests::known_issues` of `ruvo-client` |
 | A client that Kotlin's `withTimeout` discards locks its directory until it is collected | Reading | [It looks like one that the app has yet to use](discarded-recovery-key.md): an argument, not an attempt | Kotlin's `knownIssueDiscardedClientReleasesItsDirectory` |
 | An upgraded store needs 32 KiB to open | A tester | [Earlier versions delete the index of its log](migration-on-full-disk.md#the-index-of-the-log); found too late for an attempt | D `store_of_an_earlier_format_is_readable_while_no_file_can_grow` |
-| A former member keeps a voided message | The simulator | [It may not read the later confirmation](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
-| Members diverge after a reverted deletion | A review | [A reverted deletion looks like a forged notice](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
-| Two restored accounts keep a false gap | Reading | [Nothing records the conversation of a lost operation](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
+| A former member keeps a voided message | The simulator | It may not read the later confirmation: [a proof](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
+| Members diverge after a reverted deletion | A review | It looks like a forged notice. An attempt [let any member depose the admins](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
+| Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation. An attempt [hid lost notes](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
+| An outsider opens a gap for an hour, and for as long as an admin is away | A tester | [Narrowed](outsider-holes.md#the-gap-lasted-for-good). Until then, a new member whose add is delayed looks the same | M `outsider_that_names_an_unknown_add_opens_no_gap` |
 | A restored outbox stays held after another device's add, or after damage to every copy of its cancellation | The simulator | Narrowed. [No device can exclude a first copy](restored-outbox-holds.md#what-remains): a proof for a restored relay, and otherwise not attempted | D `restored_outbox_is_sent_or_fails_after_an_add_of_another_device_and_the_loss_of_its_first_copy` |
 | Thousands of invalid claims slow a device | A tester | One evaluation per claim. [A cache was built, and failed the test](membership-claims-cost.md) | `chain_of_adds_and_invalid_claims_is_evaluated_with_linear_work` of `ruvo-history`'s `merge` tests, which counts work |
-| Only a release ends a `membership_gap` hold | The simulator | [Only a member knows of its lost leaving](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline` |
+| Only a release ends a `membership_gap` hold | The simulator | Narrowed by [change tags](change-tags.md). Proofs for a restored relay: [an offline member](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost), and [a group of two](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost). Counts that repeated restores of a device leave incomplete were not attempted | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline`, `hold_of_a_group_of_two_ends_after_the_relay_has_lost_its_counts` |
 | A large restored outbox slows the device | A tester | Each step that applies first copies moves every later restored copy: [narrowed](restored-copies.md#the-cost-of-first-copies) from each page | M `first_copies_of_a_restored_outbox_are_applied_with_linear_work`, which counts updates |
 
 ## Without a test
@@ -49,7 +51,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | An answer overtakes an earlier operation of another conversation, if it has a write of state or a change of members, or its requester has a gap | A tester; reading | [Those must be supplied](order-across-conversations.md) | The order of messages has an ordinary test, which shows the early write of state |
 | Devices of earlier versions ignore a successor, hide or misorder messages, evict sessions, and leave no evidence of a removal | Reviews; testers | Their released rules | The suites build no earlier version, and only an upgrade helps |
 | An earlier version's backup over a killed app mixes two states; its header damage is undetected | A tester; the simulator | It has no log file and no checksums | The same |
-| A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and [its header is signed](limits-of-evidence.md#a-retry-to-a-removed-member) | The message precedes the removal, so no promise is there to assert |
+| A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and [its header is signed](limits-of-evidence.md#a-retry-to-a-removed-member). Not attempted | The message precedes the removal, so no promise is there to assert |
 | A blocked admin delays the confirmation of its removal | Reading | [Confirming at once voided an add](blocked-admins.md#a-confirmation) | It matters only with a modified client, whose backdating has tests above |
 | A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |

@@ -19,7 +19,7 @@ Ignoring such holes was rejected: a real new member's message looks the same, an
 | Symptom | The group kept `has_gap`, so no removal in it got a complete cutoff, and no member's answer closed another's gap |
 | Cause | Nothing ended a hole but its operations |
 | Fix | A genuine add is on its admin's devices. The hole ends when it is an hour old, and a device of each admin has answered that it has no other gap in the group |
-| Test | `hole_of_an_outsider_is_a_gap_only_until_every_admin_has_denied_its_add`. It replaces a test of the history alone, which demanded no gap even before any answer |
+| Test | `hole_of_an_outsider_is_a_gap_only_until_every_admin_has_denied_its_add`. The test that demands no gap even before any answer is still expected to fail |
 | Cost | One field in answers, and one in the state of a conversation. The gap stays while an admin is away, has a gap of its own, or has an earlier version and the same hole |
 
 The operations stay stored, so an add that arrives after all makes them count again. Deleting them would have lost them silently, and the account's other devices would have supplied them again.

@@ -202,7 +202,8 @@ impl Oracle<'_> {
         view: &View,
         findings: &mut Findings,
     ) {
-        if view.has_gap || view.is_direct {
+        // At the end, a gap hides only what is lost, and a change that may be lost makes no status certain.
+        if view.has_gap && observation.stage != Stage::Final || view.is_direct {
             return;
         }
         let (own_account, window) = (self.get_account(observation), Window::cover_observation(observation));

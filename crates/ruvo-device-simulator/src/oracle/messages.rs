@@ -169,7 +169,7 @@ impl Oracle<'_> {
         let is_witness = |it| it != account && self.find_status(conversation, it, &window) == Status::Member;
         // A restore of the relay can take the tag that names the group of a counted change.
         let may_hold_group = |change: &Operation| {
-            (change.account == account || members.get(&change.account) == Some(&true))
+            members.get(&change.account) == Some(&true)
                 && (change.conversation == conversation || self.record.relay_restored_at > Some(change.created_at))
         };
         members.keys().filter(|&&it| is_witness(it)).count() > 1

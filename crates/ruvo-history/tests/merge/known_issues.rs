@@ -116,3 +116,15 @@ fn first_copies_of_a_restored_outbox_are_applied_with_linear_work() {
     assert_eq!(restored.read_texts(id).len(), MESSAGE_COUNT);
     assert!(update_count <= 8 * MESSAGE_COUNT, "each page updates all later restored copies: {update_count} updates");
 }
+
+#[test]
+#[should_panic(expected = "the outsider has opened a gap")]
+fn outsider_that_names_an_unknown_add_opens_no_gap() {
+    let ([admin, mut member, mut outsider], id) = create_group(2);
+    // Only the outsider ever has this add.
+    let mut other_device = link_device(&admin, 0);
+    other_device.publish(id, build_add(2), 10);
+    outsider.sync_from(&mut other_device);
+    member.receive([&outsider.send_text(id, "names the add", 20)]);
+    assert!(!get_summary(&mut member, id).has_gap, "the outsider has opened a gap");
+}

@@ -185,3 +185,18 @@ fn tag_of_a_missing_removal_outlasts_its_loss_on_the_relay() {
     restore_relay(&cluster);
     assert_eq!(get_final_hold_reason(&[&creator, &removed], group_id), Some(HoldReason::MembershipGap));
 }
+
+#[test]
+fn removal_by_a_former_admin_protects_later_messages_if_only_the_removed_member_can_answer() {
+    let cluster = TestCluster::start();
+    let ([creator, admin, removed], group_id) = create_group(&cluster);
+    creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
+    run_sync_rounds(&[&creator, &admin, &removed]);
+    [&creator, &removed].into_iter().for_each(|device| set_blocked(device, &admin, true));
+    admin.publish(group_id, build_removal(&removed));
+    creator.publish(group_id, build_removal(&admin));
+
+    creator.send_text(group_id, "secret").unwrap();
+    run_sync_rounds(&[&creator, &removed]);
+    assert!(!stores_text(&removed, "secret"), "the member that the former admin had removed stores a later message");
+}

@@ -7,7 +7,7 @@ use crate::fixture::TestCluster;
 use crate::lost_removals::trim_mailboxes;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::SdkDevice;
+use crate::sdk_device::{SdkDevice, run_sync_rounds};
 
 #[test]
 #[should_panic(expected = "the restored outbox stays held")]
@@ -36,4 +36,20 @@ fn hold_after_a_relay_restore_ends_although_one_member_stays_offline() {
     restore_relay(&cluster);
     admin.send_text(group_id, "text").unwrap();
     assert_eq!(get_final_hold_reason(&[&admin, &member], group_id), None, "one offline member holds the group");
+}
+
+#[test]
+#[should_panic(expected = "the group of two stays held")]
+fn hold_of_a_group_of_two_ends_after_the_relay_has_lost_its_counts() {
+    let cluster = TestCluster::start();
+    let devices = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = devices[0].upload(devices[0].create_group(&[devices[1].account_id()])).conversation_id;
+    run_sync_rounds(&devices.each_ref());
+    back_up_relay(&cluster);
+    let restored = devices.each_ref().map(|device| device.copy(&cluster));
+    devices[0].send(group_id, "lost");
+    restore_relay(&cluster);
+
+    restored[0].send_text(group_id, "text").unwrap();
+    assert_eq!(get_final_hold_reason(&restored.each_ref(), group_id), None, "the group of two stays held");
 }

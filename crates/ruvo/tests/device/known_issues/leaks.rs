@@ -9,7 +9,7 @@ use crate::hold_evidence::set_blocked;
 use crate::outbox::create_group;
 use crate::removals::stores_text;
 use crate::restores::{back_up_relay, lose_revocation, restore_relay};
-use crate::sdk_device::{SdkDevice, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, run_sync_rounds, start_unfinalized_cluster};
 use crate::withheld_state::build_write;
 
 #[test]
@@ -84,4 +84,20 @@ fn revoked_device_stays_revoked_after_a_relay_restore() {
     let result = stolen_phone.sync(TIMEOUT);
     assert!(matches!(result, Ok(_) | Err(Error::DeviceRevoked)), "{result:?}");
     assert!(result.is_err(), "the revoked device has synced");
+}
+
+#[test]
+#[should_panic(expected = "the member that the former admin had removed stores a later message")]
+fn removal_by_a_former_admin_protects_later_messages_before_the_upgrade_is_finalized() {
+    let (cluster, _owner) = start_unfinalized_cluster();
+    let ([creator, admin, removed], group_id) = create_group(&cluster);
+    creator.publish(group_id, ruvo_client::Change::AddAdmins(vec![admin.account_id()]));
+    run_sync_rounds(&[&creator, &admin, &removed]);
+    [&creator, &removed].into_iter().for_each(|device| set_blocked(device, &admin, true));
+    admin.publish(group_id, build_removal(&removed));
+    creator.publish(group_id, build_removal(&admin));
+
+    creator.send_text(group_id, "secret").unwrap();
+    run_sync_rounds(&[&creator, &removed]);
+    assert!(!stores_text(&removed, "secret"), "the member that the former admin had removed stores a later message");
 }
