@@ -151,7 +151,9 @@ impl History<'_> {
         let mut failures = Vec::new();
         for (index, Record { handle, header, .. }) in records.iter().enumerate() {
             let next = records.get(index + 1).map(|next| &next.header.payload);
-            let result = match self.find_sealed_copy(header)? {
+            let sealed_copy = self.find_sealed_copy(header)?;
+            let copy_timestamp = sealed_copy.as_ref().map_or(0, |copy| copy.timestamp);
+            let result = match sealed_copy {
                 Some(copy) if pass.membership.is_voided(&copy.header) => {
                     if find_next_removal(&header.payload, next).is_none() {
                         Err(pass.describe_voiding(header))
@@ -179,6 +181,13 @@ impl History<'_> {
                 // It keeps the previous counters, which later operations continue.
                 let payload = Payload { action: Action::NoOp, content_hash: None, ..new_header.payload };
                 new_header = Header::new(payload, Placement { withheld: Default::default(), ..new_header.placement });
+            }
+            // A no-op is no copy of the operation, but the restored copies after it must still follow the first one.
+            if new_header.payload.action == Action::NoOp
+                && (1..copy_timestamp).contains(&header.placement.min_timestamp)
+            {
+                let placement = Placement { min_timestamp: copy_timestamp, ..new_header.placement };
+                new_header = Header::new(new_header.payload, placement);
             }
             pass.record_update(header, &new_header);
             self.save_header(*handle, new_header)?;

@@ -88,6 +88,22 @@ fn restored_write_and_edit_do_not_replace_later_ones_of_their_device() {
 }
 
 #[test]
+fn restored_write_replaces_the_first_copy_of_the_write_before_it_in_a_group() {
+    let ([mut author, mut reader], id) = create_group(2);
+    let scope = StateScope::Conversation;
+    let build_write = |value: &'static str| Change::SetState { scope, key: "title".to_owned(), value: value.into() };
+    let handles = ["old", "new"].map(|value| create_pending(&mut author, id, build_write(value)));
+    let mut restored = restore_backup(&author, 0, &handles);
+    deliver(&[author.seal(handles[0], 20).operation], [&mut restored, &mut reader]);
+
+    assert!(restored.open_history().update_pending_operations(id).unwrap().is_empty());
+    reader.receive(&handles.map(|handle| restored.seal(handle, 30).operation));
+    for device in [&mut restored, &mut reader] {
+        assert_eq!(device.open_history().get_state(id, scope, "title").unwrap().unwrap(), "new");
+    }
+}
+
+#[test]
 fn backup_does_not_send_a_message_that_failed_before_its_author_was_added_again() {
     let ([mut admin, mut author], id) = create_group(2);
     let [handle] = create_messages(&mut author, id, ["failed"]);
