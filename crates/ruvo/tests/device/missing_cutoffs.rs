@@ -4,7 +4,7 @@ use ruvo_client::{Change, ConversationId, HoldReason};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::retired_keys::END_CUTOFF_WAIT;
-use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, assert_converged, generate_texts, run_sync_rounds};
 
 /// A group in which the revoked phone of the account of `laptop` has sent "refused" and removed a member.
 struct Group {
@@ -140,4 +140,29 @@ fn recovered_device_joins_a_group_with_changes_by_a_revoked_device_although_its_
         recovered.sync_once();
         assert_eq!(recovered.list_members(id).unwrap().len(), other_count + 3);
     }
+}
+
+#[test]
+fn large_add_sends_no_cutoffs_to_ordinary_members() {
+    let cluster = TestCluster::start();
+    let phone = SdkDevice::create_account(&cluster);
+    let laptop = phone.link_device(&cluster);
+    let id = phone.upload(phone.create_group(&[SdkDevice::create_account(&cluster).account_id()])).conversation_id;
+    phone.send_all(id, &generate_texts("text", 600));
+    run_sync_rounds(&[&phone, &laptop]);
+    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    laptop.sync_once();
+
+    let mut added: Vec<_> = (0..40).map(|_| SdkDevice::create_account(&cluster)).collect();
+    laptop.publish(id, Change::AddMembers(added.iter().map(|device| device.account_id()).collect()));
+    laptop.sync_once();
+    let member = added.remove(0);
+    member.sync_once();
+    assert_eq!(member.list_members(id).unwrap().len(), 42);
+    let count_cutoffs = |device: SdkDevice| -> u32 {
+        let database = rusqlite::Connection::open(device.close().join("device.sqlite")).unwrap();
+        database.query_row("SELECT count(*) FROM key_cutoffs", (), |row| row.get(0)).unwrap()
+    };
+    assert!(count_cutoffs(laptop) > 0);
+    assert_eq!(count_cutoffs(member), 0);
 }
