@@ -31,6 +31,11 @@ by counting them and reading their branch IDs. An entry that was never committed
 log, the child started its epoch 0.6 s after the parent, before the controller had the parent's report, so I infer that it served that device. The command now
 returns only once no node that answers has the child, and the test asserts that.
 
+`restore_does_not_override_a_survivor_that_missed_a_split` failed the same way in the next full run, without `--keep`. Its log shows the cause: the survivor
+withheld its empty replica of the child only while its parent had the lower version. The forced recovery raised that version, the replica was created within
+a millisecond, and the child's two restored copies started an epoch and served the backup's state for at least 1.3 s. A parent that has a leader and a later generation now withholds
+that replica too (`parent_that_has_recovered_its_former_range_keeps_its_node_from_creating_the_child`). A child that needs no further replica still serves until it is retired.
+
 ## What remains
 
 The side that is not kept is not delivered, and stays in its file. Both sides have given the same sequences, device indexes and one-time keys

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::RngExt;
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::{NodeId, ShardId, extract_generation};
 use ruvo_storage::WriteBatch;
 
 use super::Replication;
@@ -62,7 +62,7 @@ impl Replication {
     /// A leader does that for its members, so it is only needed for a shard that cannot elect one. If this node
     /// is not a member, it may have joined since, and creates the replica once a peer names it in a later configuration.
     ///
-    /// It creates nothing if the node left the shard later, or has a replica that has yet to split it off. A wiped
+    /// It creates nothing if the node left the shard later, or has a replica that has yet to split it off or has recovered its range. A wiped
     /// node does not remember that it left, but its replica has no authority without a leader or a confirmation.
     pub fn create_replica(&mut self, shard: ShardId, configuration: &Configuration) {
         if !self.replicas.contains_key(&shard) && configuration.is_valid() {
@@ -89,7 +89,8 @@ impl Replication {
             |claim: &ShardClaim| matches!(claim, ShardClaim::Pending(it) if is_ancestor(it, configuration));
         let awaits_split = self.replicas.values().any(|replica| is_unsplit_ancestor(replica, configuration))
             || self.context.claims.values().any(is_pending_ancestor);
-        if !configuration.is_valid() || !configuration.has_member(node_id) || awaits_split {
+        let is_superseded = self.replicas.values().any(|replica| has_recovered_range(replica, configuration));
+        if !configuration.is_valid() || !configuration.has_member(node_id) || awaits_split || is_superseded {
             return;
         }
         tracing::info!(%shard, ?configuration, "creating an empty replica");
@@ -220,10 +221,22 @@ fn is_unsplit_ancestor(replica: &Replica, configuration: &Configuration) -> bool
         && is_ancestor(replica.applied_configuration(), configuration)
 }
 
+/// Whether `replica` has a leader, and a recovery has given it back the hashes of the child with `configuration`. The controller
+/// will retire that child. Until then, an empty replica would let the child's old copies start an epoch and serve.
+fn has_recovered_range(replica: &Replica, configuration: &Configuration) -> bool {
+    let parent = replica.applied_configuration();
+    extract_generation(parent.version()) > extract_generation(configuration.version())
+        && covers_range(parent, configuration)
+        && replica.status().leader.is_some()
+}
+
 fn is_ancestor(ancestor: &Configuration, configuration: &Configuration) -> bool {
-    ancestor.version() < configuration.version()
-        && ancestor
-            .range()
-            .zip(configuration.range())
-            .is_some_and(|(outer, inner)| outer.first < inner.first && outer.contains_range(inner))
+    ancestor.version() < configuration.version() && covers_range(ancestor, configuration)
+}
+
+fn covers_range(parent: &Configuration, child: &Configuration) -> bool {
+    parent
+        .range()
+        .zip(child.range())
+        .is_some_and(|(outer, inner)| outer.first < inner.first && outer.contains_range(inner))
 }

@@ -2,7 +2,8 @@
 
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::{
-    Options, RecoveryScope, RecoveryWaitReason, ReplicaCondition, SplitError, restore_backup, write_backup,
+    Configuration, Options, RecoveryScope, RecoveryWaitReason, ReplicaCondition, SplitError, restore_backup,
+    write_backup,
 };
 
 use crate::authority::count_superseded_files;
@@ -208,8 +209,8 @@ fn a_backup_separates_the_shards_that_share_a_state() {
     assert_eq!([SHARD, child].map(|shard| count_values(&cluster, shard)), counts);
 }
 
-#[test]
-fn a_backup_from_before_the_split_restores_the_whole_range_only_if_forced() {
+/// Restores a backup from before a split, and forces its recovery with the whole range. Returns the child's ID and configuration.
+fn force_former_range() -> (Cluster, ShardId, Configuration) {
     let mut cluster = start_sparse_cluster(1, Options::default());
     cluster.checker.permits_epoch_change = true;
     cluster.run_for(200);
@@ -217,6 +218,7 @@ fn a_backup_from_before_the_split_restores_the_whole_range_only_if_forced() {
     let mut backup = Vec::new();
     write_backup(&*cluster.get_process(0).storage.store.snapshot(), [SHARD], &mut backup).unwrap();
     let child = split_shard(&mut cluster);
+    let configuration = cluster.get_process(cluster.list_leaders(child)[0]).replication.configuration(child).clone();
 
     (0..3).for_each(|node| wipe_node(&mut cluster, node));
     restore_backup(&cluster.machines[1].disk.open().unwrap(), [Ok(&backup[..])]).unwrap();
@@ -229,11 +231,26 @@ fn a_backup_from_before_the_split_restores_the_whole_range_only_if_forced() {
         let result = cluster.force_recovery(node, SHARD, RecoveryScope::FormerRange, false);
         assert_eq!(result.unwrap().unwrap().source, NodeId(1));
     }
-    cluster.run_until(5000, |cluster| {
-        synchronize_maps(cluster);
-        cluster.is_converged()
-    });
+    (cluster, child, configuration)
+}
+
+#[test]
+fn a_backup_from_before_the_split_restores_the_whole_range_only_if_forced() {
+    let (mut cluster, ..) = force_former_range();
+    converge_with_maps(&mut cluster);
     assert_eq!((cluster.map.shards.len(), count_values(&cluster, SHARD)), (1, 20));
+}
+
+#[test]
+fn parent_that_has_recovered_its_former_range_keeps_its_node_from_creating_the_child() {
+    let (mut cluster, child, configuration) = force_former_range();
+    cluster.run_until(5000, |cluster| cluster.get_status(1, SHARD).is_some_and(|status| status.is_current));
+    cluster.run_for(500);
+    // The node's map still has the child.
+    cluster.update_node(1, |process, _| {
+        process.replication.create_replica(child, &configuration);
+        assert!(process.replication.list_shards().all(|shard| shard != child));
+    });
 }
 
 #[test]
