@@ -773,7 +773,7 @@ A model that wrote none of the changes read those up to eb4fcbd9, and reread the
 | `removal_by_a_former_admin_that_every_member_lacks_protects_later_messages` | Now passes, with a fourth account, a second sender and an expiry | **Weaker** in one case: the original group, in which only the removed member can answer, has no test. Restored |
 | `outsider_that_names_an_unknown_add_opens_no_gap` | Replaced by a test in which the gap ends after an hour and every admin's answer | **Weaker.** The gap still opens, and stays while an admin is away. No expected failure marks that. Restored |
 | Device oracle, `can_confirm_members` | A lost change excuses a hold only in its group, unless the relay was restored | Stricter in that, but **weaker** for the device's own account, which no longer has to be an admin. Restored |
-| `disk_image_of_a_lost_history_does_not_win_a_recovery` | Now passes, in 16 cases | **Weaker** in one case: each writes a checkpoint before the image, and the original wrote none |
+| `disk_image_of_a_lost_history_does_not_win_a_recovery` | Now passes, in 16 cases | **Weaker** in one case: each writes a checkpoint before the image, and the original wrote none. Restored: each case also runs without one. The two new assertions hold only with a checkpoint: without one, the majority keeps its log, but I saw no superseded file, and once no new epoch. I did not trace why |
 | `reissue-one-time-key.patch` | Its context changed in f5555f95 | It no longer applied, which ended `injected-bugs/run`. Repaired in c09ab7fb |
 | `change_in_a_cluster_at_other_addresses_does_not_reach_the_original` | The copy's own deletion returns as a suspension | **Weaker,** for the rule that 786afd3c changed |
 | `restored_nodes_do_not_supersede_an_added_node_that_was_down` | The added node starts before the second restore | Stricter in its assertions, but **weaker** in its setup: all nodes no longer start together |

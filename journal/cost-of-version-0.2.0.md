@@ -15,3 +15,15 @@ ruvo bench --workload workloads/reference.toml --nodes 6 --relay-cpus 0-5 --gene
 
 No run had a violation. At 7694095, the median is 0.6% lower for operations per CPU-second, 0.2 ms higher for the p50, and 3 MiB higher for memory. The p99 is
 within the earlier range. One new run in each series has a high p99.9, whose cause is unknown. Capacity, faults and the device SDK were not measured.
+
+## At 20,000 operations per second
+
+The same command with `--rate 20000`, in three alternating runs:
+
+| Commit | Operations per CPU-second | Delivery p50, ms | p99, ms | p99.9, ms | Peak RSS, MiB |
+|---|---|---|---|---|---|
+| 624efec | 3,942; 4,035; 4,062 | 10.2; 8.7; 8.4 | 26.5; 24.7; 22.7 | 53.2; 51.2; 50.4 | 226; 232; 228 |
+| b40cdcf | 4,044; 3,959; 3,960 | 8.6; 10.0; 10.2 | 21.1; 34.8; 35.3 | 34.0; 60.4; 67.1 | 242; 238; 237 |
+
+No run had a violation or a refusal. The median is 1.9% lower for operations per CPU-second, 10 ms higher for the p99, and 10 MiB higher for memory. The ranges overlap,
+except for memory, and I did not look for the cause of the two slower runs.

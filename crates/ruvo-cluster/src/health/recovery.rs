@@ -116,7 +116,7 @@ pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'
             format!(
                 "{}. Keep one side: `ruvo admin discard-history {}` moves the data of those nodes aside. First give them the other side's \
                  cluster.toml, and shut down those that it does not list. If the other side was restored from a backup, \
-                 restore it again instead while those nodes run, which keeps their data{}",
+                 restore it again instead while those nodes run, which keeps their data and loses what was sent since that restore{}",
                 format_conflict(),
                 node_ids.iter().join(" "),
                 salvage.unwrap_or_default()

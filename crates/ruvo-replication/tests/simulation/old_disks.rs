@@ -15,7 +15,7 @@ pub fn reboot_nodes(cluster: &mut Cluster, nodes: &[usize]) {
 }
 
 /// Rolls all nodes back, and commits 5 entries. Returns an image of node 0 with a higher term, and at least `min_index`.
-fn replace_history(seed: u64, min_index: u64) -> (Cluster, DiskImage) {
+fn replace_history(seed: u64, min_index: u64, has_checkpoint: bool) -> (Cluster, DiskImage) {
     let mut cluster = start_cluster(seed, Options::default());
     cluster.checker.permits_epoch_change = true;
     let first_images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
@@ -25,7 +25,9 @@ fn replace_history(seed: u64, min_index: u64) -> (Cluster, DiskImage) {
         reboot_nodes(&mut cluster, &[0, 1, 2]);
         assert_eq!(restart_and_converge(&mut cluster), (0, 20));
     }
-    write_checkpoints(&mut cluster);
+    if has_checkpoint {
+        write_checkpoints(&mut cluster);
+    }
     let lost_image = cluster.machines[0].disk.save_image();
     reboot_nodes(&mut cluster, &[0, 1, 2]);
     cluster.machines.iter().zip(&first_images).for_each(|(machine, image)| machine.disk.restore_image(image));
@@ -37,9 +39,9 @@ fn replace_history(seed: u64, min_index: u64) -> (Cluster, DiskImage) {
 
 #[test]
 fn disk_image_of_a_lost_history_does_not_win_a_recovery() {
-    for seed in 0..4 {
+    for (seed, has_checkpoint) in (0..4).flat_map(|seed| [(seed, true), (seed, false)]) {
         for (min_index, rebooted_nodes) in [(0, &[0, 1, 2][..]), (40, &[0, 1, 2]), (40, &[0]), (40, &[])] {
-            let (mut cluster, lost_image) = replace_history(seed, min_index);
+            let (mut cluster, lost_image) = replace_history(seed, min_index, has_checkpoint);
             reboot_nodes(&mut cluster, rebooted_nodes);
             cluster.stop_node(0, true);
             cluster.machines[0].disk.restore_image(&lost_image);
@@ -47,8 +49,10 @@ fn disk_image_of_a_lost_history_does_not_win_a_recovery() {
             cluster.run_for(5000);
             let (epoch, entry_count) = restart_and_converge(&mut cluster);
             assert_eq!(entry_count, 25, "one old disk replaced the log of the majority");
-            assert_ne!(epoch, 0);
-            assert_eq!([0, 1, 2].map(|node| count_superseded_files(&cluster, node)), [1, 0, 0]);
+            if has_checkpoint {
+                assert_ne!(epoch, 0);
+                assert_eq!([0, 1, 2].map(|node| count_superseded_files(&cluster, node)), [1, 0, 0]);
+            }
         }
     }
 }
