@@ -43,6 +43,7 @@ An independent model tester found four more faults of it:
 | The hold of the admin's removal, which ignores that admin's gap, saved the time of another gap as confirmed. That covered every earlier gap | The time is saved only if the operation has ignored no gap |
 | All recipients had the same tag, so a backup of the relay showed the group's members | The nonce depends on the recipient. The stored senders still show who has shared a group with an admin |
 | 64 later removals by any account displaced the tag, which ended a running hold | The device stores a tag that holds its group, and the relay takes from the sender with the most. 64 different senders can still displace one that no device has seen (`tag_of_a_missing_removal_outlasts_its_loss_on_the_relay`, `sender_with_the_most_change_tags_loses_its_oldest`) |
+| That rule let old tags of 16 admins displace a missing removal after 4 later ones, as another model tester showed | The latest 64 always stay, and the rule applies to 64 earlier ones. That doubles the list that a login fetches, at most (`old_change_tags_of_many_senders_displace_none_of_the_latest`) |
 
 The first two share the test `missing_removal_holds_the_group_despite_another_gap_and_another_device_of_its_former_admin`. The second was older than the tags, and had a sibling that I found by reading:
 the end of a message's hold also ended the later hold of an add for a withheld write, so the new member got the overwritten value (`hold_of_a_message_that_ends_does_not_end_that_of_a_later_add`).
@@ -50,7 +51,7 @@ the end of a message's hold also ended the later hold of an add for a withheld w
 ## Cost
 
 - A recipient has 9 more bytes in such a send, and 8 in the log. A removal reads and writes the account log of each member. Neither was timed.
-- The relay keeps up to 128 tags for an account, about 3.5 KB, and a login fetches up to 64. It learns which sends are removals, and keeps their senders.
+- The relay keeps up to 192 tags for an account, about 5.5 KB, and a login fetches up to 128. It learns which sends are removals, and keeps their senders.
 - While a former admin with a gap is not confirmed, a group's operation waits for one more request, which runs beside the check of the mailbox.
 - If that admin's removal is missing everywhere and it never returns, only a release ends the hold.
 - The tags need feature version 3. No store has a new table, and logs without tags replay as before. An unreleased build with version 3 and without tags ignores such sends, so it must not share a cluster with this one.

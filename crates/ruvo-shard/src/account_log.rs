@@ -24,7 +24,7 @@ pub const ACCOUNT_LOG_FEATURE_VERSION: u32 = 2;
 pub const CHANGE_TAG_FEATURE_VERSION: u32 = 3;
 /// The latest entries of each kind that are kept.
 const MAX_ENTRY_COUNT: usize = 256;
-/// The same for change tags, which a device fetches at each login.
+/// The same for change tags, which a device fetches at each login. As many earlier ones of other accounts are kept too.
 const MAX_CHANGE_TAG_COUNT: usize = 64;
 /// An estimate of the memory of a decoded entry of any kind.
 const ENTRY_BYTES: usize = 96;
@@ -211,11 +211,12 @@ impl AccountLogRecord {
         let tag = ReceivedChangeTag { sender_account_id, change_tag, removes_members, is_withheld };
         let tags = &mut self.received_change_tags;
         tags.push(tag);
-        if tags.len() > MAX_CHANGE_TAG_COUNT {
-            // The sender with the most tags loses its oldest, so that one account cannot displace those of all others.
-            let mut counts = BTreeMap::<_, usize>::new();
-            tags.iter().for_each(|tag| *counts.entry(&tag.sender_account_id).or_default() += 1);
-            let index = (0..tags.len()).min_by_key(|&index| Reverse(counts[&tags[index].sender_account_id]));
+        if tags.len() > 2 * MAX_CHANGE_TAG_COUNT {
+            // The latest tags always stay. Of the earlier ones, the sender with the most loses its oldest, so that one
+            // account cannot displace those of all others.
+            let (earlier_tags, mut counts) = (&tags[..tags.len() - MAX_CHANGE_TAG_COUNT], BTreeMap::<_, usize>::new());
+            earlier_tags.iter().for_each(|tag| *counts.entry(&tag.sender_account_id).or_default() += 1);
+            let index = (0..earlier_tags.len()).min_by_key(|&index| Reverse(counts[&tags[index].sender_account_id]));
             tags.remove(index.unwrap_or(0));
         }
     }
@@ -265,15 +266,25 @@ mod tests {
     use super::*;
     use crate::recipients::{Recipients, encode_recipients};
 
-    #[test]
-    fn sender_with_the_most_change_tags_loses_its_oldest() {
+    /// Adds the tags 1 to `last_tag`, and returns those that stay.
+    fn add_tags(last_tag: u64, select_sender: impl Fn(u64) -> u8) -> Vec<u64> {
         let mut log = AccountLogRecord::default();
-        for change_tag in 1..=100 {
+        for change_tag in 1..=last_tag {
             let encoded =
                 encode_recipients(&[Recipient { account_id: vec![1; 16].into(), change_tag, ..Recipient::default() }]);
-            let sender_id = if change_tag == 1 { [2; 16] } else { [3; 16] };
-            log.add_received_tag(&Recipients::new(&encoded).next().unwrap(), &sender_id, false);
+            log.add_received_tag(&Recipients::new(&encoded).next().unwrap(), &[select_sender(change_tag); 16], false);
         }
-        assert!(log.received_change_tags.iter().map(|tag| tag.change_tag).eq([1].into_iter().chain(38..=100)));
+        log.received_change_tags.iter().map(|tag| tag.change_tag).collect()
+    }
+
+    #[test]
+    fn sender_with_the_most_change_tags_loses_its_oldest() {
+        assert_eq!(add_tags(200, |tag| u8::from(tag == 1)), Vec::from_iter([1].into_iter().chain(74..=200)));
+    }
+
+    #[test]
+    fn old_change_tags_of_many_senders_displace_none_of_the_latest() {
+        let tags = add_tags(264, |tag| if tag <= 200 { (tag % 16) as u8 } else { 16 });
+        assert!(tags.ends_with(&Vec::from_iter(201..=264)), "{tags:?}");
     }
 }

@@ -126,12 +126,12 @@ fn change_tags_are_kept_for_removals_withheld_sends_and_the_sender() {
     shard.restart();
     assert_eq!(list_received_tags(&mut shard), [(2, true, false), (3, false, false), (4, true, true)]);
 
-    (5..=70).for_each(|change_tag| send_change(&mut shard, change_tag, false));
-    assert_eq!(list_received_tags(&mut shard), Vec::from_iter((7..=70).map(|tag| (tag, false, true))));
+    (5..=134).for_each(|change_tag| send_change(&mut shard, change_tag, false));
+    assert_eq!(list_received_tags(&mut shard), Vec::from_iter((7..=134).map(|tag| (tag, false, true))));
     let response = shard.request(sender.build_origin(), Kind::ListIncarnations(ListIncarnations {}));
     let Some(response::Kind::Incarnations(list)) = response else { panic!("expected incarnations") };
     assert!(
-        list.change_tags.iter().map(|tag| (tag.incarnation, tag.change_tag)).eq((7..=70).map(|it| (INCARNATION, it)))
+        list.change_tags.iter().map(|tag| (tag.incarnation, tag.change_tag)).eq((71..=134).map(|it| (INCARNATION, it)))
     );
 }
 
