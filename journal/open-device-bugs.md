@@ -54,6 +54,8 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | An earlier version's backup over a killed app mixes two states; its header damage is undetected | A tester; the simulator | It has no log file and no checksums | The same |
 | A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and [its header is signed](limits-of-evidence.md#a-retry-to-a-removed-member). Not attempted | The message precedes the removal, so no promise is there to assert |
 | A blocked admin delays the confirmation of its removal | Reading | [Confirming at once voided an add](blocked-admins.md#a-confirmation) | It matters only with a modified client, whose backdating has tests above |
+| After a released restored outbox, a new member keeps an overwritten value | A tester | By reading, it lacks the restored copy that the later write follows | Not written; found after the last fixes |
+| A re-added member's pending message vanishes for 0.3 to 1.5 s | Two testers | Unknown | Not isolated |
 | A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |

@@ -45,3 +45,4 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A burst of several MB can be [repeated on a slow link](large-entry-on-slow-links.md#many-short-frames) between two nodes that share no shard | Review | Not reproduced. It needs a large cluster and shaped links, which take root |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
 | Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |
+| A restored account change stops the nodes that run 0.1.0. That is a regression: repeating it requires feature version 2 without checking the replicas' versions | Tester | Found after the last fixes, and it needs an earlier release's executable |

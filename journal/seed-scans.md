@@ -85,3 +85,15 @@ Six tests that had failed once ran in loops for 14 minutes at a load average nea
 
 An independent model tester's restore once lost the last send although a replica survived. 12 runs that stopped all nodes 0 or 1 s after a send did not repeat
 that. A send needs only two replicas, so the survivor may have been the third.
+
+## Undiagnosed failures at d12afee
+
+3 of 20,000 relay seeds from 98000000 failed, and 3 of 14,000 device seeds from 99000000. None is diagnosed, or has a test.
+
+| Seed | Violation |
+|---|---|
+| Relay 98001473 | A shard has a second history |
+| Relay 98005849 | A device gets a time that is off by 120 s, although only one clock is wrong |
+| Relay 98010316 | One delivery takes 206 ms after a wiped node's return, where 100 are permitted |
+| Device 99005463, 99005560 | `display_order` |
+| Device 99013988 | `lost_read_marker` |
