@@ -26,7 +26,8 @@ pub struct ClusterClock {
     former_peers: BTreeMap<NodeId, i64>,
     /// The median is the own offset, limited to this range.
     median_range_ms: (i64, i64),
-    announced_offset_ms: i64,
+    /// The own offset in the last reading for all peers, or `None` if one of them has got another since.
+    announced_offset_ms: Option<i64>,
     last_reading_at: Instant,
 }
 
@@ -43,7 +44,7 @@ impl ClusterClock {
             peers: BTreeMap::new(),
             former_peers: BTreeMap::new(),
             median_range_ms: (i64::MIN, i64::MAX),
-            announced_offset_ms: 0_i64.saturating_add_unsigned(now.wall_time_ms),
+            announced_offset_ms: Some(0_i64.saturating_add_unsigned(now.wall_time_ms)),
             last_reading_at: now.instant,
         }
     }
@@ -84,9 +85,18 @@ impl ClusterClock {
         }
     }
 
-    fn build_reading(&self, needs_answer: bool, now: Now) -> ClockReading {
+    fn build_reading(&mut self, needs_answer: bool, now: Now) -> ClockReading {
+        // The clock may be set back to the announced offset before the next tick sees this one.
+        if !self.is_offset_announced(now) {
+            self.announced_offset_ms = None;
+        }
         let median_time_ms = self.has_median().then(|| self.estimate_time_ms(now));
         ClockReading { wall_time_ms: now.wall_time_ms, median_time_ms, needs_answer }
+    }
+
+    fn is_offset_announced(&self, now: Now) -> bool {
+        let offset_ms = self.compute_offset_ms(now.wall_time_ms, now);
+        self.announced_offset_ms.is_some_and(|announced_ms| announced_ms.abs_diff(offset_ms) <= MAX_UNANNOUNCED_STEP_MS)
     }
 
     fn has_median(&self) -> bool {
@@ -141,10 +151,9 @@ impl Context {
 
     pub fn send_due_clock_readings(&mut self) {
         let (clock, now) = (&mut self.cluster_clock, self.now);
-        let offset_ms = clock.compute_offset_ms(now.wall_time_ms, now);
         let interval = if clock.has_median() { READING_INTERVAL } else { REQUEST_INTERVAL };
-        let node_ids: Vec<_> = if offset_ms.abs_diff(clock.announced_offset_ms) > MAX_UNANNOUNCED_STEP_MS {
-            clock.announced_offset_ms = offset_ms;
+        let node_ids: Vec<_> = if !clock.is_offset_announced(now) {
+            clock.announced_offset_ms = Some(clock.compute_offset_ms(now.wall_time_ms, now));
             clock.peers.keys().copied().collect()
         } else if now.instant >= clock.last_reading_at + interval {
             clock.last_reading_at = now.instant;
@@ -166,7 +175,7 @@ mod tests {
     use super::*;
     use crate::peer_wire::PeerMessage;
     use crate::routing::build_nodes;
-    use crate::{Node, NodeConfig};
+    use crate::{Effect, Node, NodeConfig};
 
     const TIME_MS: u64 = 1_800_000_000_000;
     const DAY_MS: u64 = 86_400_000;
@@ -184,6 +193,48 @@ mod tests {
         }
         let later = Now { instant: now.instant + Duration::from_secs(1), wall_time_ms: wall_time_ms + 1_000 };
         clock.estimate_time_ms(later) - 1_000
+    }
+
+    fn open_node(now: Now) -> Node {
+        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(1));
+        let cluster_map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
+        let config = NodeConfig { node_id: NodeId(0), cluster_map, options: Default::default() };
+        Node::open(config, SimulatedDisk::new(0).open().unwrap(), now, [0; 32]).unwrap()
+    }
+
+    /// Returns a frame with a reading of `TIME_MS`.
+    fn build_frame(needs_answer: bool) -> PeerFrame {
+        let reading = ClockReading { wall_time_ms: TIME_MS, median_time_ms: None, needs_answer };
+        let messages = vec![PeerMessage { kind: Some(peer_message::Kind::ClockReading(reading)) }];
+        PeerFrame { messages, ..PeerFrame::default() }
+    }
+
+    /// Ends a round of `node`, and returns the `wall_time_ms` of each reading for node 1.
+    fn list_sent_times(node: &mut Node, now: Now) -> Vec<u64> {
+        node.flush(now).unwrap();
+        let frames = std::iter::from_fn(|| node.poll_effect()).filter_map(|effect| match effect {
+            Effect::SendToPeer { node_id: NodeId(1), frame } => Some(PeerFrame::decode(frame).unwrap()),
+            _ => None,
+        });
+        let times = frames.flat_map(|frame| frame.messages).filter_map(|message| match message.kind {
+            Some(peer_message::Kind::ClockReading(reading)) => Some(reading.wall_time_ms),
+            _ => None,
+        });
+        times.collect()
+    }
+
+    #[test]
+    fn reading_from_a_jump_between_two_ticks_is_replaced_at_the_next_tick() {
+        let now = Now { instant: Instant::now(), wall_time_ms: TIME_MS };
+        let (mut node, wrong_now) = (open_node(now), Now { wall_time_ms: TIME_MS + DAY_MS, ..now });
+        node.handle_peer_frame(NodeId(1), build_frame(true).encode_to_vec().into(), wrong_now);
+        assert_eq!(list_sent_times(&mut node, wrong_now), [TIME_MS + DAY_MS]);
+        node.handle_timeout(now);
+        assert_eq!(list_sent_times(&mut node, now), [TIME_MS]);
+
+        let later = Now { instant: now.instant + Duration::from_millis(100), wall_time_ms: TIME_MS + 100 };
+        node.handle_timeout(later);
+        assert!(list_sent_times(&mut node, later).is_empty());
     }
 
     #[test]
@@ -234,13 +285,8 @@ mod tests {
     #[test]
     fn readings_count_although_the_map_lacks_the_recovery_that_their_frames_name() {
         let now = Now { instant: Instant::now(), wall_time_ms: TIME_MS + DAY_MS };
-        let (nodes, retention) = (build_nodes(3, |index| index), Duration::from_secs(1));
-        let cluster_map = ClusterMap::new(ClusterId([0; 16]), retention, [0; 32], nodes, Policy::default());
-        let config = NodeConfig { node_id: NodeId(0), cluster_map, options: Default::default() };
-        let mut node = Node::open(config, SimulatedDisk::new(0).open().unwrap(), now, [0; 32]).unwrap();
-        let reading = ClockReading { wall_time_ms: TIME_MS, ..ClockReading::default() };
-        let messages = vec![PeerMessage { kind: Some(peer_message::Kind::ClockReading(reading)) }];
-        let frame = PeerFrame { messages, recovery_id: 7, ..PeerFrame::default() };
+        let mut node = open_node(now);
+        let frame = PeerFrame { recovery_id: 7, ..build_frame(false) };
         (1..3).for_each(|peer_id| node.handle_peer_frame(NodeId(peer_id), frame.encode_to_vec().into(), now));
         assert_eq!(node.context().estimate_cluster_time_ms(), TIME_MS);
     }
