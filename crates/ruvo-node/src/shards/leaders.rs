@@ -20,14 +20,17 @@ impl ShardsView<'_> {
         }
     }
 
-    /// Tells `node_id` who leads the shard, and subscribes it to the next leader.
+    /// Tells `node_id` who leads the shard, and subscribes it to the next leader. Without a replica, as after a wipe, it
+    /// says that this node leads in no term, so that `node_id` searches without waiting for its stall timeout.
     pub fn send_leader_hint(&mut self, node_id: NodeId, key: RouteKey) {
-        if let Some(shard_id) = self.state.find_local_shard(key.0) {
+        let hint = if let Some(shard_id) = self.state.find_local_shard(key.0) {
             let replica = self.state.get_replica_mut(shard_id);
             replica.leader_subscribers.insert(node_id, (key, self.context.now.instant));
-            let hint = replica.build_leader_hint(key);
-            self.routing().send_to_node(node_id, Kind::LeaderHint(hint));
-        }
+            replica.build_leader_hint(key)
+        } else {
+            LeaderHint { first_hash: key.0, term: u64::MAX, leader_node_id: None, is_new_leader: false }
+        };
+        self.routing().send_to_node(node_id, Kind::LeaderHint(hint));
     }
 
     /// Handles a change of the replica's leader or term. Once it has a leader, its subscribers are told, so that they

@@ -17,6 +17,8 @@ const STALL_TIMEOUT: Duration = Duration::from_millis(150);
 const MAX_ELECTION_DURATION: Duration = Duration::from_millis(1_400);
 /// A node has its leaderships back within this time after its return.
 const RETURN_DURATION: Duration = Duration::from_secs(4);
+/// A node has dropped its unused routes after this long.
+const ROUTE_EXPIRY_DURATION: Duration = Duration::from_secs(12);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(5);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -25,6 +27,13 @@ fn start_traffic(seed: u64, routing: Routing) -> Simulation {
 }
 
 fn start_sized_traffic(seed: u64, routing: Routing, node_count: u32, body_bytes: RangeInclusive<u64>) -> Simulation {
+    let mut simulation = start_idle_cluster(seed, routing, node_count, body_bytes);
+    simulation.scheduler.schedule_after(Duration::ZERO, DeviceTask::PerformActivity);
+    simulation.run_for(Duration::from_secs(3));
+    simulation
+}
+
+fn start_idle_cluster(seed: u64, routing: Routing, node_count: u32, body_bytes: RangeInclusive<u64>) -> Simulation {
     let mut simulation = Simulation::new(seed, |random| {
         let mut scenario = Scenario::generate_with_severity(Severity::Minority, random);
         scenario.nodes = (0..node_count).map(build_node_info).collect();
@@ -43,8 +52,6 @@ fn start_sized_traffic(seed: u64, routing: Routing, node_count: u32, body_bytes:
     });
     simulation.cluster.hosts.iter_mut().for_each(|host| host.config.options.routing = routing);
     simulation.run_for(Duration::from_secs(5));
-    simulation.scheduler.schedule_after(Duration::ZERO, DeviceTask::PerformActivity);
-    simulation.run_for(Duration::from_secs(3));
     simulation
 }
 
@@ -98,6 +105,22 @@ fn elections_at_the_return_of_a_wiped_node_cause_no_timeout() {
         let stall = simulation.measure_outbox_stall(&[], RETURN_DURATION);
         assert!(stall < STALL_TIMEOUT, "seed {seed} stalled for {stall:?}");
         assert!(simulation.has_leader_on_node(node_id as usize), "seed {seed}");
+    }
+}
+
+/// A node without a route takes the preferred replica for the leader, and a wiped node has none until it has the map.
+#[test]
+fn forward_to_a_wiped_node_without_replicas_causes_no_timeout() {
+    for seed in 0..6 {
+        let (mut simulation, node_id) =
+            (start_idle_cluster(seed, Routing::Direct, NODE_COUNT, 32..=64), seed as u32 * 2);
+        simulation.stop_nodes(&[node_id]);
+        simulation.cluster.get_host(NodeId(node_id)).wipe_disk();
+        simulation.run_for(ROUTE_EXPIRY_DURATION);
+        simulation.scheduler.schedule_after(Duration::ZERO, ClusterTask::Start(NodeId(node_id)));
+        simulation.scheduler.schedule_after(Duration::ZERO, DeviceTask::PerformActivity);
+        let stall = simulation.measure_outbox_stall(&[], Duration::from_secs(1));
+        assert!(stall < STALL_TIMEOUT, "seed {seed} stalled for {stall:?}");
     }
 }
 
