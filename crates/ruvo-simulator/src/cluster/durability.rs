@@ -315,13 +315,8 @@ impl DurabilityOracle {
                         voter_ids.filter(|&id| model.has_intact_voter(id) && has_configuration(id)).collect();
                 }
                 model.detect_fork(node_id, view, &self.rolled_back_ids);
-                let follows_node = |&id: &NodeId| {
-                    list_views(&self.views, id, hash).any(|it| {
-                        let ShardStatus { shard_id, replica, .. } = it.status;
-                        (shard_id, replica.term, replica.leader)
-                            == (view.status.shard_id, view.status.replica.term, Some(node_id))
-                    })
-                };
+                let follows_node =
+                    |&id: &NodeId| list_views(&self.views, id, hash).any(|it| it.follows_leader(node_id, view));
                 if model.survivor_ids.iter().any(follows_node) {
                     model.survivor_ids.insert(node_id);
                 }
@@ -458,6 +453,15 @@ impl DurabilityOracle {
 }
 
 impl ReplicaView {
+    /// Whether this replica has accepted `leader`, which runs on `leader_id`. One that has a committed entry beyond that log
+    /// names its leader too, to send it that proof. It has accepted it only once it has an entry of its term.
+    fn follows_leader(&self, leader_id: NodeId, leader: &Self) -> bool {
+        let (replica, leader_replica) = (&self.status.replica, &leader.status.replica);
+        (self.status.shard_id, replica.term, replica.leader)
+            == (leader.status.shard_id, leader_replica.term, Some(leader_id))
+            && (replica.commit_index <= leader_replica.last_index || replica.last_term == replica.term)
+    }
+
     fn is_caught_up(&self, commit_index: u64) -> bool {
         let replica = &self.status.replica;
         replica.is_current && replica.condition == ReplicaCondition::Intact && replica.last_index >= commit_index

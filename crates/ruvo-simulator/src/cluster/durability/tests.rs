@@ -159,3 +159,32 @@ fn intact_majority_is_followed_and_checked_beside_a_fork() {
     assert_eq!(oracle.get_risk(0).rival_round_count, 1);
     assert!(oracle.record_views(voters[1], Vec::new()).is_err(), "a voter destroyed its replica");
 }
+
+#[test]
+fn fork_fails_only_once_an_intact_voter_gives_up_committed_entries_for_it() {
+    let mut map = Scenario::generate(&mut Random::new(0)).cluster_map;
+    map.shards.truncate(1);
+    let (voters, former_ids) = (map.shards[0].replicas.clone(), [20, 21, 22].map(NodeId));
+    let mut oracle = DurabilityOracle::new(&map, 23, true);
+    for (index, &node_id) in voters.iter().enumerate() {
+        oracle.record_views(node_id, vec![build_view(&map, 3, COMMIT_INDEX, (index == 0).then_some(1))]).unwrap();
+    }
+    let [mut old_view, mut fork_leader] =
+        [(9, None), (10, Some(9))].map(|(index, term)| build_view(&map, 1, index, term));
+    (old_view.status.voters, fork_leader.status.voters) = (former_ids.to_vec(), former_ids.to_vec());
+    former_ids.iter().for_each(|&node_id| oracle.record_damage(node_id, Damage::OldSnapshot, vec![old_view.clone()]));
+    oracle.record_views(former_ids[0], vec![fork_leader.clone()]).unwrap();
+
+    // The last_index, commit_index and last_term of the voter, and whether it has accepted the fork.
+    let cases = [(COMMIT_INDEX, COMMIT_INDEX, 1, false), (COMMIT_INDEX, 10, 1, true), (10, COMMIT_INDEX, 9, true)];
+    for (last_index, commit_index, last_term, is_accepted) in cases {
+        let mut follower = build_view(&map, 3, last_index, None);
+        let replica = &mut follower.status.replica;
+        (replica.term, replica.leader, replica.commit_index, replica.last_term) =
+            (9, Some(former_ids[0]), commit_index, last_term);
+        oracle.ranges.get_mut(&0).unwrap().survivor_ids.remove(&former_ids[0]);
+        oracle.record_views(voters[1], vec![follower]).unwrap();
+        let result = oracle.record_views(former_ids[0], vec![fork_leader.clone()]);
+        assert_eq!(result.is_err(), is_accepted, "commit_index {commit_index}, last_term {last_term}: {result:?}");
+    }
+}
