@@ -46,6 +46,7 @@ mod recipients;
 mod relay_clocks;
 mod relay_rollbacks;
 mod removals;
+mod repeated_restores;
 mod restored_outbox;
 mod restores;
 mod retired_keys;

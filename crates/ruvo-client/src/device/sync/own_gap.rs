@@ -17,6 +17,7 @@ use crate::device::uplink::Uplink;
 use crate::device::{Device, parse_ids};
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::Peers;
+use crate::wire::ReportedGaps;
 
 impl Device {
     /// Whether a gap may hide one of the account's groups, and a device that was asked about it within
@@ -207,6 +208,22 @@ impl HistorySync {
 fn inherit_remaining_losses(context: &mut Context, gap: GapRow, peers: &Peers) -> Result<()> {
     let reports: Vec<_> = gap.list_complete_answers(peers, gap.account_id).map(|peer| &peer.reported_gaps).collect();
     context.progress.has_lost_private_operations = reports.iter().all(|report| report.has_lost_private_operations);
+    inherit_unrecoverable_conversations(context, &reports)
+}
+
+/// Records the losses of the devices whose answers close `gap`, which is in one own device's operations. That device may
+/// have been restored after it sent them, and may have ended its recovery without them.
+pub(super) fn inherit_supplier_losses(context: &mut Context, gap: GapRow, peers: &Peers) -> Result<()> {
+    let author = gap.device_index.map(|device_index| DeviceAddress { account_id: gap.account_id, device_index });
+    let author_answer = author.and_then(|it| gap.find_answer(peers, it)).filter(|it| !it.reported_gaps.is_restored);
+    let answers = gap.list_complete_answers(peers, gap.account_id).chain(author_answer);
+    let reports: Vec<_> = answers.map(|peer| &peer.reported_gaps).collect();
+    context.progress.has_lost_private_operations |= reports.iter().all(|report| report.has_lost_private_operations);
+    inherit_unrecoverable_conversations(context, &reports)
+}
+
+/// Records the conversations that all `reports` list as unrecoverable.
+fn inherit_unrecoverable_conversations(context: &mut Context, reports: &[&ReportedGaps]) -> Result<()> {
     let lost_ids = reports.iter().map(|report| parse_ids(&report.unrecoverable_conversation_ids).collect());
     let lost_ids = lost_ids.reduce(|first: BTreeSet<ConversationId>, second| &first & &second);
     lost_ids.into_iter().flatten().try_for_each(|id| context.store.gaps().add_unrecoverable(id))

@@ -3,6 +3,7 @@
 use ruvo_protocol::DeviceAddress;
 
 use super::deleted_accounts::list_replaceable_admins;
+use super::own_gap::inherit_supplier_losses;
 use super::{HistorySync, RETRY_INTERVAL_MS, advance_sync_clock, compute_past_time, resolve_peers};
 use crate::crypto::inbound_megolm;
 use crate::device::context::Context;
@@ -62,6 +63,9 @@ impl HistorySync {
             let is_own = gap.account_id == own_account_id && gap.device_index.is_none();
             let asks_authors = asks_other_accounts || gap.device_index.is_some();
             if !is_own && is_supplied(context, gap, &peers, asks_authors)? {
+                if gap.account_id == own_account_id {
+                    inherit_supplier_losses(context, gap, &peers)?;
+                }
                 self.close_gap(context, gap)?;
                 continue;
             }

@@ -1,0 +1,74 @@
+//! A restore of a device that coincides with another loss neither reorders its messages nor hides what is missing.
+
+use ruvo_client::Change;
+
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::restores::{back_up_relay, restore_relay};
+use crate::sdk_device::{DirectorySnapshot, SdkDevice, run_sync_rounds};
+
+#[test]
+fn message_from_a_snapshot_precedes_later_ones_although_a_new_epoch_hides_the_restore() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = laptop.open_conversation(&friend);
+    run_sync_rounds(&[&laptop, &friend]);
+    back_up_relay(&cluster);
+    laptop.send_text(conversation_id, "first").unwrap();
+    let directory = laptop.close();
+    let snapshot = DirectorySnapshot::capture(&directory);
+    let laptop = SdkDevice::open(directory);
+    friend.set_blocked(laptop.account_id(), true, TIMEOUT).unwrap();
+    laptop.sync_once();
+    friend.set_blocked(laptop.account_id(), false, TIMEOUT).unwrap();
+    friend.disconnect();
+    laptop.send(conversation_id, "second");
+    let directory = laptop.close();
+    friend.sync_once();
+    assert_eq!(friend.read_texts(conversation_id), ["second"]);
+
+    snapshot.restore_in_place();
+    restore_relay(&cluster);
+    let restored = SdkDevice::open(directory);
+    run_sync_rounds(&[&restored, &friend]);
+    for device in [&restored, &friend] {
+        assert_eq!(device.read_texts(conversation_id), ["first", "second"]);
+    }
+}
+
+#[test]
+fn undecryptable_read_marker_stays_a_private_gap_if_its_restored_device_lost_it() {
+    check_gaps_after_loss_of_undecryptable_operations(false);
+}
+
+#[test]
+fn undecryptable_note_stays_a_gap_if_its_restored_device_lost_it() {
+    check_gaps_after_loss_of_undecryptable_operations(true);
+}
+
+/// A phone loses a read marker that the laptop cannot decrypt, and a note too if `is_note_lost`. It gets the laptop's
+/// request only after it has recovered everything else.
+fn check_gaps_after_loss_of_undecryptable_operations(is_note_lost: bool) {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let phone = laptop.link_device(&cluster);
+    let (conversation_id, notes_id) = (friend.open_conversation(&laptop), phone.open_conversation(&phone));
+    friend.send(conversation_id, "read on the phone");
+    phone.send(notes_id, "in the backup");
+    run_sync_rounds(&[&phone, &laptop, &friend]);
+    phone.publish(conversation_id, Change::MarkRead);
+    friend.send(conversation_id, "read in no backup");
+    run_sync_rounds(&[&phone, &laptop, &friend]);
+    let restored_phone = phone.copy(&cluster);
+    let laptop = laptop.corrupt_store("DELETE FROM inbound_megolm_sessions");
+    phone.publish(conversation_id, Change::MarkRead);
+    if is_note_lost {
+        phone.send(notes_id, "in no backup");
+    }
+
+    run_sync_rounds(&[&restored_phone, &friend]);
+    run_sync_rounds(&[&laptop, &restored_phone, &friend]);
+    assert_eq!(laptop.get_conversation(conversation_id).unwrap().unread_count, 1);
+    assert!(laptop.has_private_gap(conversation_id), "the read marker is missing without a gap");
+    assert_eq!(laptop.read_texts(notes_id), ["in the backup"]);
+    assert_eq!((laptop.has_gap(notes_id), laptop.has_gap(conversation_id)), (is_note_lost, false));
+}
