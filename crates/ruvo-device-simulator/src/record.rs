@@ -34,6 +34,8 @@ pub struct Record {
     pub blocks: Vec<Block>,
     /// When the relay was last restored.
     pub relay_restored_at: Option<Time>,
+    /// All such times.
+    pub relay_restore_times: Vec<Time>,
     /// Those that need no oracle, such as an unexpected error.
     pub violations: Vec<Violation>,
 }
@@ -146,6 +148,8 @@ pub struct Operation {
     pub is_restored: bool,
     /// What became of the copies that earlier copies of its store had uploaded.
     pub earlier_copy: EarlierCopy,
+    /// Whether its author's shard was restored from a backup that may precede its last upload.
+    pub is_lost_by_relay: bool,
     /// Whether a restore in place took it from its device, and a restore of the relay took the evidence of that before
     /// the device connected. Neither can then know that it existed.
     pub is_untraceable: bool,
@@ -253,12 +257,17 @@ impl Record {
     /// Updates [`Operation::is_untraceable`], after a restore of the relay or of a device.
     pub fn mark_untraceable_operations(&mut self) {
         for operation in self.operations.iter_mut().filter(|it| it.discarded_at != NEVER) {
-            operation.is_untraceable |= self.devices[operation.device].has_undetected_restore
-                && self.relay_restored_at > Some(operation.created_at);
+            operation.is_untraceable |=
+                self.devices[operation.device].has_undetected_restore && operation.is_lost_by_relay;
         }
     }
 
-    pub fn note_relay_restore(&mut self) {
+    /// `get_backup_time` returns when the backup began from which an account's shard was restored.
+    pub fn note_relay_restore(&mut self, get_backup_time: impl Fn(AccountId) -> Time) {
+        for operation in &mut self.operations {
+            operation.is_lost_by_relay |= operation.settled_at >= get_backup_time(self.account_ids[operation.account]);
+        }
+        self.relay_restore_times.push(system::get_time());
         self.relay_restored_at = Some(system::get_time());
         self.last_loss_at = self.last_loss_at.max(system::get_time());
         self.blocks.iter_mut().for_each(|block| block.ended_at = NEVER);
@@ -269,6 +278,12 @@ impl Record {
     pub fn may_be_undelivered(&self, operation: &Operation) -> bool {
         self.last_loss_at >= operation.created_at
             || self.blocks.iter().any(|it| it.blocked == operation.account && it.started_at <= operation.settled_at)
+    }
+
+    /// Whether the relay may have lost `operation` by `time`.
+    pub fn may_be_lost_before(&self, operation: &Operation, time: Time) -> bool {
+        let has_expiry = self.last_loss_at == NEVER;
+        has_expiry || self.relay_restore_times.iter().any(|it| (operation.created_at..=time).contains(it))
     }
 
     /// Returns the blocks that may have withheld `operation` from `account`.

@@ -23,6 +23,7 @@ use self::devices::App;
 pub use self::theft::Theft;
 use crate::record::{AccountNumber, DeviceNumber, NEVER, Record, Stage};
 use crate::scenario::{Feature, SHORT_RETENTION, Scenario};
+use crate::system::Time;
 use crate::world::{self, Backup};
 
 /// Long enough for any call while the relay runs.
@@ -116,7 +117,8 @@ pub struct Users {
     recovery_keys: Vec<RecoveryKey>,
     /// By device.
     apps: Vec<App>,
-    relay_backup: Option<Backup>,
+    /// With the time at which it began.
+    relay_backup: Option<(Time, Backup)>,
     stage: Stage,
 }
 

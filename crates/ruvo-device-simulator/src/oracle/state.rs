@@ -51,13 +51,13 @@ impl Oracle<'_> {
         })
     }
 
-    /// Whether a block may have withheld `write` from the author of `add`, who had released a hold of the group by then.
+    /// Whether the author of `add` may have lacked `write` through a block or a loss, and had released a hold by then.
     fn is_released_without(&self, add: &Operation, write: &Operation) -> bool {
-        self.record.devices[add.device]
-            .released_groups
-            .get(&add.conversation)
-            .is_some_and(|&time| time <= add.settled_at)
-            && self.record.list_withholding_blocks(write, add.account).next().is_some()
+        let released_at = self.record.devices[add.device].released_groups.get(&add.conversation);
+        let is_withheld = released_at.is_some_and(|&time| time <= add.settled_at)
+            && self.record.list_withholding_blocks(write, add.account).next().is_some();
+        let is_lost = add.is_released && self.record.may_be_lost_before(write, add.settled_at);
+        (is_withheld || is_lost) && !is_earlier_in_store(write, add)
     }
 
     /// An account that a write did not address may have its value only if that was current when the account joined.
@@ -70,7 +70,6 @@ impl Oracle<'_> {
                 later.action == write.action
                     && is_overwritten(write, later)
                     && self.is_binding(later, add.created_at.min(add.membership_time))
-                    && (self.record.last_loss_at < write.created_at || !add.is_released)
                     && !self.is_released_without(add, later)
                     && self.is_durable(later)
             };

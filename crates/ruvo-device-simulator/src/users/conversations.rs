@@ -332,6 +332,7 @@ impl Users {
             cancellation: None,
             is_restored: false,
             earlier_copy: EarlierCopy::None,
+            is_lost_by_relay: false,
             is_untraceable: false,
             is_released: view_time.is_zero() && state.released_groups.contains_key(&conversation),
         };

@@ -9,7 +9,7 @@ use ruvo_protocol::NodeId;
 use super::{CALL_TIMEOUT, Users};
 use crate::monitor;
 use crate::record::{Action, DeviceNumber};
-use crate::system::Time;
+use crate::system::{self, Time};
 use crate::world::{self, Backup, Relay};
 
 const CHECKPOINT_DURATION: Duration = Duration::from_millis(300);
@@ -58,21 +58,26 @@ impl Users {
     }
 
     pub(super) fn back_up_relay(&mut self) {
-        self.relay_backup = create_backup().or(self.relay_backup.take());
+        self.relay_backup = Some(system::get_time()).zip(create_backup()).or(self.relay_backup.take());
     }
 
     /// Restores each shard from the last backup or from a current one, which starts an epoch and loses almost nothing.
     pub(super) fn restore_relay(&mut self) {
-        let Some((old_backup, mut backup)) = self.relay_backup.clone().zip(create_backup()) else { return };
+        let (backup_time, mut old_shard_ids) = (system::get_time(), Vec::new());
+        let Some(((old_time, old_backup), mut backup)) = self.relay_backup.clone().zip(create_backup()) else { return };
         let old_share = self.choose(&[0.0, 0.5, 1.0, 1.0]);
         for (shard_id, stream) in old_backup.into_iter().filter(|_| self.random.random_bool(old_share)) {
             tracing::info!("shard {shard_id} returns to the earlier backup");
             backup.insert(shard_id, stream);
+            old_shard_ids.push(shard_id);
         }
         stop_nodes(0..self.scenario.node_count);
         tracing::info!("the relay is restored");
         world::access(|world| world.relay.restore_backup(&backup));
-        self.record.borrow_mut().note_relay_restore();
+        self.record.borrow_mut().note_relay_restore(|account_id| {
+            let shard_id = world::access(|world| world.relay.find_shard_id(account_id));
+            if old_shard_ids.contains(&shard_id) { old_time } else { backup_time }
+        });
         start_nodes();
     }
 

@@ -103,6 +103,10 @@ impl Relay {
         replicas.iter().filter(|node_id| running_nodes.contains(node_id)).count() * 2 > replicas.len()
     }
 
+    pub fn find_shard_id(&self, account_id: AccountId) -> ShardId {
+        self.cluster_map.find_shard(account_id.shard_hash()).shard_id
+    }
+
     /// Starts each node that is stopped.
     pub fn start_nodes(&mut self, scheduler: &mut Scheduler) {
         for node_id in (0..self.hosts.len() as u32).map(NodeId) {
