@@ -5,6 +5,7 @@ mod forgeries;
 mod holds;
 mod leaks;
 mod lost_data;
+mod outboxes;
 mod wrong_answers;
 
 use ruvo_client::{Change, ConversationId};

@@ -1,0 +1,60 @@
+//! Operations that stay in an outbox, or leave it, against their user's intention.
+
+use std::num::NonZeroU32;
+
+use ruvo_client::{Change, Content};
+use ruvo_cluster::LocalNode;
+
+use crate::change_tags::{build_removal, get_final_hold_reason};
+use crate::damage::damage_file;
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::outbox::create_group;
+use crate::removals::stores_text;
+use crate::sdk_device::{SdkDevice, generate_texts, run_sync_rounds};
+
+#[test]
+#[should_panic(expected = "the removed member stores a message that the relay accepted after the removal")]
+fn retry_of_an_unaccepted_send_omits_a_removed_member() {
+    let cluster = TestCluster::start_with(|options| {
+        options.spec.rate_limits.recipients_per_second = NonZeroU32::MIN;
+        options.spec.rate_limits.recipient_burst = 400;
+    });
+    let ([admin, sender, removed], group_id) = create_group(&cluster);
+    // All are sealed in one step. With 3 recipients each, the relay defers the last one for more than 3 minutes.
+    let texts = generate_texts("message", 200);
+    let changes = texts.iter().map(|text| Change::Send(Content::from_text(text)));
+    let receipts = sender.submit_batch(group_id, changes).unwrap();
+    sender.wait_for_acknowledgement(&receipts[0], TIMEOUT).unwrap();
+    sender.disconnect();
+    // A restart refills the token buckets.
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    cluster.start_stopped_nodes();
+    admin.publish(group_id, build_removal(&removed));
+    removed.sync_once();
+    assert!(!stores_text(&removed, &texts[199]));
+
+    run_sync_rounds(&[&sender, &admin, &removed]);
+    assert_eq!(admin.read_texts(group_id), texts);
+    let is_leaked = stores_text(&removed, &texts[199]);
+    assert!(!is_leaked, "the removed member stores a message that the relay accepted after the removal");
+}
+
+#[test]
+#[should_panic(expected = "the cancelled message stays held")]
+fn restored_outbox_reports_a_cancellation_whose_only_no_op_is_damaged() {
+    let cluster = TestCluster::start();
+    let [admin, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = admin.upload(admin.create_group(&[author.account_id()])).conversation_id;
+    run_sync_rounds(&[&author, &admin]);
+    let author = author.lose_mailbox(&cluster, group_id);
+    let receipt = author.send_text(group_id, "cancelled").unwrap();
+    assert_eq!(author.sync_once().held_count, 1);
+    let restored = author.copy(&cluster);
+    author.cancel_held_operations(group_id, None).unwrap();
+    run_sync_rounds(&[&author, &admin]);
+    let admin = damage_file(admin, "headers", &receipt.operation_id.0);
+
+    let reason = get_final_hold_reason(&[&restored, &admin], group_id);
+    assert!(admin.read_texts(group_id).is_empty());
+    assert_eq!(reason, None, "the cancelled message stays held");
+}
