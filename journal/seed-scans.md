@@ -88,12 +88,10 @@ that. A send needs only two replicas, so the survivor may have been the third.
 
 ## Undiagnosed failures at d12afee
 
-3 of 20,000 relay seeds from 98000000 failed, and 3 of 14,000 device seeds from 99000000. None is diagnosed, or has a test.
+3 of 20,000 relay seeds from 98000000 failed. None is diagnosed, or has a test.
 
 | Seed | Violation |
 |---|---|
 | Relay 98001473 | A shard has a second history |
 | Relay 98005849 | A device gets a time that is off by 120 s, although only one clock is wrong |
 | Relay 98010316 | One delivery takes 206 ms after a wiped node's return, where 100 are permitted |
-| Device 99005463, 99005560 | `display_order` |
-| Device 99013988 | `lost_read_marker` |
