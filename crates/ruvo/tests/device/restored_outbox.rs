@@ -82,20 +82,24 @@ fn release_sends_a_restored_message_to_the_added_members() {
     assert_converged(&[&first, &second], group_id, &["pending"]);
 }
 
+/// Returns a backup with a message that was cancelled afterwards, the other member, whose no-op is damaged, and their group.
+pub fn restore_before_damaged_cancellation(cluster: &TestCluster) -> ([SdkDevice; 2], ConversationId) {
+    let [admin, author] = [(); 2].map(|()| SdkDevice::create_account(cluster));
+    let group_id = admin.upload(admin.create_group(&[author.account_id()])).conversation_id;
+    run_sync_rounds(&[&author, &admin]);
+    let author = author.lose_mailbox(cluster, group_id);
+    let receipt = author.send_text(group_id, "cancelled").unwrap();
+    assert_eq!(author.sync(TIMEOUT).unwrap().held_count, 1);
+    let restored = author.copy(cluster);
+    author.cancel_held_operations(group_id, None).unwrap();
+    run_sync_rounds(&[&author, &admin]);
+    ([restored, damage_file(admin, "headers", &receipt.operation_id.0)], group_id)
+}
+
 #[test]
 fn backup_does_not_send_a_cancelled_message_whose_no_op_is_damaged() {
     let cluster = TestCluster::start();
-    let [admin, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = admin.upload(admin.create_group(&[author.account_id()])).conversation_id;
-    run_sync_rounds(&[&author, &admin]);
-    let author = author.lose_mailbox(&cluster, group_id);
-    let receipt = author.send_text(group_id, "cancelled").unwrap();
-    assert_eq!(author.sync(TIMEOUT).unwrap().held_count, 1);
-    let restored = author.copy(&cluster);
-    author.cancel_held_operations(group_id, None).unwrap();
-    run_sync_rounds(&[&author, &admin]);
-    let admin = damage_file(admin, "headers", &receipt.operation_id.0);
-
+    let ([restored, admin], group_id) = restore_before_damaged_cancellation(&cluster);
     run_sync_rounds(&[&restored, &admin]);
     assert!(admin.read_texts(group_id).is_empty());
     assert_eq!(restored.list_held_operations(group_id).unwrap()[0].reason, HoldReason::RestoredOutbox);

@@ -6,11 +6,11 @@ use ruvo_client::{Change, Content};
 use ruvo_cluster::LocalNode;
 
 use crate::change_tags::{build_removal, get_final_hold_reason};
-use crate::damage::damage_file;
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
 use crate::removals::stores_text;
-use crate::sdk_device::{SdkDevice, generate_texts, run_sync_rounds};
+use crate::restored_outbox::restore_before_damaged_cancellation;
+use crate::sdk_device::{generate_texts, run_sync_rounds};
 
 #[test]
 #[should_panic(expected = "the removed member stores a message that the relay accepted after the removal")]
@@ -43,17 +43,7 @@ fn retry_of_an_unaccepted_send_omits_a_removed_member() {
 #[should_panic(expected = "the cancelled message stays held")]
 fn restored_outbox_reports_a_cancellation_whose_only_no_op_is_damaged() {
     let cluster = TestCluster::start();
-    let [admin, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = admin.upload(admin.create_group(&[author.account_id()])).conversation_id;
-    run_sync_rounds(&[&author, &admin]);
-    let author = author.lose_mailbox(&cluster, group_id);
-    let receipt = author.send_text(group_id, "cancelled").unwrap();
-    assert_eq!(author.sync_once().held_count, 1);
-    let restored = author.copy(&cluster);
-    author.cancel_held_operations(group_id, None).unwrap();
-    run_sync_rounds(&[&author, &admin]);
-    let admin = damage_file(admin, "headers", &receipt.operation_id.0);
-
+    let ([restored, admin], group_id) = restore_before_damaged_cancellation(&cluster);
     let reason = get_final_hold_reason(&[&restored, &admin], group_id);
     assert!(admin.read_texts(group_id).is_empty());
     assert_eq!(reason, None, "the cancelled message stays held");
