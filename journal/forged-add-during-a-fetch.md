@@ -18,7 +18,8 @@ mistake against any member with a gap, by building the forgery on a change in th
 | Waiting only while the own account's gap is open | The tester's script still failed: the relay's send counts close that gap before the first answer |
 | Waiting only in the first hour of a device with a `new_device` gap | 9 of 100 seeds of the simulator's new `--theft` mode accepted a forgery. In the five that I examined, no such gap was left, mostly because an expiry had replaced its cause |
 | Waiting during any gap from a link or a recovery, and passing cutoffs only to the admins of a large group | A regression that an independent model tester found: a recovered device that was then added to a large group, or by an earlier version, failed with `not_member` for the hour. Only a gap in the author's account now starts the wait |
-| Sending the cutoffs to every added account | A regression that another model tester found: 100 adds to a group with 5,000 retired operations uploaded over 7.7 MB, and later sends timed out. Beyond 256 KiB, only the suppliers now get them (`large_add_sends_no_cutoffs_to_ordinary_members`). Another member with such a gap then waits for an answer, or for the hour |
+| Sending the cutoffs to every added account | A regression that another model tester found: 100 adds to a group with 5,000 retired operations uploaded over 7.7 MB, and later sends timed out. Beyond 256 KiB, only the suppliers now get them (`large_add_sends_no_cutoffs_to_ordinary_members`). That was a regression too, which a third model tester found: another added account with such a gap failed with `not_member` for the hour, unless the adder answered |
+| **Also sending the parts that list the add's control operations over Megolm** | Chosen. The adder uploads each once for all accounts: at most 64 KiB for each control operation of a retired key, and at most the whole cutoff. The new member needs no answer, and admits nothing more without a cutoff (`recovered_device_joins_a_group_whose_add_omits_the_cutoffs`) |
 | Voiding the supplier's answer instead of opening a gap | Rejected by reading: operations that wait for a device list are judged after the answer has counted, so the group would not be held |
 | Storing each operation until its ancestors are known, and judging it then | Not built. It protects only founding members, since a forger can branch off before any later add |
 

@@ -57,6 +57,8 @@ pub(super) struct DecryptedMessage {
     pub message_index: u32,
     /// The ciphertext, if its encoding, its signature or its MAC is invalid.
     pub result: Result<ParsedOperations, Bytes>,
+    /// Each is an encoded `SignedKeyCutoff`, for the operations of later messages.
+    pub key_cutoffs: Vec<Bytes>,
 }
 
 /// The operations of one message, each of which may be malformed.
@@ -98,14 +100,18 @@ impl DecryptionTask {
     fn decrypt(&self, ratchet: &mut InboundGroupSession) -> DecryptedMessage {
         let message = MegolmMessage::from_bytes(&self.ciphertext).ok();
         let message = message.filter(|message| message.message_index() == self.message_index);
+        let mut key_cutoffs = Vec::new();
         let result = match message.and_then(|message| ratchet.decrypt(&message).ok()) {
             Some(decrypted) => Ok(match OperationBatch::decode(Bytes::from(decrypted.plaintext)) {
-                Ok(batch) => parse_operations(batch),
+                Ok(mut batch) => {
+                    key_cutoffs = std::mem::take(&mut batch.key_cutoffs);
+                    parse_operations(batch)
+                }
                 Err(error) => vec![Err(error.into())],
             }),
             None => Err(self.ciphertext.clone()),
         };
-        DecryptedMessage { session: self.session, message_index: self.message_index, result }
+        DecryptedMessage { session: self.session, message_index: self.message_index, result, key_cutoffs }
     }
 }
 

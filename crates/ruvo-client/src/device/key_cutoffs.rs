@@ -73,6 +73,16 @@ fn parse_part(signed_part: &Bytes) -> Option<(CutoffRow, KeyCutoff)> {
     verify_signature(&row.signing_key, &text, &signed.signature).then_some((row, cutoff))
 }
 
+/// Whether the encoded part lists the hash of one of `headers`.
+pub fn lists_any_header<'a>(signed_part: &Bytes, mut headers: impl Iterator<Item = &'a Header>) -> bool {
+    parse_part(signed_part)
+        .is_some_and(|(_, part)| headers.any(|header| lists_hash(&part, truncate_hash(header.compute_hash()))))
+}
+
+fn lists_hash(part: &KeyCutoff, hash: HeaderHash) -> bool {
+    part.header_hashes.as_chunks().0.binary_search(&hash).is_ok()
+}
+
 /// Stores a part from `supplier`, fetches the device list that it names, and returns its ID unless it is refused.
 pub fn store_part(context: &mut Context, supplier: DeviceAddress, signed_part: &Bytes) -> Result<Option<i64>> {
     let Some((row, _)) = parse_part(signed_part) else {
@@ -150,7 +160,7 @@ impl Cutoffs {
             part.start_hash[..] <= hash[..] && (part.end_hash.is_empty() || hash[..] < part.end_hash[..])
         };
         let judge_part = |part: &KeyCutoff| {
-            let is_listed = part.header_hashes.as_chunks().0.binary_search(&hash).is_ok();
+            let is_listed = lists_hash(part, hash);
             (is_listed || part.list_version >= retired_version).then_some(is_listed)
         };
         self.0.iter().filter(covers_hash).filter_map(judge_part).max()

@@ -166,3 +166,27 @@ fn large_add_sends_no_cutoffs_to_ordinary_members() {
     assert!(count_cutoffs(laptop) > 0);
     assert_eq!(count_cutoffs(member), 0);
 }
+
+#[test]
+fn recovered_device_joins_a_group_whose_add_omits_the_cutoffs() {
+    let cluster = TestCluster::start();
+    let [phone, admin] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let (laptop, (lost, recovery_key)) = (phone.link_device(&cluster), SdkDevice::create_recoverable_account(&cluster));
+    let id = phone.upload(phone.create_group(&[admin.account_id()])).conversation_id;
+    phone.publish(id, Change::AddAdmins(vec![admin.account_id()]));
+    phone.send_all(id, &generate_texts("text", 600));
+    lost.open_conversation(&phone);
+    run_sync_rounds(&[&lost, &phone, &laptop, &admin]);
+    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    laptop.disconnect();
+    admin.sync_once();
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    recovered.sync_once();
+
+    let other_ids = (0..40).map(|_| SdkDevice::create_account(&cluster).account_id());
+    admin.publish(id, Change::AddMembers(other_ids.chain([recovered.account_id()]).collect()));
+    recovered.sync_once();
+    let is_listed = recovered.list_members(id).unwrap().iter().any(|it| it.account_id == recovered.account_id());
+    assert!(is_listed, "the added account does not list itself");
+    recovered.send_text(id, "text").unwrap();
+}

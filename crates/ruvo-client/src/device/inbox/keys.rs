@@ -148,7 +148,10 @@ impl Inbox {
         messages: Vec<DecryptedMessage>,
     ) -> Result<()> {
         let mut supplied_operations = Vec::with_capacity(messages.len());
-        for DecryptedMessage { session, message_index, result } in messages {
+        for DecryptedMessage { session, message_index, result, key_cutoffs } in messages {
+            if !key_cutoffs.is_empty() {
+                sync.store_cutoffs(context, session.sender, &key_cutoffs)?;
+            }
             match result {
                 Ok(operations) => {
                     context.progress.pending_advances.raise_index(session, message_index.saturating_add(1));

@@ -31,7 +31,6 @@ use super::accept;
 use super::context::Context;
 use super::decryption::{DecryptedBatch, DecryptedMessage, DecryptionJob, DecryptionTask};
 use super::delivery_receipts::handle_delivery_receipt;
-use super::key_cutoffs::store_part;
 use super::sync::HistorySync;
 use crate::crypto::identity::PublicKeys;
 use crate::crypto::olm::{OlmChannel, read_identity_key};
@@ -420,8 +419,7 @@ impl Inbox {
                 self.discard_replaced_messages(context, sync, peer, session)
             }
             Some(device_message::Kind::Operations(batch)) if !batch.key_cutoffs.is_empty() => {
-                sync.schedule_review();
-                batch.key_cutoffs.iter().try_for_each(|part| store_part(context, peer, part).map(drop))
+                sync.store_cutoffs(context, peer, &batch.key_cutoffs)
             }
             Some(device_message::Kind::Operations(batch)) => match batch.abandoned_device_list.clone() {
                 Some(encoded_list) => keep_supplied_list(&context.store, peer.account_id, encoded_list),

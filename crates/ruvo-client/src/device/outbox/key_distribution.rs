@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use prost::Message;
 use ruvo_history::{Action, ChangeTag, Header, Lane, Operation};
 use ruvo_protocol::wire::{DeviceHeader, PushPriority, Recipient};
@@ -140,7 +141,24 @@ impl PreparedAudience {
             recipient.writes_state = writes_state;
         }
         let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));
-        let plaintext = OperationBatch::from_operations(operations);
+        self.send_batch(context, uplink, recipients, &OperationBatch::from_operations(operations), trace_id)
+    }
+
+    /// Encrypts and queues the encoded `part` of a key cutoff. It wakes nobody, and no block counts it.
+    pub fn send_cutoff(&mut self, context: &mut Context, uplink: &mut Uplink<'_>, part: Bytes) -> Result<()> {
+        let recipients = self.attach_key_headers(context, uplink)?;
+        let batch = OperationBatch { key_cutoffs: vec![part], ..OperationBatch::default() };
+        self.send_batch(context, uplink, recipients, &batch, 0).map(drop)
+    }
+
+    fn send_batch(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        recipients: Vec<Recipient>,
+        plaintext: &OperationBatch,
+        trace_id: u64,
+    ) -> Result<u64> {
         let ciphertext = self.megolm.encrypt(&plaintext.encode_to_vec());
         let kind = Some(body::Kind::Megolm(ciphertext));
         let send_sequence = uplink.queue_send(context, recipients, kind, Some(&self.key), trace_id)?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ruvo_history::{
-    ConversationId, Lane, MAX_OPERATION_BYTES, Recipients, Sealed, SyncFilter, SyncRequest, VersionVector,
+    Action, ConversationId, Lane, MAX_OPERATION_BYTES, Recipients, Sealed, SyncFilter, SyncRequest, VersionVector,
 };
 use ruvo_protocol::AccountId;
 
@@ -12,6 +12,8 @@ use super::key_distribution::PreparedAudience;
 use super::key_waits::{AwaitedAccounts, KeyWaits};
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::key_cutoffs::lists_any_header;
+use crate::device::sync::list_cutoff_parts;
 use crate::device::uplink::Uplink;
 use crate::store::tables::outbox::OutboxEntry;
 
@@ -96,7 +98,8 @@ impl Sealer {
     }
 }
 
-/// Sends the new members `account_ids` the group's membership operations, and the state that all of them may read.
+/// Sends the new members `account_ids` the group's membership operations, and the state that all of them may read. The parts of
+/// key cutoffs that list those go first, since a member with a gap would wait for them. Each is uploaded once for all accounts.
 fn send_control_operations(
     context: &mut Context,
     uplink: &mut Uplink<'_>,
@@ -111,6 +114,7 @@ fn send_control_operations(
         let list = context.directory.load_list(&context.store, account_id)?;
         peers.extend(context.list_peers(&list));
     }
+    let mut part_ids = list_cutoff_parts(context, [conversation_id])?;
     loop {
         let page = context.history.run(&context.store, |history| {
             let mut page = history.read_missing_operations(&request, cursor, MAX_OPERATION_BYTES)?;
@@ -124,6 +128,16 @@ fn send_control_operations(
         })?;
         if !page.operations.is_empty() {
             uplink.supply_abandoned_lists(context, &peers, &page.operations)?;
+            // A group's ID authenticates its creation.
+            let headers = page.operations.iter().map(|operation| &*operation.header);
+            let headers = headers.filter(|header| !matches!(header.payload.action, Action::CreateGroup { .. }));
+            for part_id in part_ids.clone() {
+                let part = context.store.key_cutoffs().find_part(part_id)?;
+                if let Some(part) = part.filter(|part| lists_any_header(part, headers.clone())) {
+                    audience.send_cutoff(context, uplink, part)?;
+                    part_ids.remove(&part_id);
+                }
+            }
             audience.send_operations(context, uplink, &page.operations)?;
         }
         cursor = page.next_cursor;

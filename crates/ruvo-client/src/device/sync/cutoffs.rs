@@ -92,6 +92,17 @@ impl HistorySync {
         self.upload_cutoffs(context, uplink)
     }
 
+    /// Stores the encoded `parts` that `supplier` has sent.
+    pub(in crate::device) fn store_cutoffs(
+        &mut self,
+        context: &mut Context,
+        supplier: DeviceAddress,
+        parts: &[Bytes],
+    ) -> Result<()> {
+        self.schedule_review();
+        parts.iter().try_for_each(|part| store_part(context, supplier, part).map(drop))
+    }
+
     /// Makes the next step look for conversations whose gaps have closed.
     pub(super) fn schedule_cutoffs(&mut self) {
         self.cutoffs.is_signing_due = true;
@@ -169,7 +180,7 @@ impl HistorySync {
         id: ConversationId,
         added_ids: &[AccountId],
     ) -> Result<()> {
-        let part_ids = if added_ids.is_empty() { BTreeSet::new() } else { list_parts(context, [id])? };
+        let part_ids = if added_ids.is_empty() { BTreeSet::new() } else { list_cutoff_parts(context, [id])? };
         if part_ids.is_empty() {
             return Ok(());
         }
@@ -281,11 +292,14 @@ fn expand_transfers(context: &mut Context, all_devices: DeviceAddress) -> Result
 
 fn list_shared_parts(context: &mut Context, peer: DeviceAddress) -> Result<BTreeSet<i64>> {
     let ids = context.history.run(&context.store, |history| history.list_shared_conversations(peer.account_id))?;
-    list_parts(context, ids)
+    list_cutoff_parts(context, ids)
 }
 
 /// Returns the parts in the conversations `ids` that are valid, or whose device list is being fetched.
-fn list_parts(context: &mut Context, ids: impl IntoIterator<Item = ConversationId>) -> Result<BTreeSet<i64>> {
+pub(in crate::device) fn list_cutoff_parts(
+    context: &mut Context,
+    ids: impl IntoIterator<Item = ConversationId>,
+) -> Result<BTreeSet<i64>> {
     let (mut conversations_by_account, mut part_ids) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
     for id in ids {
         for row in context.store.key_cutoffs().list_rows(id, None)? {

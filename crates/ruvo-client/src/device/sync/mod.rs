@@ -51,6 +51,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 pub(super) use cutoff_waits::{has_wait_timed_out, start_wait};
+pub(super) use cutoffs::list_cutoff_parts;
 pub(super) use gap_view::GapView;
 pub use gaps::open_enrollment_gap;
 pub(super) use late_groups::Source;

@@ -3,11 +3,11 @@
 use ruvo_client::{Change, HoldReason};
 
 use crate::change_tags::get_final_hold_reason;
-use crate::fixture::{TIMEOUT, TestCluster};
+use crate::fixture::TestCluster;
 use crate::lost_removals::trim_mailboxes;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, generate_texts, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, run_sync_rounds};
 
 #[test]
 #[should_panic(expected = "the restored outbox stays held")]
@@ -52,28 +52,4 @@ fn hold_of_a_group_of_two_ends_after_the_relay_has_lost_its_counts() {
 
     restored[0].send_text(group_id, "text").unwrap();
     assert_eq!(get_final_hold_reason(&restored.each_ref(), group_id), None, "the group of two stays held");
-}
-
-#[test]
-#[should_panic(expected = "the added account does not list itself")]
-fn recovered_device_joins_a_group_whose_add_omits_the_cutoffs() {
-    let cluster = TestCluster::start();
-    let [phone, admin] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let (laptop, (lost, recovery_key)) = (phone.link_device(&cluster), SdkDevice::create_recoverable_account(&cluster));
-    let id = phone.upload(phone.create_group(&[admin.account_id()])).conversation_id;
-    phone.publish(id, Change::AddAdmins(vec![admin.account_id()]));
-    phone.send_all(id, &generate_texts("text", 600));
-    lost.open_conversation(&phone);
-    run_sync_rounds(&[&lost, &phone, &laptop, &admin]);
-    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
-    laptop.disconnect();
-    admin.sync_once();
-    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
-    recovered.sync_once();
-
-    let other_ids = (0..40).map(|_| SdkDevice::create_account(&cluster).account_id());
-    admin.publish(id, Change::AddMembers(other_ids.chain([recovered.account_id()]).collect()));
-    recovered.sync_once();
-    let is_listed = recovered.list_members(id).unwrap().iter().any(|it| it.account_id == recovered.account_id());
-    assert!(is_listed, "the added account does not list itself");
 }
