@@ -164,6 +164,10 @@ pub(crate) fn resolve(
             {
                 Authority::Granted => candidates.push(index),
                 Authority::Unknown => resolution.status = Status::Buffered,
+                // It gets its authorization again before it is sealed, or fails then. The account may be added again.
+                Authority::Denied if header.is_pending() && header.placement.reserved_timestamp == 0 => {
+                    candidates.push(index)
+                }
                 Authority::Denied => {}
             },
             _ => {}

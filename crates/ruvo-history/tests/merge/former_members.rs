@@ -170,3 +170,24 @@ fn former_member_supplies_the_current_state_of_a_third_account() {
     let title = new_member.open_history().get_state(id, ruvo_history::StateScope::Conversation, "title").unwrap();
     assert_eq!(title, Some("Title".into()));
 }
+
+#[test]
+fn pending_message_stays_displayed_until_it_is_sealed_or_fails() {
+    for is_added_again in [false, true] {
+        let ([mut admin, mut author], id) = create_group(2);
+        let handle = create_pending(&mut author, id, Change::Send(Content::from_text("pending")));
+        author.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 10));
+        assert_texts(&mut author, id, &["pending"]);
+        if is_added_again {
+            author.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([1])), 20));
+            assert_texts(&mut author, id, &["pending"]);
+        }
+
+        let failures = author.open_history().update_pending_operations(id).unwrap();
+        assert_eq!(failures.len(), usize::from(!is_added_again));
+        admin.receive([&author.seal(handle, 30).operation]);
+        for device in [&mut author, &mut admin] {
+            assert_texts(device, id, if is_added_again { &["pending"] } else { &[] });
+        }
+    }
+}
