@@ -24,7 +24,7 @@ rest of their batch (`delete_of_another_device_reaches_the_member_although_an_ad
 Another model tester showed that the member kept a message that an offline device of its author had deleted or edited, if the message's own device was
 then revoked, stayed away or had pruned it. Only that device copied the change. The device that made the change now does too when the supplement arrives, and a
 pruned message still gets its delete (`change_reaches_the_added_member_although_the_device_of_the_supplement_never_returns`). Both may then send a copy. An edit is not copied
-once its account has left, since the cutoff would void it.
+once its account has left, since the cutoff would void it: see [an edit before a leaving](edit-before-a-leaving.md).
 
 An add counts with the greatest timestamp among its ancestors. Otherwise an admin's modified client could backdate an add, and make the members
 send their messages from before that admin joined.

@@ -12,6 +12,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A revoked key forges changes of members for a device that fetches the group, if nobody supplies the cutoff within an hour | A tester | Narrowed by [a real attempt](forged-add-during-a-fetch.md#what-remains); the rest looks like an author that has left | `device::tests::admission::key_cutoffs::member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group` of `ruvo-client` |
 | A device of an earlier version passes forgeries on | A tester | It does not mark them. [Refusing unmarked ones was built, and lost valid history](recovered-device-passed-forgeries-on.md) | `cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` of `ruvo-client` |
 | A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains). A gap for that time was not attempted | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
+| A member keeps a message's earlier text if an edit races with its supplement, and the account then leaves | A tester | [Narrowed](edit-before-a-leaving.md#what-remains) from any offline edit. The cutoff voids a later copy | M `edit_that_races_with_a_supplement_reaches_the_added_member_although_its_account_then_leaves` |
 | A released add gives overwritten state | The simulator | An attempt [lost the current value without a gap](indistinguishable-executions.md#a-released-add) | D `released_add_gives_no_overwritten_state` |
 | A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count: [impossible](limits-of-evidence.md#a-restore-in-place-during-a-new-epoch) | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
 | A rollback before `finalize-upgrade` skips messages | Reading | That log has no branches | D `rollback_before_the_upgrade_is_finalized_skips_no_message` |
@@ -37,7 +38,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | An upgraded store needs 32 KiB to open | A tester | [Earlier versions delete the index of its log](migration-on-full-disk.md#the-index-of-the-log); found too late for an attempt | D `store_of_an_earlier_format_is_readable_while_no_file_can_grow` |
 | A former member keeps a voided message | The simulator | It may not read the later confirmation: [a proof](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | Members diverge after a reverted deletion | A review | It looks like a forged notice. An attempt [let any member depose the admins](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
-| An account with a gap that is added with many others cannot send for an hour | A tester | A regression, kept because forged adds were worse: it waits for the cutoffs, and [sending them to all delayed other sends](forged-add-during-a-fetch.md) | D `recovered_device_joins_a_group_whose_add_omits_the_cutoffs` |
 | Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation. An attempt [hid lost notes](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a gap for an hour, and for as long as an admin is away | A tester | [Narrowed](outsider-holes.md#the-gap-lasted-for-good). Until then, a new member whose add is delayed looks the same | M `outsider_that_names_an_unknown_add_opens_no_gap` |
 | A restored outbox stays held after another device's add, or after damage to every copy of its cancellation | The simulator | Narrowed. [No device can exclude a first copy](restored-outbox-holds.md#what-remains): a proof for a restored relay, and otherwise not attempted | D `restored_outbox_is_sent_or_fails_after_an_add_of_another_device_and_the_loss_of_its_first_copy` |
@@ -54,8 +54,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | An earlier version's backup over a killed app mixes two states; its header damage is undetected | A tester; the simulator | It has no log file and no checksums | The same |
 | A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and [its header is signed](limits-of-evidence.md#a-retry-to-a-removed-member). Not attempted | The message precedes the removal, so no promise is there to assert |
 | A blocked admin delays the confirmation of its removal | Reading | [Confirming at once voided an add](blocked-admins.md#a-confirmation) | It matters only with a modified client, whose backdating has tests above |
-| After a released restored outbox, a new member keeps an overwritten value | A tester | By reading, it lacks the restored copy that the later write follows | Not written; found after the last fixes |
-| A re-added member's pending message vanishes for 0.3 to 1.5 s | Two testers | Unknown | Not isolated |
 | A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |

@@ -278,9 +278,14 @@ impl Membership {
 
     /// The copies of the effective adds of current members that list the conversation state `write` as overwritten.
     pub fn list_adds_that_omit(&self, write: &Header) -> impl Iterator<Item = &Header> {
+        self.list_adds_with_omitted_state().filter(|copy| copy.placement.omitted.contains(write.dot()))
+    }
+
+    /// The copies of the effective adds of current members that list any conversation state as overwritten.
+    pub fn list_adds_with_omitted_state(&self) -> impl Iterator<Item = &Header> {
         let nodes = self.nodes.iter().zip(&self.current.is_effective).filter(|(_, is_effective)| **is_effective);
         nodes.flat_map(|(node, _)| node.list_published_copies()).filter(|copy| {
-            copy.placement.omitted.contains(write.dot())
+            !copy.placement.omitted.is_empty()
                 && list_new_roles(&copy.payload).any(|(account_id, _)| self.members.binary_search(&account_id).is_ok())
         })
     }

@@ -9,6 +9,7 @@ use rand::Rng;
 use ruvo_protocol::AccountId;
 
 use super::History;
+use super::inherited_state::Repetition;
 use crate::error::check_limit;
 use crate::membership::{Author, MemberChange, Membership, list_action_roles};
 use crate::merge::{Subject, collect_superseded, derive_id_key};
@@ -273,12 +274,11 @@ impl<R: Rng> Builder<'_, '_, R> {
         Ok(())
     }
 
-    /// Writes the current state again that an add omits. Each write directly follows its original, so that it replaces
-    /// no later one.
+    /// Writes the current state again that a member does not show because of what its add omits.
     fn repeat_omitted_writes(&mut self) -> Result<(), HistoryError> {
-        for write in self.history.list_omitted_current_writes(self.created.conversation_id)? {
+        for Repetition { write, previous_timestamp } in self.history.list_repetitions(self.created.conversation_id)? {
             let payload = self.build_auxiliary_payload(Lane::Control, write.payload.action.clone());
-            let reserved_timestamp = (write.placement.timestamp + 1).min(Position::FIRST_PENDING_TIMESTAMP - 1);
+            let reserved_timestamp = (previous_timestamp + 1).min(Position::FIRST_PENDING_TIMESTAMP - 1);
             let payload = self.authorize(payload)?;
             self.add_operation_with(payload, None, |placement| Placement { reserved_timestamp, ..placement })?;
         }
@@ -369,14 +369,9 @@ impl<R: Rng> Builder<'_, '_, R> {
         let ids = edits.iter().map(|record| record.header.payload.identity.id);
         let supersedes = ids.filter(|id| !superseded.contains(id)).take(MAX_SUPERSEDED_COUNT).collect();
         let payload = self.build_payload(Lane::Message, Action::Edit { target, supersedes });
-        // A supplement addresses further members.
-        let membership = self.load_membership()?;
-        let count_members = |copy: &&Record| {
-            let reader_ids = membership.list_readers(&copy.header).unwrap_or_default();
-            reader_ids.iter().filter(|id| membership.members().binary_search(id).is_ok()).count()
-        };
-        let widest_copy = copies.iter().chain([record]).max_by_key(count_members).unwrap_or(record);
-        self.add_content(payload, widest_copy.header.payload.audience.first(), &content)
+        let headers = copies.iter().chain([record]).map(|copy| &*copy.header);
+        let widest_copy = self.load_membership()?.find_widest_copy(headers).unwrap_or(&record.header);
+        self.add_content(payload, widest_copy.payload.audience.first(), &content)
     }
 
     /// Adds a delete for each audience to which a copy of the message was sent.

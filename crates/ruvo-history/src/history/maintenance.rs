@@ -19,7 +19,7 @@ impl History<'_> {
     /// - An admin names concurrent membership operations, one of which omits a member.
     /// - An admin names a member's leaving, which the relay withholds from the accounts that block that member.
     /// - An admin names a write of state that raced with an add, because its author may never connect again.
-    /// - An admin repeats a write that an add omits, and that a removal has made current.
+    /// - An admin repeats a current write that a member does not show because of what its add omits.
     /// - A member, even a former one, follows its conversation state or its leaving with a no-op if that omits a member that was added concurrently.
     pub fn plan_maintenance(
         &mut self,

@@ -32,6 +32,8 @@ struct Pass {
     new_ids: BTreeMap<MembershipId, MembershipId>,
     /// The new payloads of the visited messages and provisional removals, on which later operations depend.
     new_payloads: BTreeMap<OperationId, Payload>,
+    /// For each visited edit of a message with several published copies, the view of the widest.
+    target_views: BTreeMap<OperationId, View>,
     /// The members that succeed the last admin only if no other remains, ascending.
     avoided_successor_ids: Vec<AccountId>,
 }
@@ -151,6 +153,7 @@ impl History<'_> {
         let mut failures = Vec::new();
         for (index, Record { handle, header, .. }) in records.iter().enumerate() {
             let next = records.get(index + 1).map(|next| &next.header.payload);
+            pass.target_views.extend(self.find_target_view(header)?.map(|view| (header.payload.identity.id, view)));
             let sealed_copy = self.find_sealed_copy(header)?;
             let copy_timestamp = sealed_copy.as_ref().map_or(0, |copy| copy.timestamp);
             let result = match sealed_copy {
@@ -196,6 +199,22 @@ impl History<'_> {
         Ok(failures)
     }
 
+    /// If `header` is a new edit of a message with several published copies, returns the view of the widest. A supplement may
+    /// have arrived since its creation, and no supplement of the edit can follow once the account has left.
+    fn find_target_view(&mut self, header: &Header) -> Result<Option<View>, HistoryError> {
+        let Action::Edit { target, .. } = header.payload.action else { return Ok(None) };
+        let mut copies = self.load_subject(&Subject::from_payload(&header.payload))?;
+        copies.retain(|Record { header, .. }| {
+            header.is_published() && header.payload.identity == target && header.payload.action == Action::Message
+        });
+        if header.placement.keeps_views || copies.len() < 2 {
+            return Ok(None);
+        }
+        let membership = self.load_membership(header.payload.conversation_id)?;
+        let widest_copy = membership.find_widest_copy(copies.iter().map(|copy| &*copy.header));
+        Ok(widest_copy.and_then(|copy| copy.payload.audience.first().cloned()))
+    }
+
     fn start_pass(&mut self, conversation_id: ConversationId, records: &[Record]) -> Result<Pass, HistoryError> {
         let (mut headers, mut membership) = (Vec::new(), self.load_membership(conversation_id)?);
         if records.iter().any(|record| record.header.payload.lane == Lane::Control) {
@@ -204,7 +223,7 @@ impl History<'_> {
             headers.extend(settled.into_iter().map(|record| record.header));
             membership = Arc::new(Membership::build(&headers));
         }
-        let (new_ids, new_payloads, avoided_successor_ids) = Default::default();
+        let (new_ids, new_payloads, target_views, avoided_successor_ids) = Default::default();
         Ok(Pass {
             conversation_id,
             account_id: self.local_account_id(),
@@ -212,6 +231,7 @@ impl History<'_> {
             membership,
             new_ids,
             new_payloads,
+            target_views,
             avoided_successor_ids,
         })
     }
@@ -270,7 +290,7 @@ impl Pass {
                 Some(Payload { action: Action::NoOp, .. }) => {
                     return Err(HistoryError::UnknownMessage { message_id: target.id });
                 }
-                target => target.unwrap_or(&payload).audience.first().cloned(),
+                target => self.target_views.get(&message_id).or(target.unwrap_or(&payload).audience.first()).cloned(),
             },
             _ if payload.find_deleted_account().is_some() => {
                 return Ok(Some(Payload { audience: vec![self.list_heads()], ..payload }));

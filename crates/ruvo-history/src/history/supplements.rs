@@ -86,6 +86,7 @@ impl History<'_> {
 
     /// Schedules a search if the `records` of one subject have a message, an edit or a delete of the local device, and a new sealed
     /// operation from `first_new_index` on: the message after a restore, or a supplement and a change that may not address it.
+    /// A pending edit is also addressed again, for the readers of a new copy.
     pub(super) fn check_own_message(&mut self, records: &[Record], first_new_index: usize) -> Result<(), StoreError> {
         let is_local = |record: &Record| record.header.device() == self.local_device.address;
         let includes_other_devices = records.iter().any(is_local) && self.has_supplement(records);
@@ -99,7 +100,11 @@ impl History<'_> {
             // A restored copy gets a lower display timestamp, which is at least its minimum.
             let Placement { timestamp, min_timestamp, .. } = first_copy.header.placement;
             let timestamp = if min_timestamp > 0 { min_timestamp } else { timestamp };
-            self.schedule_supplements(first_copy.header.payload.conversation_id, timestamp.min(first_copy.timestamp))?;
+            let id = first_copy.header.payload.conversation_id;
+            self.schedule_supplements(id, timestamp.min(first_copy.timestamp))?;
+            self.edit_conversation(id)?.must_update_pending |= records
+                .iter()
+                .any(|it| it.header.is_pending() && matches!(it.header.payload.action, Action::Edit { .. }));
         }
         Ok(())
     }

@@ -54,6 +54,15 @@ impl Membership {
         Some(account_ids)
     }
 
+    /// Returns the last of the `copies` of a message that the most current members may read, among those with complete views.
+    /// An edit names its view, since a supplement addresses further members.
+    pub fn find_widest_copy<'a>(&self, copies: impl IntoIterator<Item = &'a Header>) -> Option<&'a Header> {
+        let count_members = |copy: &'a Header| {
+            Some((copy, self.list_readers(copy)?.iter().filter(|id| self.members.binary_search(id).is_ok()).count()))
+        };
+        copies.into_iter().filter_map(count_members).max_by_key(|entry| entry.1).map(|entry| entry.0)
+    }
+
     /// Returns each node's timestamp, or `u64::MAX` if it is not published. It is at least that of each ancestor, so an
     /// admin cannot backdate an add to before its own.
     fn compute_upload_timestamps(&self) -> Vec<u64> {

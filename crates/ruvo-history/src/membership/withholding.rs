@@ -19,17 +19,19 @@ impl Membership {
         target_copies: &[&Header],
         excluded_ids: &[AccountId],
     ) -> Bytes {
-        let is_target_restricted =
-            !target_copies.is_empty() && target_copies.iter().all(|copy| !copy.placement.withheld.is_empty());
+        let is_target_restricted = target_copies.iter().any(|copy| !copy.placement.withheld.is_empty());
         let is_restricted = is_target_restricted || !excluded_ids.is_empty();
         if !payload.can_be_withheld() || (payload.audience.contains(&self.heads) && !is_restricted) {
             return Bytes::new();
         }
-        let target_restrictions: Vec<_> = target_copies.iter().map(|copy| self.list_withheld_accounts(copy)).collect();
+        let target_readers: Vec<_> = target_copies.iter().map(|copy| self.list_readers(copy)).collect();
+        let may_read_target = |account_id: &AccountId| {
+            target_readers.iter().any(|ids| ids.as_ref().is_none_or(|ids| ids.binary_search(account_id).is_ok()))
+        };
         let is_withheld = |account_id: &AccountId| {
             self.members.binary_search(account_id).is_err()
                 || excluded_ids.binary_search(account_id).is_ok()
-                || (is_target_restricted && target_restrictions.iter().all(|ids| ids.binary_search(account_id).is_ok()))
+                || (is_target_restricted && !may_read_target(account_id))
         };
         let mut bitmap = Vec::new();
         for (index, account_id) in self.list_audience(&payload.audience).unwrap_or_default().iter().enumerate() {

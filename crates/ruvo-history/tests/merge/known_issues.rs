@@ -128,3 +128,16 @@ fn outsider_that_names_an_unknown_add_opens_no_gap() {
     member.receive([&outsider.send_text(id, "names the add", 20)]);
     assert!(!get_summary(&mut member, id).has_gap, "the outsider has opened a gap");
 }
+
+#[test]
+#[should_panic(expected = "the added member keeps the earlier text")]
+fn edit_that_races_with_a_supplement_reaches_the_added_member_although_its_account_then_leaves() {
+    let ([mut phone, mut laptop, mut added], id, message) = supplements::supplement_message();
+    phone.receive(&laptop.publish(id, build_edit(&message, "revision"), 1_000));
+    supplements::leave_group(&mut phone, id, [&mut laptop, &mut added]);
+    for device in [&mut phone, &mut laptop] {
+        supplements::receive_sealed(&mut added, &supplements::seal_supplements(device, id));
+    }
+    let is_edited = added.read_texts(id) == [Some("revision".to_owned())];
+    assert!(is_edited || get_summary(&mut added, id).has_gap, "the added member keeps the earlier text");
+}

@@ -256,3 +256,43 @@ fn new_member_shows_a_gap_for_an_omitted_value_that_becomes_current_again() {
     assert_eq!(added.open_history().get_state(id, StateScope::Conversation, "title").unwrap(), Some("first".into()));
     assert!(!get_summary(&mut added, id).has_gap);
 }
+
+/// Returns an admin, a member and an added member after this: the admin's original store has sent only the first of the writes
+/// `values` in its backup, and the restored store has sent all of them and an add without that first copy.
+fn add_member_without_first_copy(values: &[&'static str]) -> ([TestDevice; 3], TestDevice, ConversationId) {
+    let ([mut original, mut member, mut added], id) = create_group(2);
+    let mut handles: Vec<_> = values.iter().map(|it| create_pending(&mut original, id, build_title(it))).collect();
+    let mut restored = restore_backup(&original, 0, &handles);
+    handles.push(create_pending(&mut restored, id, Change::AddMembers(derive_account_ids([2]))));
+    member.receive([&original.seal(handles[0], 20).operation]);
+    member.receive(&Vec::from_iter(handles.iter().map(|&handle| restored.seal(handle, 50).operation)));
+    assert_eq!(run_maintenance(&mut restored, id, 60), []);
+    added.sync_from(&mut member);
+    restored.sync_from(&mut member);
+    ([restored, member, added], original, id)
+}
+
+#[test]
+fn member_that_gets_the_first_copy_of_an_overwritten_write_gets_the_restored_value() {
+    for values in [&["old", "new"][..], &["older", "old", "new"]] {
+        let ([mut admin, mut member, mut added], _, id) = add_member_without_first_copy(values);
+        deliver(&run_maintenance(&mut admin, id, 70), [&mut member, &mut added]);
+        for device in [&mut admin, &mut member, &mut added] {
+            assert_eq!(get_title(device, id), "new");
+            assert!(!get_summary(device, id).has_gap);
+        }
+    }
+}
+
+#[test]
+fn repetition_of_a_restored_value_does_not_replace_a_later_write_of_the_original_store() {
+    let ([mut admin, mut member, mut added], mut original, id) = add_member_without_first_copy(&["old", "new"]);
+    let repetition = run_maintenance(&mut admin, id, 70);
+    assert!(repetition.iter().any(|operation| operation.header.payload.writes_group_state()));
+    deliver(&repetition, [&mut member, &mut added]);
+    deliver(&original.publish(id, build_title("latest"), 30), [&mut admin, &mut member, &mut added]);
+    deliver(&run_maintenance(&mut admin, id, 80), [&mut member, &mut added]);
+    for device in [&mut admin, &mut member, &mut added] {
+        assert_eq!(get_title(device, id), "latest");
+    }
+}

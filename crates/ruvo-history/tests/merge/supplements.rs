@@ -5,7 +5,7 @@ use ruvo_history::Sealed;
 use super::*;
 
 /// Creates and seals the supplements that `device` must send.
-fn seal_supplements(device: &mut TestDevice, conversation_id: ConversationId) -> Vec<Sealed> {
+pub fn seal_supplements(device: &mut TestDevice, conversation_id: ConversationId) -> Vec<Sealed> {
     let mut supplements = Vec::new();
     while device.open_history().must_supplement_messages(conversation_id).unwrap() {
         let handles = device.create(Draft::SupplementMessages { conversation_id }, 1_000).unwrap().handles;
@@ -16,7 +16,7 @@ fn seal_supplements(device: &mut TestDevice, conversation_id: ConversationId) ->
 }
 
 /// Gives `device` what the relay would deliver of `operations`.
-fn receive_sealed(device: &mut TestDevice, operations: &[Sealed]) {
+pub fn receive_sealed(device: &mut TestDevice, operations: &[Sealed]) {
     for Sealed { operation, recipients, .. } in operations {
         if recipients.readers.contains(&device.account_id()) {
             device.receive([operation]);
@@ -61,7 +61,7 @@ fn unknown_member_gets_the_messages_after_its_add_with_their_edits_and_deletes()
 }
 
 /// Returns a message's device, another one of its account that lacks the supplement, and the member that has got it.
-fn supplement_message() -> ([TestDevice; 3], ConversationId, Operation) {
+pub fn supplement_message() -> ([TestDevice; 3], ConversationId, Operation) {
     let ([mut phone, mut added, mut admin], id) = add_unknown_member();
     let message = phone.send_text(id, "original", 20);
     let laptop = link_device(&phone, 1);
@@ -162,4 +162,44 @@ fn admin_cannot_backdate_an_add_to_before_its_own() {
 
     assert_eq!(list_members(&mut creator, id), [0, 1, 2]);
     assert!(seal_supplements(&mut creator, id).is_empty());
+}
+
+/// Makes the account of `phone` leave with a complete cutoff, and gives that to `other_devices`.
+pub fn leave_group(phone: &mut TestDevice, id: ConversationId, other_devices: [&mut TestDevice; 2]) {
+    deliver(&phone.publish(id, Change::RemoveMembers(derive_account_ids([1])), 2_000), other_devices);
+}
+
+#[test]
+fn change_of_an_offline_device_reaches_the_added_member_although_its_account_then_leaves() {
+    for is_delete in [false, true] {
+        let ([mut phone, mut laptop, mut added], id, message) = supplement_message();
+        let supplement = export_operations(&mut phone, id).pop().unwrap();
+        laptop.receive(export_operations(&mut phone, id).iter().filter(|it| it.header != supplement.header));
+        let change = if is_delete { build_delete(&message) } else { build_edit(&message, "revision") };
+        let handle = create_pending(&mut laptop, id, change);
+        laptop.open_history().update_pending_operations(id).unwrap();
+        laptop.receive([&supplement]);
+        let sealed = [laptop.seal(handle, 1_500)];
+        [&mut phone, &mut added].into_iter().for_each(|device| receive_sealed(device, &sealed));
+        leave_group(&mut phone, id, [&mut laptop, &mut added]);
+
+        receive_sealed(&mut added, &seal_supplements(&mut laptop, id));
+        assert_texts(&mut added, id, &[if is_delete { "-" } else { "revision" }]);
+        assert!(!get_summary(&mut added, id).has_gap);
+    }
+}
+
+#[test]
+fn edit_is_withheld_from_an_account_that_may_read_no_copy_of_its_message() {
+    let ([mut admin, mut author, _, _], id) = create_group(2);
+    admin.publish(id, Change::AddMembers(derive_account_ids([2, 3])), 10);
+    admin.publish(id, Change::RemoveMembers(derive_account_ids([2])), 11);
+    admin.publish(id, Change::AddMembers(derive_account_ids([2])), 30);
+    let message = author.send_text(id, "text", 20);
+    author.sync_from(&mut admin);
+    assert_eq!(seal_supplements(&mut author, id)[0].recipients.withheld_accounts, derive_account_ids([2]));
+
+    let recipients = publish_sealed(&mut author, id, build_edit(&message, "revision"), 2_000).remove(0).recipients;
+    assert!(recipients.readers.contains(&TestDevice::derive_account_id(3)));
+    assert_eq!(recipients.withheld_accounts, derive_account_ids([2]));
 }
