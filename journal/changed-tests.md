@@ -805,3 +805,14 @@ Several thousand more seeds needed the same exemptions, and one needed that for 
 | An undetected restore, a former member's voided message, an add that races with a leaving, a released add | 0 | Kept, because a directed test shows each bug |
 
 `restored_outbox_is_sent_or_fails_if_no_device_can_exclude_a_first_copy` and three tests in `change_tags.rs` were expected failures, and now pass with more assertions.
+
+## Four tests that are as strict as before again
+
+No second reader has checked these changes yet.
+
+| Test | Now |
+|---|---|
+| `restored_nodes_do_not_supersede_an_added_node_that_was_down` | It has its first setup again, in which the added node runs throughout. The later setup is a second test |
+| `change_in_a_cluster_at_other_addresses_does_not_reach_the_original` | The deletion returns as a deletion at the other addresses. It is made as after a move, since a test cluster's must not return, which the former expected failure now asserts |
+| `original_serves_after_a_replacement_that_never_joined` | Five replacements, of 1 to 16 s |
+| `controller_from_a_backup_keeps_a_later_retention` | Its first sequence, with one restart. Before the second kill, it only waits until the store's journal has the map |

@@ -234,13 +234,14 @@ fn controller_from_a_backup_keeps_a_later_retention() {
     cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
     cluster.run_admin(&["set-retention", "90d"]);
     let expected_retention = cluster.administrator().fetch_cluster_map().retention;
-    // A node stores its map in the background. Node 2 has the change on its disk once it starts with it alone.
-    let map_version = cluster.administrator().fetch_cluster_map().version;
+    let stored_field =
+        format!("\"retention_version\":{},", cluster.administrator().fetch_cluster_map().retention_version);
+    kill_nodes(&cluster.nodes()[2..]);
+    cluster.start_stopped_nodes();
+    // A node stores its map in the background. This only observes that write, and causes none.
     wait_until("node 2 to store the change", || {
-        cluster.start_stopped_nodes();
-        kill_nodes(cluster.nodes());
-        start_nodes(&cluster.nodes()[2..]);
-        wait_for_value("node 2 to start", || cluster.get_node_state(2)).map_version >= map_version
+        let journal = std::fs::read(cluster.nodes()[2].data_directory().join("store/0.jnl")).unwrap();
+        journal.windows(stored_field.len()).any(|bytes| bytes == stored_field.as_bytes())
     });
     kill_nodes(cluster.nodes());
     restore_backup(&cluster, &cluster.nodes()[..2], backup_path.to_str().unwrap());
@@ -503,6 +504,15 @@ fn wait_for_first_nodes(cluster: &TestCluster, has_conflict: bool) {
 
 #[tokio::test]
 async fn restored_nodes_do_not_supersede_an_added_node_that_was_down() {
+    assert_added_node_survives_restores(false).await;
+}
+
+#[tokio::test]
+async fn restored_nodes_do_not_supersede_an_added_node_that_restarts_between_the_restores() {
+    assert_added_node_survives_restores(true).await;
+}
+
+async fn assert_added_node_survives_restores(restarts_added_node: bool) {
     let (mut cluster, directory) = (TestCluster::start(), tempfile::tempdir().unwrap());
     let backup_path = directory.path().join("backup").into_os_string().into_string().unwrap();
     let mut conversation = restore_without_added_node(&mut cluster, &backup_path).await;
@@ -514,12 +524,16 @@ async fn restored_nodes_do_not_supersede_an_added_node_that_was_down() {
     });
     wait_for_first_nodes(&cluster, true);
     cluster.wait_for_advice("restore it again");
-    kill_nodes(added_nodes);
-    wait_for_first_nodes(&cluster, false);
+    if restarts_added_node {
+        kill_nodes(added_nodes);
+        wait_for_first_nodes(&cluster, false);
+    }
 
     kill_nodes(first_nodes);
-    start_nodes(added_nodes);
-    wait_for_value("node 3 to start", || cluster.get_node_state(3));
+    if restarts_added_node {
+        start_nodes(added_nodes);
+        wait_for_value("node 3 to start", || cluster.get_node_state(3));
+    }
     restore_backup(&cluster, first_nodes, &backup_path);
     cluster.start_stopped_nodes();
     for recipient in &mut conversation.recipients {

@@ -81,15 +81,18 @@ async fn original_serves_after_a_replacement_that_never_joined() {
     let mut conversation = Conversation::create(&cluster).await;
     cluster.nodes()[2].kill().unwrap();
     let node = &cluster.nodes()[0];
-    let directories = remove_original(node);
-    node.start().unwrap();
-    wait_until("the replacement to wait for the dead node", || {
+    let awaits_dead_node = || {
         let shards = cluster.get_node_state(0).map(|status| status.shards).unwrap_or_default();
         shards.iter().any(|shard| shard.replica.waiting_for == Some(NodeId(2)))
-    });
-    // A replacement could fence the original only after it has stored the cluster's `bootstrap_id`.
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    restore_original(node, &directories);
-    node.start().unwrap();
-    conversation.send_messages(20).await;
+    };
+    for duration_s in [1, 2, 4, 8, 16] {
+        let directories = remove_original(node);
+        node.start().unwrap();
+        wait_until("the replacement to wait for the dead node", awaits_dead_node);
+        // A replacement could fence the original only after it has stored the cluster's `bootstrap_id`.
+        tokio::time::sleep(Duration::from_secs(duration_s)).await;
+        restore_original(node, &directories);
+        node.start().unwrap();
+        conversation.send_messages(20).await;
+    }
 }
