@@ -63,16 +63,11 @@ impl Administrator {
     /// Asks `node_ids`, the nodes that share a shard with them and the controller's for their state, or all nodes if that
     /// is `None`.
     pub fn survey_cluster(&self, node_ids: Option<&BTreeSet<NodeId>>) -> Result<ClusterSurvey> {
-        // The controller marks a silent node as down at about the time for which a survey waits for that node, and then
-        // moves its replicas. Only a decision about `node_ids` needs the controller's confirmation of the map.
-        const MAX_SURVEY_COUNT: usize = 5;
-        for _ in 1..node_ids.map_or(1, |_| MAX_SURVEY_COUNT) {
-            let survey = self.run_survey(node_ids)?;
-            if survey.statuses.values().flatten().all(|status| status.node.map_version <= survey.cluster_map.version) {
-                return Ok(survey);
-            }
+        // Only a decision about `node_ids` needs the controller's confirmation of the map.
+        match node_ids {
+            Some(_) => repeat_outdated_survey(|| self.run_survey(node_ids)),
+            None => self.run_survey(node_ids),
         }
-        self.run_survey(node_ids)
     }
 
     fn run_survey(&self, node_ids: Option<&BTreeSet<NodeId>>) -> Result<ClusterSurvey> {
@@ -271,6 +266,19 @@ impl Administrator {
         let group = cluster_map.find_group(shard_id).ok_or(ClusterError::UnknownShard { shard_id })?;
         Ok(select_nodes(&cluster_map, |node_id| group.has_node(node_id)))
     }
+}
+
+/// Repeats `run_survey` while a node has a later map than the survey. The controller marks a silent node as down at about
+/// the time for which a survey waits for that node, and then moves its replicas.
+pub(crate) fn repeat_outdated_survey(mut run_survey: impl FnMut() -> Result<ClusterSurvey>) -> Result<ClusterSurvey> {
+    const MAX_SURVEY_COUNT: usize = 5;
+    for _ in 1..MAX_SURVEY_COUNT {
+        let survey = run_survey()?;
+        if survey.statuses.values().flatten().all(|status| status.node.map_version <= survey.cluster_map.version) {
+            return Ok(survey);
+        }
+    }
+    run_survey()
 }
 
 pub(crate) fn select_nodes(cluster_map: &ClusterMap, is_selected: impl Fn(NodeId) -> bool) -> Vec<AdminNode> {

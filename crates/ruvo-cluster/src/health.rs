@@ -308,7 +308,7 @@ impl ClusterSurvey {
         format!("node {node_id} {state}")
     }
 
-    /// Names a damaged replica of the node with `status` that can be rebuilt, or else one whose shard needs it.
+    /// Names each damaged replica of the node with `status` that can be rebuilt, or else one whose shard needs it.
     fn describe_damage(&self, status: &RelayStatus) -> Option<String> {
         let has_undamaged_replica = |&shard_id: &ShardId| {
             let is_damaged =
@@ -316,13 +316,15 @@ impl ClusterSurvey {
             let group = self.cluster_map.find_group(shard_id);
             group.is_none_or(|it| !it.replicas.iter().all(is_damaged))
         };
-        let shard_id = status.damaged_shards.iter().copied().max_by_key(has_undamaged_replica)?;
-        let (shard, node_id) = (format_shard_argument(shard_id), status.node_id);
-        Some(match has_undamaged_replica(&shard_id) {
-            true => {
-                format!("a backup found a damaged replica; run `ruvo admin rebuild-replica {shard} --node {node_id}`")
-            }
-            false => format!(
+        let shard = format_shard_argument(*status.damaged_shards.last()?);
+        let format_command = |shard_id| {
+            format!("`ruvo admin rebuild-replica {} --node {}`", format_shard_argument(shard_id), status.node_id)
+        };
+        let commands =
+            status.damaged_shards.iter().copied().filter(has_undamaged_replica).map(format_command).join(" and ");
+        Some(match commands.is_empty() {
+            false => format!("a backup found a damaged replica; run {commands}"),
+            true => format!(
                 "a backup found a damaged replica of shard {shard} on all of its nodes, so none can be rebuilt \
                  safely. A node that reads the damage exits, and its next start keeps its files for `ruvo admin salvage`"
             ),

@@ -496,3 +496,27 @@ fn link_to_a_follower_that_does_not_know_its_new_leader_is_probed() {
     get_status(&mut survey, 2).node.shards.iter_mut().for_each(|shard| shard.replica.leader = Some(NodeId(0)));
     assert_eq!(survey.list_idle_links(&[NodeId(0)].into()), [(NodeId(1), NodeId(2)), (NodeId(2), NodeId(1))].into());
 }
+
+#[test]
+fn status_names_every_rebuild_of_a_node() {
+    let mut survey = build_survey(3);
+    get_status(&mut survey, 0).damaged_shards = vec![ShardId(0), ShardId(2)];
+    let description = &survey.assess_health().node_problems[0].description;
+    assert!([0, 2].iter().all(|id| description.contains(&format!("rebuild-replica {id} --node 0"))), "{description}");
+}
+
+#[test]
+fn restart_is_approved_after_four_surveys_during_which_the_map_changes() {
+    for (change_count, expected_survey_count, is_approved) in [(0, 1, true), (4, 5, true), (u32::MAX, 5, false)] {
+        let mut survey_count = 0;
+        let survey = crate::administrator::repeat_outdated_survey(|| {
+            let mut survey = build_survey(3);
+            let map_version = survey.cluster_map.version + u64::from(survey_count < change_count);
+            (0..3).for_each(|node_id| get_status(&mut survey, node_id).node.map_version = map_version);
+            survey_count += 1;
+            Ok(survey)
+        });
+        let blockers = survey.unwrap().find_restart_blockers(&[NodeId(0)].into());
+        assert_eq!((survey_count, blockers.is_empty()), (expected_survey_count, is_approved), "{blockers:?}");
+    }
+}
