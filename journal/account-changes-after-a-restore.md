@@ -27,8 +27,30 @@ file (`copied_workstation_adds_to_the_changes_in_a_backup`).
 That tester also read that a copy which administers a restored test cluster writes its deletions into the real backups, whose restore would delete real
 accounts. Both clusters have one ID, so each change now names a node's address. A backup keeps that only if its own map has another, and such a change is
 repeated only by a restore at that address (`change_in_a_cluster_at_other_addresses_does_not_reach_the_original`). Not writing it at all would revert it in a
-cluster that has really moved. A further tester restored the real cluster on the test's machines, which deleted the account. So such a deletion is now repeated
-as a suspension, with a warning; a cluster that has really moved needs the command again. A test cluster with the original's addresses, in an isolated network, still cannot be told from it.
+cluster that has really moved. A further tester restored the real cluster on the test's machines, which deleted the account. So such a deletion was then repeated
+as a suspension, with a warning. A test cluster with the original's addresses, in an isolated network, still cannot be told from it.
+
+## A move or a test
+
+A model's review noted that this weakened a promise: a deletion in a cluster that had really moved could be resumed after a restore. That the cluster was
+started from the backup is no evidence, since a restore is also the only way to give a node another address. Two other facts usually differ, and the command now records them:
+
+- A move keeps the workstation's directory, and a test uses a copy. Each backup has the inode and creation time of the directory that took it. A path would not do, since a standby site has the same one.
+- The original serves during a test, and is gone after a move. The command asks the nodes at the backup's addresses.
+
+If both indicate a move, a restore at the new addresses repeats the deletion. If both indicate a test, it repeats nothing. Otherwise it suspends, which destroys nothing and serves no abuser.
+
+**Proof for the rest.** The original is unreachable. The operator restores its backup at other addresses, deletes an account there, and later restores the same backup on those machines again. In one execution the
+first restore was the recovery, and the account must stay deleted. In the other it was a test, and the account must be active. The commands, files and messages are the same, whichever directory both use; a test can also
+have devices. Only the operator's intention differs, so no record can decide. With a copied directory both executions get a suspension. With the original directory both get the deletion, which is why
+the manual asks for a copy in a test. The backup still has the account then, and a restore without that entry returns it.
+
+**Rejected:** a `restore` that fails until the operator decides. It would stop a recovery, on every node, for a question that can wait.
+
+**Cost:** while a listed backup has addresses that the cluster has left, each account command asks those nodes, and waits for its `--timeout` if they are silent.
+
+**Tests:** `change_in_a_cluster_at_other_addresses_does_not_reach_the_original` (the move), `restore_on_the_machines_of_a_test_cluster_repeats_none_of_its_changes` and
+`deletion_in_a_cluster_that_may_be_a_test_is_repeated_as_a_suspension`. The last showed that a test's resumption must be repeated if its suspension is.
 
 ## What remains
 

@@ -28,7 +28,7 @@ A disk cannot show that it is old. For each bug, two runs that need different re
 | Lowering the retention leaves envelopes from before `finalize-upgrade` for up to 1% of the old one | Tester | [Proof](lowered-retention.md#envelopes-from-before-the-upgrade): an old and a recent envelope leave the same state | `lowered_retention_applies_to_the_envelopes_from_before_the_upgrade_is_finalized` |
 | A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | [Proof](token-reuse-after-a-clock-jump.md): the jump reclaimed its record, and nothing tells it from an unused one | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
 | A silent node that proxies a connection stalls its device for up to 170 s | Tester | The standby knows only the node at the connection's end, and [may share the proxy](silent-proxy.md) | `standby_takes_over_from_a_silent_node_that_proxies_the_connection` |
-| A restore on a test cluster's machines suspends the accounts that the test suspended or deleted | Tester | Attempted: [addresses](account-changes-after-a-restore.md) do not tell a test from a move, so `restore` only warns and deletes nothing | `restore_on_the_machines_of_a_test_cluster_repeats_none_of_its_changes` |
+| A deletion in a cluster at other addresses returns from a restore as a suspension, if that cluster may have been a test | Tester | Narrowed. [Proof](account-changes-after-a-restore.md#a-move-or-a-test) for the rest: such a move equals a test while the original is down | `deletion_outlasts_a_restore_if_the_cluster_and_its_workstation_have_moved` |
 | A disk that fills in the moment before the store creates its next journal ends the node | Review | Attempted: [a probe](flush-without-space.md#the-next-journal) covers only a lasting lack of space, since fjall's worker creates the file | `commit_waits_if_the_disk_fills_just_before_the_next_journal_is_created` |
 
 A test on real processes repeats its trigger up to five times if a stall of the machine could hide the bug once.
@@ -45,4 +45,3 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A burst of several MB can be [repeated on a slow link](large-entry-on-slow-links.md#many-short-frames) between two nodes that share no shard | Review | Not reproduced. It needs a large cluster and shaped links, which take root |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
 | Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |
-| A restored account change stops the nodes that run 0.1.0. That is a regression: repeating it requires feature version 2 without checking the replicas' versions | Tester | Found after the last fixes, and it needs an earlier release's executable |

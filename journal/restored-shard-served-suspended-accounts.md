@@ -12,7 +12,7 @@
   sending or receiving login needs in the new epoch.
 - **Two regressions of the first version,** found by another model tester. With a restored map of feature version 1, it kept the changes until `finalize-upgrade`.
   An account that had been suspended and resumed was refused until then, and a node without the backup served a deleted one. A change proves that the upgrade
-  was finalized, so the node now submits it at once. Such a cluster cannot return to 0.1.0.
+  was finalized, so the node submits it [once no member runs 0.1.0](restored-change-stops-first-release.md).
 - **Rejected:** holding the leader's read indexes. That stops the whole shard while one change cannot be applied, and the leadership can move
   to a node without the list.
 - **Tests:** `restore_from_before_the_upgrade_repeats_the_changes_also_for_nodes_without_the_backup` and `account_that_a_restore_has_lost_stays_suspended_with_feature_version_2`

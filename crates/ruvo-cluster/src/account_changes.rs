@@ -1,13 +1,16 @@
 //! The workstation's record of suspensions, resumptions and deletions. Each backup has a copy, which stays up to date, so
 //! that a restore reverts none of them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use ruvo_controller::ClusterMap;
 use ruvo_node::{AccountState, AccountStateChange};
 use ruvo_protocol::NodeId;
+use ruvo_relay::admin::AdminNode;
 use ruvo_relay::read_toml_file;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -17,10 +20,28 @@ use crate::backup::MANIFEST_NAME;
 use crate::error::{ClusterError, IoContext, Result};
 use crate::files::{lock_directory, replace_file};
 use crate::provisioning::CLUSTER_MAP_NAME;
+use crate::status::query_nodes;
 
 const CHANGES_NAME: &str = "account-changes.json";
 /// Lists the directories of the workstation's backups.
 const BACKUPS_NAME: &str = "backups.json";
+/// Has the [`DirectoryId`] of the workstation's directory that took a backup.
+const WORKSTATION_NAME: &str = "workstation.json";
+
+/// Differs between a directory and its copy, also at the same path on another machine.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct DirectoryId {
+    inode: u64,
+    /// `None` if the file system does not record it.
+    created_at: Option<SystemTime>,
+}
+
+impl DirectoryId {
+    fn read(directory: &Path) -> Result<Self> {
+        let metadata = directory.metadata().context("inspect", directory)?;
+        Ok(Self { inode: metadata.ino(), created_at: metadata.created().ok() })
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 struct RecordedChange {
@@ -37,9 +58,30 @@ struct RecordedChange {
 struct Origin {
     node_id: NodeId,
     peer_address: String,
+    #[serde(default)]
+    relation: Relation,
 }
 
+/// What the cluster of a change is to the cluster of a backup, by the evidence at the time of the change.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Relation {
+    /// The directory that took the backup administers it, and no node answers at the backup's addresses.
+    Moved,
+    /// A copy of that directory administers it, and a node serves at the backup's addresses.
+    Test,
+    #[default]
+    Unknown,
+}
+
+/// For each of a backup's admin addresses that the cluster has left: whether its node is ready, or `None` without an answer.
+type FormerNodes = BTreeMap<String, Option<bool>>;
+
 impl RecordedChange {
+    fn get_relation(&self) -> Option<Relation> {
+        self.origin.as_ref().map(|origin| origin.relation)
+    }
+
     /// Whether it was made in a cluster whose nodes have other addresses than in `cluster_map`.
     fn is_foreign_to(&self, cluster_map: &ClusterMap) -> bool {
         self.origin.as_ref().is_some_and(|origin| {
@@ -53,7 +95,11 @@ impl Administrator {
     pub fn record_account_change(&self, change: AccountStateChange) -> Vec<ClusterError> {
         let cluster_map = self.cluster_map.lock().expect("no holder of the lock panics").clone();
         let node = cluster_map.list_members().next();
-        let origin = node.map(|node| Origin { node_id: node.node_id, peer_address: node.peer_address.clone() });
+        let origin = node.map(|node| Origin {
+            node_id: node.node_id,
+            peer_address: node.peer_address.clone(),
+            relation: Relation::Unknown,
+        });
         self.update_records(Some(RecordedChange { change, origin }), None).unwrap_or_else(|error| vec![error])
     }
 
@@ -71,20 +117,52 @@ impl Administrator {
         let directory = self.get_record_directory();
         let _lock = lock_directory(directory)?;
         let mut changes = read_changes(directory)?;
+        let new_change_id = change.as_ref().map(|it| it.change.change_id);
         changes.extend(change);
+        let mut former_nodes = FormerNodes::new();
+        let mut update_backup = |backup: &Path| {
+            append_changes(backup, &changes, |change_id, backup_map| match Some(change_id) == new_change_id {
+                true => self.find_relation(backup, backup_map, &mut former_nodes),
+                false => Relation::Unknown,
+            })
+        };
         let backups_path = directory.join(BACKUPS_NAME);
         let mut backups: BTreeSet<PathBuf> = read_json_file(&backups_path)?;
         let results = if let Some(backup) = backup {
             // A missing parent may be a disk that is not mounted now.
             backups.retain(|it| it.exists() || !it.parent().is_some_and(has_entries));
             backups.insert(backup.clone());
-            vec![update_backup(&backup, &changes), write_json_file(&backups_path, &backups)]
+            vec![
+                update_backup(&backup),
+                write_json_file(&backups_path, &backups),
+                DirectoryId::read(directory).and_then(|id| write_json_file(&backup.join(WORKSTATION_NAME), &id)),
+            ]
         } else {
             let backups = backups.iter().filter(|it| it.join(MANIFEST_NAME).exists());
-            let results = backups.map(|backup| update_backup(backup, &changes));
+            let results = backups.map(|backup| update_backup(backup));
             [write_json_file(&directory.join(CHANGES_NAME), &changes)].into_iter().chain(results).collect()
         };
         Ok(results.into_iter().filter_map(Result::err).collect())
+    }
+
+    /// Compares the administered cluster with that of `backup`, which has other addresses. `former_nodes` caches the answers.
+    fn find_relation(&self, backup: &Path, backup_map: &ClusterMap, former_nodes: &mut FormerNodes) -> Relation {
+        let cluster_map = self.get_known_map();
+        let current_addresses = BTreeSet::from_iter(cluster_map.list_members().map(|node| &node.admin_address));
+        let nodes =
+            Vec::from_iter(backup_map.list_members().filter(|it| !current_addresses.contains(&it.admin_address)));
+        let unknown_nodes = nodes.iter().filter(|node| !former_nodes.contains_key(&node.admin_address));
+        let unknown_nodes = Vec::from_iter(unknown_nodes.map(|&node| AdminNode::from(node)));
+        former_nodes.extend(query_nodes(&unknown_nodes, |node| {
+            (node.address.clone(), self.client.get_status(node).ok().map(|status| status.node.ready))
+        }));
+        let is_ready = nodes.iter().filter_map(|node| former_nodes[&node.admin_address]).max();
+        let backup_id = read_json_file::<Option<DirectoryId>>(&backup.join(WORKSTATION_NAME));
+        match (backup_id, DirectoryId::read(self.get_record_directory()), is_ready) {
+            (Ok(Some(backup_id)), Ok(own_id), None) if backup_id == own_id => Relation::Moved,
+            (Ok(Some(backup_id)), Ok(own_id), Some(true)) if backup_id != own_id => Relation::Test,
+            _ => Relation::Unknown,
+        }
     }
 
     fn get_record_directory(&self) -> &Path {
@@ -99,18 +177,35 @@ pub(crate) fn select_account_changes(
     cluster_map: &ClusterMap,
 ) -> Result<(Vec<AccountStateChange>, usize)> {
     let recorded_changes = read_changes(directory)?;
-    let changes = recorded_changes.iter().filter(|it| !it.is_foreign_to(cluster_map)).map(|it| match it.change.state {
-        // These nodes may have been a test cluster, and a deletion cannot be undone.
-        AccountState::Deleted if it.origin.is_some() => {
-            AccountStateChange { state: AccountState::Suspended, ..it.change }
+    let has_unknown_relation = |change_id| {
+        recorded_changes
+            .iter()
+            .any(|it| it.change.change_id == change_id && it.get_relation() == Some(Relation::Unknown))
+    };
+    let changes = recorded_changes.iter().filter(|it| !it.is_foreign_to(cluster_map)).filter_map(|it| {
+        match (it.get_relation(), it.change.state) {
+            // It ends a suspension that is repeated, and that only this test cluster had.
+            (Some(Relation::Test), AccountState::Active) if has_unknown_relation(it.change.previous_change_id) => {
+                Some(it.change)
+            }
+            (Some(Relation::Test), _) => None,
+            // These nodes may have been a test cluster, and a deletion cannot be undone.
+            (Some(Relation::Unknown), AccountState::Deleted) => {
+                Some(AccountStateChange { state: AccountState::Suspended, ..it.change })
+            }
+            _ => Some(it.change),
         }
-        _ => it.change,
     });
     Ok((changes.collect(), recorded_changes.iter().filter(|it| it.origin.is_some()).count()))
 }
 
 /// Only appends to the file in `backup`, since a copy of the workstation's directory may have added other changes.
-fn update_backup(backup: &Path, changes: &[RecordedChange]) -> Result<()> {
+/// `find_relation` gets the ID of each change that is foreign to the backup's map.
+fn append_changes(
+    backup: &Path,
+    changes: &[RecordedChange],
+    mut find_relation: impl FnMut(u64, &ClusterMap) -> Relation,
+) -> Result<()> {
     let mut stored_changes = read_changes(backup)?;
     let stored_ids = BTreeSet::from_iter(stored_changes.iter().map(|it| it.change.change_id));
     let new_changes = Vec::from_iter(changes.iter().filter(|it| !stored_ids.contains(&it.change.change_id)));
@@ -118,9 +213,12 @@ fn update_backup(backup: &Path, changes: &[RecordedChange]) -> Result<()> {
         return Ok(());
     }
     let backup_map: ClusterMap = read_toml_file(&backup.join(CLUSTER_MAP_NAME))?;
-    stored_changes.extend(new_changes.into_iter().map(|recorded| RecordedChange {
-        change: recorded.change,
-        origin: recorded.origin.clone().filter(|_| recorded.is_foreign_to(&backup_map)),
+    stored_changes.extend(new_changes.into_iter().map(|recorded| {
+        RecordedChange {
+            change: recorded.change,
+            origin: (recorded.origin.clone().filter(|_| recorded.is_foreign_to(&backup_map)))
+                .map(|origin| Origin { relation: find_relation(recorded.change.change_id, &backup_map), ..origin }),
+        }
     }));
     write_json_file(&backup.join(CHANGES_NAME), &stored_changes)
 }

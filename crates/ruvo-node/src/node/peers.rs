@@ -18,6 +18,8 @@ impl Node {
         self.context.output.recovery_header.forget_peer(node_id);
         let is_replication_peer = self.context.replication.list_peers().any(|peer| peer == node_id);
         self.context.send_clock_reading(node_id);
+        self.shards.set_clock_reading_time(node_id, None);
+        self.shards().send_restored_changes(|recipient| recipient == node_id);
         self.shards().exchange_retention(node_id, is_replication_peer);
         if is_replication_peer || self.context.cluster_map.find_node(node_id).is_none() {
             self.control().announce_retention(node_id);
@@ -37,6 +39,7 @@ impl Node {
         self.routing().handle_link_down(node_id);
         self.shards().rewind_streams_through(node_id);
         self.shards.set_disk_level(node_id, DiskLevel::Normal);
+        self.shards.set_clock_reading_time(node_id, None);
         if !self.context.replication.list_peers().any(|peer| peer == node_id) {
             self.context.cluster_clock.forget_peer(node_id);
         }
@@ -103,11 +106,11 @@ impl Node {
             }
             Kind::HopWithdrawal(_) => self.routing().handle_hop_withdrawal(source),
             Kind::Unreachable(unreachable) => self.routing().handle_unreachable(source, NodeId(unreachable.node_id)),
-            Kind::Probe(_)
-            | Kind::ClockReading(_)
-            | Kind::StaleRecovery(_)
-            | Kind::QueryStaleRecovery(_)
-            | Kind::UnawareRestore(_) => {}
+            Kind::ClockReading(_) => self.shards.set_clock_reading_time(source, Some(self.context.now.instant)),
+            Kind::RestoredChange(change) => {
+                self.shards.handle_restored_change(source, &change, self.context.now.instant)
+            }
+            Kind::Probe(_) | Kind::StaleRecovery(_) | Kind::QueryStaleRecovery(_) | Kind::UnawareRestore(_) => {}
             Kind::Removal(removal) => self.control().handle_removal_notice(removal),
             // The answer shows that this node is not, or no longer, from another bootstrap.
             Kind::BootstrapConflict(_) => self.context.output.send_to_peer(source, Kind::Probe(Probe {})),

@@ -54,8 +54,9 @@ pub fn restore_backup(directory: &Path, config_path: &Path, timeout: Duration, o
     if *foreign_change_count > 0 {
         eprintln!(
             "warning: {foreign_change_count} entries of account-changes.json have an `origin` at other addresses than the \
-             backup's. Only those of this cluster's addresses are repeated, with a suspension for each deletion. If they are \
-             from a test cluster, resume those accounts; otherwise repeat the last command of each account in that file"
+             backup's. Only those of this cluster's addresses are repeated: none with the `relation` \"test\", and with \"unknown\" a \
+             suspension for each deletion. If they are from a test cluster, resume those accounts; otherwise repeat the last \
+             command of each account in that file"
         );
     }
     output.print_result(restored, || {

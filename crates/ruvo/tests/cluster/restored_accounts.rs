@@ -2,15 +2,20 @@
 
 use std::path::{Path, PathBuf};
 
-use ruvo_cluster::{LocalCluster, LocalNode};
-use ruvo_controller::{ClusterMap, NodeInfo};
-use ruvo_protocol::{AccountId, ShardId};
+use ruvo_cluster::{ClusterOptions, LocalCluster, LocalNode};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo};
+use ruvo_node::AccountState;
+use ruvo_protocol::{AccountId, NodeId, ShardId};
+use ruvo_relay::RelayConfig;
+use ruvo_relay::admin::{AdminClient, AdminConfig};
 use ruvo_session::Event;
 use ruvo_session::test_identity::TestAccount;
 
-use crate::conflicts::{kill_nodes, restore_backup};
+use crate::conflicts::{kill_nodes, restore_backup, start_nodes};
 use crate::device::Device;
-use crate::fixture::{TestCluster, create_options, start_with_feature_version_1, write_feature_version};
+use crate::fixture::{
+    TIMEOUT, TestCluster, create_options, start_with_feature_version_1, wait_until, write_feature_version,
+};
 use crate::operations::try_admin;
 
 fn restore_all_nodes(cluster: &TestCluster, backup_path: &Path) {
@@ -120,6 +125,50 @@ async fn restore_from_before_the_upgrade_repeats_the_changes_also_for_nodes_with
 }
 
 #[tokio::test]
+async fn restore_from_before_the_upgrade_logs_no_change_while_a_node_may_run_the_first_release() {
+    let (cluster, _owner) = start_with_feature_version_1(|| ClusterOptions { node_count: 4, ..create_options() });
+    let cluster_map = cluster.administrator().fetch_cluster_map();
+    let silent_index = (0..4).find(|&index| !cluster_map.controller.has_node(NodeId(index as u32))).unwrap();
+    let shard_id = cluster.list_shard_ids().into_iter().find(|&id| !cluster.list_replicas(id).contains(&silent_index));
+    let (shard_id, replica_indexes) = (shard_id.unwrap(), cluster.list_replicas(shard_id.unwrap()));
+    let seeds = [(); 2].map(|()| cluster.allocate_account_seed(shard_id));
+    let [deleted_id, resumed_id] = seeds.map(TestAccount::derive_account_id);
+    let sign_up = |seed| Device::prepare(cluster.client_config(), TestAccount::new(seed));
+    for seed in seeds {
+        sign_up(seed).catch_up().await;
+    }
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    cluster.run_admin(&["finalize-upgrade"]);
+    run_account_command(&cluster, "delete-account", deleted_id);
+    run_account_command(&cluster, "suspend-account", resumed_id);
+    run_account_command(&cluster, "resume-account", resumed_id);
+    copy_file(&backup_path, cluster.directory(), "cluster.toml");
+    kill_nodes(cluster.nodes());
+    restore_backup(&cluster, cluster.nodes(), backup_path.to_str().unwrap());
+    cluster.nodes()[replica_indexes[2]].wipe_disk().unwrap();
+    // Like a node of 0.1.0, one that is down sends no proof of its version.
+    replica_indexes.iter().for_each(|&index| start_nodes(&cluster.nodes()[index..=index]));
+    wait_until("the forced recovery", || {
+        cluster.administrator().recover_shard(CONTROLLER_SHARD_ID, &[], false).is_ok()
+    });
+
+    sign_up(seeds[1]).catch_up().await;
+    let client = AdminClient::new(&AdminConfig::read(&cluster.admin_config_path()).unwrap(), TIMEOUT).unwrap();
+    for &index in &replica_indexes {
+        wait_until("each replica to refuse the deleted account", || {
+            let account = client.inspect_account(&(&cluster_map.nodes[index]).into(), deleted_id).ok().flatten();
+            account.is_some_and(|account| {
+                assert_eq!(account.state_change_id, 0, "the log has an entry on which version 0.1.0 exits");
+                account.state == Some(AccountState::Deleted) && !account.mailboxes.is_empty()
+            })
+        });
+    }
+    cluster.start_stopped_nodes();
+    assert_refused(sign_up(seeds[0]), "AccountDeleted").await;
+}
+
+#[tokio::test]
 async fn account_that_a_restore_has_lost_stays_suspended_with_feature_version_2() {
     let owner = LocalCluster::create_temporary(create_options()).unwrap();
     write_feature_version(&owner, 2);
@@ -140,33 +189,101 @@ fn restore_at_other_addresses(cluster: &TestCluster, backup_path: &Path) {
     cluster.run_admin(&["status", "--wait", "2m"]);
 }
 
-/// Returns a cluster, a restored copy at other addresses, the backup, and an account that only the copy has deleted.
-async fn delete_account_in_a_copy() -> (TestCluster, TestCluster, PathBuf, AccountId) {
-    let (cluster, test_cluster) = (TestCluster::start(), TestCluster::start());
-    let account_id = cluster.create_device(ShardId(0)).await.account_id();
-    let backup_path = cluster.directory().join("backup");
-    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
-    let mut test_map: ClusterMap = ruvo_relay::read_toml_file(&backup_path.join("cluster.toml")).unwrap();
-    for (node, machine) in test_map.nodes.iter_mut().zip(&test_cluster.cluster_map().nodes) {
-        *node = NodeInfo { version: node.version, ..machine.clone() };
+/// Two clusters at different addresses, a backup of the first, and an account in it.
+struct TwoSites {
+    original: TestCluster,
+    standby: TestCluster,
+    backup_path: PathBuf,
+    account_id: AccountId,
+}
+
+impl TwoSites {
+    /// Restores the backup on the standby's nodes. Its directory then equals a copy of the original's.
+    async fn restore_at_standby() -> Self {
+        let (original, standby) = (TestCluster::start(), TestCluster::start());
+        let account_id = original.create_device(ShardId(0)).await.account_id();
+        let backup_path = original.directory().join("backup");
+        original.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+        let mut standby_map: ClusterMap = ruvo_relay::read_toml_file(&backup_path.join("cluster.toml")).unwrap();
+        for (node, machine) in standby_map.nodes.iter_mut().zip(&standby.cluster_map().nodes) {
+            *node = NodeInfo { version: node.version, ..machine.clone() };
+        }
+        std::fs::write(standby.directory().join("cluster.toml"), toml::to_string(&standby_map).unwrap()).unwrap();
+        // A copy also has the original's authority.
+        kill_nodes(standby.nodes());
+        for name in ["backups.json"].into_iter().chain(CREDENTIAL_NAMES) {
+            copy_file(original.directory(), standby.directory(), name);
+        }
+        for (source, destination) in original.nodes().iter().zip(standby.nodes()) {
+            let [source, destination] =
+                [source, destination].map(|node| RelayConfig::read(&node.config_path()).unwrap().tls);
+            for (source, destination) in [
+                (source.ca_certificate, destination.ca_certificate),
+                (source.certificate, destination.certificate),
+                (source.private_key, destination.private_key),
+            ] {
+                std::fs::copy(source, destination).unwrap();
+            }
+        }
+        restore_at_other_addresses(&standby, &backup_path);
+        Self { original, standby, backup_path, account_id }
     }
-    std::fs::write(test_cluster.directory().join("cluster.toml"), toml::to_string(&test_map).unwrap()).unwrap();
-    std::fs::copy(cluster.directory().join("backups.json"), test_cluster.directory().join("backups.json")).unwrap();
-    restore_at_other_addresses(&test_cluster, &backup_path);
-    run_account_command(&test_cluster, "delete-account", account_id);
-    (cluster, test_cluster, backup_path, account_id)
+
+    /// Deletes the account in the standby cluster, from the directory that took the backup.
+    fn delete_from_original_directory(&self) {
+        let map_path = self.original.directory().join("cluster.toml");
+        let original_map = std::fs::read(&map_path).unwrap();
+        copy_file(self.standby.directory(), self.original.directory(), "cluster.toml");
+        run_account_command(&self.original, "delete-account", self.account_id);
+        std::fs::write(map_path, original_map).unwrap();
+    }
+
+    fn assert_state_after_standby_restore(&self, expected_state: &str) {
+        restore_at_other_addresses(&self.standby, &self.backup_path);
+        assert_state(&self.standby, self.account_id, expected_state);
+    }
+}
+
+const CREDENTIAL_NAMES: [&str; 3] = ["ca.pem", "admin.pem", "admin.key"];
+
+fn copy_file(source_directory: &Path, destination_directory: &Path, name: &str) {
+    std::fs::copy(source_directory.join(name), destination_directory.join(name)).unwrap();
 }
 
 #[tokio::test]
 async fn change_in_a_cluster_at_other_addresses_does_not_reach_the_original() {
-    let (cluster, test_cluster, backup_path, account_id) = delete_account_in_a_copy().await;
-    restore_all_nodes(&cluster, &backup_path);
-    assert_state(&cluster, account_id, "active");
-    restore_at_other_addresses(&test_cluster, &backup_path);
-    assert_state(&test_cluster, account_id, "suspended");
-    run_account_command(&test_cluster, "resume-account", account_id);
-    restore_at_other_addresses(&test_cluster, &backup_path);
-    assert_state(&test_cluster, account_id, "active");
+    let sites = TwoSites::restore_at_standby().await;
+    kill_nodes(sites.original.nodes());
+    sites.delete_from_original_directory();
+    restore_all_nodes(&sites.original, &sites.backup_path);
+    assert_state(&sites.original, sites.account_id, "active");
+    sites.assert_state_after_standby_restore("deleted");
+}
+
+#[tokio::test]
+async fn restore_on_the_machines_of_a_test_cluster_repeats_none_of_its_changes() {
+    let sites = TwoSites::restore_at_standby().await;
+    run_account_command(&sites.standby, "delete-account", sites.account_id);
+    restore_all_nodes(&sites.original, &sites.backup_path);
+    assert_state(&sites.original, sites.account_id, "active");
+    kill_nodes(sites.original.nodes());
+    sites.assert_state_after_standby_restore("active");
+}
+
+#[tokio::test]
+async fn deletion_in_a_cluster_that_may_be_a_test_is_repeated_as_a_suspension() {
+    for is_directory_copied in [false, true] {
+        let sites = TwoSites::restore_at_standby().await;
+        if is_directory_copied {
+            kill_nodes(sites.original.nodes());
+            run_account_command(&sites.standby, "delete-account", sites.account_id);
+        } else {
+            sites.delete_from_original_directory();
+        }
+        sites.assert_state_after_standby_restore("suspended");
+        run_account_command(&sites.standby, "resume-account", sites.account_id);
+        sites.assert_state_after_standby_restore("active");
+    }
 }
 
 /// An open bug. See `journal/open-relay-bugs.md`.
@@ -174,12 +291,13 @@ mod known_issues {
     use super::*;
 
     #[tokio::test]
-    #[should_panic(expected = "the test cluster's change reached the real one")]
-    async fn restore_on_the_machines_of_a_test_cluster_repeats_none_of_its_changes() {
-        let (cluster, test_cluster, backup_path, account_id) = delete_account_in_a_copy().await;
-        kill_nodes(cluster.nodes());
-        restore_at_other_addresses(&test_cluster, &backup_path);
-        let state = &test_cluster.run_admin(&["inspect-mailbox", &account_id.to_string()])["state"];
-        assert_eq!(state, "active", "the test cluster's change reached the real one");
+    #[should_panic(expected = "the deletion is not final")]
+    async fn deletion_outlasts_a_restore_if_the_cluster_and_its_workstation_have_moved() {
+        let sites = TwoSites::restore_at_standby().await;
+        kill_nodes(sites.original.nodes());
+        run_account_command(&sites.standby, "delete-account", sites.account_id);
+        restore_at_other_addresses(&sites.standby, &sites.backup_path);
+        let state = &sites.standby.run_admin(&["inspect-mailbox", &sites.account_id.to_string()])["state"];
+        assert_eq!(state, "deleted", "the deletion is not final");
     }
 }
