@@ -122,6 +122,12 @@ impl Shard {
         Ok(self.read_device_list(account_id)?.1.recovery_key().copied())
     }
 
+    /// Returns the signing key of the device at `address`, if the device list has revoked one with that index.
+    pub fn read_revoked_key(&self, address: DeviceAddress) -> Result<Option<[u8; 32]>, StorageError> {
+        let (_, list) = self.read_device_list(address.account_id)?;
+        Ok(list.find_device(address.device_index).filter(|device| device.revoked).map(|device| device.signing_key))
+    }
+
     /// Reads the keys for a login of the active `device` in `incarnation`.
     pub fn read_login_keys(&self, device: DeviceAddress, incarnation: u64) -> Result<LoginKeys, StorageError> {
         let KeyRecord { signing_key, one_time_key_count, publication_sequence, change_login_id, .. } =

@@ -268,7 +268,8 @@ impl DevicesView<'_> {
             incarnation = derive_recovery_incarnation(&recovery_key);
         } else {
             let Some(listed_device) = account.find_device(device.device_index) else {
-                return Err(if device.device_index.0 <= welcome.device_list_version {
+                // After a restore, the index of a lost device can belong to another device or to another kind of entry.
+                return Err(if shard.read_revoked_key(device)?.is_some_and(|key| pending.verify(&key).is_ok()) {
                     build_revoked_error(device).into()
                 } else {
                     Error::new(ErrorCode::Unauthenticated, format!("device {device} is not in the device list")).into()

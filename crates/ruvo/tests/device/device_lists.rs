@@ -41,6 +41,24 @@ fn recovered_device_with_a_reused_index_talks_to_its_contacts_and_gets_the_lost_
 }
 
 #[test]
+fn device_of_a_lost_branch_is_not_reported_as_revoked() {
+    let cluster = TestCluster::start();
+    let (phone, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    phone.sync_once();
+    back_up_relay(&cluster);
+    let lost_devices = [(); 2].map(|()| phone.link_device(&cluster));
+    run_sync_rounds(&[&lost_devices[0], &lost_devices[1], &phone]);
+    restore_relay(&cluster);
+
+    // The first lost device has the index of `tablet`, and the second has the version of its revocation.
+    let tablet = SdkDevice::recover_account(&cluster, &recovery_key);
+    run_sync_rounds(&[&tablet, &phone]);
+    phone.revoke_device(tablet.device_id(), TIMEOUT).unwrap();
+    assert_eq!(tablet.sync(TIMEOUT).unwrap_err().code(), "device_revoked");
+    assert_eq!(lost_devices.map(|device| device.sync(TIMEOUT).unwrap_err().code()), ["device_unlisted"; 2]);
+}
+
+#[test]
 fn revocation_in_a_lost_branch_holds_also_for_the_devices_that_the_revoked_one_links() {
     let cluster = TestCluster::start();
     let (phone, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
