@@ -22,6 +22,9 @@ const MAX_EARLIER_ENVELOPE_COUNT: usize = 4;
 const MAX_LATER_ENVELOPE_COUNT: usize = 4;
 /// The relay's limit for `PeekEnvelope::preceding_count`.
 const MAX_PRECEDING_COUNT: u64 = 256;
+/// The preceding envelopes that are read after a loss on the relay, whose mailbox can again hold ones that the app has stored.
+/// Each [`MAX_PRECEDING_COUNT`] of them take a connection.
+const MAX_RESTORED_PRECEDING_COUNT: u64 = 8 * MAX_PRECEDING_COUNT;
 /// The unknown device lists of the sender and of admins that are fetched. Each takes a connection.
 const MAX_FETCHED_LIST_COUNT: usize = 4;
 
@@ -35,7 +38,8 @@ pub fn fetch_notification(
     let (options, deadline) = (options.into(), &timeout.into());
     let (store, config, membership) = open_device_snapshot(&options)?;
     let login = Identity::load(&store)?.build_login(membership.address);
-    let cursor = Cell::new(Progress::load(&store)?.cursor);
+    let stored_cursor = Progress::load(&store)?.cursor;
+    let cursor = Cell::new(stored_cursor);
     // An open snapshot delays the app's erasures.
     drop(store);
 
@@ -69,6 +73,8 @@ pub fn fetch_notification(
     // A cursor without a position cannot reveal a rollback, but a new message that it covers does.
     let stored_sequence = cursor.get().map(|cursor| cursor.sequence).filter(|&stored| stored < sequence);
     let mut unapplied_count = sequence.saturating_sub(stored_sequence.unwrap_or(0) + 1);
+    let is_cursor_lost = stored_cursor.is_some() && stored_sequence.is_none();
+    let max_count = if is_cursor_lost { MAX_RESTORED_PRECEDING_COUNT } else { MAX_PRECEDING_COUNT };
     let mut earlier_sequences = (1..sequence).rev().take(MAX_EARLIER_ENVELOPE_COUNT);
     let mut later_headers = Vec::new();
     loop {
@@ -78,12 +84,17 @@ pub fn fetch_notification(
         match result {
             _ if may_be_hidden && unapplied_count > 0 => {
                 // After an expiry or in a new epoch, the mailbox can start far beyond the cursor.
-                if unapplied_count > MAX_PRECEDING_COUNT
-                    && peek_envelope(sequence - MAX_PRECEDING_COUNT - 1, 0)?.envelopes.is_empty()
-                {
-                    unapplied_count = MAX_PRECEDING_COUNT;
+                if unapplied_count > max_count && peek_envelope(sequence - max_count - 1, 0)?.envelopes.is_empty() {
+                    unapplied_count = max_count;
                 }
-                match peek_envelope(sequence, std::mem::take(&mut unapplied_count)) {
+                let count = std::mem::take(&mut unapplied_count);
+                // The relay refuses a greater count, unless it has version 0.1.0 and supplies no preceding envelopes.
+                let result = if count > max_count {
+                    peek_envelope(sequence, count)
+                } else {
+                    peek_pages(sequence, count, peek_envelope)
+                };
+                match result {
                     Err(Error::Refused(error)) if error.code() == ErrorCode::LimitExceeded => {
                         return Ok(Notification::Unavailable);
                     }
@@ -116,4 +127,23 @@ pub fn fetch_notification(
             Err(_) => return Ok(Notification::Unavailable),
         }
     }
+}
+
+/// Returns the envelope with `sequence` after those of the `preceding_count` that the mailbox has, or none if it lacks that one.
+fn peek_pages(
+    mut sequence: u64,
+    preceding_count: u64,
+    peek_envelope: impl Fn(u64, u64) -> Result<PeekedEnvelopes>,
+) -> Result<PeekedEnvelopes> {
+    let first_sequence = sequence - preceding_count;
+    let mut peeked = peek_envelope(sequence, preceding_count.min(MAX_PRECEDING_COUNT))?;
+    let mut page_length = peeked.envelopes.len() as u64;
+    // Envelopes leave the mailbox in order, so nothing precedes a shorter page.
+    while page_length > MAX_PRECEDING_COUNT && sequence - first_sequence >= page_length {
+        sequence -= page_length;
+        let page = peek_envelope(sequence, (sequence - first_sequence).min(MAX_PRECEDING_COUNT))?;
+        page_length = page.envelopes.len() as u64;
+        peeked.envelopes.splice(..0, page.envelopes);
+    }
+    Ok(peeked)
 }

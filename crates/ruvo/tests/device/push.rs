@@ -12,6 +12,7 @@ use serde_json::{Value, json};
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::gateway::Gateway;
 use crate::outbox::create_group;
+use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
     SdkDevice, assert_converged, count_envelopes, generate_texts, run_sync_rounds, start_unfinalized_cluster,
 };
@@ -279,6 +280,33 @@ fn notification_counts_only_the_preceding_envelopes_that_the_mailbox_has() {
     crate::sdk_device::wait_for_trim(&cluster, &phone);
     admin.send(group_id, "new");
     assert_eq!(fetch_last_text(&cluster, &outdated_phone), "new");
+}
+
+#[test]
+fn notification_reads_past_the_stored_envelopes_that_a_relay_restore_has_brought_back() {
+    let cluster = TestCluster::start();
+    let [laptop, phone, other] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let [conversation_id, other_id] = [&laptop, &other].map(|sender| sender.open_conversation(&phone));
+    other.send_all(other_id, &generate_texts("stored", 300));
+    back_up_relay(&cluster);
+    run_sync_rounds(&[&phone, &laptop, &other]);
+    restore_relay(&cluster);
+    run_sync_rounds(&[&laptop, &other]);
+    laptop.send(conversation_id, "new");
+    assert_eq!(fetch_last_text(&cluster, &phone), "new");
+
+    // A delete on an earlier page still hides the copy that a restored backup sends.
+    let message_id = laptop.send_text(conversation_id, "deleted text").unwrap().operation_id;
+    let restored = laptop.copy(&cluster);
+    laptop.sync_once();
+    laptop.publish(conversation_id, Change::Delete { message_id });
+    laptop.close();
+    other.send_all(other_id, &generate_texts("unstored", 300));
+    let backlog_sequence = count_envelopes(&cluster, &phone);
+    restored.sync_once();
+    let sequences = backlog_sequence + 1..=count_envelopes(&cluster, &phone);
+    let texts: BTreeSet<_> = sequences.map(|sequence| fetch_text(&phone, sequence)).collect();
+    assert_eq!(texts, ["Silent".to_owned()].into());
 }
 
 #[test]
