@@ -19,7 +19,8 @@ pub enum Event {
     /// The messages, members or state of a conversation changed, or one of its own operations was acknowledged. A read
     /// marker causes only this event, although it changes `is_unread` of the messages that it covers.
     ConversationChanged(ConversationId),
-    /// Messages appeared, were edited, deleted or acknowledged, or disappeared because their author was removed.
+    /// Messages appeared, were edited, deleted or acknowledged, or disappeared because their author was removed. An own
+    /// message is also reported when its recipients become known, on which its state depends.
     MessagesChanged {
         /// Their conversation, which is also reported as changed.
         conversation_id: ConversationId,

@@ -3,6 +3,7 @@
 mod aborted_transactions;
 mod admission;
 mod deleted_members;
+mod delivery_events;
 mod receiving;
 mod restored_copies;
 mod sealing;

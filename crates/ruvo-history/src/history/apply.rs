@@ -248,7 +248,10 @@ impl History<'_> {
         let (old_status, new_status) = (old.resolution.status, new.resolution.status);
         self.changes.applied_count +=
             u64::from(old_status.is_buffered() && !new_status.is_buffered() && !new.header.is_pending());
-        Ok(old_status != new_status && (is_visible(old) || is_visible(new)))
+        // The readers of an own message, and so its delivery state, are known only with all operations of its view.
+        let are_readers_changed = old.resolution.lacks_membership != new.resolution.lacks_membership
+            && new.header.payload.identity.author == self.local_account_id();
+        Ok((old_status != new_status || are_readers_changed) && (is_visible(old) || is_visible(new)))
     }
 
     /// Records the conversation state that the local account's adds omit, so that its dots are no holes.

@@ -1,0 +1,40 @@
+//! An event reports each change of a message's delivery state.
+
+use ruvo_history::VersionVector;
+
+use super::*;
+use crate::wire::DeliveryReceipt;
+use crate::{Event, MessageState};
+
+#[test]
+fn message_is_reported_when_a_late_change_of_members_makes_it_delivered() {
+    let mut scripted = ScriptedDevice::new();
+    let (mut admin, mut sibling) = (TestSender::new(&mut scripted, true), TestDevice::new(2, 2));
+    let account_id = scripted.device.context.account_id();
+    sibling.local_device.address.account_id = account_id;
+    let (id, creation) = admin.history.publish_draft(Draft::CreateGroup { members: vec![account_id] }, 1);
+    let promotion = admin.history.publish(id, Change::AddAdmins(vec![account_id]), 2);
+    sibling.receive(creation.iter().chain(&promotion));
+    let message = sibling.send_text(id, "text", 3);
+    let (identity, mut vector) = (message.header.payload.identity, VersionVector::default());
+    vector.insert_dot(message.header.dot());
+
+    scripted.log_in();
+    let receipt = DeliveryReceipt { conversation_id: id.to_bytes(), version_vector: vector.encode() };
+    let receipt = Some(device_message::Kind::DeliveryReceipt(receipt));
+    scripted.deliver_envelopes(vec![admin.encrypt(&creation[0]), admin.encrypt_device_message(receipt)]);
+    let operations = [message.authenticate(account_id, account_id, |_| None).unwrap()];
+    let apply_message =
+        |device: &mut Device| device.context.history.apply_operations(&device.context.store, &operations);
+    scripted.device.run_transaction(apply_message).unwrap();
+    let read_state = |device: &mut Device| device.get_message(id, identity).unwrap().unwrap().state;
+    assert_eq!(read_state(&mut scripted.device), MessageState::Acknowledged);
+    scripted.device.take_events();
+
+    scripted.deliver_envelopes(promotion.iter().map(|operation| admin.encrypt(operation)).collect());
+    assert_eq!(read_state(&mut scripted.device), MessageState::Delivered);
+    let events = scripted.device.take_events();
+    let is_reported =
+        |event: &Event| matches!(event, Event::MessagesChanged { messages, .. } if *messages == [identity]);
+    assert!(events.iter().any(is_reported), "{events:?}");
+}
