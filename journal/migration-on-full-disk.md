@@ -17,4 +17,10 @@ The migration from format 5 rewrites every header, and can still fail once it ha
 ## The index of the log
 
 Another model tester showed that the open still fails with less than 32 KiB free, as it does in the earlier versions. Those delete the `-shm` file when they close, and SQLite must create it to read.
-SQLite's exclusive locking mode would keep it in memory, but would exclude notifications and background checkpoints until the store is opened again. I did not try it.
+
+**Fix.** If that file cannot be created or extended, the open uses SQLite's exclusive locking mode, which keeps the index in memory.
+
+**Test.** `store_of_an_earlier_format_is_readable_while_no_file_can_grow`, for both released formats, with and without a key.
+
+**Cost.** Until that client is closed, `fetch_notification` fails, and its commits make the checkpoints themselves. It is off on iOS, which ends a suspended app that has such a lock.
+SQLite leaves the mode only through a rollback journal. I did not build that, because a disk that is still nearly full could fail halfway.

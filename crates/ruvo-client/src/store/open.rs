@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use rusqlite::config::DbConfig;
-use rusqlite::{Connection, ErrorCode, OpenFlags};
+use rusqlite::{Connection, ErrorCode, OpenFlags, ffi};
 
 use super::key_check::is_schema_readable;
 use super::lock::DirectoryLock;
@@ -37,6 +37,15 @@ const PRAGMAS: &str = "
     PRAGMA wal_autocheckpoint = 0;
 ";
 
+/// How a connection uses the database.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Access {
+    ReadOnly,
+    ReadWrite,
+    /// Keeps the index of the write-ahead log in memory instead of the `-shm` file, and so excludes all other connections.
+    Exclusive,
+}
+
 impl Store {
     /// Opens a store, and first creates it and its directory if necessary.
     pub fn create_or_open(options: impl Into<StoreOptions>, lock_timeout: impl Into<Deadline>) -> Result<Self> {
@@ -58,7 +67,7 @@ impl Store {
     pub(crate) fn open_snapshot(options: StoreOptions) -> Result<Self> {
         let options = require_database(options)?;
         DirectoryLock::refuse_inherited(&options.directory)?;
-        let connection = open_database(&options, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        let connection = open_database(&options, Access::ReadOnly)?;
         connection.execute_batch("BEGIN")?;
         if read_format_version(&connection)?.is_none() {
             return Err(Error::NoDevice { directory: options.directory });
@@ -84,7 +93,14 @@ impl Store {
             }
         }
         prepare_salt(&options)?;
-        let mut connection = open_database(&options, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+        let (mut connection, is_exclusive) = match open_database(&options, Access::ReadWrite) {
+            // The history must stay readable on a full disk. iOS ends a suspended app that has such a lock.
+            Err(error) if is_log_index_error(&error) && !options.is_suspendable => {
+                tracing::warn!(%error, "cannot create the index of the log; notifications fail until the store is closed");
+                (open_database(&options, Access::Exclusive)?, true)
+            }
+            result => (result?, false),
+        };
         if options.key.is_none() && connection.pragma_query_value(None, "page_count", |row| row.get(0)) == Ok(0) {
             reserve_checksums(&connection, c"main")?;
         }
@@ -94,6 +110,7 @@ impl Store {
             create_schema(&mut connection, options.key.is_some())?;
         }
         let mut store = Self::open_payload_files(options, connection, Some(lock))?;
+        store.log.get_mut().is_exclusive = is_exclusive;
         if let Err(error) = store.migrate(version.unwrap_or(OLDEST_FORMAT_VERSION)) {
             // The history must stay readable on a full disk. iOS ends a suspended app that has a transaction.
             let Some(version) = version.filter(|_| !store.options.is_suspendable) else { return Err(error) };
@@ -145,7 +162,7 @@ impl Drop for Store {
 }
 
 /// Connects to the database, and checks the key. Without one, SQLCipher is plain SQLite.
-pub(super) fn open_database(options: &StoreOptions, access: OpenFlags) -> Result<Connection> {
+pub(super) fn open_database(options: &StoreOptions, access: Access) -> Result<Connection> {
     let directory = || options.directory.clone();
     match (try_open_database(options, access)?, &options.key) {
         (Some(connection), _) => Ok(connection),
@@ -158,10 +175,14 @@ pub(super) fn open_database(options: &StoreOptions, access: OpenFlags) -> Result
 }
 
 /// Returns `None` if the key of `options`, or its lack, is not that of the database.
-fn try_open_database(options: &StoreOptions, access: OpenFlags) -> Result<Option<Connection>> {
+fn try_open_database(options: &StoreOptions, access: Access) -> Result<Option<Connection>> {
     // A relative path could otherwise pass for a URI.
     let path = Path::new(".").join(&options.directory).join(DATABASE_FILE_NAME);
-    let flags = access | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let flags = OpenFlags::SQLITE_OPEN_NO_MUTEX
+        | match access {
+            Access::ReadOnly => OpenFlags::SQLITE_OPEN_READ_ONLY,
+            Access::ReadWrite | Access::Exclusive => OpenFlags::SQLITE_OPEN_READ_WRITE,
+        };
     let connection = match options.key {
         Some(_) => Connection::open_with_flags(&path, flags)?,
         None => Connection::open_with_flags_and_vfs(&path, flags, register_vfs()?)?,
@@ -181,6 +202,9 @@ fn try_open_database(options: &StoreOptions, access: OpenFlags) -> Result<Option
     } else if salt.is_some() {
         return Ok(None);
     }
+    if access == Access::Exclusive {
+        connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
+    }
     // A plaintext header is valid with any key, and only the schema after it is unreadable.
     let sql = if salt.is_some() { "SELECT 1 FROM sqlite_schema WHERE false" } else { "PRAGMA user_version" };
     // On Apple's systems, SQLite's default fsync leaves the data in the disk's cache. Elsewhere this has no effect.
@@ -197,6 +221,13 @@ fn try_open_database(options: &StoreOptions, access: OpenFlags) -> Result<Option
         return Err(Error::build_io(&path)(io::Error::other(message)));
     }
     Ok(None)
+}
+
+/// Whether SQLite could not create or extend the `-shm` file.
+fn is_log_index_error(error: &Error) -> bool {
+    let Error::Database(error) = error else { return false };
+    let code = error.sqlite_error().map(|error| error.extended_code.get());
+    matches!(code, Some(ffi::SQLITE_IOERR_SHMOPEN | ffi::SQLITE_IOERR_SHMSIZE))
 }
 
 fn require_database(options: StoreOptions) -> Result<StoreOptions> {

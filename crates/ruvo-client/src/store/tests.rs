@@ -221,7 +221,7 @@ fn key_parses_as_an_editor_saves_it() {
 #[test]
 fn commits_and_checkpoints_flush_the_disk_cache() {
     let (store, _directory) = create_store();
-    let checkpoint_connection = super::open::open_database(&store.options, rusqlite::OpenFlags::SQLITE_OPEN_READ_WRITE);
+    let checkpoint_connection = open::open_database(&store.options, open::Access::ReadWrite);
     for connection in [store.connection(), &checkpoint_connection.unwrap()] {
         let read_pragma = |name| connection.pragma_query_value(None, name, |row| row.get::<_, u8>(0)).unwrap();
         assert_eq!(["synchronous", "fullfsync"].map(read_pragma), [2, 1]);
@@ -283,7 +283,7 @@ fn staged_migration_serves_queries_and_is_committed_before_the_first_change() {
     drop(store);
     copy_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/store-7/plain"), directory.path());
     let options = StoreOptions::new(&directory);
-    let connection = open::open_database(&options, rusqlite::OpenFlags::SQLITE_OPEN_READ_WRITE).unwrap();
+    let connection = open::open_database(&options, open::Access::ReadWrite).unwrap();
     let store = Store::open_payload_files(options.clone(), connection, None).unwrap();
     let has_earlier_format = || Store::open_snapshot(options.clone()).unwrap().has_earlier_format().unwrap();
     store.stage_migration(7).unwrap();

@@ -1,9 +1,9 @@
 //! Transactions across the database and the payload files, checkpoints, and erasure.
 
-use rusqlite::{OpenFlags, ffi};
+use rusqlite::ffi;
 
 use super::background::BackgroundTask;
-use super::open::open_database;
+use super::open::{Access, open_database};
 use super::{FORMAT_VERSION, Location, Store};
 use crate::Result;
 
@@ -34,6 +34,8 @@ pub struct LogState {
     pub is_unsynced: bool,
     /// The format of the files, while their migration is only in the open transaction.
     pub staged_version: Option<u32>,
+    /// Whether the connection has [`Access::Exclusive`], so that no other thread can checkpoint.
+    pub is_exclusive: bool,
     checkpoint: Option<BackgroundTask<()>>,
 }
 
@@ -193,9 +195,10 @@ impl Store {
             log.checkpoint = None;
             self.connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?;
         } else if frame_count - copied_count >= MIN_CHECKPOINT_FRAME_COUNT
+            && !log.is_exclusive
             && log.checkpoint.as_ref().is_none_or(BackgroundTask::is_finished)
         {
-            let connection = open_database(&self.options, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+            let connection = open_database(&self.options, Access::ReadWrite)?;
             log.checkpoint = Some(BackgroundTask::start("ruvo-checkpoint", move || {
                 if let Err(error) = connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)") {
                     tracing::warn!(%error, "a background checkpoint failed");

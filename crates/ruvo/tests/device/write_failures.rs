@@ -65,18 +65,25 @@ fn store_of_an_earlier_format_is_readable_while_its_migration_cannot_commit() {
     }
 }
 
-/// Open bugs, which `journal/open-device-bugs.md` lists.
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "the store needs space for the index of its log")]
-    fn store_of_an_earlier_format_is_readable_while_no_file_can_grow() {
-        let directory = copy_fixture("store-6/plain");
-        let mut command = Command::new("sh");
-        command.args(["-c", r#"trap "" XFSZ; ulimit -f 0; exec "$@""#, "sh", env!("CARGO_BIN_EXE_ruvo")]);
-        command.args(["--json", "device", "--offline", "--dir"]).arg(directory.path()).arg("list-conversations");
-        let result: Value = serde_json::from_slice(&command.output().unwrap().stdout).unwrap();
-        assert!(result["error"].is_null(), "the store needs space for the index of its log: {result}");
+#[test]
+fn store_of_an_earlier_format_is_readable_while_no_file_can_grow() {
+    for name in ["store-5/plain", "store-5/encrypted", "store-6/plain", "store-6/encrypted"] {
+        let directory = copy_fixture(name);
+        let run_command = |arguments: &[&str], max_block_count: &str| -> Value {
+            let mut command = Command::new("sh");
+            command.args(["-c", r#"trap "" XFSZ; ulimit -f "$0"; exec "$@""#, max_block_count]);
+            command.args([env!("CARGO_BIN_EXE_ruvo"), "--json", "device", "--offline", "--dir"]).arg(directory.path());
+            command.envs(name.ends_with("encrypted").then(|| ("RUVO_STORE_KEY", "17".repeat(32))));
+            serde_json::from_slice(&command.args(arguments).output().unwrap().stdout).unwrap()
+        };
+        // With 0 blocks, the index of the log cannot be initialized. With 16, it cannot be extended to 32 KiB.
+        let results = ["0", "16"].map(|max_block_count| {
+            let error = run_command(&["create-conversation", "--group"], max_block_count)["error"].take();
+            assert_eq!(error["code"], "io_failure", "{name}: {error}");
+            run_command(&["list-conversations"], max_block_count)
+        });
+        let conversations = run_command(&["list-conversations"], "unlimited");
+        assert!(conversations["conversations"][0].is_object(), "{name}: {conversations}");
+        assert_eq!(results, [conversations.clone(), conversations], "{name}");
     }
 }
