@@ -69,6 +69,13 @@ async def test_discarded_account_is_returned_again_until_its_client_is_used(
         await ruvo.create_account(tmp_path, config, timeout=TIMEOUT)
 
 
+@pytest.mark.xfail(raises=RuvoError.DeviceExists, strict=True, reason="journal/open-device-bugs.md lists this bug")
+async def test_known_issue_open_keeps_the_recovery_key_of_a_discarded_account(config: str, tmp_path: Path) -> None:
+    recovery_key = (await ruvo.create_account(tmp_path, config, timeout=TIMEOUT)).recovery_key
+    (await ruvo.open_device(tmp_path, timeout=TIMEOUT)).close()
+    assert (await ruvo.create_account(tmp_path, config, timeout=TIMEOUT)).recovery_key == recovery_key
+
+
 async def test_closing_or_opening_a_new_device_erases_its_recovery_key(config: str, tmp_path: Path) -> None:
     (await ruvo.create_account(tmp_path / "closed", config, timeout=TIMEOUT)).client.close()
     await ruvo.create_account(tmp_path / "opened", config, timeout=TIMEOUT)
@@ -118,6 +125,20 @@ def test_child_refuses_the_inherited_device_and_leaves_it_usable(config: str, tm
         assert [message.text for message in client.iter_messages(conversation_id, Direction.FORWARD)] == [
             "From the parent"
         ]
+
+
+def test_child_waits_for_no_event_of_the_inherited_device(config: str, tmp_path: Path) -> None:
+    def follow_inherited_device() -> None:
+        for call in (client.subscribe, client.get_sync_progress):
+            with pytest.raises(RuvoError.Forked):
+                call()
+        assert not asyncio.run(subscription.wait_for_event())
+
+    with asyncio.run(ruvo.create_account(tmp_path, config)).client as client:
+        subscription = client.subscribe()
+        run_in_child(follow_inherited_device)
+        client.create_group([])
+        assert asyncio.run(subscription.wait_for_event())
 
 
 def test_children_receive_backlogs_and_draw_their_own_random_numbers(config: str, tmp_path: Path) -> None:

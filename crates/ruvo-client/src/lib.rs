@@ -46,6 +46,8 @@ pub use event::Event;
 pub use gap::{Gap, GapCause};
 pub use link::LinkCode;
 pub use notification::{Notification, decrypt_notification};
+#[doc(hidden)]
+pub use process::ProcessId;
 pub use recovery::RecoveryKey;
 pub use ruvo_history::{
     Change, Conflict, Content, ConversationId, Digest, Direction, HistoryError, Identity, MAX_CONTENT_BYTES, Member,

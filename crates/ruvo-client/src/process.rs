@@ -9,10 +9,12 @@ use crate::{Error, Result};
 pub struct ProcessId(u32);
 
 impl ProcessId {
+    /// Returns the calling process.
     pub fn current() -> Self {
         Self(std::process::id())
     }
 
+    /// Whether this is the calling process.
     pub fn is_current(self) -> bool {
         self == Self::current()
     }

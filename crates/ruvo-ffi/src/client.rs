@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use ruvo_client::{self as sdk, AccountId, Deadline, DeviceId, LinkCode, RecoveryKey};
+use ruvo_client::{self as sdk, AccountId, Deadline, DeviceId, LinkCode, ProcessId, RecoveryKey};
 use tokio::sync::broadcast;
 
 use crate::blocking_call::run_on_thread;
@@ -25,6 +25,7 @@ pub struct Client {
     events: broadcast::WeakSender<Event>,
     account_id: AccountId,
     device_id: DeviceId,
+    process_id: ProcessId,
     /// Whether the store has the recovery key. Any use shows that the app has received it, but dropping does not.
     is_unconfirmed: AtomicBool,
 }
@@ -175,7 +176,14 @@ impl Client {
         let (events, account_id, device_id) = (sender.downgrade(), client.account_id(), client.device_id());
         client.set_listener(move |event| publish_event(&sender, event));
         let sdk_client = Mutex::new(Some(Arc::new(client)));
-        Self { sdk_client, events, account_id, device_id, is_unconfirmed: AtomicBool::new(false) }
+        Self {
+            sdk_client,
+            events,
+            account_id,
+            device_id,
+            process_id: ProcessId::current(),
+            is_unconfirmed: AtomicBool::new(false),
+        }
     }
 
     /// Wraps a client whose store has the recovery key, which its first use erases.
@@ -183,6 +191,11 @@ impl Client {
         let client = Self::new(client);
         client.is_unconfirmed.store(true, Ordering::Relaxed);
         client
+    }
+
+    /// Whether this is the child of a `fork`, in which the client has no threads and publishes no events.
+    pub fn is_inherited(&self) -> bool {
+        !self.process_id.is_current()
     }
 
     pub fn close_if_unconfirmed(&self) {
@@ -207,6 +220,7 @@ impl Client {
     }
 
     fn get_sdk_client(&self) -> Result<Arc<sdk::Client>> {
+        self.process_id.require_current()?;
         let client = self.sdk_client.lock().clone().ok_or(RuvoError::Closed)?;
         if self.is_unconfirmed.swap(false, Ordering::Relaxed) {
             client.confirm_account();

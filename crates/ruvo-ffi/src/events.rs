@@ -95,11 +95,12 @@ pub fn publish_event(sender: &Sender<Event>, event: sdk::Event) {
     let _ = sender.send(event);
 }
 
-/// The events of a client since `subscribe`. It ends when the client is closed, and keeps it open until then.
+/// The events of a client since `subscribe`. It ends when the client is closed, and keeps it open until then. In the
+/// child of a `fork` it has ended.
 #[derive(uniffi::Object)]
 pub struct Subscription {
     /// Otherwise a garbage collector could close it while the app follows its events.
-    _client: Arc<Client>,
+    client: Arc<Client>,
     receiver: tokio::sync::Mutex<Receiver<Event>>,
     // uniffi discards the result of a call that is cancelled just after it completes, so an event waits here instead.
     next_event: Mutex<Option<Event>>,
@@ -107,7 +108,7 @@ pub struct Subscription {
 
 impl Subscription {
     pub fn new(client: Arc<Client>, receiver: Receiver<Event>) -> Self {
-        Self { _client: client, receiver: receiver.into(), next_event: Mutex::default() }
+        Self { client, receiver: receiver.into(), next_event: Mutex::default() }
     }
 }
 
@@ -115,6 +116,9 @@ impl Subscription {
 impl Subscription {
     /// Returns true when `take_event` has an event, or false at the end. Cancelling it loses no event.
     pub async fn wait_for_event(&self) -> bool {
+        if self.client.is_inherited() {
+            return false;
+        }
         let mut receiver = self.receiver.lock().await;
         if self.next_event.lock().is_none() {
             let event = match receiver.recv().await {

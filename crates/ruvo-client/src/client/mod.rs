@@ -42,8 +42,8 @@ const MAX_COMPLETION_TIMEOUT: Duration = Duration::from_secs(10);
 ///
 /// Calls without a timeout use only the local store, and work offline. Calls with a timeout block until the relay has
 /// answered: they connect if necessary, and the client then stays connected until [`Self::disconnect`] or until it is
-/// dropped. It receives operations after [`Self::connect`] or [`Self::sync`], and once it has one to send to a group. A timeout is a [`Duration`](std::time::Duration),
-/// or a [`Deadline`] that can be cancelled.
+/// dropped. It receives operations after [`Self::connect`], [`Self::sync`] or the retirement of a key, and once it has one to
+/// send to a group. A timeout is a [`Duration`](std::time::Duration), or a [`Deadline`] that can be cancelled.
 ///
 /// In the child of a `fork`, its calls fail with [`Error::Forked`].
 pub struct Client {
@@ -104,9 +104,11 @@ impl Client {
 
     /// Returns all events from now on. Subscribe before reading, so that no change falls between the two.
     pub fn subscribe(&self) -> Subscription {
-        let (subscription, subscriber) = Subscription::new();
-        let mut subscribers = self.shared.subscribers.lock();
-        if !self.is_closed.load(Ordering::Relaxed) {
+        let (subscription, subscriber) = Subscription::new(self.shared.process_id);
+        if self.shared.process_id.is_current()
+            && let mut subscribers = self.shared.subscribers.lock()
+            && !self.is_closed.load(Ordering::Relaxed)
+        {
             subscribers.push(subscriber);
         }
         subscription

@@ -7,13 +7,19 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 
 use crate::Event;
+use crate::process::ProcessId;
 
 /// The events and message identities that one subscription holds: a few MiB.
 const MAX_QUEUE_WEIGHT: usize = 1 << 15;
 
 /// The events since [`Client::subscribe`](crate::Client::subscribe). As an iterator it blocks for each event, and ends
-/// when the client is dropped. A slow reader never delays the client: it gets [`Event::Lagged`] instead.
-pub struct Subscription(Arc<Queue>);
+/// when the client is dropped. A slow reader never delays the client: it gets [`Event::Lagged`] instead. In the
+/// child of a `fork` it has ended.
+pub struct Subscription {
+    queue: Arc<Queue>,
+    /// That of the client.
+    process_id: ProcessId,
+}
 
 /// The client's side of a subscription.
 pub struct Subscriber(Weak<Queue>);
@@ -32,16 +38,17 @@ struct QueueState {
 }
 
 impl Subscription {
-    pub(super) fn new() -> (Self, Subscriber) {
+    pub(super) fn new(process_id: ProcessId) -> (Self, Subscriber) {
         let queue = Arc::default();
         let subscriber = Subscriber(Arc::downgrade(&queue));
-        (Self(queue), subscriber)
+        (Self { queue, process_id }, subscriber)
     }
 
     /// Returns the next event, or `None` after `timeout` or once the client is dropped.
     pub fn wait_for_event(&self, timeout: Duration) -> Option<Event> {
-        let mut state = self.0.state.lock();
-        self.0.condition.wait_while_for(&mut state, |state| state.events.is_empty() && !state.is_closed, timeout);
+        self.process_id.require_current().ok()?;
+        let mut state = self.queue.state.lock();
+        self.queue.condition.wait_while_for(&mut state, |state| state.events.is_empty() && !state.is_closed, timeout);
         let event = state.events.pop_front()?;
         state.weight -= compute_weight(&event);
         Some(event)
@@ -96,7 +103,7 @@ mod tests {
 
     #[test]
     fn full_queue_reports_the_loss_and_keeps_the_latest_events() {
-        let (subscription, subscriber) = Subscription::new();
+        let (subscription, subscriber) = Subscription::new(ProcessId::current());
         assert!(subscription.wait_for_event(Duration::ZERO).is_none());
         subscriber.publish_events(&vec![Event::Connected; MAX_QUEUE_WEIGHT + 1]);
         subscriber.publish_events(&[Event::Stopped(Error::DeviceRevoked)]);
