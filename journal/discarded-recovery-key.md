@@ -23,6 +23,19 @@ repeats the call for one that works. That needed no change.
 **Cost.** The first call of a new account's client makes one more commit. An app that ends without one leaves the key on disk until its next start. Whoever reads that
 directory could replace the key anyway.
 
-**Limit.** A discarded client of `openDevice`, `completeLink` or `recoverAccount` still locks its directory until it is garbage collected. Nothing is lost.
-An app that holds that client unused, and opens the directory again, makes the same calls, and its second call must wait. The enclosing scope's cancellation tells them apart only
-in part: `withContext` discards a result without one, and a cancelled scope may have passed its client on.
+**Limit.** `open_device` erases the key, even if the app never got it. An app that shows the key and exits leaves the same files as one that is killed just before it
+receives the result, and both then call `open_device`. The first expects the key to be gone, and the second needs it. Only a confirming call would tell them apart, and released apps make none.
+`replace_recovery_key` gives the second a new one. Python's `test_known_issue_open_keeps_the_recovery_key_of_a_discarded_account` shows it.
+
+## A discarded client
+
+A discarded client of `openDevice`, `completeLink` or `recoverAccount` locked its directory until it was garbage collected, so the repeated call timed out.
+
+**Fix.** The Kotlin binding keeps the calling job and its ancestors in the client until its first use. A later call for that directory closes the client if one of those jobs is cancelled.
+The ancestors are needed because `withContext` discards a result after its own job has completed.
+
+**Tests.** `repeatedCallClosesADiscardedClient`, `repeatedCallWaitsForAClientThatWasUsedOrWhoseScopeHasSucceeded`.
+
+**Cost.** It needs kotlinx-coroutines 1.7. If a cancelled scope has passed on a client, and the app opens that directory again before it uses the client, the first is closed. The second call used to time out.
+
+**Limit.** Another process still waits for the repeated call or a collection. Closing at the cancellation would break an app that has passed the client on and opens nothing else.

@@ -34,8 +34,8 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A backup that is restored twice misorders messages | The simulator | Each restore estimates their times anew, and [the attempt without an estimate lost a write](restored-copies.md#a-backup-that-is-restored-twice) | M `messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost` |
 | A backup sends a cancelled message | The simulator | Only the lost store knew of the cancellation: [a proof](indistinguishable-executions.md#a-cancellation-that-reached-nobody) | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody` |
 | A preview shows a message that a later removal voids | A review | [Its mailbox has nothing of that removal yet](preview-after-removal.md#a-removal-that-is-not-confirmed-yet): narrowed, and the rest is indistinguishable | `notification::tests::known_issues` of `ruvo-client` |
-| A client that Kotlin's `withTimeout` discards locks its directory until it is collected | Reading | [It looks like one that the app has yet to use](discarded-recovery-key.md): an argument, not an attempt | Kotlin's `knownIssueDiscardedClientReleasesItsDirectory` |
-| An upgraded store needs 32 KiB to open | A tester | [Earlier versions delete the index of its log](migration-on-full-disk.md#the-index-of-the-log); found too late for an attempt | D `store_of_an_earlier_format_is_readable_while_no_file_can_grow` |
+| A client that Kotlin's `withTimeout` discards keeps other processes out until the call is repeated or it is collected | Reading | [Narrowed](discarded-recovery-key.md#a-discarded-client). Until a second call, it looks like one that the scope has passed on | Kotlin's `knownIssueDiscardedClientReleasesItsDirectoryToAnotherProcess` |
+| An app opens a device whose `create_account` result it never got, which erases the recovery key | Reading | [It looks like an app that has shown the key](discarded-recovery-key.md), unless the app confirms that with a new call. Not attempted | Python's `test_known_issue_open_keeps_the_recovery_key_of_a_discarded_account` |
 | A former member keeps a voided message | The simulator | It may not read the later confirmation: [a proof](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | Members diverge after a reverted deletion | A review | It looks like a forged notice. An attempt [let any member depose the admins](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation. An attempt [hid lost notes](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |

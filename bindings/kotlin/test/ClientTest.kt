@@ -11,6 +11,7 @@ import kotlinx.coroutines.flow.first
 import kotlinx.coroutines.flow.toList
 import kotlinx.coroutines.launch
 import kotlinx.coroutines.runBlocking
+import kotlinx.coroutines.withContext
 import kotlinx.coroutines.withTimeout
 import org.junit.Rule
 import org.junit.Test
@@ -58,13 +59,54 @@ class ClientTest {
         return results.single()
     }
 
+    /** The references delay the collections. */
+    @Test
+    fun repeatedCallClosesADiscardedClient() =
+        runWithClients { laptop, _, _ ->
+            laptop.approveLink(requestLink(getPath("phone"), config))
+            val recoveryKey = laptop.replaceRecoveryKey()
+            laptop.close()
+            val calls =
+                mapOf<String, suspend (File) -> Client>(
+                    "laptop" to { openDevice(it) },
+                    "phone" to { withContext(Dispatchers.IO) { completeLink(it) } },
+                    "tablet" to { recoverAccount(it, config, recoveryKey) },
+                )
+            for ((name, call) in calls) {
+                val discarded = discardResult { call(getPath(name)) }
+                openDevice(getPath("friend/../$name"), timeout = 100.milliseconds).close()
+                assertFailsWith<RuvoException.Closed> { discarded.listConversations() }
+            }
+        }
+
+    @Test
+    fun repeatedCallWaitsForAClientThatWasUsedOrWhoseScopeHasSucceeded() =
+        runWithClients { laptop, _, _ ->
+            laptop.close()
+            val calls =
+                listOf<suspend (File) -> Client>(
+                    { path -> withTimeout(1.minutes) { openDevice(path) } },
+                    { path -> discardResult { openDevice(path) }.also { it.listConversations() } },
+                )
+            for (call in calls) {
+                call(getPath("laptop")).use { client ->
+                    assertFailsWith<RuvoException.Timeout> { openDevice(getPath("laptop"), timeout = 50.milliseconds) }
+                    assertEquals(1, client.listConversations().size)
+                }
+            }
+        }
+
     /** An open bug, which `journal/open-device-bugs.md` lists. The reference delays the collection. */
-    @Test(expected = RuvoException.Timeout::class)
-    fun knownIssueDiscardedClientReleasesItsDirectory() =
+    @Test
+    fun knownIssueDiscardedClientReleasesItsDirectoryToAnotherProcess() =
         runWithClients { laptop, _, _ ->
             laptop.close()
             discardResult { openDevice(getPath("laptop")) }.use {
-                openDevice(getPath("laptop"), timeout = 100.milliseconds).close()
+                val path = getPath("laptop").path
+                val process = ProcessBuilder("ruvo", "device", "--dir", path, "--timeout", "1s", "list-devices").start()
+                val errors = process.errorStream.reader().readText()
+                val failure = assertFailsWith<AssertionError> { assertEquals(0, process.waitFor(), errors) }
+                assertContains(failure.message.orEmpty(), "lock")
             }
         }
 
