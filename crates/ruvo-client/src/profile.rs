@@ -136,6 +136,9 @@ pub struct Progress {
     /// Whether the device has revoked itself, so that the relay will accept none of its operations.
     #[serde(default)]
     pub has_revoked_itself: bool,
+    /// Whether the device has deleted its account. A login clears it, since a restore of the relay can revert a deletion.
+    #[serde(default)]
+    pub has_deleted_account: bool,
     /// The version and the hash of the last retiring entry of the own device list for which every conversation had a key cutoff.
     #[serde(default)]
     pub complete_cutoff_entry: Option<(u32, [u8; 32])>,

@@ -68,9 +68,14 @@ impl Client {
         let (request, deadline) = (request::Kind::DeleteAccount(DeleteAccount {}), &timeout.into());
         self.retire_device(deadline, Error::AccountDeleted, || {
             match self.leave_all_groups(deadline).and_then(|()| self.send_request(request, deadline)) {
-                Ok(_) | Err(Error::AccountDeleted) => Ok(()),
-                Err(error) => Err(error),
+                Ok(_) | Err(Error::AccountDeleted) => {}
+                Err(error) => return Err(error),
             }
+            // The deletion has taken effect, even if the store is full.
+            if let Err(error) = self.change_device(Device::record_account_deletion) {
+                tracing::warn!(%error, "cannot store that the account is deleted");
+            }
+            Ok(())
         })
     }
 

@@ -11,6 +11,8 @@ impl Device {
     pub fn submit(&mut self, drafts: impl IntoIterator<Item = Draft>, wall_time_ms: u64) -> Result<Vec<Receipt>> {
         if self.context.progress.has_revoked_itself {
             return Err(Error::DeviceRevoked);
+        } else if self.context.progress.has_deleted_account {
+            return Err(Error::AccountDeleted);
         }
         let result = self.run_transaction(|device| {
             let add_draft = |draft| {
@@ -36,6 +38,14 @@ impl Device {
     pub fn record_own_revocation(&mut self) -> Result<()> {
         self.run_transaction(|device| {
             device.context.progress.has_revoked_itself = true;
+            Ok(())
+        })
+    }
+
+    /// Makes [`Self::submit`] fail until the relay accepts a login again.
+    pub fn record_account_deletion(&mut self) -> Result<()> {
+        self.run_transaction(|device| {
+            device.context.progress.has_deleted_account = true;
             Ok(())
         })
     }
