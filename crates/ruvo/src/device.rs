@@ -93,7 +93,7 @@ impl Invocation {
                 json!({"pruned_count": prune_history(&self.open_client()?, conversation_id, older_than)?})
             }
             DeviceCommand::Release { conversation_id } => {
-                let client = self.open_client()?;
+                let client = self.open_client_with_warnings()?;
                 let receipt = client.release_held_operations(conversation_id)?;
                 return self.finish_change(&client, Some(receipt), json!({}));
             }
@@ -113,7 +113,7 @@ impl Invocation {
                 json!({"account_id": client.account_id(), "device_id": client.device_id()})
             }
             DeviceCommand::ReplaceRecoveryKey => {
-                let key = self.open_client()?.replace_recovery_key(self.compute_remaining_time())?;
+                let key = self.open_client_with_warnings()?.replace_recovery_key(self.compute_remaining_time())?;
                 let result = json!({"account_id": key.account_id(), "recovery_key": key.to_string()});
                 return self.print_recovery_key(&result, "replace-recovery-key").map(|()| ExitCode::SUCCESS);
             }
@@ -123,30 +123,30 @@ impl Invocation {
             }
             DeviceCommand::ApproveLink { link_code } => {
                 let code = input::read_argument(link_code)?.parse()?;
-                self.open_client()?.approve_link(&code, self.compute_remaining_time())?;
+                self.open_client_with_warnings()?.approve_link(&code, self.compute_remaining_time())?;
                 json!({"device_id": code.device_id()})
             }
             DeviceCommand::RegisterAgain { relay, token } => {
                 let config = relay.as_deref().map(read_config).transpose()?;
                 let token = token.or(config.and_then(|config| config.sign_up_token)).ok_or(Error::MissingToken)?;
-                let client = self.open_client()?;
+                let client = self.open_client_with_warnings()?;
                 client.register_again(&token, self.compute_remaining_time())?;
                 json!({"account_id": client.account_id(), "device_id": client.device_id()})
             }
             DeviceCommand::RevokeDevice { device_id } => {
-                self.open_client()?.revoke_device(device_id, self.compute_remaining_time())?;
+                self.open_client_with_warnings()?.revoke_device(device_id, self.compute_remaining_time())?;
                 json!({"device_id": device_id})
             }
             DeviceCommand::Block { account_id } | DeviceCommand::Unblock { account_id } => {
                 let is_blocked = matches!(command, DeviceCommand::Block { .. });
-                self.open_client()?.set_blocked(account_id, is_blocked, self.compute_remaining_time())?;
+                self.open_client_with_warnings()?.set_blocked(account_id, is_blocked, self.compute_remaining_time())?;
                 json!({"account_id": account_id, "blocked": is_blocked})
             }
             DeviceCommand::ListBlocked => {
-                json!({"account_ids": self.open_client()?.list_blocked_accounts(self.compute_remaining_time())?})
+                json!({"account_ids": self.open_client_with_warnings()?.list_blocked_accounts(self.compute_remaining_time())?})
             }
             DeviceCommand::SetPushToken { token } => {
-                let client = self.open_client()?;
+                let client = self.open_client_with_warnings()?;
                 client.set_push_token(token.as_deref(), self.compute_remaining_time())?;
                 json!({"device_id": client.device_id()})
             }
@@ -154,7 +154,7 @@ impl Invocation {
                 views::describe_notification(fetch_notification(&self.store, sequence, self.timeout)?)
             }
             DeviceCommand::DeleteAccount { account_id } => {
-                let client = self.open_client()?;
+                let client = self.open_client_with_warnings()?;
                 if account_id != client.account_id() {
                     let error = anyhow!("this device belongs to account {}, not {account_id}", client.account_id());
                     return Err(Failure { code: "usage".to_owned(), error });
@@ -163,7 +163,9 @@ impl Invocation {
                 json!({"account_id": account_id})
             }
             DeviceCommand::SafetyNumber { account_id } => {
-                let number = self.open_client()?.compute_safety_number(account_id, self.compute_remaining_time())?;
+                let number = self
+                    .open_client_with_warnings()?
+                    .compute_safety_number(account_id, self.compute_remaining_time())?;
                 json!({"safety_number": number.to_string()})
             }
             DeviceCommand::Watch(arguments) => return watch::watch_device(self, arguments).map(|()| ExitCode::SUCCESS),
@@ -234,7 +236,7 @@ impl Invocation {
                 (register.conversation_id, change)
             }
         };
-        let client = self.open_client()?;
+        let client = self.open_client_with_warnings()?;
         if let Change::AddMembers(account_ids) = &change {
             self.verify_accounts(&client, account_ids)?;
         }
@@ -254,7 +256,7 @@ impl Invocation {
     }
 
     fn create_conversation(&self, is_group: bool, account_ids: &[AccountId]) -> Result<ExitCode, Failure> {
-        let client = self.open_client()?;
+        let client = self.open_client_with_warnings()?;
         self.verify_accounts(&client, account_ids)?;
         let receipt = match account_ids {
             [peer] if !is_group => client.open_direct_conversation(*peer)?,
@@ -274,7 +276,7 @@ impl Invocation {
         let texts = if reads_input { input::read_lines(std::io::stdin().lock())? } else { vec![content.text.clone()] };
         // Waiting for the input does not count toward the timeout.
         self.started_at = Instant::now();
-        let client = self.open_client()?;
+        let client = self.open_client_with_warnings()?;
         if texts.is_empty() {
             client.get_conversation(conversation_id)?;
         }
@@ -300,7 +302,6 @@ impl Invocation {
 
     /// Uploads the outbox, and prints `result` with the state of the command's operations.
     fn finish_change(&self, client: &Client, receipt: Option<Receipt>, mut result: Value) -> Result<ExitCode, Failure> {
-        client.set_listener(print_warning);
         let outcome = (!self.is_offline).then(|| show_progress(client, || self.upload_outbox(client, receipt)));
         result["state"] = if matches!(outcome, Some(Ok(None))) { "acknowledged" } else { "pending" }.into();
         if let Some(Ok(Some(reason))) = outcome {
@@ -404,6 +405,11 @@ impl Invocation {
     fn open_client(&self) -> Result<Client, Error> {
         self.announce_command();
         Client::open(&self.store, self.timeout)
+    }
+
+    /// For a command that may connect. Any connection can read the mailbox, and the relay reports a loss only once.
+    fn open_client_with_warnings(&self) -> Result<Client, Error> {
+        self.open_client().inspect(|client| client.set_listener(print_warning))
     }
 
     fn complete_link(&self) -> Result<Client, Error> {

@@ -39,6 +39,8 @@ pub enum Call {
     /// The same, apart from held operations.
     UnheldOperations,
     Sync,
+    /// The same, for the key cutoffs. It makes the device answer no request of its own account.
+    Cutoffs,
 }
 
 type Reply = SyncSender<Result<Option<response::Kind>>>;
@@ -117,6 +119,7 @@ impl Connection {
             session,
             session_number,
             is_subscribed,
+            defers_own_answers: false,
             is_long_lived: false,
             calls: Vec::new(),
             awaited_sequence: None,
@@ -211,6 +214,8 @@ struct Worker {
     /// If the device's differs, this connection is closing, and another thread has already started the next.
     session_number: u64,
     is_subscribed: bool,
+    /// Whether only [`Call::Cutoffs`] has caused the subscription.
+    defers_own_answers: bool,
     /// Whether the app has called `connect`. Only then is a standby connection worth its handshake.
     is_long_lived: bool,
     calls: Vec<PendingCall>,
@@ -251,11 +256,17 @@ impl Worker {
                     Command::Call { deadline, .. } if deadline.has_passed() => {}
                     Command::Call { call, deadline, reply } => {
                         let session_id = start_call(&mut self.session, &call);
-                        self.is_subscribed |= matches!(call, Call::Sync);
+                        match call {
+                            Call::Sync => (self.is_subscribed, self.defers_own_answers) = (true, false),
+                            Call::Cutoffs if !self.is_subscribed => {
+                                (self.is_subscribed, self.defers_own_answers) = (true, true)
+                            }
+                            _ => {}
+                        }
                         self.calls.push(PendingCall { call, deadline, reply, session_id });
                     }
                     Command::Subscribe => {
-                        (self.is_subscribed, self.is_long_lived) = (true, true);
+                        (self.is_subscribed, self.is_long_lived, self.defers_own_answers) = (true, true, false);
                         self.session.set_standby_enabled(true);
                         self.session.subscribe();
                     }
@@ -268,6 +279,7 @@ impl Worker {
                     }
                 }
             }
+            input.defers_own_answers = self.defers_own_answers;
             timeout_at = catch_unwind(AssertUnwindSafe(|| self.step_device(input))).unwrap_or(Err(Error::Panicked))?;
         }
     }
@@ -405,7 +417,7 @@ impl Worker {
                 Call::UploadComplete => device.is_upload_complete(&self.session),
                 Call::EmptyOutbox => device.is_outbox_empty(&self.session),
                 Call::UnheldOperations => device.are_unheld_operations_complete(&self.session),
-                Call::Sync => device.is_synced(&self.session, pending.session_id),
+                Call::Sync | Call::Cutoffs => device.is_synced(&self.session, pending.session_id),
             };
             if matches!(is_complete, Ok(false)) {
                 return true;
@@ -421,7 +433,7 @@ impl Worker {
 fn start_call(session: &mut Session, call: &Call) -> u64 {
     match call {
         Call::Request(kind) => session.send_request(kind.clone()),
-        Call::Sync => session.check_mailbox(),
+        Call::Sync | Call::Cutoffs => session.check_mailbox(),
         Call::Login
         | Call::CurrentBlocks
         | Call::Acknowledgement(_)

@@ -99,9 +99,9 @@ impl Client {
     }
 
     /// Lets the device sign and send its key cutoffs. The retirement has taken effect in any case, and the next sync
-    /// continues what this leaves.
+    /// continues what this leaves, such as the answers to the own devices, which the user may be about to revoke.
     fn wait_for_cutoffs(&self, deadline: &Deadline) {
-        if let Err(error) = self.wait_for_call(Call::Sync, deadline.shorten(MAX_CUTOFF_WAIT)) {
+        if let Err(error) = self.wait_for_call(Call::Cutoffs, deadline.shorten(MAX_CUTOFF_WAIT)) {
             tracing::debug!(%error, "the key cutoffs are not sent yet");
         }
     }

@@ -24,6 +24,8 @@ pub struct StepInput {
     pub decrypted_batches: Vec<DecryptedBatch>,
     /// The threads that wait for the device. A long step ends early once there is one.
     pub waiting_caller_count: Arc<AtomicUsize>,
+    /// Whether the requests of the account's other devices stay stored for a later step.
+    pub defers_own_answers: bool,
 }
 
 /// Totals since the device was opened.
@@ -173,6 +175,7 @@ impl Device {
 
     fn run_step(&mut self, session: &mut Session, input: StepInput, now: Instant) -> Result<StepOutcome> {
         let mut outcome = StepOutcome { durability: Durability::Deferred, end: None };
+        self.sync.defers_own_answers = input.defers_own_answers;
         for event in input.session_events {
             self.handle_session_event(session, event, &mut outcome)?;
             if outcome.end.is_some() {

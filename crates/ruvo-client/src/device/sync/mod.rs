@@ -86,6 +86,8 @@ pub struct HistorySync {
     has_due_requests: bool,
     /// False once the store is known to have no transfer.
     has_transfers: bool,
+    /// That of the current step's input.
+    pub(super) defers_own_answers: bool,
     /// The mailbox sequence of the last request. An answer must include everything that arrived before its request.
     last_request_sequence: u64,
     delivered_dots: delivered::DeliveredDots,

@@ -106,6 +106,9 @@ impl HistorySync {
         self.has_transfers = !peers.is_empty();
         let mut page_count = 0;
         'peers: for peer in peers {
+            if self.defers_own_answers && peer.account_id == context.account_id() {
+                continue;
+            }
             match check_reachability(context, uplink, peer)? {
                 Reachability::Waiting => continue,
                 Reachability::Unreachable => context.store.sync_transfers().delete_peer(peer)?,

@@ -43,6 +43,46 @@ fn send_during_a_deletion_is_refused_or_delivered() {
 }
 
 #[test]
+fn deleted_account_creates_no_operation_after_a_restart_unless_a_relay_restore_reverts_the_deletion() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let id = laptop.open_conversation(&friend);
+    back_up_relay(&cluster);
+    laptop.delete_account(TIMEOUT).unwrap();
+    let laptop = laptop.restart();
+    assert_eq!(laptop.send_text(id, "refused").unwrap_err().code(), "account_deleted");
+    laptop.delete_account(TIMEOUT).unwrap();
+
+    let laptop = laptop.restart();
+    restore_relay(&cluster);
+    laptop.sync_once();
+    laptop.send(id, "delivered");
+    friend.sync_once();
+    assert_eq!(friend.read_texts(id), ["delivered"]);
+}
+
+#[test]
+fn retiring_a_key_supplies_no_history_to_the_other_devices_before_the_next_sync() {
+    let cluster = TestCluster::start();
+    let (laptop, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    let id = laptop.open_conversation(&laptop);
+    laptop.send(id, "note");
+    laptop.disconnect();
+    let [first, second, kept] = [(); 3].map(|()| SdkDevice::recover_account(&cluster, &recovery_key));
+    run_sync_rounds(&[&first, &second, &kept]);
+
+    laptop.replace_recovery_key(TIMEOUT).unwrap();
+    for unknown in [&first, &second] {
+        unknown.sync_once();
+        assert!(unknown.read_texts(id).is_empty());
+        laptop.revoke_device(unknown.device_id(), TIMEOUT).unwrap();
+    }
+    laptop.sync(TIMEOUT).unwrap();
+    kept.sync_once();
+    assert_eq!(kept.read_texts(id), ["note"]);
+}
+
+#[test]
 fn send_during_a_self_revocation_is_refused_or_delivered() {
     check_retirement("device_revoked", |device, deadline| device.revoke_device(device.device_id(), deadline));
 }

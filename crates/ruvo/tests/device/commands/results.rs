@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::{CommandDevice, UNKNOWN_ID, get_text};
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::sdk_device::{SdkDevice, generate_texts, wait_for_trim};
+use crate::sdk_device::{SdkDevice, generate_texts, run_sync_rounds, wait_for_trim};
 
 /// A running `watch`, whose output is read only on request.
 struct Watch {
@@ -159,6 +159,29 @@ fn edit_reads_one_line_of_standard_input() {
     laptop.expect_exit_code(&arguments, b"one\ntwo\n", 1);
     laptop.expect_exit_code(&arguments, b"", 1);
     assert_eq!(laptop.read_texts(id), json!(["edited"]));
+}
+
+#[test]
+fn commands_that_retire_a_key_warn_that_a_resync_is_required() {
+    let cluster = TestCluster::start();
+    for is_revocation in [false, true] {
+        let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+        let id = friend.open_conversation(&laptop);
+        let phone = laptop.link_device(&cluster);
+        let phone_id = phone.device_id().to_string();
+        run_sync_rounds(&[&phone, &laptop, &friend]);
+        let restored = convert_device(laptop.copy(&cluster), &cluster);
+        friend.send(id, "trimmed");
+        run_sync_rounds(&[&phone, &laptop, &friend]);
+        wait_for_trim(&cluster, &laptop);
+        let arguments = if is_revocation { vec!["revoke-device", &phone_id] } else { vec!["replace-recovery-key"] };
+        let outputs = [&arguments[..], &["sync"]].map(|arguments| restored.run_with_input(arguments, b""));
+        assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
+        // On a slow machine, the first command can end before it reads the mailbox.
+        let has_warning =
+            |output: &std::process::Output| String::from_utf8_lossy(&output.stderr).contains("resync required");
+        assert!(outputs.iter().any(has_warning), "{outputs:?}");
+    }
 }
 
 #[test]
