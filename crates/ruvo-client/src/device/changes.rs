@@ -13,14 +13,25 @@ pub struct ChangeCursor {
     last_handle: OperationHandle,
     /// The stored operations that take effect later: those that are buffered or pending.
     incomplete_handles: Vec<OperationHandle>,
+    /// The targets of the pending edits. A cancellation or a failure replaces an edit with a no-op, which names none.
+    edit_targets: BTreeMap<OperationHandle, Identity>,
 }
 
 impl Device {
     pub fn create_change_cursor(&self) -> Result<ChangeCursor> {
         let store = SqliteHistoryStore::new(&self.context.store);
         let mut incomplete_handles = store.list_waiting_handles().map_err(HistoryError::from)?;
-        incomplete_handles.extend(self.context.store.outbox().list_handles()?);
-        Ok(ChangeCursor { last_handle: store.find_last_handle().map_err(HistoryError::from)?, incomplete_handles })
+        let mut edit_targets = BTreeMap::new();
+        for handle in self.context.store.outbox().list_handles()? {
+            incomplete_handles.push(handle);
+            if let Some(record) = store.get_record(handle).map_err(HistoryError::from)?
+                && let Action::Edit { target, .. } = record.header.payload.action
+            {
+                edit_targets.insert(handle, target);
+            }
+        }
+        let last_handle = store.find_last_handle().map_err(HistoryError::from)?;
+        Ok(ChangeCursor { last_handle, incomplete_handles, edit_targets })
     }
 
     /// Returns the messages that may have been added, acknowledged, edited or deleted since `cursor`.
@@ -35,7 +46,10 @@ impl Device {
                 Action::Message if status.is_displayed() => payload.identity,
                 Action::Edit { target, .. } if status == Status::Latest => target,
                 Action::Delete { target } if target.author == payload.identity.author => target,
-                _ => continue,
+                _ => match cursor.edit_targets.get(&handle) {
+                    Some(&target) => target,
+                    None => continue,
+                },
             };
             changes.entry(payload.conversation_id).or_default().insert(identity);
         }

@@ -1,4 +1,4 @@
-//! An event reports each change of a message's delivery state.
+//! Each change that the delivery of an own operation makes to a message is reported.
 
 use ruvo_history::VersionVector;
 
@@ -37,4 +37,23 @@ fn message_is_reported_when_a_late_change_of_members_makes_it_delivered() {
     let is_reported =
         |event: &Event| matches!(event, Event::MessagesChanged { messages, .. } if *messages == [identity]);
     assert!(events.iter().any(is_reported), "{events:?}");
+}
+
+#[test]
+fn change_cursor_names_the_target_of_an_edit_that_is_undone() {
+    let mut scripted = ScriptedDevice::new();
+    let (conversation_id, message_id) = (scripted.conversation_id, scripted.send_text("original").operation_id);
+    let sends = scripted.log_in();
+    scripted.acknowledge(&sends[1], Vec::new());
+    let change = Change::Edit { message_id, content: Content::from_text("edited") };
+    scripted.device.submit([Draft::Change { conversation_id, change }], 0).unwrap();
+    let send = scripted.run_step().remove(0);
+    let cursor = scripted.device.create_change_cursor().unwrap();
+
+    let refusal = Some(ruvo_protocol::wire::Error::new(ErrorCode::LimitExceeded, "too large"));
+    scripted
+        .acknowledge(&send, vec![SendResult { send_sequence: send.send_sequence, refusal, ..SendResult::default() }]);
+    assert_eq!(scripted.list_texts(conversation_id), ["original"]);
+    let changes = scripted.device.list_changed_messages(&cursor).unwrap();
+    assert_eq!(Vec::from_iter(changes.values().flatten().map(|identity| identity.id)), [message_id]);
 }
