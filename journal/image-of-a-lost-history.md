@@ -25,6 +25,18 @@ The rule applies only to a disk that its sync counter or a peer has shown to be 
 `disk_image_of_a_lost_history_does_not_win_a_recovery` was an expected failure. It now also covers a longer, compacted lost log, and an image that
 returns beside running voters, with and without a reboot.
 
+## An image without a checkpoint
+
+A model's review added cases without a checkpoint, and saw no superseded file, and sometimes no new epoch. A replica stores its commit index only with a later
+write, or after 5 ticks. That image had 27 to 40 entries and the commit index 22, which both histories share. So it had no proof for the leader, and its other entries were
+overwritten like any uncommitted ones. In 8 of 16 cases the epoch stayed, although one of those entries may have been acknowledged.
+
+The image does show that a majority has forgotten a term. A replica whose last entry is from the lost history therefore now starts an epoch by itself, after a confirmation.
+The test requires that in every case, and failed without the change. A file is still written only for entries that the image knows to be committed.
+
+Another review asked whether the demoted terms do harm while the replica catches up, since the present history has entries of those terms too. I found none by reading. The
+replica's fence is above all of them, so it helps to commit only with an entry of a later term, which is not demoted. Until it has one it is not intact, and its target guards its votes.
+
 ## Cost and limits
 
 About 16 bytes in each WAL update of a replica after its first power loss. Earlier releases ignore the field and the message.

@@ -33,6 +33,14 @@ impl Replica {
         }
     }
 
+    /// Returns the term of the last entry if that is from the lost history. It may have been committed although the disk,
+    /// which stores the commit index later, cannot prove that to a leader. Only devices need the epoch that follows.
+    pub(super) fn find_lost_history_term(&self) -> Option<u64> {
+        let position = self.log().last_position();
+        let is_lost = self.demote_lost_position(position) != position;
+        (is_lost && self.membership.active.range().is_some()).then_some(position.term)
+    }
+
     /// Returns `position`, or one below every entry of the later history if it is from the lost one. That still outranks
     /// their common entries, so nothing is given up for a history without an entry.
     pub(super) fn demote_lost_position(&self, position: LogPosition) -> LogPosition {

@@ -408,7 +408,7 @@ impl Replica {
         Some(self.recovery.survey.as_ref()?.collect_reports(
             self.node_id(),
             self.build_report(),
-            self.recovery.loss_term,
+            self.recovery.loss_term.or_else(|| self.find_lost_history_term()),
         ))
     }
 

@@ -49,8 +49,9 @@ fn disk_image_of_a_lost_history_does_not_win_a_recovery() {
             cluster.run_for(5000);
             let (epoch, entry_count) = restart_and_converge(&mut cluster);
             assert_eq!(entry_count, 25, "one old disk replaced the log of the majority");
+            assert_ne!(epoch, 0, "the image has shown a rollback");
+            // Without a checkpoint, the image's commit index precedes the lost history, so no file has its entries.
             if has_checkpoint {
-                assert_ne!(epoch, 0);
                 assert_eq!([0, 1, 2].map(|node| count_superseded_files(&cluster, node)), [1, 0, 0]);
             }
         }
