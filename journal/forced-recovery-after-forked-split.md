@@ -34,12 +34,19 @@ returns only once no node that answers has the child, and the test asserts that.
 `restore_does_not_override_a_survivor_that_missed_a_split` failed the same way in the next full run, without `--keep`. Its log shows the cause: the survivor
 withheld its empty replica of the child only while its parent had the lower version. The forced recovery raised that version, the replica was created within
 a millisecond, and the child's two restored copies started an epoch and served the backup's state for at least 1.3 s. A parent that has a leader and a later generation now withholds
-that replica too (`parent_that_has_recovered_its_former_range_keeps_its_node_from_creating_the_child`). A child that needs no further replica still serves until it is retired.
+that replica too (`parent_that_has_recovered_its_former_range_keeps_its_node_from_creating_the_child`). [Another fix](superseded-child-kept-serving.md) stops a child that has all of its replicas.
 
 ## What remains
 
-The side that is not kept is not delivered, and stays in its file. Both sides have given the same sequences, device indexes and one-time keys
-different meanings, so no mailbox continues both.
+The side that is not kept is not delivered, and stays in its file. Devices are told to resync.
+
+No design can deliver both sides within P2. Let the first history acknowledge a device's operation 1 for an offline recipient, and then be lost. The second history
+acknowledges operation 2 of that device, and delivers it. In one run the first history's disks are destroyed, and in another they return later. Until then no message or record of a running
+node differs, so either both runs deliver 2, or the first never does. In the second run, operation 1 can then only be omitted or arrive out of order. P4 requires the gap that the
+devices show instead, and the sender's devices fill it.
+
+That argument does not cover an envelope whose sender has sent nothing in the kept history. A new log command could append those again. It was not built: both sides have given the same
+sequences, device indexes and one-time keys different meanings, and neither knows the other's blocks and revocations.
 
 ## Tests
 

@@ -22,9 +22,6 @@ use crate::health::{ClusterSurvey, describe_forked_child, list_leader_conflicts}
 use crate::polling::list_neighbors;
 use crate::status::query_nodes;
 
-/// How long a forced recovery waits for the end of a child that it has superseded.
-const RETIREMENT_TIMEOUT: Duration = Duration::from_secs(60);
-
 /// The answer of each node that was asked, in order of node ID.
 pub type NodeResults<T> = Vec<(NodeId, std::result::Result<T, AdminError>)>;
 
@@ -184,22 +181,10 @@ impl Administrator {
             _ => scope.unwrap_or(default_scope),
         };
         let plans = self.request_recovery(&nodes, shard_id, has_scopes.then_some(scope), dry_run)?;
-        if let Some(child_id) = forked_id.filter(|_| scope == RecoveryScope::FormerRange && !dry_run) {
-            self.wait_until_retired(child_id)?;
+        if (scope == RecoveryScope::FormerRange || !has_scopes) && !dry_run {
+            self.wait_until_children_retired(&survey, &plans, forked_id.is_some())?;
         }
         Ok(plans)
-    }
-
-    /// Waits until no node that answers has a replica of `child_id`, which serves until the controller has its parent's report.
-    fn wait_until_retired(&self, child_id: ShardId) -> Result<()> {
-        let expectation = "the shard is recovered, but its child did not stop serving";
-        let has_child = |status: &RelayStatus| status.node.shards.iter().any(|shard| shard.shard_id == child_id);
-        let result = self.wait_for_map(expectation, RETIREMENT_TIMEOUT, |_| {
-            let mut statuses = self.list_statuses().into_iter();
-            let node = statuses.find(|(_, status)| status.as_ref().is_ok_and(has_child));
-            Ok(node.map(|(node_id, _)| format!("node {node_id} still has a replica of shard {child_id}")))
-        });
-        result.map(drop)
     }
 
     /// Fails unless one of `nodes` accepts.

@@ -34,6 +34,7 @@ mod provisioning;
 mod rebuilds;
 mod restarts;
 mod status;
+mod superseded_children;
 mod tokens;
 
 pub use administrator::{Administrator, NodeResults};

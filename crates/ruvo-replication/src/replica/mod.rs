@@ -106,6 +106,8 @@ pub(crate) struct Replica {
     recovery: Recovery,
     /// The replicas that must follow this one's forced recovery, until the shard has a leader.
     forced_recovery_notices: Vec<(NodeId, ForcedRecovery)>,
+    /// Whether a local replica of an ancestor has recovered this one's hashes. It then stays out of Raft.
+    is_range_recovered: bool,
     restart_check: Option<RestartCheck>,
     /// The term of the last entry when the node opened its disk, or 0 if the replica is newer.
     opened_term: u64,
@@ -157,6 +159,7 @@ impl Replica {
             reads: ReadQueue::default(),
             recovery: Recovery::new(hard_state.condition(), hard_state.fences),
             forced_recovery_notices: Vec::new(),
+            is_range_recovered: false,
             restart_check: None,
             opened_term: 0,
             preservation: Preservation::default(),

@@ -124,6 +124,17 @@ impl Replica {
         self.start_recovery_if_needed(context);
     }
 
+    /// Keeps the replica out of Raft while `is_range_recovered`. Afterwards it recovers as after a reboot.
+    pub fn set_range_recovered(&mut self, is_range_recovered: bool, context: &mut Context) {
+        let was_recovered = std::mem::replace(&mut self.is_range_recovered, is_range_recovered);
+        if is_range_recovered && !self.recovery.is_isolated() {
+            tracing::warn!(shard = %self.shard, "the parent has recovered this shard's range, so the replica stops");
+            self.start_recovery(ReplicaCondition::Recovering, context);
+        } else if was_recovered && !is_range_recovered {
+            self.restart_survey(context);
+        }
+    }
+
     /// Handles a leader's proof that its log lacks an entry which was committed in its generation.
     pub(super) fn handle_lost_entries(&mut self, context: &mut Context) {
         tracing::error!(shard = %self.shard, "a majority has lost committed entries, so the shard needs a new epoch");
@@ -311,7 +322,7 @@ impl Replica {
     }
 
     fn evaluate_survey(&mut self, context: &mut Context) {
-        let is_member = self.find_removal().is_none() && !self.recovery.has_conflict();
+        let is_member = self.find_removal().is_none() && !self.recovery.has_conflict() && !self.is_range_recovered;
         let Some(result) = self.collect_reports().filter(|_| is_member) else { return };
         match result.decide() {
             Decision::AwaitAnswers => self.set_wait_reason(None),

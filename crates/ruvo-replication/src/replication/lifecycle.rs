@@ -104,6 +104,19 @@ impl Replication {
         self.update_peers();
     }
 
+    /// Stops each child whose range a local parent has recovered. Whatever it acknowledged until the controller retires it
+    /// would be lost. It keeps its data, since the parent may itself be from a lost history.
+    pub(super) fn stop_superseded_children(&mut self) {
+        let has_recovered = |replica: &&Replica| extract_generation(replica.applied_configuration().version()) > 0;
+        let parents = Vec::from_iter(self.replicas.values().filter(has_recovered));
+        let is_superseded =
+            |child: &Replica| parents.iter().any(|parent| has_recovered_range(parent, child.applied_configuration()));
+        let results = Vec::from_iter(self.replicas.iter().map(|(&shard, child)| (shard, is_superseded(child))));
+        for (shard, is_superseded) in results {
+            self.update_replica(shard, |replica, context| replica.set_range_recovered(is_superseded, context));
+        }
+    }
+
     /// Whether the log of the replica of `shard` has a committed split that has yet to create its child.
     pub fn has_unapplied_split(&self, shard: ShardId) -> bool {
         self.replicas.get(&shard).is_some_and(Replica::has_unapplied_split)

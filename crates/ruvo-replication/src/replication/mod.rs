@@ -248,6 +248,7 @@ impl Replication {
         self.tick_disk_headroom();
         self.tick_fitness(now.instant);
         self.context.is_catching_up = self.replicas.values().any(Replica::is_catching_up);
+        self.stop_superseded_children();
         self.update_all_replicas(Replica::tick);
         for node in self.context.peers.take_late_disconnections(now, self.context.options.tick_interval) {
             self.update_shared_replicas(node, |replica, context| replica.handle_peer_disconnected(node, context));

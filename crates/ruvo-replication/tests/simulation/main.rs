@@ -22,5 +22,6 @@ mod scenarios;
 mod slow_links;
 mod slow_snapshots;
 mod splits;
+mod superseded_children;
 mod suspension;
 mod withdrawal;

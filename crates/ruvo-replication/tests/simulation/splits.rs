@@ -21,7 +21,7 @@ fn start_split(cluster: &mut Cluster) -> ShardId {
 }
 
 /// Returns the child, once it has a leader and is in the map.
-fn split_shard(cluster: &mut Cluster) -> ShardId {
+pub fn split_shard(cluster: &mut Cluster) -> ShardId {
     let child = start_split(cluster);
     cluster.run_until(1000, |cluster| !cluster.list_leaders(child).is_empty());
     synchronize_maps(cluster);
