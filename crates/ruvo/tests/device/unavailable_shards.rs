@@ -65,3 +65,25 @@ fn large_answer_to_an_unavailable_account_delays_no_other_answer() {
     friend.sync_once();
     assert_eq!(friend.read_texts(small_id), ["text"]);
 }
+
+#[test]
+fn large_cutoffs_for_an_unavailable_account_delay_no_answer() {
+    let (cluster, failed_nodes, [sender, friend, absent]) = start_cluster();
+    let [_, conversation_id] = [&absent, &friend].map(|peer| sender.open_conversation(peer));
+    run_sync_rounds(&[&absent, &friend, &sender]);
+    sender.send(conversation_id, "text");
+    // These parts have the size of the cutoff of 1.2 million operations. Sending them checks no signature.
+    let sender = sender.corrupt_store(&format!(
+        "WITH RECURSIVE parts (id) AS (VALUES (1) UNION ALL SELECT id + 1 FROM parts WHERE id < 300)
+         INSERT INTO key_cutoffs
+         SELECT id, zeroblob(16), zeroblob(16), 1, zeroblob(32), zeroblob(32), zeroblob(65536) FROM parts;
+         INSERT INTO key_cutoff_transfers SELECT x'{}', 0, id FROM key_cutoffs",
+        absent.account_id()
+    ));
+    let friend = friend.lose_mailbox(&cluster, conversation_id);
+    kill_nodes(&cluster, &failed_nodes);
+    assert!(sender.sync(Duration::from_secs(30)).is_ok(), "the cutoffs have filled the window of sync");
+
+    run_sync_rounds(&[&friend, &sender]);
+    assert_eq!(friend.read_texts(conversation_id), ["text"]);
+}

@@ -254,11 +254,11 @@ pub(super) fn encode_known_cutoffs(context: &mut Context, peer: DeviceAddress) -
     Ok(list_shared_parts(context, peer)?.into_iter().flat_map(i64::to_be_bytes).collect())
 }
 
-/// Sends the parts that are queued for `peer`, and returns false if the window has no room for all of them.
+/// Sends the parts that are queued for `peer`, and returns false if the window or the account's share of it is full.
 pub(super) fn send_queued_cutoffs(context: &mut Context, uplink: &mut Uplink<'_>, peer: DeviceAddress) -> Result<bool> {
     let mut part_ids = context.store.key_cutoffs().list_transfers(peer)?.into_iter().peekable();
     while part_ids.peek().is_some() {
-        if !uplink.has_sync_capacity() {
+        if !uplink.has_sync_capacity() || !uplink.has_capacity_for(peer.account_id) {
             return Ok(false);
         }
         let (mut key_cutoffs, mut byte_count) = (Vec::new(), 0);
