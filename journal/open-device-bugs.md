@@ -42,7 +42,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | An outsider opens a gap for an hour, and for as long as an admin is away | A tester | [Narrowed](outsider-holes.md#the-gap-lasted-for-good). Until then, a new member whose add is delayed looks the same | M `outsider_that_names_an_unknown_add_opens_no_gap` |
 | A restored outbox stays held after another device's add, or after damage to every copy of its cancellation | The simulator | Narrowed. [No device can exclude a first copy](restored-outbox-holds.md#what-remains): a proof for a restored relay, and otherwise not attempted | D `restored_outbox_is_sent_or_fails_after_an_add_of_another_device_and_the_loss_of_its_first_copy` |
 | Thousands of invalid claims slow a device | A tester | One evaluation per claim. [A cache was built, and failed the test](membership-claims-cost.md) | `chain_of_adds_and_invalid_claims_is_evaluated_with_linear_work` of `ruvo-history`'s `merge` tests, which counts work |
-| Only a release ends a `membership_gap` hold | The simulator | Narrowed by [change tags](change-tags.md). Proofs for a restored relay: [an offline member](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost), and [a group of two](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost). Counts that repeated restores of a device leave incomplete were not attempted | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline`, `hold_of_a_group_of_two_ends_after_the_relay_has_lost_its_counts` |
+| Only a release ends a `membership_gap` hold | The simulator | Narrowed by [change tags](change-tags.md). Proofs for a restored relay: [an offline member](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost), and [a group of two](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost). Counts that repeated restores leave incomplete now [hold only the account's other devices](holds-after-repeated-restores.md) | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline`, `hold_of_a_group_of_two_ends_after_the_relay_has_lost_its_counts` |
 | A large restored outbox slows the device | A tester | Each step that applies first copies moves every later restored copy: [narrowed](restored-copies.md#the-cost-of-first-copies) from each page | M `first_copies_of_a_restored_outbox_are_applied_with_linear_work`, which counts updates |
 
 ## Without a test

@@ -200,3 +200,38 @@ fn removal_by_a_former_admin_protects_later_messages_if_only_the_removed_member_
     run_sync_rounds(&[&creator, &removed]);
     assert!(!stores_text(&removed, "secret"), "the member that the former admin had removed stores a later message");
 }
+
+#[test]
+fn repeated_restores_of_an_admin_hold_a_group_of_two_only_if_the_relay_has_counted_a_change_of_it() {
+    for is_removed in [false, true] {
+        println!("is_removed is {is_removed}");
+        let cluster = TestCluster::start();
+        let mut devices = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+        let group_id = devices[0].upload(devices[0].create_group(&[devices[1].account_id()])).conversation_id;
+        run_sync_rounds(&devices.each_ref());
+        let backups = devices.each_ref().map(|device| device.copy(&cluster));
+        for index in 0..3 {
+            devices[0].send_text(group_id, "lost").unwrap();
+            if get_final_hold_reason(&devices.each_ref(), group_id).is_some() {
+                assert!(is_removed && index > 1, "the group is held after {index} restores");
+                devices[0].upload(devices[0].release_held_operations(group_id));
+            }
+            if is_removed && index == 1 {
+                devices[0].publish(group_id, build_removal(&devices[1]));
+            }
+            trim_mailboxes(&cluster, &devices, group_id);
+            devices = backups.each_ref().map(|device| device.copy(&cluster));
+            for device in &devices {
+                if index > 0 {
+                    assert_eq!(device.sync(TIMEOUT).unwrap_err().code(), "device_superseded");
+                    device.resume().unwrap();
+                }
+                device.sync_once();
+            }
+        }
+
+        devices[0].send_text(group_id, "text").unwrap();
+        let expected_reason = is_removed.then_some(HoldReason::MembershipGap);
+        assert_eq!(get_final_hold_reason(&devices.each_ref(), group_id), expected_reason);
+    }
+}

@@ -49,6 +49,7 @@ impl HistorySync {
 
     /// Records that another copy of this device has sent and received what this one lacks.
     pub(in crate::device) fn open_restore_gap(&mut self, context: &mut Context) -> Result<()> {
+        super::send_counts::record_restored_incarnation(context)?;
         context.progress.own_gap.is_restored = true;
         // Until another device of the account answers without a gap.
         context.progress.has_lost_private_operations = true;

@@ -25,6 +25,8 @@ const MAX_REPLACEMENT_DELAY_MS: u64 = 60_000;
 const MAX_MISSING_COUNT: u64 = 1 << 16;
 /// The tags that fit an answer.
 const MAX_LOST_TAG_COUNT: usize = 64;
+/// The key of an incarnation of this device, before which the store lacks nothing that the device has sent.
+const RESTORED_INCARNATION_KEY: &str = "restored_incarnation";
 
 /// The numbers of the account's stored operations, by device and incarnation.
 #[derive(PartialEq)]
@@ -111,6 +113,10 @@ impl SendCounts {
         if ends.iter().all(|&end| counts.count_missing_operations(index, end) == 0) {
             self.complete_devices.insert(index);
         }
+        self.mark_counted(counts, index, ends);
+    }
+
+    fn mark_counted(&mut self, counts: &OperationCounts, index: DeviceIndex, ends: &[IncarnationEnd]) {
         if ends.iter().all(|&end| counts.count_missing_operations(index, end) <= MAX_MISSING_COUNT) {
             self.counted_devices.insert(index);
         }
@@ -126,6 +132,8 @@ impl HistorySync {
         let state = &mut self.send_counts;
         (state.is_awaited, self.must_review) = (false, true);
         let Some(counts) = state.stored_counts.take() else { return Ok(()) };
+        let (own_index, restored_id) =
+            (context.address().device_index, context.store.load_state(RESTORED_INCARNATION_KEY)?);
         let progress = &mut context.progress;
         let old_send_ids = progress.unmatched_send_ids.clone();
         // A relay that has lost data may have lost sends too.
@@ -138,6 +146,12 @@ impl HistorySync {
                 ends.retain(|end| end.incarnation != progress.incarnation.id);
                 if is_complete {
                     state.compare_counts(&counts, index, &ends);
+                } else if has_all_sends
+                    && index == own_index
+                    && ends.iter().any(|end| Some(end.incarnation) == restored_id)
+                {
+                    // An incarnation without a send makes the list incomplete, but within an epoch it lacks only the oldest.
+                    state.mark_counted(&counts, index, &ends);
                 }
                 ends.into_iter().for_each(|end| save_send_id(progress, index, end));
             }
@@ -216,6 +230,15 @@ pub(in crate::device) fn record_replaced_copy(context: &mut Context, last_send_i
     let incarnation = &context.progress.incarnation;
     let copy = ReplacedCopy { incarnation: incarnation.id, last_send_id, detected_at_ms: context.relay_time_ms };
     (!context.progress.own_gap.is_restored && incarnation.epoch.is_some()).then_some(copy)
+}
+
+/// Saves the incarnation from which another copy may have sent, unless an earlier restore is still open. The new incarnation may
+/// have started already, so it is the previous one if there is any.
+pub(super) fn record_restored_incarnation(Context { progress, store, .. }: &Context) -> Result<()> {
+    if progress.own_gap.is_restored {
+        return Ok(());
+    }
+    store.save_state(RESTORED_INCARNATION_KEY, progress.former_incarnations.first().unwrap_or(&progress.incarnation.id))
 }
 
 /// Discards the count if the login that has just succeeded replaced the other copy too late.
