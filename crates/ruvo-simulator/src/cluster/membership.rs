@@ -74,14 +74,16 @@ impl Cluster {
     }
 
     /// Restarts each member that has exited for a removal which a fork of the map has undone, since the status reports it
-    /// as down. Only a real process exits by itself.
+    /// as down. Only a real process exits by itself. If another bootstrap has removed it, the status first asks for that
+    /// side's map, with which it names the end of the conflict.
     pub fn restart_exited_members(&mut self, scheduler: &mut Scheduler) {
         for node_id in self.scenario.list_node_ids() {
             let host = &self.hosts[node_id.0 as usize];
             if host.membership == Membership::Member
                 && host.process.as_ref().is_some_and(|process| process.node.is_removed())
                 && self.is_connected()
-                && self.find_newest_map().is_some_and(|map| map.has_member(node_id))
+                && let Some(map) = self.find_newest_map().filter(|map| map.has_member(node_id))
+                && !self.list_maps().any(|it| it.bootstrap_id != map.bootstrap_id && it.has_removed(node_id))
             {
                 tracing::debug!(node = node_id.0, "following the status, which reports a member as down");
                 self.stop_node(node_id, false, scheduler);
