@@ -46,6 +46,8 @@ struct Peer {
     /// Its wall time in that message.
     sent_at_ms: u64,
     clock: PeerClock,
+    /// Whether its last message had no incarnation.
+    has_earlier_release: bool,
     /// From its last message, and the ticks since that.
     fitness: Option<FitnessReport>,
     fitness_age_ticks: usize,
@@ -221,8 +223,13 @@ impl Peers {
         }
     }
 
-    pub fn record_contact(&mut self, node: NodeId, wall_time_ms: u64, now: Now) {
+    pub fn has_earlier_release(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.has_earlier_release)
+    }
+
+    pub fn record_contact(&mut self, node: NodeId, wall_time_ms: u64, has_earlier_release: bool, now: Now) {
         if let Some(peer) = self.peers.get_mut(&node) {
+            peer.has_earlier_release = has_earlier_release;
             (peer.last_contact, peer.sent_at_ms) = (Some(now.instant), wall_time_ms);
             peer.clock.record_reading(wall_time_ms, now.instant);
         }

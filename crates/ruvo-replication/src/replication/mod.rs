@@ -141,7 +141,7 @@ impl Replication {
         if !self.check_incarnation(from, incarnation.as_ref()) {
             return Ok(());
         }
-        self.context.peers.record_contact(from, wall_time_ms, now);
+        self.context.peers.record_contact(from, wall_time_ms, incarnation.is_none(), now);
         if messages.is_empty()
             || !messages.iter().all(|it| matches!(&it.body, Some(Body::VoteRequest(request)) if request.is_pre_vote))
         {

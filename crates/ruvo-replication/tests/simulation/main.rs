@@ -18,6 +18,7 @@ mod moves;
 mod old_disks;
 mod process;
 mod random_faults;
+mod restored_children;
 mod scenarios;
 mod slow_links;
 mod slow_snapshots;

@@ -8,7 +8,7 @@ use crate::moves::start_sparse_cluster;
 use crate::scenarios::{SHARD, wipe_node, write_checkpoints};
 use crate::splits::split_shard;
 
-fn back_up_shard(cluster: &mut Cluster, shard: ShardId) -> Vec<u8> {
+pub fn back_up_shard(cluster: &mut Cluster, shard: ShardId) -> Vec<u8> {
     cluster.run_for(200);
     write_checkpoints(cluster);
     let mut backup = Vec::new();
