@@ -25,6 +25,8 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A relay restore reverts a revocation | Reading | Only devices have the later entry: [impossible](limits-of-evidence.md#a-revoked-device-after-a-relay-restore) | D `revoked_device_stays_revoked_after_a_relay_restore` |
 | An admin's modified client plants a bad signature, after which later members cannot send | A tester | It [looks like an admin of version 0.1.0](limits-of-evidence.md#an-admins-bad-signature); two refusals were built, and failed honest cases | `device::tests::admission::admin_cannot_plant_a_change_that_later_members_cannot_verify` of `ruvo-client` |
 | A modified client backdates operations | Reading | Its author chooses an operation's time and view, so it looks concurrent: [impossible](limits-of-evidence.md#backdated-operations) | M `creator_that_left_cannot_backdate_a_removal`, `removed_member_cannot_insert_a_backdated_message_before_the_cutoff_is_complete`, `deleted_admin_cannot_undo_the_changes_of_its_successor` |
+| A disk fails some reads for a while, and the device discards those contents | A tester | [Narrowed three times](unreadable-blocks.md). Until the reads succeed, it looks like a bad sector. Keeping such contents for a later read was not attempted | D `content_survives_read_errors_that_end_while_other_blocks_stay_readable` |
+| A blocked admin delays the confirmation of its removal, during which its modified client can backdate operations | Reading | [Confirming at once voided an add](blocked-admins.md#a-confirmation) | M `removed_member_cannot_insert_a_backdated_message_before_the_cutoff_is_complete` shows the effect |
 
 ## Wrong answers, holds and hangs
 
@@ -44,6 +46,9 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Thousands of invalid claims slow a device | A tester | One evaluation per claim. [A cache was built, and failed the test](membership-claims-cost.md) | `chain_of_adds_and_invalid_claims_is_evaluated_with_linear_work` of `ruvo-history`'s `merge` tests, which counts work |
 | Only a release ends a `membership_gap` hold | The simulator | Narrowed by [change tags](change-tags.md). Proofs for a restored relay: [an offline member](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost), and [a group of two](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost). Counts that repeated restores leave incomplete now [hold only the account's other devices](holds-after-repeated-restores.md) | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline`, `hold_of_a_group_of_two_ends_after_the_relay_has_lost_its_counts` |
 | A large restored outbox slows the device | A tester | Each step that applies first copies moves every later restored copy: [narrowed](restored-copies.md#the-cost-of-first-copies) from each page | M `first_copies_of_a_restored_outbox_are_applied_with_linear_work`, which counts updates |
+| A clock that is set back after a restore in place misplaces operations | Reading | Only the clock tells an operation of the backup from one that an earlier process has created since the restore: the files are the same | D `message_after_a_restore_in_place_keeps_its_position_although_the_clock_is_set_back` |
+| A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md). A removal by an admin that learns of the deletion was not attempted | D `deleted_account_leaves_a_group_that_no_device_has_revealed_within_an_hour` |
+| A send after a deletion that was cancelled or timed out fails with `account_deleted` | A tester | Without the response, the device cannot know whether the relay has the request. Refusing sends until it does would stop an offline device; not attempted | D `send_after_a_deletion_that_timed_out_is_refused_or_delivered` |
 
 ## Without a test
 
@@ -53,10 +58,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Devices of earlier versions ignore a successor, hide or misorder messages, evict sessions, and leave no evidence of a removal | Reviews; testers | Their released rules | The suites build no earlier version, and only an upgrade helps |
 | An earlier version's backup over a killed app mixes two states; its header damage is undetected | A tester; the simulator | It has no log file and no checksums | The same |
 | A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and [its header is signed](limits-of-evidence.md#a-retry-to-a-removed-member). Not attempted | The message precedes the removal, so no promise is there to assert |
-| A blocked admin delays the confirmation of its removal | Reading | [Confirming at once voided an add](blocked-admins.md#a-confirmation) | It matters only with a modified client, whose backdating has tests above |
-| A clock that is set back before a restore in place misplaces operations | Reading | Only the clock dates a pending operation | A test cannot set the clock of one device in its process |
-| A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md) | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
 | A revoked device's valid messages are missing, with a gap, while no member has the promised cutoff | A tester | Narrowed. The rest is [indistinguishable from a forgery](waiting-for-a-cutoff.md#what-remains) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
-| A send after a cancelled deletion fails with `account_deleted` | A tester | The relay may already have the request, as after a timeout | The failure is reported |

@@ -14,7 +14,7 @@ use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds, start_unfi
 const DAY_S: i64 = 86_400;
 
 /// Restarts `nodes` with clocks that are wrong by `offset_s`.
-fn restart_nodes(cluster: &TestCluster, nodes: &[LocalNode], offset_s: i64) {
+pub fn restart_nodes(cluster: &TestCluster, nodes: &[LocalNode], offset_s: i64) {
     nodes.iter().for_each(|node| node.stop().unwrap());
     let mut command = Command::new(PROGRAM);
     command.args(["cluster", "start", "--dir"]).arg(cluster.directory()).env("CLOCK_OFFSET_S", offset_s.to_string());

@@ -116,3 +116,17 @@ fn unreadable_only_block_is_a_gap_until_sync_supplies_it() {
     run_sync_rounds(&[&phone, &friend]);
     assert_converged(&[&phone, &friend], conversation_id, &[UNREADABLE_TEXT]);
 }
+
+/// Open bugs, which `journal/open-device-bugs.md` lists.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the intact content was discarded")]
+    fn content_survives_read_errors_that_end_while_other_blocks_stay_readable() {
+        let cluster = TestCluster::start();
+        let (phone, _friend, conversation_id, texts) = create_history(&cluster);
+        let (phone, _) = read_history(&cluster, phone, conversation_id, UNREADABLE_TEXT, 20);
+        assert!(phone.read_texts(conversation_id) == texts, "the intact content was discarded");
+    }
+}

@@ -1,12 +1,14 @@
 //! Open bugs, which `journal/open-device-bugs.md` lists. Each test asserts the promised behavior in its last assertion,
 //! and expects only that one to fail. When a bug is fixed, move its test to the module of its subject.
 
+mod deletions;
 mod forgeries;
 mod holds;
 mod leaks;
 mod lost_data;
 mod outboxes;
 mod wrong_answers;
+mod wrong_clocks;
 
 use ruvo_client::{Change, ConversationId};
 
