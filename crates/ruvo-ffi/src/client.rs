@@ -125,7 +125,8 @@ impl Client {
         self.call(sdk::Client::schedule_history_audit)
     }
 
-    /// Returns every device that the account ever had, oldest first, as of the last connection.
+    /// Returns every device that the account ever had, oldest first, as of the last connection. A linked device lists only
+    /// itself before its first one.
     pub fn list_devices(&self) -> Result<Vec<DeviceInfo>> {
         self.call(sdk::Client::list_devices).map(convert_items)
     }

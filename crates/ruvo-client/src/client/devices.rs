@@ -24,7 +24,8 @@ const CONCURRENT_REQUEST_COUNT: usize = 32;
 const MAX_CUTOFF_WAIT: Duration = Duration::from_secs(5);
 
 impl Client {
-    /// Returns every device that the account ever had, oldest first, as of the last connection.
+    /// Returns every device that the account ever had, oldest first, as of the last connection. A linked device lists only
+    /// itself before its first one.
     pub fn list_devices(&self) -> Result<Vec<DeviceInfo>> {
         self.shared.lock_device()?.list_devices()
     }

@@ -1,6 +1,6 @@
 //! The three ways in which a device joins an account: creating it, being linked, and recovering it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -82,13 +82,18 @@ impl PendingAccount {
 pub struct PendingRecovery {
     device: NewDevice,
     membership: Membership,
+    /// The account's device list, which includes the device.
+    list_entries: Vec<DeviceListEntry>,
 }
 
 impl PendingRecovery {
     /// Opens the device, without waiting for the relay.
     pub fn complete(self) -> Result<Client> {
         let account_id = self.membership.address.account_id;
-        self.device.complete(self.membership, |store, progress| open_enrollment_gap(store, progress, account_id, true))
+        self.device.complete(self.membership, |store, progress| {
+            open_enrollment_gap(store, progress, account_id, true)?;
+            Directory::default().append_entries(store, account_id, 0, &self.list_entries)
+        })
     }
 }
 
@@ -274,18 +279,27 @@ impl Client {
         let (account_id, signing_key) = (recovery_key.account_id, recovery_key.secret.derive_signing_key());
         let signer: ruvo_session::Signer = Arc::new(move |text| signing_key.sign(text).to_bytes());
         let login = ruvo_session::Identity { account_id, device_index: 0, signer: Arc::clone(&signer) };
-        let epoch = Cell::new(None);
-        let send_request = |kind| {
-            let response = run_single_request(config, Some(Credentials::new(login.clone(), 1)), kind, deadline)?;
+        let (epoch, list_entries) = (Cell::new(None), RefCell::new(Vec::new()));
+        let send_request = |kind: request::Kind| {
+            let credentials = Credentials::new(login.clone(), 1);
+            let response = run_single_request(config, Some(credentials), kind.clone(), deadline)?;
             epoch.set(response.epoch);
-            Ok(response.result?)
+            let result = response.result?;
+            // The relay accepts an entry only after the one that ends the fetched list.
+            if let request::Kind::AppendDeviceList(append) = kind {
+                list_entries.borrow_mut().extend(append.entry);
+            }
+            Ok(result)
         };
         let editor = ListEditor {
             signer_index: None,
             can_promise_cutoffs: &|| Ok(false),
             recovery_record_key: recovery_key.derive_record_key(),
             sign_text: &*signer,
-            fetch_list: &|| Ok(verify_list(account_id, &fetch_list_entries(account_id, send_request)?)?),
+            fetch_list: &|| {
+                list_entries.replace(fetch_list_entries(account_id, send_request)?);
+                Ok(verify_list(account_id, &list_entries.borrow())?)
+            },
             send_request: &send_request,
         };
         let device_index = match editor.add_device(device.identity.public_keys(), &device.identity.sign_fallback_key())
@@ -296,7 +310,7 @@ impl Client {
         device.progress.incarnation.epoch = epoch.get();
         let address = DeviceAddress { account_id, device_index };
         let membership = Membership { address, recovery_record_key: recovery_key.derive_record_key() };
-        Ok(PendingRecovery { device, membership })
+        Ok(PendingRecovery { device, membership, list_entries: list_entries.into_inner() })
     }
 
     /// Opens the device in the store of `options`, without connecting. It waits up to `lock_timeout` for another process to close

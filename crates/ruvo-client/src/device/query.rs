@@ -193,6 +193,11 @@ impl Device {
 
     pub fn list_devices(&mut self) -> Result<Vec<DeviceInfo>> {
         let list = self.load_device_list(self.context.account_id())?;
+        // The record of a link has no device list.
+        if list.version() == 0 {
+            let id = self.context.identity.public_keys().device_id();
+            return Ok(vec![DeviceInfo { id, is_current: true, is_revoked: false }]);
+        }
         let describe_device = |device: &ruvo_protocol::Device| DeviceInfo {
             id: device.id(),
             is_current: device.index == self.context.address().device_index,

@@ -83,6 +83,19 @@ fn retiring_a_key_supplies_no_history_to_the_other_devices_before_the_next_sync(
 }
 
 #[test]
+fn new_device_lists_what_it_knows_before_its_first_connection() {
+    let cluster = TestCluster::start();
+    let (laptop, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    let list_devices = |device: &Client| {
+        Vec::from_iter(device.list_devices().unwrap().iter().map(|device| (device.id, device.is_current)))
+    };
+    let tablet = SdkDevice::recover_account(&cluster, &recovery_key);
+    assert_eq!(list_devices(&tablet), [(laptop.device_id(), false), (tablet.device_id(), true)]);
+    let phone = laptop.link_device(&cluster);
+    assert_eq!(list_devices(&phone), [(phone.device_id(), true)]);
+}
+
+#[test]
 fn send_during_a_self_revocation_is_refused_or_delivered() {
     check_retirement("device_revoked", |device, deadline| device.revoke_device(device.device_id(), deadline));
 }
