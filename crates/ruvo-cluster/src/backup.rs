@@ -16,8 +16,8 @@ use ruvo_controller::ClusterMap;
 use ruvo_node::NodeConfig;
 use ruvo_protocol::{ClusterId, ShardId};
 use ruvo_relay::RelayConfig;
-use ruvo_replication::{SalvagedReplica, ShardBackup};
-use ruvo_storage::DamagedDisk;
+use ruvo_replication::{SalvagedReplica, ShardBackup, restore_backup};
+use ruvo_storage::{DamagedDisk, Storage};
 use serde::{Deserialize, Serialize};
 
 pub use self::pending_loads::load_due_shards;
@@ -53,8 +53,9 @@ impl BackupManifest {
         &self,
         directory: &Path,
         shard_ids: impl IntoIterator<Item = ShardId>,
-    ) -> Result<Vec<BufReader<File>>> {
-        shard_ids.into_iter().filter_map(|shard_id| self.open_shard(directory, shard_id).transpose()).collect()
+    ) -> Result<Vec<(ShardId, BufReader<File>)>> {
+        let open_file = |shard_id| Ok(self.open_shard(directory, shard_id)?.map(|file| (shard_id, file)));
+        shard_ids.into_iter().filter_map(|shard_id| open_file(shard_id).transpose()).collect()
     }
 
     /// Opens the file of `shard_id` in `directory`. Returns `None` if no replica could supply one.
@@ -93,6 +94,24 @@ fn remove_pending_shards(cluster_map: &ClusterMap) -> ClusterMap {
 
 fn open_file(path: &Path) -> Result<BufReader<File>> {
     File::open(path).map(BufReader::new).context("open", path)
+}
+
+/// Loads `files`, which are from the backup in `directory`, into an empty disk. An error names the file that was being read.
+fn restore_files(
+    storage: &Storage,
+    directory: &Path,
+    files: Vec<(ShardId, BufReader<File>)>,
+) -> Result<Vec<ShardBackup>> {
+    let (mut files, mut current_id) = (files.into_iter(), None);
+    let inputs = std::iter::from_fn(|| {
+        let file;
+        (current_id, file) = files.next().unzip();
+        file.map(Ok)
+    });
+    restore_backup(storage, inputs).map_err(|source| {
+        let path = current_id.map_or(directory.to_owned(), |shard_id| build_shard_path(directory, shard_id));
+        ClusterError::Backup { path, source }
+    })
 }
 
 fn build_shard_path(directory: &Path, shard_id: ShardId) -> PathBuf {

@@ -5,10 +5,10 @@ use std::collections::BTreeSet;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap};
 use ruvo_node::NodeConfig;
 use ruvo_relay::{LoadSource, PendingLoad, RelayConfig, read_toml_file};
-use ruvo_replication::{SalvagedReplica, restore_backup};
+use ruvo_replication::SalvagedReplica;
 use ruvo_storage::DamagedDisk;
 
-use super::{BackupManifest, MANIFEST_NAME, remove_pending_shards};
+use super::{BackupManifest, MANIFEST_NAME, remove_pending_shards, restore_files};
 use crate::error::{ClusterError, Result};
 use crate::files::remove_directory;
 use crate::provisioning::CLUSTER_MAP_NAME;
@@ -54,6 +54,5 @@ fn restore_sources(load: &PendingLoad, config: &RelayConfig) -> Result<()> {
     let source_ids =
         ranges.map(|it| it.map_or(CONTROLLER_SHARD_ID, |range| backup_map.find_shard(range.first).shard_id));
     let inputs = manifest.open_shards(&load.directory, BTreeSet::from_iter(source_ids))?;
-    let result = restore_backup(&config.open_storage(manifest.cluster_id)?, inputs.into_iter().map(Ok));
-    result.map(drop).map_err(|source| ClusterError::Backup { path: load.directory.clone(), source })
+    restore_files(&config.open_storage(manifest.cluster_id)?, &load.directory, inputs).map(drop)
 }

@@ -9,10 +9,10 @@ use ruvo_node::AccountStateChange;
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::AdminConfig;
 use ruvo_relay::{LoadSource, PendingLoad, RelayConfig, read_toml_file};
-use ruvo_replication::{Configuration, ShardBackup, restore_backup, restore_children};
+use ruvo_replication::{Configuration, ShardBackup, restore_children};
 use serde::Serialize;
 
-use super::{BackupManifest, MANIFEST_NAME, remove_pending_shards};
+use super::{BackupManifest, MANIFEST_NAME, build_shard_path, remove_pending_shards, restore_files};
 use crate::account_changes::select_account_changes;
 use crate::administrator::Administrator;
 use crate::error::{ClusterError, IoContext, Result};
@@ -125,7 +125,7 @@ impl RestorePlan {
         account_changes: &[AccountStateChange],
         config: &RelayConfig,
     ) -> Result<Vec<ShardBackup>> {
-        let inputs = manifest.open_shards(directory, self.shard_ids.iter().copied())?.into_iter().map(Ok);
+        let inputs = manifest.open_shards(directory, self.shard_ids.iter().copied())?;
         let child_ids = self.children_by_source.values().flatten().map(|&(shard_id, _)| shard_id);
         let pending_load = PendingLoad::new(directory, LoadSource::Backup, child_ids.chain(self.shard_ids).collect());
         let pending_load = pending_load.context("resolve", directory)?;
@@ -136,9 +136,10 @@ impl RestorePlan {
         for (source_id, children) in self.children_by_source {
             let Some(mut input) = manifest.open_shard(directory, source_id)? else { continue };
             let result = restore_children(&storage, &mut input, children, config.node_id, ruvo_node::split_state);
-            shards.extend(result.map_err(convert_error)?);
+            let path = build_shard_path(directory, source_id);
+            shards.extend(result.map_err(|source| ClusterError::Backup { path, source })?);
         }
-        shards.extend(restore_backup(&storage, inputs).map_err(convert_error)?);
+        shards.extend(restore_files(&storage, directory, inputs)?);
         if !account_changes.is_empty() {
             ruvo_node::write_account_changes(&*storage.store, account_changes)?;
         }

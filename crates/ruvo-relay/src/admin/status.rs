@@ -133,7 +133,7 @@ fn describe_unavailable_replica(ShardStatus { replica, .. }: &ShardStatus) -> St
         _ if replica.leader.is_none() => "has no leader".to_owned(),
         (_, ReplicaCondition::Recovering) => "is catching up after a reboot".to_owned(),
         (_, ReplicaCondition::Bootstrapped) => "is catching up after its bootstrap".to_owned(),
-        (_, ReplicaCondition::Lost) => "is catching up after the loss of its disk".to_owned(),
+        (_, ReplicaCondition::Lost) => "is catching up, since it is new or has lost its data".to_owned(),
         (_, ReplicaCondition::Intact) => "is catching up".to_owned(),
     }
 }

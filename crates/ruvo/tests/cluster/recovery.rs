@@ -99,6 +99,7 @@ fn restore_refuses_a_used_disk_and_a_damaged_or_foreign_backup() {
     let contents = std::fs::read(&shard_path).unwrap();
     std::fs::write(&shard_path, &contents[..contents.len() - 1]).unwrap();
     assert_refused(node, "truncated");
+    assert_refused(node, shard_path.to_str().unwrap());
     std::fs::write(&shard_path, contents).unwrap();
     assert_eq!(restore_node(node, backup_directory).0, 0);
     cluster.start_stopped_nodes();
