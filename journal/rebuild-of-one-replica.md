@@ -14,6 +14,9 @@ replica, which recovers like that of an empty disk. It needs a majority of ready
 
 Two damaged replicas of one shard needed [another fix](two-damaged-replicas.md).
 
+Both halves of a split inherit the finding. `status` named only one rebuild per node, so its advice had to be followed twice, as a tester's script showed. It now names each
+(`status_names_every_rebuild_of_a_node`).
+
 A restart forgets the finding until the next backup. Deleting keys from a damaged table of the store still ends the node, and resets its disk.
 
 ## Test

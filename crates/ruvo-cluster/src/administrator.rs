@@ -18,7 +18,7 @@ use ruvo_replication::{RecoveryPlan, RecoveryScope};
 
 use crate::error::{ClusterError, Result};
 use crate::forks::Ancestry;
-use crate::health::{ClusterSurvey, describe_forked_child, list_leader_conflicts};
+use crate::health::{ClusterSurvey, list_leader_conflicts};
 use crate::polling::list_neighbors;
 use crate::status::query_nodes;
 
@@ -170,12 +170,21 @@ impl Administrator {
             ancestry = self.check_ancestry(cluster_map, shard_id, best_plan.source);
         }
         let forked_id = match ancestry {
-            Ancestry::Forked(child_id) => Some(child_id),
+            Ancestry::Forked(child_id) | Ancestry::Unreachable(child_id) => Some(child_id),
             Ancestry::Ancestor | Ancestry::Unknown => group.and_then(|group| advisor.find_forked_child(group)),
         };
         let scope = match (forked_id, scope) {
+            (Some(child_id), None) if ancestry == Ancestry::Unreachable(child_id) => {
+                let choices = survey.describe_forked_child(shard_id, child_id);
+                return refuse(format!(
+                    "start a node with a replica of shard {child_id}, and repeat this. Otherwise, {choices}"
+                ));
+            }
             (Some(child_id), None) if ancestry != Ancestry::Ancestor => {
-                return refuse(describe_forked_child(shard_id, child_id));
+                return refuse(survey.describe_forked_child(shard_id, child_id));
+            }
+            (Some(child_id), Some(RecoveryScope::FormerRange)) if survey.lacks_child_range(shard_id, child_id) => {
+                return refuse(survey.describe_forked_child(shard_id, child_id));
             }
             (None, Some(_)) => return refuse("no child is from another history, so omit --keep".to_owned()),
             _ => scope.unwrap_or(default_scope),

@@ -19,7 +19,6 @@ use serde::Serialize;
 use self::leaders::describe_leader_conflict;
 pub(crate) use self::leaders::list_leader_conflicts;
 pub use self::leaders::{LeaderConflict, Leadership};
-pub(crate) use self::recovery::describe_forked_child;
 use self::recovery::{describe_conflict, format_shard_argument};
 use crate::polling::select_leader;
 

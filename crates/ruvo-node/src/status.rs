@@ -74,6 +74,9 @@ pub struct ShardStatus {
     /// The hashes of the accounts that it serves. The controller has none.
     #[serde(default)]
     pub range: Option<HashRange>,
+    /// The hashes of its state, which are more if that precedes a split. `None` for the controller, and from an earlier release.
+    #[serde(default)]
+    pub state_range: Option<HashRange>,
     /// The version of the newest configuration that it knows to be committed.
     #[serde(default)]
     pub configuration_version: u64,

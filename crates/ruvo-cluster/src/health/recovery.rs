@@ -17,6 +17,49 @@ impl ClusterSurvey {
         RecoveryAdvisor::new(&self.cluster_map, self.statuses.values().flatten().map(|status| &status.node))
     }
 
+    /// Lists the other shards whose first hash a copy of `shard_id` has. `None` if it has no copy, or one of an unknown range.
+    fn list_covered_children(&self, shard_id: ShardId) -> Option<Vec<ShardId>> {
+        let replicas = self.statuses.values().flatten().flat_map(|status| &status.node.shards);
+        // A bootstrapped log ends at index 1.
+        let copies = replicas.filter(|it| it.shard_id == shard_id && it.replica.last_index > 1);
+        let range = copies.map(|it| it.state_range).max_by_key(|range| range.map_or(u64::MAX, |it| it.last))??;
+        let rows =
+            self.cluster_map.shards.iter().filter(|row| row.shard_id != shard_id && range.contains(row.first_hash));
+        Some(rows.map(|row| row.shard_id).collect())
+    }
+
+    /// Whether every copy of `shard_id` has itself split off the first hash of `child_id`, and so cannot serve its accounts.
+    pub(crate) fn lacks_child_range(&self, shard_id: ShardId, child_id: ShardId) -> bool {
+        self.cluster_map.find_group(child_id).is_some()
+            && self.list_covered_children(shard_id).is_some_and(|child_ids| !child_ids.contains(&child_id))
+    }
+
+    pub(crate) fn describe_forked_child(&self, shard_id: ShardId, child_id: ShardId) -> String {
+        let choices = match self.lacks_child_range(shard_id, child_id) {
+            true => format!(
+                "The copies have split too, so they cannot serve those accounts. `ruvo admin recover-shard {shard_id} --keep child` \
+                 serves them from shard {child_id}, and the envelopes of the copies' own child are not delivered. To keep those \
+                 instead, restore every node from a backup of that history"
+            ),
+            false => format!(
+                "`ruvo admin recover-shard {shard_id} --keep parent` serves those accounts from the copies, and `--keep child` \
+                 from shard {child_id}. The other side's data moves to a superseded-shard-* file"
+            ),
+        };
+        let child_ids = self.list_covered_children(shard_id).filter(|ids| ids.len() > 1 && ids.contains(&child_id));
+        let warning = child_ids.map_or_else(String::new, |ids| {
+            format!(
+                ". `--keep parent` supersedes all of shards {}, also one without a conflict, and so loses what each has \
+                 acknowledged since its split",
+                ids.iter().join(", ")
+            )
+        });
+        format!(
+            "shard {child_id} may have split off in another history than its copies, so both may have envelopes of the same \
+             accounts. {choices}{warning}"
+        )
+    }
+
     pub(super) fn describe_recovery_wait(&self, shard: &ShardInfo, advisor: &RecoveryAdvisor<'_>) -> Option<String> {
         let command = format!("`ruvo admin recover-shard {}`", format_shard_argument(shard.shard_id));
         Some(match advisor.find_recovery_wait(shard)? {
@@ -29,7 +72,7 @@ impl ClusterSurvey {
             RecoveryWait::Conflict => "its replicas have conflicting histories".to_owned(),
             RecoveryWait::LostSplit { child_id } => {
                 if let Some(forked_id) = advisor.find_forked_child(shard) {
-                    return Some(describe_forked_child(shard.shard_id, forked_id));
+                    return Some(self.describe_forked_child(shard.shard_id, forked_id));
                 }
                 let result = match advisor.select_recovery_scope(shard.shard_id) {
                     RecoveryScope::OwnRange => "resumes only this shard from that copy",
@@ -155,14 +198,6 @@ pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'
             node_ids.iter().join(" ")
         ),
     })
-}
-
-pub(crate) fn describe_forked_child(shard_id: ShardId, child_id: ShardId) -> String {
-    format!(
-        "shard {child_id} may have split off in another history than its copies, so both may have envelopes of the same \
-         accounts. `ruvo admin recover-shard {shard_id} --keep parent` serves those accounts from the copies, and \
-         `--keep child` from shard {child_id}. The other side's data moves to a superseded-shard-* file"
-    )
 }
 
 pub(super) fn format_shard_argument(shard_id: ShardId) -> String {

@@ -18,12 +18,11 @@ fn build_survey(node_count: u32) -> ClusterSurvey {
     for shard in cluster_map.list_groups() {
         let range = (shard.shard_id != CONTROLLER_SHARD_ID).then(|| cluster_map.find_range(shard.first_hash));
         for node_id in &shard.replicas {
-            statuses
-                .get_mut(node_id)
-                .unwrap()
-                .node
-                .shards
-                .push(ShardStatus { range, ..build_shard_status(shard, *node_id) });
+            statuses.get_mut(node_id).unwrap().node.shards.push(ShardStatus {
+                range,
+                state_range: range,
+                ..build_shard_status(shard, *node_id)
+            });
         }
     }
     ClusterSurvey {
@@ -101,6 +100,7 @@ fn build_shard_status(shard: &ShardInfo, node_id: NodeId) -> ShardStatus {
         },
         voters: shard.replicas.clone(),
         range: None,
+        state_range: None,
         configuration_version: 0,
         is_unlisted: false,
         is_withdrawn: false,
@@ -518,5 +518,21 @@ fn restart_is_approved_after_four_surveys_during_which_the_map_changes() {
         });
         let blockers = survey.unwrap().find_restart_blockers(&[NodeId(0)].into());
         assert_eq!((survey_count, blockers.is_empty()), (expected_survey_count, is_approved), "{blockers:?}");
+    }
+}
+
+#[test]
+fn advice_for_a_fork_names_every_child_that_the_parent_would_supersede() {
+    let mut survey = build_survey(3);
+    let names_children =
+        |survey: &ClusterSurvey| survey.describe_forked_child(ShardId(0), ShardId(1)).contains("all of shards 1, 2");
+    for (last_index, is_expected) in [(1, false), (2, true)] {
+        let last = survey.cluster_map.find_range(survey.cluster_map.shards[last_index].first_hash).last;
+        get_status(&mut survey, 0)
+            .node
+            .shards
+            .iter_mut()
+            .for_each(|it| it.state_range.iter_mut().for_each(|it| it.last = last));
+        assert_eq!(names_children(&survey), is_expected);
     }
 }

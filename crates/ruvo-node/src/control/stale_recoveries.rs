@@ -4,7 +4,8 @@
 //! its replicas are superseded, and it tells every node. A node whose map descends from that recovery stops serving.
 //!
 //! A node that a restore did not know may have the only copy of its shards' last sends, so it ignores the restored nodes too.
-//! But it proves no second cluster, so those only report it, for as long as it runs.
+//! But it proves no second cluster, so those only report it, for as long as it runs. If they have given its ID to another machine,
+//! it stops, since the two would replace each other's connections.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -25,8 +26,10 @@ pub struct StaleRecoveries {
     stale_nodes: BTreeMap<NodeId, (Refutation, Instant)>,
     /// The nodes that refute this one, each with the ID of the stale recovery.
     refuting_nodes: BTreeMap<NodeId, u64>,
-    /// The nodes that this map's restore did not know, each with the time of its last notice.
-    unasked_nodes: BTreeMap<NodeId, Instant>,
+    /// The nodes that this map's restore did not know, each with the ID of that restore and the time of its last notice.
+    unasked_nodes: BTreeMap<NodeId, (u64, Instant)>,
+    /// When a process that descends from that restore last sent a frame with the ID of one of `unasked_nodes`.
+    successor_times: BTreeMap<NodeId, Instant>,
 }
 
 /// Why a node ignores another. Each variant has the ID of a recovery.
@@ -72,7 +75,8 @@ impl ControlView<'_> {
     /// Returns whether the recoveries of both nodes permit handling the messages of `frame`.
     pub fn check_recoveries(&mut self, source: NodeId, frame: &PeerFrame) -> bool {
         self.context.output.recovery_header.record_frame(source, frame);
-        let StaleRecoveries { stale_nodes, refuting_nodes, unasked_nodes } = &mut self.state.conflicts.stale_recoveries;
+        let StaleRecoveries { stale_nodes, refuting_nodes, unasked_nodes, successor_times } =
+            &mut self.state.conflicts.stale_recoveries;
         let map = &self.context.cluster_map;
         let decoded_recoveries: Vec<ControllerRecovery>;
         let recoveries = if frame.recovery_id == 0 || frame.bootstrap_id != map.find_bootstrap_id() {
@@ -93,12 +97,16 @@ impl ControlView<'_> {
         {
             refuting_nodes.remove(&source);
         }
+        let (now, has_recovery) = (self.context.now.instant, |id| recoveries.iter().any(|it| it.recovery_id == id));
+        if unasked_nodes.get(&source).is_some_and(|&(restore_id, _)| has_recovery(restore_id)) {
+            successor_times.insert(source, now);
+        }
         let mut is_query = false;
         for message in &frame.messages {
             match message.kind {
                 Some(Kind::StaleRecovery(0)) => _ = (refuting_nodes.remove(&source), unasked_nodes.remove(&source)),
                 Some(Kind::UnawareRestore(recovery_id)) if map.find_recoveries_through(recovery_id).is_some() => {
-                    unasked_nodes.insert(source, self.context.now.instant);
+                    unasked_nodes.insert(source, (recovery_id, now));
                 }
                 Some(Kind::StaleRecovery(recovery_id)) if map.find_recoveries_through(recovery_id).is_some() => {
                     refuting_nodes.insert(source, recovery_id);
@@ -112,7 +120,10 @@ impl ControlView<'_> {
             if is_query {
                 self.context.output.send_to_peer(source, Kind::StaleRecovery(0));
             }
-            if unasked_nodes.contains_key(&source) {
+            if let Some(&(restore_id, _)) = unasked_nodes.get(&source).filter(|&&(id, _)| !has_recovery(id)) {
+                if successor_times.get(&source).is_some_and(|&time| now < time + CONFLICT_REPORT_LIFETIME) {
+                    self.context.output.send_to_peer(source, Kind::ReassigningRestore(restore_id));
+                }
                 return false;
             }
             // The frame may give replicas the epochs of those recoveries, long before the sender's map arrives.
@@ -126,6 +137,11 @@ impl ControlView<'_> {
         };
         if stale_nodes.insert(source, (refutation, self.context.now.instant)).is_none() {
             tracing::error!(%source, "that node has recovered from a stale state; see `ruvo admin status`");
+        }
+        if let Refutation::UnawareRestore(restore_id) = refutation
+            && frame.messages.iter().any(|message| message.kind == Some(Kind::ReassigningRestore(restore_id)))
+        {
+            self.stop_replaced_process();
         }
         // An answer to a notice could cause an endless exchange.
         if frame
@@ -146,7 +162,9 @@ impl ControlView<'_> {
                 || (map.find_node(node_id).is_none()
                     && self.context.now.instant < *last_frame_at + CONFLICT_REPORT_LIFETIME)
         });
-        state.unasked_nodes.retain(|_, noticed_at| self.context.now.instant < *noticed_at + CONFLICT_REPORT_LIFETIME);
+        state
+            .unasked_nodes
+            .retain(|_, (_, noticed_at)| self.context.now.instant < *noticed_at + CONFLICT_REPORT_LIFETIME);
         for refutation in BTreeSet::from_iter(state.stale_nodes.values().map(|&(refutation, _)| refutation)) {
             map.list_members()
                 .for_each(|node| self.context.output.send_to_peer(node.node_id, refutation.build_notice()));

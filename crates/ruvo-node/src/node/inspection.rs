@@ -17,6 +17,7 @@ impl Node {
             replica: self.context.replication.replica_status(shard_id),
             voters: self.context.replication.configuration(shard_id).list_voters().collect(),
             range: self.context.replication.configuration(shard_id).range(),
+            state_range: None,
             configuration_version: self.context.replication.configuration(shard_id).version(),
             is_unlisted: self.control.is_replica_unlisted(shard_id, &self.context),
             is_withdrawn: self.context.replication.is_withdrawn(shard_id, self.context.node_id),
@@ -31,6 +32,7 @@ impl Node {
         let shards = self.shards.list_replicas().map(|(shard_id, replica)| ShardStatus {
             outbox_operation_count: replica.shard().outbox().operation_count()
                 + replica.shard().outbox().backlogs().count_operations() as usize,
+            state_range: Some(replica.shard().range()),
             backlog_bytes: replica.shard().outbox().backlogs().count_bytes(),
             oldest_outbox_position: replica.shard().outbox().oldest_position(),
             is_splitting: replica.is_splitting() || self.context.replication.has_unapplied_split(shard_id),

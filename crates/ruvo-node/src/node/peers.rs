@@ -110,7 +110,11 @@ impl Node {
             Kind::RestoredChange(change) => {
                 self.shards.handle_restored_change(source, &change, self.context.now.instant)
             }
-            Kind::Probe(_) | Kind::StaleRecovery(_) | Kind::QueryStaleRecovery(_) | Kind::UnawareRestore(_) => {}
+            Kind::Probe(_)
+            | Kind::StaleRecovery(_)
+            | Kind::QueryStaleRecovery(_)
+            | Kind::UnawareRestore(_)
+            | Kind::ReassigningRestore(_) => {}
             Kind::Removal(removal) => self.control().handle_removal_notice(removal),
             // The answer shows that this node is not, or no longer, from another bootstrap.
             Kind::BootstrapConflict(_) => self.context.output.send_to_peer(source, Kind::Probe(Probe {})),

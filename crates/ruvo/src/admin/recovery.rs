@@ -7,6 +7,7 @@ use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::DiscardedHistory;
 use serde_json::json;
 
+use crate::cluster::convert_error;
 use crate::output::{Failure, Output};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -29,8 +30,11 @@ pub fn recover_shard(
         KeptHistory::Parent => RecoveryScope::FormerRange,
         KeptHistory::Child => RecoveryScope::OwnRange,
     });
-    let (node_ids, plans): (Vec<_>, Vec<_>) =
-        administrator.recover_shard_in_scope(shard_id, &to_node_ids(nodes), scope, dry_run)?.into_iter().unzip();
+    let (node_ids, plans): (Vec<_>, Vec<_>) = administrator
+        .recover_shard_in_scope(shard_id, &to_node_ids(nodes), scope, dry_run)
+        .map_err(convert_error)?
+        .into_iter()
+        .unzip();
     output.print_result(&json!({ "dry_run": dry_run, "nodes": node_ids, "plans": plans }), || {
         let verb = if dry_run { "would resume" } else { "resumes" };
         let lines = node_ids.iter().zip(&plans).map(|(node_id, plan)| {

@@ -4,10 +4,12 @@ use ruvo_cluster::{Administrator, LocalNode};
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
 use ruvo_protocol::NodeId;
 use ruvo_relay::admin::NodeStatus;
+use ruvo_relay::{ListenAddresses, RelayConfig};
 use ruvo_replication::RecoveryWaitReason;
 use serde_json::json;
 
-use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, wait_for_value, wait_until};
+use crate::deployment::Server;
+use crate::fixture::{PROGRAM, TIMEOUT, TestCluster, bootstrap_node_again, wait_for_value, wait_until};
 use crate::restarts::Conversation;
 
 /// Moves every replica from nodes 0 to 2 to three new nodes, and then sends messages that only those have.
@@ -551,4 +553,34 @@ async fn added_node_with_an_empty_disk_joins_restored_nodes() {
     cluster.nodes()[3].wipe_disk().unwrap();
     cluster.start_stopped_nodes();
     wait_for_first_nodes(&cluster, false);
+}
+
+#[tokio::test]
+async fn added_node_stops_if_the_restored_cluster_has_its_id_on_another_machine() {
+    let (mut cluster, directory) = (TestCluster::start(), tempfile::tempdir().unwrap());
+    restore_without_added_node(&mut cluster, directory.path().join("backup").to_str().unwrap()).await;
+    let (node, runtime_directory) = (&cluster.nodes()[3], tempfile::tempdir_in("/dev/shm").unwrap());
+    let [device, peer, admin] = [1, 2, 3].map(|host| ([127, 0, 0, host], 0).into());
+    let earlier_config = RelayConfig {
+        data_directory: cluster.directory().join("earlier-data"),
+        runtime_directory: runtime_directory.path().to_owned(),
+        listen: ListenAddresses { device, peer, admin, monitoring: None },
+        ..RelayConfig::read(&node.config_path()).unwrap()
+    };
+    std::fs::rename(node.data_directory(), &earlier_config.data_directory).unwrap();
+    node.simulate_reboot().unwrap();
+    cluster.start_stopped_nodes();
+
+    let [config_path, log_path] = ["relay.toml", "log"].map(|name| directory.path().join(name));
+    std::fs::write(&config_path, toml::to_string(&earlier_config).unwrap()).unwrap();
+    let mut command = std::process::Command::new(PROGRAM);
+    command.args(["relay", "--config"]).arg(config_path).stderr(std::fs::File::create(&log_path).unwrap());
+    let mut earlier_process = Server(command.spawn().unwrap());
+    wait_until("the earlier machine to stop", || {
+        let log = std::fs::read_to_string(&log_path).unwrap();
+        assert!(earlier_process.0.try_wait().unwrap().is_none(), "{log}");
+        log.contains("another process runs as this node")
+    });
+    wait_for_first_nodes(&cluster, false);
+    cluster.wait_until_ready(TIMEOUT).unwrap();
 }

@@ -14,7 +14,7 @@ use crate::fixture::{PROGRAM, TestCluster, wait_for_value, wait_until};
 const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
 /// A process that is killed when the test ends.
-struct Server(Child);
+pub struct Server(pub Child);
 
 impl Drop for Server {
     fn drop(&mut self) {

@@ -9,7 +9,8 @@ use ruvo_session::test_identity::TestAccount;
 use crate::conflicts::restore_backup;
 use crate::device::Device;
 use crate::disks::{copy_data_directory, restore_without_shards, salvage_directory};
-use crate::fixture::{TestCluster, run_command, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
+use crate::operations::try_admin;
 
 const MESSAGE_COUNT: u64 = 50;
 
@@ -88,6 +89,42 @@ async fn assert_fork_needs_a_selection(padding_count: u64, is_salvaged: bool) {
     recipient.allows_epoch_change = true;
     recipient.catch_up().await;
     assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..MESSAGE_COUNT));
+}
+
+#[tokio::test]
+async fn parent_that_has_split_too_is_not_offered_for_the_accounts_of_the_other_child() {
+    let cluster = TestCluster::start_with(|options| options.spec.policy.is_balancing_enabled = false);
+    let backup_paths = ["early", "first-split", "second-split"].map(|name| cluster.directory().join(name));
+    let [early_backup, first_backup, second_backup] = backup_paths.each_ref().map(|path| path.to_str().unwrap());
+    let mut recipient = create_device_in_upper_half(&cluster).await;
+    let mut sender = cluster.create_device(ShardId(0)).await;
+    recipient.disconnect().await;
+    cluster.run_admin(&["backup", "--output", early_backup]);
+    for number in 0..MESSAGE_COUNT {
+        sender.send_messages(&[recipient.account_id()], number..number + 1).await;
+    }
+    sender.disconnect().await;
+    let split_and_back_up = |backup_path| {
+        cluster.run_admin(&["split-shard", "0"]);
+        cluster.run_admin(&["status", "--wait", "2m"]);
+        cluster.run_admin(&["backup", "--output", backup_path]);
+        cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    };
+    split_and_back_up(first_backup);
+    restore_backup(&cluster, cluster.nodes(), early_backup);
+    cluster.start_stopped_nodes();
+    split_and_back_up(second_backup);
+    std::fs::copy(format!("{first_backup}/shard-0"), format!("{second_backup}/shard-0")).unwrap();
+    restore_backup(&cluster, cluster.nodes(), second_backup);
+    cluster.start().unwrap();
+    cluster.wait_for_advice("recover-shard 0 --keep child");
+
+    for arguments in [&["recover-shard", "0"][..], &["recover-shard", "0", "--keep", "parent"]] {
+        let (exit_code, result) = try_admin(&cluster, arguments);
+        assert!(exit_code == 1 && result.to_string().contains("cannot serve those accounts"), "{result}");
+    }
+    cluster.run_admin(&["recover-shard", "0", "--keep", "child"]);
+    cluster.wait_until_ready(TIMEOUT).unwrap();
 }
 
 /// Returns a device whose account a split of shard 0 gives to the child.

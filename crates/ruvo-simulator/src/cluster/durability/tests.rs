@@ -43,6 +43,7 @@ fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, lea
         backlog_bytes: 0,
         connected_account_count: 0,
         unstored_bytes: 0,
+        state_range: None,
     };
     let (last_node_id, mapped_ids) = (map.nodes.last().unwrap().node_id, shard.replicas.clone());
     ReplicaView { status, range, bootstrap_id: None, last_node_id, mapped_ids, confirming_ids: Vec::new() }
