@@ -24,8 +24,12 @@ pub(crate) fn replace_file(path: &Path, text: &str) -> Result<()> {
     let new_path = path.with_extension(format!("{:08x}.new", rand::random::<u32>()));
     ruvo_relay::write_private_file(&new_path, text)?;
     fs::rename(&new_path, path).context("replace", path)?;
-    let directory = path.with_file_name(".");
-    fs::File::open(&directory).and_then(|file| file.sync_all()).context("sync", &directory)
+    sync_directory(&path.with_file_name("."))
+}
+
+/// Makes the names in the directory `path` durable.
+pub(crate) fn sync_directory(path: &Path) -> Result<()> {
+    fs::File::open(path).and_then(|file| file.sync_all()).context("sync", path)
 }
 
 pub(crate) fn format_toml(value: &impl Serialize) -> String {

@@ -18,7 +18,7 @@ use ruvo_storage::StorageOptions;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ClusterError, IoContext, Result};
-use crate::files::{create_directory, create_toml_file, remove_directory, replace_toml_file};
+use crate::files::{create_directory, create_toml_file, remove_directory, replace_toml_file, sync_directory};
 use crate::status::query_nodes;
 use crate::tokens::TokenIssuer;
 
@@ -234,6 +234,7 @@ pub fn provision_cluster(directory: &Path, spec: &ClusterSpec) -> Result<Cluster
     let authority = CertificateAuthority::generate()?;
     let admin_credential = authority.issue_admin_credential(&spec.server_name)?;
 
+    let is_directory_new = !directory.exists();
     create_directory(directory)?;
     authority.credential().write(&directory.join(CA_CERTIFICATE_NAME), &directory.join(CA_KEY_NAME))?;
     let token_issuer = TokenIssuer::create(cluster_id, &directory.join(TOKEN_KEY_NAME))?;
@@ -267,6 +268,10 @@ pub fn provision_cluster(directory: &Path, spec: &ClusterSpec) -> Result<Cluster
         sign_up_token: spec.reusable_token_lifetime.map(|lifetime| token_issuer.issue_token(lifetime, true)),
     };
     create_toml_file(&directory.join(CLIENT_CONFIG_NAME), &client_config)?;
+    sync_directory(directory)?;
+    if is_directory_new {
+        sync_directory(&directory.join(".."))?;
+    }
     Ok(cluster_map)
 }
 
@@ -309,7 +314,8 @@ pub(crate) fn provision_added_nodes<'a>(
         let new_path = path.with_extension("new");
         remove_directory(&new_path)?;
         write_node_directory(&new_path, &spec, authority, node_id, node)?;
-        std::fs::rename(new_path, &path).context("create", &path)
+        std::fs::rename(new_path, &path).context("create", &path)?;
+        sync_directory(&path.with_file_name("."))
     })
 }
 
@@ -337,7 +343,8 @@ fn write_node_directory(
     }
     write_credential(directory, "node", &authority.issue_node_credential(node_id, &spec.server_name)?)?;
     let text = spec.build_relay_config(node_id, node).format_commented();
-    Ok(ruvo_relay::write_private_file(&directory.join(RELAY_CONFIG_NAME), &text)?)
+    ruvo_relay::write_private_file(&directory.join(RELAY_CONFIG_NAME), &text)?;
+    sync_directory(directory)
 }
 
 /// Writes `<stem>.pem` and `<stem>.key`, and returns their paths relative to `directory`.

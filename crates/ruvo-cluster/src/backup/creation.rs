@@ -1,7 +1,6 @@
 //! Copies the shards of a running cluster, in rounds: each repeats the shards that failed, or split, during the last one.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -14,7 +13,7 @@ use super::sources::select_source;
 use super::{BackupManifest, MANIFEST_NAME, build_shard_path, remove_pending_shards};
 use crate::administrator::{Administrator, select_nodes};
 use crate::error::{ClusterError, IoContext, Result};
-use crate::files::{create_directory, create_toml_file};
+use crate::files::{create_directory, create_toml_file, sync_directory};
 use crate::provisioning::CLUSTER_MAP_NAME;
 use crate::status::query_nodes;
 
@@ -73,8 +72,7 @@ impl Administrator {
         };
 
         create_toml_file(&directory.join(CLUSTER_MAP_NAME), &final_map)?;
-        let sync_directory = || File::open(directory).and_then(|file| file.sync_all()).context("sync", directory);
-        sync_directory()?;
+        sync_directory(directory)?;
         let manifest = BackupManifest {
             cluster_id: final_map.cluster_id,
             started_at,
@@ -87,7 +85,7 @@ impl Administrator {
                 .collect(),
         };
         create_toml_file(&directory.join(MANIFEST_NAME), &manifest)?;
-        sync_directory().map(|()| manifest)
+        sync_directory(directory).map(|()| manifest)
     }
 
     /// Runs one round. It fails only if a group has used up its attempts.

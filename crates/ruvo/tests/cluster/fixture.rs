@@ -127,7 +127,6 @@ impl Drop for TestCluster {
 }
 
 /// Compiles `source`, a path below `tests`, into `directory`, with the compiler that the build needs anyway.
-#[allow(dead_code, reason = "the tests of the cluster preload nothing")]
 pub fn build_preload_library(directory: &Path, source: &str) -> PathBuf {
     let (source, path) =
         (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(source), directory.join("preload.so"));

@@ -18,6 +18,7 @@ mod membership;
 mod operations;
 mod operator_map;
 mod pending_splits;
+mod provisioning;
 mod recovery;
 mod reinstallation;
 mod replacements;
