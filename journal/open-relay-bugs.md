@@ -29,6 +29,8 @@ A disk cannot show that it is old. For each bug, two runs that need different re
 | A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | [Proof](token-reuse-after-a-clock-jump.md): the jump reclaimed its record, and nothing tells it from an unused one | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
 | A silent node that proxies a connection stalls its device for up to 170 s | Tester | The standby knows only the node at the connection's end, and [may share the proxy](silent-proxy.md) | `standby_takes_over_from_a_silent_node_that_proxies_the_connection` |
 | A deletion in a cluster at other addresses returns from a restore as a suspension, if that cluster may have been a test | Tester | Narrowed. [Proof](account-changes-after-a-restore.md#a-move-or-a-test) for the rest: such a move equals a test while the original is down | `deletion_outlasts_a_restore_if_the_cluster_and_its_workstation_have_moved` |
+| A [superseded child](superseded-child-kept-serving.md#what-remains) whose majority is cut off serves on, and `recover-shard` fails | Tester | Narrowed. Impossible: those nodes get no message, as in a partition without a recovery, in which they must serve | `child_that_is_cut_off_stops_once_its_parent_has_recovered_its_range` |
+| After a split in one of two histories, the envelopes of the side that `--keep` drops are not delivered | Review | [Proof](forced-recovery-after-forked-split.md#what-remains) if their sender has sent since: they would arrive out of order. The rest was not built | `envelopes_of_the_history_that_is_not_kept_are_delivered` |
 | A disk that fills in the moment before the store creates its next journal ends the node | Review | Attempted: [a probe](flush-without-space.md#the-next-journal) covers only a lasting lack of space, since fjall's worker creates the file | `commit_waits_if_the_disk_fills_just_before_the_next_journal_is_created` |
 
 A test on real processes repeats its trigger up to five times if a stall of the machine could hide the bug once.

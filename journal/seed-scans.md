@@ -88,10 +88,23 @@ that. A send needs only two replicas, so the survivor may have been the third.
 
 ## Undiagnosed failures at d12afee
 
-3 of 20,000 relay seeds from 98000000 failed. None is diagnosed, or has a test.
+3 of 20,000 relay seeds from 98000000 failed. All were diagnosed later. Each passes after its change, which does not alter the run before its cause.
 
-| Seed | Violation |
-|---|---|
-| Relay 98001473 | A shard has a second history |
-| Relay 98005849 | A device gets a time that is off by 120 s, although only one clock is wrong |
-| Relay 98010316 | One delivery takes 206 ms after a wiped node's return, where 100 are permitted |
+| Seed | Violation | Cause |
+|---|---|---|
+| 98001473 | A shard has a second history | The [oracle](refuting-voter-counted-as-follower.md) |
+| 98005849 | A device gets a time that is off by 120 s, although only one clock is wrong | A [jump between two ticks](clock-jump-between-ticks.md) |
+| 98010316 | One delivery takes 206 ms after a wiped node's return, where 100 are permitted | A [node without replicas](forward-to-a-wiped-node.md) was silent |
+
+After those fixes, 0 of 3,000 seeds from 100000000 failed. With the [stop of superseded children](superseded-child-kept-serving.md), 1 of 9,500 from 100100000 did.
+
+In that seed, 100107431, the first nodes were bootstrapped again, and the real cluster had removed one of them, which exited at each start. The simulated operator took the map with the highest version, which was
+the second bootstrap's, and restarted that node forever instead of resolving the conflict. By reading, the real `status` cannot poll nodes that its map lacks, so it asks for the other side's `cluster.toml`, and
+with that names `discard-history`. The simulated operator now leaves such a node alone during the conflict, and the seed passes. No check changed.
+
+## Intermittent tests without a cause
+
+| Test | Runs | What is known |
+|---|---|---|
+| `one_node_with_a_shorter_retention_expires_nothing`, which failed once without a log | 0 of 224 failed at a load average near 90, half of them on one core with a low priority. Each had its own network namespace | By reading, the stored map replaces the file's retention, and a shard ignores one from an earlier map. Two waits can fail without a bug: another program can take the stopped node's port, and a node that has withdrawn for a slow CPU gets no leadership back |
+| The script for a [full btrfs disk](recovery-review.md) | 0 of 9 failed, each in its own network namespace | That excludes the suspected collision of ports, but is too few runs to confirm it |

@@ -28,7 +28,7 @@ pub fn split_shard(cluster: &mut Cluster) -> ShardId {
     child
 }
 
-fn converge_with_maps(cluster: &mut Cluster) {
+pub fn converge_with_maps(cluster: &mut Cluster) {
     cluster.run_until(5000, |cluster| {
         synchronize_maps(cluster);
         cluster.is_converged()

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ruvo_cluster::LocalNode;
-use ruvo_protocol::ShardId;
+use ruvo_protocol::{AccountId, ShardId};
 use ruvo_session::test_identity::TestAccount;
 
 use crate::conflicts::restore_backup;
@@ -29,9 +29,12 @@ async fn fork_that_only_a_salvaged_log_has_is_no_ancestor() {
     assert_fork_needs_a_selection(3 * MESSAGE_COUNT, true).await;
 }
 
+/// Returns a cluster whose shard 0 waits for the operator's choice, its child, and a device for which only the parent has envelopes,
+/// with their sender.
+///
 /// The history with the split has `padding_count` sends before it. The other one returns from a backup, or if `is_salvaged`
 /// from a disk that has its sends only in the WAL.
-async fn assert_fork_needs_a_selection(padding_count: u64, is_salvaged: bool) {
+async fn create_fork(padding_count: u64, is_salvaged: bool) -> (TestCluster, ShardId, Device, AccountId) {
     let cluster = TestCluster::start_with(|options| {
         options.spec.policy.is_balancing_enabled = false;
         options.spec.node.max_checkpoint_interval = Duration::from_secs(3600);
@@ -75,7 +78,11 @@ async fn assert_fork_needs_a_selection(padding_count: u64, is_salvaged: bool) {
     }
     cluster.start().unwrap();
     cluster.wait_for_advice("recover-shard 0");
+    (cluster, child_id, recipient, sender.account_id())
+}
 
+async fn assert_fork_needs_a_selection(padding_count: u64, is_salvaged: bool) {
+    let (cluster, child_id, mut recipient, sender_id) = create_fork(padding_count, is_salvaged).await;
     let config_path = cluster.admin_config_path();
     let (exit_code, result) = run_command(&["admin", "--config", config_path.to_str().unwrap(), "recover-shard", "0"]);
     assert!(exit_code == 1 && result.to_string().contains("--keep parent"), "{result}");
@@ -88,7 +95,23 @@ async fn assert_fork_needs_a_selection(padding_count: u64, is_salvaged: bool) {
     });
     recipient.allows_epoch_change = true;
     recipient.catch_up().await;
-    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..MESSAGE_COUNT));
+    assert_eq!(recipient.received[&sender_id], Vec::from_iter(0..MESSAGE_COUNT));
+}
+
+mod known_issues {
+    use super::*;
+
+    #[tokio::test]
+    #[should_panic(expected = "the envelopes of the other history are not delivered")]
+    async fn envelopes_of_the_history_that_is_not_kept_are_delivered() {
+        let (cluster, _, mut recipient, sender_id) = create_fork(0, false).await;
+        cluster.run_admin(&["recover-shard", "0", "--keep", "child"]);
+        cluster.wait_until_ready(TIMEOUT).unwrap();
+        recipient.allows_epoch_change = true;
+        recipient.catch_up().await;
+        assert!(!recipient.resyncs.is_empty(), "the loss is silent");
+        assert!(recipient.received.contains_key(&sender_id), "the envelopes of the other history are not delivered");
+    }
 }
 
 #[tokio::test]
