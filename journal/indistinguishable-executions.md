@@ -29,8 +29,12 @@ the added member sends to the account all that time, which is what the bug does.
 
 ## An add that races with a leaving
 
-**Neither.** Each of the two operations is sealed before the other reaches a mailbox, so the added account has exactly what it has if nobody leaves. That is no proof. The adder could send the add to the members
-first, check its mailbox again, and only then tell the added account, as a removal does with its confirmation. An add would then need its device for a second step. I did not build that.
+Each of the two operations is sealed before the other reaches a mailbox, so the added account has exactly what it has if nobody leaves.
+
+**Attempt.** The adder sent the add only to the members. Once the relay had accepted it, the device checked its mailbox again, as for a confirmation, and then sent the added account the control
+operations and a no-op. In a merge test, that account then knew of the leaving. But a member addresses it as soon as it has the first step. The account then fetches the group from that member, which can lack
+the leaving too, and in that order of the same test the former member was still a reader. Closing that needs every member, of any version, to ignore an add until its second step, which is another merge rule.
+An add also no longer reaches its account unless the adder's device stays or returns. 100 seeds with departures passed, and two of 38 tests of groups and removals failed, both on the number of held operations.
 [Earlier work](membership-races.md#an-add-and-its-authors-leaving) shortened the window.
 
 ## A released add

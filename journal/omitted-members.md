@@ -33,3 +33,12 @@ send their messages from before that admin joined.
 
 The member still shows no gap until the supplement arrives. It never arrives if that device does not connect again, has pruned the message, or its account is no longer a member:
 the cutoff would void the new dot. An add and a message whose timestamps differ by less than the devices' error in the relay's time count in the order of those timestamps.
+
+### A gap until the supplement arrives
+
+**Attempt.** After a release, the sender also sealed a marked no-op that named its last message's dot. An admin's merge revealed that no-op to the omitted member, which recorded the dot as a hole
+if its add was earlier. The first version showed no gap, because a complete answer discards reported dots. Without that, the expected failure passed. But if the sender then started a new incarnation, its
+supplement had another stream, and the member kept a gap after it had the message, through all later rounds of syncs. The no-op also counts as a change of members for an account that blocks the sender. I discarded it.
+
+**Proof, while the other members are offline.** The relay has lost the add in a restore. In one execution the sender releases a message and goes offline, and in the other it sends nothing. It cannot address
+the added account, and the relay has no record that connects the two. That account gets the same input in both, so a gap in the first is a false one in the second.

@@ -11,7 +11,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A revoked key forges operations through a member during a recovery | A tester | The only copy of the valid history [looks the same](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | D `member_supplies_no_forgery_to_an_account_that_has_lost_all_of_its_devices` |
 | A revoked key forges changes of members for a device that fetches the group, if nobody supplies the cutoff within an hour | A tester | Narrowed by [a real attempt](forged-add-during-a-fetch.md#what-remains); the rest looks like an author that has left | `device::tests::admission::key_cutoffs::member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group` of `ruvo-client` |
 | A device of an earlier version passes forgeries on | A tester | It does not mark them. [Refusing unmarked ones was built, and lost valid history](recovered-device-passed-forgeries-on.md) | `cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` of `ruvo-client` |
-| A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains). A gap for that time was not attempted | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
+| A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains). An attempt to show a gap meanwhile [kept it for good](omitted-members.md#a-gap-until-the-supplement-arrives), and none is possible without an online member | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
 | A member keeps a message's earlier text if an edit races with its supplement, and the account then leaves | A tester | [Narrowed](edit-before-a-leaving.md#what-remains) from any offline edit. The cutoff voids a later copy | M `edit_that_races_with_a_supplement_reaches_the_added_member_although_its_account_then_leaves` |
 | A released add gives overwritten state | The simulator | An attempt [lost the current value without a gap](indistinguishable-executions.md#a-released-add) | D `released_add_gives_no_overwritten_state` |
 | A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count: [impossible](limits-of-evidence.md#a-restore-in-place-during-a-new-epoch) | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
@@ -21,7 +21,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | The relay loses a leaving | The simulator | The device that left looks like any absent one: [a proof and two attempts](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
 | A leaving misses an add of a blocked admin if no other member can supply it | The simulator; a tester | [Nobody can be asked](blocked-admins.md#a-leaving), and an attempt [held the leaving for the whole block](indistinguishable-executions.md#a-leaving-during-a-block) | D `account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one` |
 | A member reads on if every member lacks its removal by a former admin, and the relay has no tag of it | A tester | An earlier version of the admin or the relay, or a relay restore. Narrowed by [change tags](change-tags.md); [waiting without one was built, and held the group for good](blocked-admins.md#a-confirmation) | D `removal_by_a_former_admin_protects_later_messages_before_the_upgrade_is_finalized` |
-| An add races with a leaving | The simulator | The added account has what it would have without the leaving. Not attempted: [a design with two steps](indistinguishable-executions.md#an-add-that-races-with-a-leaving) | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
+| An add races with a leaving | The simulator | The added account has what it would have without the leaving. An attempt with two steps [still leaked when another member supplied the add](indistinguishable-executions.md#an-add-that-races-with-a-leaving) | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
 | A relay restore reverts a revocation | Reading | Only devices have the later entry: [impossible](limits-of-evidence.md#a-revoked-device-after-a-relay-restore) | D `revoked_device_stays_revoked_after_a_relay_restore` |
 | An admin's modified client plants a bad signature, after which later members cannot send | A tester | It [looks like an admin of version 0.1.0](limits-of-evidence.md#an-admins-bad-signature); two refusals were built, and failed honest cases | `device::tests::admission::admin_cannot_plant_a_change_that_later_members_cannot_verify` of `ruvo-client` |
 | A modified client backdates operations | Reading | Its author chooses an operation's time and view, so it looks concurrent: [impossible](limits-of-evidence.md#backdated-operations) | M `creator_that_left_cannot_backdate_a_removal`, `removed_member_cannot_insert_a_backdated_message_before_the_cutoff_is_complete`, `deleted_admin_cannot_undo_the_changes_of_its_successor` |
@@ -32,7 +32,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
-| A later message overtakes a held one | A tester | [Every alternative breaks another promise](order-across-conversations.md#a-held-message), unless evidence ends the hold: an argument, and no attempt | D `direct_message_follows_an_earlier_held_message_to_the_same_recipient` |
+| A later message overtakes a held one | A tester | [Every alternative breaks another promise](order-across-conversations.md#a-held-message), unless evidence ends the hold. An attempt made a direct message time out behind the held one | D `direct_message_follows_an_earlier_held_message_to_the_same_recipient` |
 | A backup that is restored twice misorders messages | The simulator | Each restore estimates their times anew, and [the attempt without an estimate lost a write](restored-copies.md#a-backup-that-is-restored-twice) | M `messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost` |
 | A backup sends a cancelled message | The simulator | Only the lost store knew of the cancellation: [a proof](indistinguishable-executions.md#a-cancellation-that-reached-nobody) | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody` |
 | A preview shows a message that a later removal voids | A review | [Its mailbox has nothing of that removal yet](preview-after-removal.md#a-removal-that-is-not-confirmed-yet): narrowed, and the rest is indistinguishable | `notification::tests::known_issues` of `ruvo-client` |

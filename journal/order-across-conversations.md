@@ -26,6 +26,9 @@ A device has a held group message for a member, and then a direct message for th
 | Delay the direct message | The hold lasts for as long as the members that can know are offline. One group would stop all of the device's messages to its members, and the read markers for its own devices |
 | **Send the direct message** | The order across conversations |
 
+I built the second: a held operation blocked its group's members like one that waits for a key. The order's expected failure then passed. In
+`held_message_delays_nothing_else_and_is_sent_when_a_member_has_answered`, a direct message timed out after 120 s, although every shard was available. The other 40 tests of the outbox and of holds passed.
+
 No fourth exists, because the device cannot tell the execution with the removal from the one without. Announcing the held dot as a hole was considered too. It does not
 restore the order, tells a removed member of the message, and leaves a false gap for good if the member was removed or the device starts a new incarnation. The app
 sees the hold, and can delay its own later messages.
