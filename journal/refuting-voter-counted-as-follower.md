@@ -17,6 +17,12 @@ and the seed passes every later check. So the product did what [replication.md](
 A voter whose commit index exceeds the leader's log counts as its follower only once it has an entry of that leader's term. That is the moment at which it has
 given up a committed entry, and the check then fails as before. Every other follower counts as before. The rounds in between are those of a fork's leader, as they were before the voter returned.
 
+## An attempt to prevent the fork
+
+Node 4's log had node 5 as a learner, so the rebooted majority could have waited for it. I made such a majority wait for every node that the controller's confirmation names.
+`a_dead_learner_blocks_neither_a_recovery_nor_the_next_target` and `a_dead_voter_is_replaced_and_no_longer_awaited` then timed out: one dead node stopped a shard after
+a power loss, although no disk was old. It would also do nothing for disks from before the move began, so I did not keep it.
+
 ## Test
 
 `fork_fails_only_once_an_intact_voter_gives_up_committed_entries_for_it` has the seed's case, and the two that must still fail.
