@@ -708,6 +708,9 @@ between the reads. The test now also waits for each acknowledgement. Its asserti
 Review: as strict, and the test assumed more than the manual promises. The cause is inferred, so a changed position is not excluded. The
 test no longer reads pages while acknowledgements arrive.
 
+A script later confirmed the cause by pausing one node until `flush` returned. With 624efec and the old test's steps, 10 of 70 runs differed, each only in
+a state that was `PENDING` in the first read. None of 35 differed with the wait. With 0.2.0, whose `flush` also waits for the recipients' shards, none of 102 did.
+
 ## Killed group commands
 
 Since holds exist, the two `convergence` tests store a group's operations offline, so no test killed an online group command.

@@ -67,8 +67,9 @@ impl Client {
     /// Revokes a device of the account, which may be this one but not the last. The relay then refuses it, and senders
     /// replace their keys when they learn of it. The call may be repeated.
     ///
-    /// This device revokes itself only once its outbox is empty, so release or cancel held operations first. Creating an
-    /// operation fails with [`Error::Retiring`] during that call, and with [`Error::DeviceRevoked`] after its success.
+    /// This device revokes itself only once its outbox is empty, so release or cancel held operations first, and after a
+    /// sync that answers the requests in its mailbox. Creating an operation fails with [`Error::Retiring`] during that
+    /// call, and with [`Error::DeviceRevoked`] after its success.
     pub fn revoke_device(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
         if device_id != self.device_id() {
@@ -76,6 +77,8 @@ impl Client {
         }
         self.retire_device(deadline, Error::DeviceRevoked, || {
             self.wait_for_operations(super::Call::EmptyOutbox, None, deadline)?;
+            // A new device may have asked for operations that only this one has.
+            self.wait_for_call(Call::Sync, deadline)?;
             self.append_revocation(device_id, deadline)
         })
     }

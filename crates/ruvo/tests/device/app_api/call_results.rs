@@ -96,6 +96,20 @@ fn new_device_lists_what_it_knows_before_its_first_connection() {
 }
 
 #[test]
+fn device_answers_the_request_of_a_new_one_before_it_revokes_itself() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    let id = laptop.open_conversation(&laptop);
+    laptop.send(id, "note");
+    let phone = laptop.link_device(&cluster);
+    laptop.disconnect();
+    phone.sync_once();
+    laptop.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&phone]);
+    assert_eq!(phone.read_texts(id), ["note"]);
+}
+
+#[test]
 fn send_during_a_self_revocation_is_refused_or_delivered() {
     check_retirement("device_revoked", |device, deadline| device.revoke_device(device.device_id(), deadline));
 }
