@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use ruvo_controller::ClusterMap;
-use ruvo_node::{AccountState, AccountStateChange};
+use ruvo_node::{AccountState, AccountStateChange, UNKNOWN_ACCOUNT_FEATURE_VERSION};
 use ruvo_protocol::NodeId;
 use ruvo_relay::admin::AdminNode;
 use ruvo_relay::read_toml_file;
@@ -51,6 +51,10 @@ struct RecordedChange {
     /// backup has this field for a change that was made at other addresses than its own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     origin: Option<Origin>,
+    /// Only in a backup: whether it began after the change. Its shards then have the state that the cluster had, and if
+    /// that lacks the change, the change is from another history, such as a test cluster's.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    precedes_backup: bool,
 }
 
 /// One node of the cluster in which a change was made.
@@ -100,30 +104,44 @@ impl Administrator {
             peer_address: node.peer_address.clone(),
             relation: Relation::Unknown,
         });
-        self.update_records(Some(RecordedChange { change, origin }), None).unwrap_or_else(|error| vec![error])
+        let change = RecordedChange { change, origin, precedes_backup: false };
+        self.update_records(Some(change), None, &[]).unwrap_or_else(|error| vec![error])
     }
 
     /// Gives the complete backup in `directory` the record, now and after each later change. Returns what has failed.
-    pub fn register_backup(&self, directory: &Path) -> Vec<ClusterError> {
+    ///
+    /// `earlier_changes` were recorded before the backup began. Pass none unless it has every acknowledged operation.
+    pub fn register_backup(&self, directory: &Path, earlier_changes: &[AccountStateChange]) -> Vec<ClusterError> {
         let result = directory.canonicalize().context("resolve", directory);
-        result.and_then(|directory| self.update_records(None, Some(directory))).unwrap_or_else(|error| vec![error])
+        result
+            .and_then(|directory| self.update_records(None, Some(directory), earlier_changes))
+            .unwrap_or_else(|error| vec![error])
     }
 
-    pub(crate) fn list_account_changes(&self) -> Result<Vec<AccountStateChange>> {
+    /// Returns the workstation's record, oldest first.
+    pub fn list_account_changes(&self) -> Result<Vec<AccountStateChange>> {
         Ok(read_changes(self.get_record_directory())?.into_iter().map(|it| it.change).collect())
     }
 
-    fn update_records(&self, change: Option<RecordedChange>, backup: Option<PathBuf>) -> Result<Vec<ClusterError>> {
+    fn update_records(
+        &self,
+        change: Option<RecordedChange>,
+        backup: Option<PathBuf>,
+        earlier_changes: &[AccountStateChange],
+    ) -> Result<Vec<ClusterError>> {
         let directory = self.get_record_directory();
         let _lock = lock_directory(directory)?;
         let mut changes = read_changes(directory)?;
         let new_change_id = change.as_ref().map(|it| it.change.change_id);
         changes.extend(change);
+        let earlier_ids = BTreeSet::from_iter(earlier_changes.iter().map(|it| it.change_id));
         let mut former_nodes = FormerNodes::new();
         let mut update_backup = |backup: &Path| {
-            append_changes(backup, &changes, |change_id, backup_map| match Some(change_id) == new_change_id {
-                true => self.find_relation(backup, backup_map, &mut former_nodes),
-                false => Relation::Unknown,
+            append_changes(backup, &changes, &earlier_ids, |change_id, backup_map| {
+                match Some(change_id) == new_change_id {
+                    true => self.find_relation(backup, backup_map, &mut former_nodes),
+                    false => Relation::Unknown,
+                }
             })
         };
         let backups_path = directory.join(BACKUPS_NAME);
@@ -176,7 +194,13 @@ pub(crate) fn select_account_changes(
     directory: &Path,
     cluster_map: &ClusterMap,
 ) -> Result<(Vec<AccountStateChange>, usize)> {
-    let recorded_changes = read_changes(directory)?;
+    let backup_map: ClusterMap = read_toml_file(&directory.join(CLUSTER_MAP_NAME))?;
+    let mut recorded_changes = read_changes(directory)?;
+    recorded_changes.retain(|it| !it.precedes_backup);
+    // The file may be a copy of the workstation's, in which every change has an origin.
+    for recorded in recorded_changes.iter_mut().filter(|it| !it.is_foreign_to(&backup_map)) {
+        recorded.origin = None;
+    }
     let has_unknown_relation = |change_id| {
         recorded_changes
             .iter()
@@ -204,6 +228,7 @@ pub(crate) fn select_account_changes(
 fn append_changes(
     backup: &Path,
     changes: &[RecordedChange],
+    earlier_ids: &BTreeSet<u64>,
     mut find_relation: impl FnMut(u64, &ClusterMap) -> Relation,
 ) -> Result<()> {
     let mut stored_changes = read_changes(backup)?;
@@ -213,11 +238,14 @@ fn append_changes(
         return Ok(());
     }
     let backup_map: ClusterMap = read_toml_file(&backup.join(CLUSTER_MAP_NAME))?;
+    // Before that version, a restored change can wait outside the shards.
+    let has_earlier_changes = backup_map.feature_version >= UNKNOWN_ACCOUNT_FEATURE_VERSION;
     stored_changes.extend(new_changes.into_iter().map(|recorded| {
         RecordedChange {
             change: recorded.change,
             origin: (recorded.origin.clone().filter(|_| recorded.is_foreign_to(&backup_map)))
                 .map(|origin| Origin { relation: find_relation(recorded.change.change_id, &backup_map), ..origin }),
+            precedes_backup: has_earlier_changes && earlier_ids.contains(&recorded.change.change_id),
         }
     }));
     write_json_file(&backup.join(CHANGES_NAME), &stored_changes)

@@ -30,8 +30,12 @@ pub struct SalvageArguments {
 }
 
 pub fn create_backup(administrator: &Administrator, directory: &Path, output: Output) -> Result<(), Failure> {
+    let earlier_changes = administrator.list_account_changes();
     let manifest = administrator.create_backup(directory).map_err(convert_error)?;
-    print_warnings("its restore may revert later suspensions and deletions", administrator.register_backup(directory));
+    // `register_backup` reports an unreadable record.
+    let earlier_changes = earlier_changes.ok().filter(|_| manifest.leaderless_shards.is_empty()).unwrap_or_default();
+    let errors = administrator.register_backup(directory, &earlier_changes);
+    print_warnings("its restore may revert later suspensions and deletions", errors);
     let summary = format!("Wrote {} shards to {}", manifest.shards.len(), directory.display());
     let (unproved_ids, missing_ids): (Vec<_>, Vec<_>) =
         manifest.leaderless_shards.iter().partition(|&&id| manifest.has_shard(id));

@@ -85,6 +85,38 @@ async fn account_that_a_restore_has_lost_stays_suspended_or_deleted() {
 }
 
 #[tokio::test]
+async fn deletion_outlasts_the_restore_of_a_moved_backup_with_the_workstations_record() {
+    let cluster = TestCluster::start();
+    let account_id = cluster.create_device(ShardId(0)).await.account_id();
+    let [backup_path, moved_path] = ["backup", "moved"].map(|name| cluster.directory().join(name));
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    std::fs::rename(backup_path, &moved_path).unwrap();
+    run_account_command(&cluster, "delete-account", account_id);
+    copy_file(cluster.directory(), &moved_path, "account-changes.json");
+    restore_all_nodes(&cluster, &moved_path);
+    assert_state(&cluster, account_id, "deleted");
+}
+
+#[tokio::test]
+async fn later_backup_repeats_no_deletion_that_only_a_test_cluster_had() {
+    let cluster = TestCluster::start();
+    let tested_id = cluster.create_device(ShardId(0)).await.account_id();
+    let suspended_id = cluster.create_device(ShardId(0)).await.account_id();
+    let [first_path, second_path] = ["first", "second"].map(|name| cluster.directory().join(name));
+    cluster.run_admin(&["backup", "--output", first_path.to_str().unwrap()]);
+    std::fs::remove_file(cluster.directory().join("backups.json")).unwrap();
+    run_account_command(&cluster, "delete-account", tested_id);
+    restore_all_nodes(&cluster, &first_path);
+    assert_state(&cluster, tested_id, "active");
+
+    cluster.run_admin(&["backup", "--output", second_path.to_str().unwrap()]);
+    run_account_command(&cluster, "suspend-account", suspended_id);
+    restore_all_nodes(&cluster, &second_path);
+    assert_state(&cluster, suspended_id, "suspended");
+    assert_state(&cluster, tested_id, "active");
+}
+
+#[tokio::test]
 async fn copied_workstation_adds_to_the_changes_in_a_backup() {
     let cluster = TestCluster::start();
     let backup_path = cluster.directory().join("backup");
