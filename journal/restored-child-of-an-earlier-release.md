@@ -11,6 +11,8 @@ the same epoch instead, which 624efec ignores. An offer without the position wou
 ## Fix
 
 If the follower's messages have no incarnation, the leader starts an epoch as that release's leader would. The cost is that release's needless resync of the shard's devices, only for such a follower.
+The tester confirmed that resync, and that the child stops beside two intact nodes if the follower dies just after the leader has stepped down. I kept the change: that window is one survey,
+whereas without it any second failure stopped the child until the node was upgraded. That release replaces such a state in no other way.
 
 ## Test
 
