@@ -27,7 +27,7 @@ A disk cannot show that it is old. For each bug, two runs that need different re
 | Before `finalize-upgrade`, a rollback makes a cursor skip envelopes | Tester | Feature version 1 has no branches | `rollback_before_the_upgrade_is_finalized_requires_a_resync` |
 | Lowering the retention leaves envelopes from before `finalize-upgrade` for up to 1% of the old one | Tester | [Proof](lowered-retention.md#envelopes-from-before-the-upgrade): an old and a recent envelope leave the same state | `lowered_retention_applies_to_the_envelopes_from_before_the_upgrade_is_finalized` |
 | A token that was used before `finalize-upgrade` works again after a jump of all clocks | Review | [Proof](token-reuse-after-a-clock-jump.md): the jump reclaimed its record, and nothing tells it from an unused one | `token_that_was_used_before_the_upgrade_stays_used_after_a_clock_jump` |
-| A silent node that proxies a connection stalls its device for up to 170 s | Tester | The standby knows only the node at the connection's end, and [may share the proxy](silent-proxy.md) | `standby_takes_over_from_a_silent_node_that_proxies_the_connection` |
+| A silent node that proxies a connection stalls its device for up to 170 s | Tester | The standby knows only the node at the connection's end. [An attempt](silent-proxy.md) that named the proxy too left 13 of 54 receivers stalled, instead of 19. Impossible if both connections share the proxy | `standby_takes_over_from_a_silent_node_that_proxies_the_connection` |
 | A deletion in a cluster at other addresses returns from a restore as a suspension, if that cluster may have been a test | Tester | Narrowed. [Proof](account-changes-after-a-restore.md#a-move-or-a-test) for the rest: such a move equals a test while the original is down | `deletion_outlasts_a_restore_if_the_cluster_and_its_workstation_have_moved` |
 | A [superseded child](superseded-child-kept-serving.md#what-remains) whose majority is cut off serves on, and `recover-shard` fails | Tester | Narrowed. Impossible: those nodes get no message, as in a partition without a recovery, in which they must serve | `child_that_is_cut_off_stops_once_its_parent_has_recovered_its_range` |
 | After a split in one of two histories, the envelopes of the side that `--keep` drops are not delivered | Review | [Proof](forced-recovery-after-forked-split.md#what-remains) if their sender has sent since: they would arrive out of order. The rest was not built | `envelopes_of_the_history_that_is_not_kept_are_delivered` |
