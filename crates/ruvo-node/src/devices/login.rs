@@ -20,6 +20,7 @@ use ruvo_shard::{
 };
 use ruvo_storage::StorageError;
 
+use super::account_events::build_reverted_error;
 use super::connection::{ConnectionState, MessageError, Session, build_origin};
 use super::delivery::Delivery;
 use super::held_logins::LoginOrigin;
@@ -224,9 +225,7 @@ impl DevicesView<'_> {
             .find_reverted_state(shard_id, device.account_id, self.context.cluster_map.feature_version)?
             .is_some()
         {
-            let message =
-                format!("account {} waits for a change of its state that a restore has reverted", device.account_id);
-            return Err(Error::new(ErrorCode::Unavailable, message).into());
+            return Err(build_reverted_error(device.account_id).into());
         }
         let shard = self.shards.get_shard_mut(shard_id);
         let (epoch, position) = (shard.epoch(), shard.history_position());

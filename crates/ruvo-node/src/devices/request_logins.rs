@@ -35,7 +35,7 @@ impl RequestLogins {
         }
     }
 
-    fn list_connections(&self, account_id: AccountId) -> Vec<ConnectionId> {
+    pub fn list_connections(&self, account_id: AccountId) -> Vec<ConnectionId> {
         let entries = self.by_account.range((account_id, ConnectionId(0))..=(account_id, ConnectionId(u64::MAX)));
         entries.map(|&(_, connection_id)| connection_id).collect()
     }

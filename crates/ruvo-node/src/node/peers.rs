@@ -8,6 +8,7 @@ use super::Node;
 use crate::peer_wire::peer_message::Kind;
 use crate::peer_wire::{DiskLevel, PeerFrame, Probe};
 use crate::routing::{RouteKey, is_routed};
+use crate::shards::AccountStateChange;
 
 impl Node {
     /// Reports a new connection to a peer.
@@ -19,7 +20,7 @@ impl Node {
         let is_replication_peer = self.context.replication.list_peers().any(|peer| peer == node_id);
         self.context.send_clock_reading(node_id);
         self.shards.set_clock_reading_time(node_id, None);
-        self.shards().send_restored_changes(|recipient| recipient == node_id);
+        self.shards().send_restored_changes(Some(node_id));
         self.shards().exchange_retention(node_id, is_replication_peer);
         if is_replication_peer || self.context.cluster_map.find_node(node_id).is_none() {
             self.control().announce_retention(node_id);
@@ -107,9 +108,7 @@ impl Node {
             Kind::HopWithdrawal(_) => self.routing().handle_hop_withdrawal(source),
             Kind::Unreachable(unreachable) => self.routing().handle_unreachable(source, NodeId(unreachable.node_id)),
             Kind::ClockReading(_) => self.shards.set_clock_reading_time(source, Some(self.context.now.instant)),
-            Kind::RestoredChange(change) => {
-                self.shards.handle_restored_change(source, &change, self.context.now.instant)
-            }
+            Kind::RestoredChange(message) => self.handle_restored_change(source, &message),
             Kind::Probe(_)
             | Kind::StaleRecovery(_)
             | Kind::QueryStaleRecovery(_)
@@ -120,6 +119,17 @@ impl Node {
             Kind::BootstrapConflict(_) => self.context.output.send_to_peer(source, Kind::Probe(Probe {})),
             Kind::Retention(retention) => self.shards().handle_retention(source, retention),
             Kind::DiskLevel(level) => self.shards.set_disk_level(source, level.try_into().unwrap_or(DiskLevel::Normal)),
+        }
+    }
+
+    fn handle_restored_change(&mut self, source: NodeId, message: &[u8]) {
+        match ruvo_controller::decode_json::<AccountStateChange>(message) {
+            Ok(change) => {
+                self.shards.add_restored_change(change, self.context.now.instant);
+                let result = self.devices().close_reverted_logins(change.account_id);
+                self.failure = self.failure.take().or(result.err());
+            }
+            Err(error) => tracing::warn!(%source, %error, "ignoring a malformed account change"),
         }
     }
 

@@ -5,7 +5,7 @@
 //! a leader, it proposes the changes before any device's command, which protects the logins on the other nodes.
 //!
 //! Version 0.1.0 exits on such a log entry. While a member may run it, the changes stay out of the log, and a restored node
-//! sends them to their shards' replicas, which refuse those logins too.
+//! sends them to its peers, which refuse those logins too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -111,16 +111,10 @@ impl Shards {
         }
     }
 
-    /// Adds the JSON of a change that the restored node `source` cannot submit yet, unless the account already has one.
-    pub fn handle_restored_change(&mut self, source: NodeId, message: &[u8], now: Instant) {
-        match ruvo_controller::decode_json::<AccountStateChange>(message) {
-            Ok(change) => {
-                let accounts =
-                    self.restored_accounts.get_or_insert_with(|| RestoredAccounts::new(BTreeMap::new(), None, now));
-                accounts.changes.entry(change.account_id).or_insert(LastChange::new(change, true));
-            }
-            Err(error) => tracing::warn!(%source, %error, "ignoring a malformed account change"),
-        }
+    /// Adds a `change` that a restored peer cannot submit yet, unless the account already has one.
+    pub fn add_restored_change(&mut self, change: AccountStateChange, now: Instant) {
+        let accounts = self.restored_accounts.get_or_insert_with(|| RestoredAccounts::new(BTreeMap::new(), None, now));
+        accounts.changes.entry(change.account_id).or_insert(LastChange::new(change, true));
     }
 
     pub fn is_account_check_due(&self, now: Instant) -> bool {
@@ -190,16 +184,17 @@ impl ShardsView<'_> {
         node_ids.filter(|&node_id| node_id != self.context.node_id && !is_proved(node_id)).collect()
     }
 
-    /// While the stored changes cannot be submitted, sends each to the replicas of its shard that satisfy `is_recipient`.
-    pub fn send_restored_changes(&mut self, is_recipient: impl Fn(NodeId) -> bool) {
+    /// While the stored changes cannot be submitted, sends each to the present and joining nodes of its shard. `connected_id`
+    /// instead gets all, since it may join any shard before the next check.
+    pub fn send_restored_changes(&mut self, connected_id: Option<NodeId>) {
         let is_waiting = self.find_understood_version() < ACCOUNT_STATE_FEATURE_VERSION;
         let Some(accounts) = self.state.restored_accounts.as_ref().filter(|_| is_waiting) else { return };
         for LastChange { change, .. } in accounts.changes.values().filter(|last| !last.is_from_peer) {
-            for &node_id in &self.context.cluster_map.find_shard(change.account_id.shard_hash()).replicas {
-                if node_id != self.context.node_id && is_recipient(node_id) {
-                    let message = ruvo_controller::encode_json(change).into();
-                    self.context.output.send_to_peer(node_id, peer_message::Kind::RestoredChange(message));
-                }
+            let shard = self.context.cluster_map.find_shard(change.account_id.shard_hash());
+            let node_ids = connected_id.map_or_else(|| shard.list_nodes().collect(), |node_id| vec![node_id]);
+            for node_id in node_ids.into_iter().filter(|&node_id| node_id != self.context.node_id) {
+                let message = ruvo_controller::encode_json(change).into();
+                self.context.output.send_to_peer(node_id, peer_message::Kind::RestoredChange(message));
             }
         }
     }
@@ -225,7 +220,7 @@ impl ShardsView<'_> {
                 _ => {}
             }
         }
-        self.send_restored_changes(|_| true);
+        self.send_restored_changes(None);
         for node_id in self.list_unproved_members(UPGRADE_PROOF_LIFETIME / 2) {
             self.context.request_clock_reading(node_id);
         }

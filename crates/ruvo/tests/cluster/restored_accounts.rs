@@ -201,6 +201,28 @@ async fn restore_from_before_the_upgrade_logs_no_change_while_a_node_may_run_the
 }
 
 #[tokio::test]
+async fn waiting_change_from_a_node_without_the_shard_ends_an_earlier_login() {
+    let (cluster, _owner) = start_with_feature_version_1(|| ClusterOptions { node_count: 6, ..create_options() });
+    let mut device = cluster.create_device(ShardId(0)).await;
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    let change = serde_json::json!([
+        { "account_id": device.account_id(), "state": "suspended", "change_id": 1, "previous_change_id": 0 }
+    ]);
+    std::fs::write(backup_path.join("account-changes.json"), change.to_string()).unwrap();
+    let other_nodes = Vec::from_iter((0..6).filter(|index| !cluster.list_replicas(ShardId(0)).contains(index)));
+    let [restored_node, silent_node] = [0, 1].map(|index| std::slice::from_ref(&cluster.nodes()[other_nodes[index]]));
+    kill_nodes(restored_node);
+    restore_backup(&cluster, restored_node, backup_path.to_str().unwrap());
+    kill_nodes(silent_node);
+    device.catch_up().await;
+    start_nodes(restored_node);
+    device.run_until(|device| !device.session.is_established()).await;
+    let account = cluster.administrator().inspect_account(device.account_id()).unwrap();
+    assert_eq!((account.state, account.state_change_id), (Some(AccountState::Suspended), 0));
+}
+
+#[tokio::test]
 async fn account_that_a_restore_has_lost_stays_suspended_with_feature_version_2() {
     let owner = LocalCluster::create_temporary(create_options()).unwrap();
     write_feature_version(&owner, 2);
