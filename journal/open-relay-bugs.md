@@ -31,6 +31,8 @@ A disk cannot show that it is old. For each bug, two runs that need different re
 | A deletion in a cluster at other addresses returns from a restore as a suspension, if that cluster may have been a test | Tester | Narrowed. [Proof](account-changes-after-a-restore.md#a-move-or-a-test) for the rest: such a move equals a test while the original is down | `deletion_outlasts_a_restore_if_the_cluster_and_its_workstation_have_moved` |
 | A [superseded child](superseded-child-kept-serving.md#what-remains) whose majority is cut off serves on, and `recover-shard` fails | Tester | Narrowed. Impossible: those nodes get no message, as in a partition without a recovery, in which they must serve | `child_that_is_cut_off_stops_once_its_parent_has_recovered_its_range` |
 | After a split in one of two histories, the envelopes of the side that `--keep` drops are not delivered | Review | [Proof](forced-recovery-after-forked-split.md#what-remains) if their sender has sent since: they would arrive out of order. The rest was not built | `envelopes_of_the_history_that_is_not_kept_are_delivered` |
+| A recovery from an outdated replica, or a salvage, reverts suspensions and deletions | Review | Not attempted. Only `restore` reads the [workstation's record](account-changes-after-a-restore.md), and no node can | `deletion_outlasts_a_recovery_from_a_replica_that_lacks_it` |
+| `check-restart` approves a second node after a silent one that it had approved returns | Review | Not attempted. Only the approved node holds its reservation, and one that is silent or has an earlier version holds none | `approval_of_a_silent_node_outlasts_its_return` |
 | A disk that fills in the moment before the store creates its next journal ends the node | Review | Attempted: [a probe](flush-without-space.md#the-next-journal) covers only a lasting lack of space, since fjall's worker creates the file | `commit_waits_if_the_disk_fills_just_before_the_next_journal_is_created` |
 
 A test on real processes repeats its trigger up to five times if a stall of the machine could hide the bug once.
@@ -39,6 +41,14 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 
 | Bug | Found by | Why it has none |
 |---|---|---|
+| A restore supersedes a [node that was added after the backup](restore-superseded-an-added-node.md), if that node's disk is old too or a node has an earlier version | Review | An old disk proves no later write, so there is no result to assert. The other case needs an earlier release's executable |
+| After a fork, `recover-shard` delivers only one history, and `--keep parent` also supersedes an intact child | Tester | Delivering both is a merge of mailboxes, which has no interface to test |
+| A fork from before a child's last 1,024 leaders is taken for an ancestor | Review | Not reproduced: it needs that many elections on real processes |
+| Shards that moved after the backup stay empty, if no node answered `restore` and the backup is unreadable later | Review | No running node can reach a copy, so there is no result to assert |
+| A restore repeats the account changes of a test cluster that had the original's addresses | Review | Its commands [equal the original's](account-changes-after-a-restore.md#a-move-or-a-test), so there is no result to assert |
+| A node that was not restored serves a suspended account until a restored one reaches it; one of 0.1.0 does until it is upgraded | Review | It cannot know of the change before that message. The other case needs that release's executable |
+| On a disk that another program has filled, trims may free nothing; on one that is too small, a snapshot is repeated | Review | No test was written. The first depends on the moment at which the disk fills, and the second has no space for any right result |
+| Before `finalize-upgrade`, `backup` fails and a split waits if a shard's copies of group messages exceed the free space | Tester | The fix is a format that earlier releases cannot read, so there is no result to assert before that command |
 | Forked maps are merged case by case | Seeds | No fault is known: no seed fails on this code ([seed-scans.md](seed-scans.md)) |
 | An [image of a lost history](image-of-a-lost-history.md#cost-and-limits) wins by its term, if the rollback had no reboot or also set the clocks back | Seeds | Nothing then orders the two histories, so there is no result to assert |
 | A replaced machine that returns with an empty disk takes over from its replacement | Tester | It [equals an intended replacement](fence-by-claims.md#what-remains), so there is no result to assert |

@@ -39,6 +39,26 @@ async fn nodes_that_are_bootstrapped_again_acknowledge_nothing_that_the_cluster_
     assert!(has_account, "only the second cluster has the acknowledged send");
 }
 
+#[tokio::test]
+#[should_panic(expected = "the recovery has reverted the deletion")]
+async fn deletion_outlasts_a_recovery_from_a_replica_that_lacks_it() {
+    let cluster = TestCluster::start();
+    let account_id = cluster.create_device(SHARD_ID).await.account_id().to_string();
+    // A node that is ready after a restart has every committed entry on its disk.
+    kill_nodes(&cluster.nodes()[2..]);
+    cluster.start_stopped_nodes();
+    kill_nodes(&cluster.nodes()[2..]);
+    cluster.run_admin(&["delete-account", &account_id]);
+    kill_nodes(cluster.nodes());
+    cluster.nodes()[..2].iter().for_each(|node| node.wipe_disk().unwrap());
+    start_nodes(cluster.nodes());
+    let account = wait_for_value("the recovery", || {
+        _ = try_admin(&cluster, &["recover-shard", "controller"]);
+        Some(try_admin(&cluster, &["inspect-mailbox", &account_id])).filter(|(exit_code, _)| *exit_code == 0)
+    });
+    assert_eq!(account.1["state"], "deleted", "the recovery has reverted the deletion");
+}
+
 /// Forwards each connection of `listener` to the address that `node_index` selects at that time.
 fn start_load_balancer(listener: TcpListener, addresses: Vec<String>, node_index: Arc<AtomicUsize>) {
     listener.set_nonblocking(true).unwrap();

@@ -47,3 +47,20 @@ fn check_restart_refuses_a_leader_whose_followers_cannot_reach_each_other() {
     cluster.heal_partition();
     cluster.run_admin(&["check-restart", "0", "--wait", "2m"]);
 }
+
+/// An open bug. See `journal/open-relay-bugs.md`.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "two of three nodes may restart at once")]
+    fn approval_of_a_silent_node_outlasts_its_return() {
+        let cluster = TestCluster::start();
+        cluster.nodes()[0].pause().unwrap();
+        cluster.run_admin(&["check-restart", "0", "--reserve", "1h", "--wait", "2m"]);
+        cluster.nodes()[0].resume().unwrap();
+        cluster.run_admin(&["status", "--wait", "2m"]);
+        let (exit_code, _) = try_admin(&cluster, &["check-restart", "1", "--wait", "1m"]);
+        assert_ne!(exit_code, 0, "two of three nodes may restart at once");
+    }
+}
