@@ -65,6 +65,7 @@ pub struct Device {
     /// Whether its user has stopped using it for good.
     pub is_lost: bool,
     pub was_restored: bool,
+    pub restore_count: usize,
     /// The operations whose ID was in a damaged header without a second copy: their own, or that of an edit or a delete.
     pub damaged_headers: BTreeSet<OperationNumber>,
     /// Whether it was restored in place, and has not logged in since.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::membership::{Status, Window};
 use super::{Findings, Oracle, is_earlier_in_store};
 use crate::record::{
-    Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, EarlierCopy, NEVER, Observation,
+    Action, Cancellation, ConversationNumber, Device, DeviceNumber, DisplayedMessage, EarlierCopy, NEVER, Observation,
     Operation, Stage, View,
 };
 
@@ -155,8 +155,8 @@ impl Oracle<'_> {
             && (self.record.may_be_undelivered(operation) || !(0..self.record.account_ids.len()).any(has_first_copy))
     }
 
-    /// Whether no account of the group has lost a store, or the device lists two other accounts that are certainly
-    /// members. One cannot confirm its own membership. Nobody can if a change of the members is lost.
+    /// Whether no account of the group has lost a store, or the relay's counts or two other accounts that are certainly
+    /// members can tell. One cannot confirm its own membership. Nobody can if a change of the members is lost.
     fn can_confirm_members(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
         let is_intact = |account| {
             self.has_all_headers(account, conversation) || self.list_adds(conversation, account).next().is_none()
@@ -172,8 +172,19 @@ impl Oracle<'_> {
             members.get(&change.account) == Some(&true)
                 && (change.conversation == conversation || self.record.relay_restored_at > Some(change.created_at))
         };
-        members.keys().filter(|&&it| is_witness(it)).count() > 1
+        (members.keys().filter(|&&it| is_witness(it)).count() > 1 || self.has_complete_counts(conversation))
             && !self.record.operations.iter().any(|change| may_hold_group(change) && self.is_lost_member_change(change))
+    }
+
+    /// Whether the accounts of the group have lost only one store, and nothing else was lost or withheld. They then have
+    /// every operation that the relay has counted.
+    fn has_complete_counts(&self, conversation: ConversationNumber) -> bool {
+        let devices = self.record.devices.iter().filter(|it| self.list_adds(conversation, it.account).next().is_some());
+        let count_losses = |it: &Device| it.restore_count + usize::from(it.is_lost);
+        self.record.last_loss_at.is_zero()
+            && self.record.blocks.is_empty()
+            && self.record.devices.iter().all(|device| device.damaged_headers.is_empty())
+            && devices.map(count_losses).sum::<usize>() <= 1
     }
 
     /// Whether `change` is a change of members that may have been uploaded, and that no device of its author has got back.

@@ -252,6 +252,7 @@ impl Users {
         record.resolve_cancellations(device, Cancellation::Unreliable);
         let state = &mut record.devices[device];
         (state.was_restored, state.synced_at, state.pruned_before) = (true, Time::ZERO, pruned_before);
+        state.restore_count += 1;
         state.displayed_messages.clear();
         state.has_undetected_restore = is_snapshot;
         record.mark_untraceable_operations();
