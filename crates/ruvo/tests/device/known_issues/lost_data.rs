@@ -56,3 +56,21 @@ fn rollback_before_the_upgrade_is_finalized_skips_no_message() {
     let is_correct = shows_text_or_gap(&laptop, other_id, "reused sequence");
     assert!(is_correct, "the message with a reused sequence was skipped without a gap");
 }
+
+#[test]
+#[should_panic(expected = "the reopened conversation lacks its first message without a gap")]
+fn conversation_that_the_relay_and_every_store_have_lost_shows_a_gap_when_it_is_opened_again() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let [restored_laptop, restored_friend] = [&laptop, &friend].map(|device| device.copy(&cluster));
+    back_up_relay(&cluster);
+    laptop.send(laptop.open_conversation(&friend), "lost");
+    restore_relay(&cluster);
+    run_sync_rounds(&[&restored_laptop, &restored_friend]);
+
+    let conversation_id = restored_laptop.open_conversation(&restored_friend);
+    run_sync_rounds(&[&restored_laptop, &restored_friend]);
+    assert!(!restored_friend.list_gaps().unwrap().is_empty());
+    let is_correct = shows_text_or_gap(&restored_friend, conversation_id, "lost");
+    assert!(is_correct, "the reopened conversation lacks its first message without a gap");
+}
