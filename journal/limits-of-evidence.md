@@ -11,6 +11,12 @@ and nothing could ever close it. Any surviving witness, such as a recipient, ano
 
 Comparing the times of the files was considered. It would pass the test, which overwrites them, but a snapshot of the file system restores those too.
 
+## A conversation that is lost everywhere
+
+In one run, an account writes to another for the first time, and then the relay and both devices return to earlier backups. In the other, it writes nothing before the same restores.
+No byte differs afterwards, so the conversation's next opening looks like its first. A gap in the first run would be a permanent one in every new conversation after a relay restore.
+Both runs show that whole conversations may be missing.
+
 ## A revoked device after a relay restore
 
 The relay has the backup's state, and the stolen device logs in first. That is the same whether or not it was revoked after the backup. To refuse it, the relay must
@@ -49,4 +55,4 @@ can be fixed once version 0.1.0 is no longer supported.
 
 A send that was transmitted and not acknowledged may have been accepted, and its header is signed for the earlier audience. A retry without the removed member would
 hide nothing: every member's sync answer supplies an operation to its audience. A second header for the same dot is an equivocation if the first was delivered.
-For a send that provably was not accepted, a reissue would work, and was not built. The message was written before its sender knew of the removal.
+For a send that provably was not accepted, a reissue works: [it was built, and left out](removed-recipients.md#an-attempt-for-unaccepted-sends). The message was written before its sender knew of the removal.

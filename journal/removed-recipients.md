@@ -32,6 +32,22 @@ A revoked device needed no change: operations are encrypted at upload, and the r
 A send that is encrypted and not yet accepted is retried unchanged. Its bytes may already be at the relay, and the device
 cannot know until the relay answers, so it counts as sent. At most 1,024 sends are in that state.
 
+## An attempt for unaccepted sends
+
+`Welcome` tells which sends the relay has not accepted. If one was a group's operation, the device started a new incarnation in place of the retry. The reissue then waits for the
+mailbox, and is withheld from a removed member like any pending operation.
+
+| Variant | Result |
+|---|---|
+| The device decides when it handles `Welcome` | `retry_of_an_unaccepted_send_omits_a_removed_member` still failed: the session had transmitted the retry before that step |
+| The connection also stops polling its transport at a login | That test passed, as did 63 device tests of interruptions, outages and groups, and 400 seeds with crashes, outages, restores and changes of members. Twenty interrupted calls under a rate limit sent as many messages as without it |
+
+No test refuted the second variant. I left it out on a judgement. A new incarnation retires every Olm and Megolm session, so each reconnect with a group's send in flight would claim a
+one-time key of every recipient again, and wait for their shards. That is every such sender at every failover. By reading, a large group's keys on a link that drops before their upload ends would start over
+for ever. I did not measure either, and ran no load with it. The bug breaks no promise, since the message was created and sealed before the removal.
+
+A safer design delays the retry until the mailbox is checked, and starts an incarnation only if that has a removal. The session transmits its sends in order and without the device, so it needs a new state there. I did not build it.
+
 ## Found by the property test
 
 Seed 2061: a withheld copy lost to the no-op that replaced its refused reissue, and then waited for its content for ever.
