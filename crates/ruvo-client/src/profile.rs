@@ -101,6 +101,8 @@ pub struct Progress {
     /// The sync clock when the own gap of a link, a restore or a loss on the relay last closed, or 0.
     #[serde(default)]
     pub recovered_at: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub incomplete_recovery: Option<IncompleteRecovery>,
     /// The relay's time when a session that had caught up last saved this. A backup of it is no older.
     #[serde(default)]
     pub caught_up_at_ms: u64,
@@ -142,6 +144,17 @@ pub struct Progress {
     /// The version and the hash of the last retiring entry of the own device list for which every conversation had a key cutoff.
     #[serde(default)]
     pub complete_cutoff_entry: Option<(u32, [u8; 32])>,
+}
+
+/// An own gap that closed without a lost store's operations, after the relay had lost the list of correspondents. Some of
+/// them may not have been asked.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct IncompleteRecovery {
+    /// The `unknown_senders_at` at that time.
+    pub lost_at: u64,
+    pub closed_at: u64,
+    /// Whether the lost store may be another copy of this device.
+    pub is_restored: bool,
 }
 
 /// One unbroken history of the store, as the relay knows it.

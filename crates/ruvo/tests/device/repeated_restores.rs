@@ -4,7 +4,7 @@ use ruvo_client::Change;
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{DirectorySnapshot, SdkDevice, run_sync_rounds};
+use crate::sdk_device::{DirectorySnapshot, SdkDevice, assert_converged, run_sync_rounds};
 
 #[test]
 fn message_from_a_snapshot_precedes_later_ones_although_a_new_epoch_hides_the_restore() {
@@ -71,4 +71,38 @@ fn check_gaps_after_loss_of_undecryptable_operations(is_note_lost: bool) {
     assert!(laptop.has_private_gap(conversation_id), "the read marker is missing without a gap");
     assert_eq!(laptop.read_texts(notes_id), ["in the backup"]);
     assert_eq!((laptop.has_gap(notes_id), laptop.has_gap(conversation_id)), (is_note_lost, false));
+}
+
+#[test]
+fn message_of_a_lost_store_stays_a_gap_for_a_correspondent_that_the_restored_relay_does_not_know() {
+    let cluster = TestCluster::start();
+    let [(revoked, recovery_key), (original, _)] = [(); 2].map(|()| SdkDevice::create_recoverable_account(&cluster));
+    let [friend, new_friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let restored = original.copy(&cluster);
+    back_up_relay(&cluster);
+    let conversation_ids = [&revoked, &original].map(|author| {
+        let conversation_id = author.open_conversation(&friend);
+        author.send(conversation_id, "delivered");
+        friend.sync_once();
+        conversation_id
+    });
+    for (author, conversation_id) in [&revoked, &original].into_iter().zip(conversation_ids) {
+        author.send(conversation_id, "lost");
+    }
+    restore_relay(&cluster);
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    recovered.revoke_device(revoked.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered, &restored]);
+
+    run_sync_rounds(&[&friend, &recovered, &restored]);
+    for (successor, conversation_id) in [&recovered, &restored].into_iter().zip(conversation_ids) {
+        for device in [&friend, successor] {
+            assert_eq!(device.read_texts(conversation_id), ["delivered"]);
+            assert!(device.has_gap(conversation_id), "the lost message is missing without a gap");
+        }
+        let new_id = new_friend.open_conversation(successor);
+        new_friend.send(new_id, "after the recovery");
+        run_sync_rounds(&[&new_friend, successor]);
+        assert_converged(&[&new_friend, successor], new_id, &["after the recovery"]);
+    }
 }

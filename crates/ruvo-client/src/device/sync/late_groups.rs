@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use ruvo_history::{Action, AuthenticOperation, ConversationId, Header};
 use ruvo_protocol::AccountId;
 
+use super::late_correspondents::record_late_conversations;
 use super::membership_merge::apply_timely_adds;
 use super::{GapView, HistorySync};
 use crate::Result;
@@ -46,6 +47,7 @@ impl HistorySync {
                 }
             }
         }
+        record_late_conversations(context, &operations)?;
         self.forward_late_operations(context, &operations, source)?;
         let operations = apply_timely_adds(context, operations, source)?;
         accept::apply_operations(context, operations)?;
@@ -73,7 +75,7 @@ fn list_groups_with_lost_members(
 }
 
 /// Whether `header` precedes the loss at `lost_at`, which is a reading of the sync clock, or 0 without a loss.
-fn is_dated_before(context: &Context, header: &Header, lost_at: u64) -> bool {
+pub(super) fn is_dated_before(context: &Context, header: &Header, lost_at: u64) -> bool {
     lost_at > 0 && header.time_ms().is_some_and(|time_ms| context.progress.read_sync_time(time_ms) <= lost_at)
 }
 

@@ -4,7 +4,7 @@
 //! - `gaps` opens a gap for each cause, and `blocked_accounts` follows the relay's blocks.
 //! - `withheld_changes` learns whether a block hides a change of members, and which removals the relay has accepted.
 //! - `holes` records what the stored operations themselves show to be missing.
-//! - `late_groups` extends past losses to groups that were unknown then.
+//! - `late_groups` extends past losses to groups that were unknown then, and `late_correspondents` to direct conversations.
 //! - `gap_view` decides which conversations are affected, and `member_changes` whether a group's members may be.
 //!
 //! When it is supplied:
@@ -33,6 +33,7 @@ mod gaps;
 mod group_answers;
 mod group_suppliers;
 mod holes;
+mod late_correspondents;
 mod late_groups;
 mod member_changes;
 mod membership_merge;

@@ -8,6 +8,7 @@ use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::gap_view::GapView;
 use super::group_suppliers::{find_answered_suppliers, has_pending_offer};
+use super::late_correspondents::record_incomplete_recovery;
 use super::review::is_waiting_for_own_devices;
 use super::send_counts::has_unmatched_send_id;
 use super::{ANSWER_TIMEOUT_MS, HistorySync, advance_sync_clock, compute_past_time, resolve_peers};
@@ -238,6 +239,7 @@ fn record_losses(context: &mut Context, gap: GapRow, peers: &Peers) -> Result<()
     }
     if !context.progress.own_gap.has_shared_operations {
         context.progress.recovered_at = advance_sync_clock(context);
+        record_incomplete_recovery(&mut context.progress);
         // The conversation with the own account also stands for the unknown groups that have no other member.
         lost_ids.insert(ConversationId::derive_direct(gap.account_id, gap.account_id));
     }

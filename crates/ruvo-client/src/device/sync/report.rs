@@ -10,6 +10,7 @@ use super::gap_view::GapView;
 use super::group_answers::record_group_answer;
 use super::group_suppliers::select_filter;
 use super::holes::has_all_adds;
+use super::late_correspondents::find_missed_recovery;
 use super::member_changes::{assumes_no_leaving, compute_coverage};
 use super::send_counts::list_lost_change_tags;
 use crate::Result;
@@ -180,6 +181,10 @@ fn report_to_correspondent(
     let mut known_ids = parse_ids(request.conversations.iter().map(|version| &version.conversation_id));
     if (has_own_gap && !group_ids.is_empty()) || known_ids.any(|id: ConversationId| group_ids.contains(&id)) {
         report.account_ids.push(own_account_id.to_bytes());
+    }
+    if let Some(recovery) = find_missed_recovery(context, requester, request)? {
+        report.account_ids.push(own_account_id.to_bytes());
+        report.is_restored |= recovery.is_restored;
     }
     report.account_ids.sort();
     report.account_ids.dedup();

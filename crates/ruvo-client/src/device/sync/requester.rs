@@ -145,6 +145,13 @@ impl HistorySync {
                 omit_reported_dots(context, id, complete.request_id)?;
             }
         }
+        if peer.account_id != context.account_id() && !gaps.includes(context.account_id()) {
+            // The direct peer has returned everything that this account sent to it.
+            context
+                .store
+                .gaps()
+                .delete_unrecoverable(ConversationId::derive_direct(context.account_id(), peer.account_id))?;
+        }
         if gaps.is_restored && !old_gaps.is_restored && context.store.gaps().find(peer.account_id)?.is_some() {
             // This device's own answer may complete the peer's recovery. Asking again now saves a round.
             self.schedule_request(context, peer, RequestState::DueAsReply)?;
