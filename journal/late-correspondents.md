@@ -5,16 +5,11 @@
 | Found by | The device simulator, with seed 101010277, which fails in the same way at d12afeef |
 | Symptom | `silent_gap`: both sides of a direct conversation lacked the last messages of a lost device, and showed no gap in it |
 | Cause | A restore of the relay had taken those messages, and the recovery record that named the correspondent. The account's remaining device closed its own gap once all known correspondents had answered, which were none. When the other account asked later, it reported no gap, and that closed the other's too. Groups had a rule for this, and direct conversations none |
-| Fix | The device remembers a recovery that closed in that way. An earlier operation from a peer that has not answered since makes their conversation unrecoverable, until that peer answers without a gap in this account. Meanwhile, and for a request that names operations which the device lacks, it reports the gap as it would to a known correspondent |
-| Test | `message_of_a_lost_store_stays_a_gap_for_a_correspondent_that_the_restored_relay_does_not_know`, for a revoked and for a restored device. It also checks that a new conversation has no gap |
-| Cost | A late correspondent now gets what a known one gets: if both lack the proof that nothing was lost, their gaps stay, and can hold their groups. One optional field in the device's stored progress, and no change of the protocol |
+| Fix | The device remembers a recovery that closed in that way, and the account's other devices inherit that. An earlier operation from a peer that has not answered since makes their conversation unrecoverable, until that peer answers without a gap in this account. Meanwhile, and for a request that names operations which the device lacks, it reports the gap as it would to a known correspondent |
+| Test | `message_of_a_lost_store_stays_a_gap_for_a_correspondent_that_the_restored_relay_does_not_know`, for a revoked, a restored and a newly linked device. It also checks that a new conversation has no gap |
+| Cost | A late correspondent now gets what a known one gets: if both lack the proof that nothing was lost, their gaps stay, and can hold their groups. One optional field in the stored progress, and one in `ReportedGaps`. An own device of an earlier version ignores it, and still closes the correspondent's gap |
 
 | Rejected on paper | Why |
 |---|---|
 | Keep the own gap open after every loss on the relay | A new correspondent with a gap of its own would wait for this device, and this device for it, so new conversations would have a gap for good |
 | Open the own gap again when a request shows older operations | A request is not signed for the history, so any account could hold the device's groups |
-
-## What remains
-
-Only the device that closed its gap in that way remembers it. Another own device that closed its gap with that device's answer, before the correspondent returned, can still tell the
-correspondent that it lacks nothing. Inheriting the record would mark every conversation of a newly linked device, since it gets them all as earlier operations. This is by reading, and has no test.

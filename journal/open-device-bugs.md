@@ -18,6 +18,8 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A rollback before `finalize-upgrade` skips messages | Reading | That log has no branches | D `rollback_before_the_upgrade_is_finalized_skips_no_message` |
 | A former member hides its own message | A review | An attempt [kept voided messages for good](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_ignores_the_confirmation_of_a_removed_admin` |
 | A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives: [a proof](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost) | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
+| A direct conversation that is lost everywhere shows no gap when it is opened again | The simulator | Its next opening looks like its first: [impossible](limits-of-evidence.md#a-conversation-that-is-lost-everywhere). The account shows a gap | D `conversation_that_the_relay_and_every_store_have_lost_shows_a_gap_when_it_is_opened_again` |
+| A retry reaches a member that was removed after its encryption | Reading | The message precedes the removal, so no promise is broken. [An attempt passes the test](removed-recipients.md#an-attempt-for-unaccepted-sends), but renews every session at each such reconnect, and was left out without a test under load | D `retry_of_an_unaccepted_send_omits_a_removed_member` |
 | The relay loses a leaving | The simulator | The device that left looks like any absent one: [a proof and two attempts](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
 | A leaving misses an add of a blocked admin if no other member can supply it | The simulator; a tester | [Nobody can be asked](blocked-admins.md#a-leaving), and an attempt [held the leaving for the whole block](indistinguishable-executions.md#a-leaving-during-a-block) | D `account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one` |
 | A member reads on if every member lacks its removal by a former admin, and the relay has no tag of it | A tester | An earlier version of the admin or the relay, or a relay restore. Narrowed by [change tags](change-tags.md); [waiting without one was built, and held the group for good](blocked-admins.md#a-confirmation) | D `removal_by_a_former_admin_protects_later_messages_before_the_upgrade_is_finalized` |
@@ -42,7 +44,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Members diverge after a reverted deletion | A review | It looks like a forged notice. An attempt [let any member depose the admins](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation. An attempt [hid lost notes](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a gap for an hour, and for as long as an admin is away | A tester | [Narrowed](outsider-holes.md#the-gap-lasted-for-good). Until then, a new member whose add is delayed looks the same | M `outsider_that_names_an_unknown_add_opens_no_gap` |
-| A restored outbox stays held after another device's add, or after damage to every copy of its cancellation | The simulator | Narrowed. [No device can exclude a first copy](restored-outbox-holds.md#what-remains): a proof for a restored relay, and otherwise not attempted | D `restored_outbox_is_sent_or_fails_after_an_add_of_another_device_and_the_loss_of_its_first_copy` |
+| A restored outbox stays held after another device's add, or after damage to every copy of its cancellation | The simulator | Narrowed. [No device can exclude a first copy](restored-outbox-holds.md#what-remains): a proof for a restored relay, and otherwise not attempted | D `restored_outbox_is_sent_or_fails_after_an_add_of_another_device_and_the_loss_of_its_first_copy`, `restored_outbox_reports_a_cancellation_whose_only_no_op_is_damaged` |
 | Thousands of invalid claims slow a device | A tester | One evaluation per claim. [A cache was built, and failed the test](membership-claims-cost.md) | `chain_of_adds_and_invalid_claims_is_evaluated_with_linear_work` of `ruvo-history`'s `merge` tests, which counts work |
 | Only a release ends a `membership_gap` hold | The simulator | Narrowed by [change tags](change-tags.md). Proofs for a restored relay: [an offline member](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost), and [a group of two](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost). Counts that repeated restores leave incomplete now [hold only the account's other devices](holds-after-repeated-restores.md) | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline`, `hold_of_a_group_of_two_ends_after_the_relay_has_lost_its_counts` |
 | A large restored outbox slows the device | A tester | Each step that applies first copies moves every later restored copy: [narrowed](restored-copies.md#the-cost-of-first-copies) from each page | M `first_copies_of_a_restored_outbox_are_applied_with_linear_work`, which counts updates |
@@ -57,7 +59,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | An answer overtakes an earlier operation of another conversation, if it has a write of state or a change of members, or its requester has a gap | A tester; reading | [Those must be supplied](order-across-conversations.md) | The order of messages has an ordinary test, which shows the early write of state |
 | Devices of earlier versions ignore a successor, hide or misorder messages, evict sessions, and leave no evidence of a removal | Reviews; testers | Their released rules | The suites build no earlier version, and only an upgrade helps |
 | An earlier version's backup over a killed app mixes two states; its header damage is undetected | A tester; the simulator | It has no log file and no checksums | The same |
-| A retry reaches a member that was removed after its encryption | Reading | The first copy may be at the relay, and [its header is signed](limits-of-evidence.md#a-retry-to-a-removed-member). Not attempted | The message precedes the removal, so no promise is there to assert |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
 | A revoked device's valid messages are missing, with a gap, while no member has the promised cutoff | A tester | Narrowed. The rest is [indistinguishable from a forgery](waiting-for-a-cutoff.md#what-remains) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |

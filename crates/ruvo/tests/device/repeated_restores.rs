@@ -93,8 +93,11 @@ fn message_of_a_lost_store_stays_a_gap_for_a_correspondent_that_the_restored_rel
     let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
     recovered.revoke_device(revoked.device_id(), TIMEOUT).unwrap();
     run_sync_rounds(&[&recovered, &restored]);
+    let linked = recovered.link_device(&cluster);
+    run_sync_rounds(&[&linked, &recovered]);
 
-    run_sync_rounds(&[&friend, &recovered, &restored]);
+    run_sync_rounds(&[&friend, &linked, &recovered, &restored]);
+    assert!(linked.has_gap(conversation_ids[0]));
     for (successor, conversation_id) in [&recovered, &restored].into_iter().zip(conversation_ids) {
         for device in [&friend, successor] {
             assert_eq!(device.read_texts(conversation_id), ["delivered"]);

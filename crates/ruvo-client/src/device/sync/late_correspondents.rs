@@ -7,18 +7,20 @@ use std::collections::BTreeSet;
 use ruvo_history::{AuthenticOperation, ConversationId, VersionVector};
 use ruvo_protocol::AccountId;
 
+use super::advance_sync_clock;
 use super::late_groups::is_dated_before;
 use crate::Result;
 use crate::device::context::Context;
-use crate::profile::{IncompleteRecovery, Progress};
+use crate::profile::IncompleteRecovery;
 use crate::wire::SyncRequest;
 
-/// Takes note that the own gap closes at `recovered_at` without the proof that it has every shared operation.
-pub(super) fn record_incomplete_recovery(progress: &mut Progress) {
-    if progress.unknown_senders_at > 0 {
+/// Takes note that the own gap closes without the proof that it has every shared operation.
+pub(super) fn record_incomplete_recovery(context: &mut Context) {
+    if context.progress.unknown_senders_at > 0 {
+        let (closed_at, progress) = (advance_sync_clock(context), &mut context.progress);
         progress.incomplete_recovery = Some(IncompleteRecovery {
             lost_at: progress.unknown_senders_at,
-            closed_at: progress.recovered_at,
+            closed_at,
             is_restored: progress.own_gap.is_restored || progress.incomplete_recovery.is_some_and(|it| it.is_restored),
         });
     }

@@ -209,6 +209,9 @@ impl HistorySync {
 fn inherit_remaining_losses(context: &mut Context, gap: GapRow, peers: &Peers) -> Result<()> {
     let reports: Vec<_> = gap.list_complete_answers(peers, gap.account_id).map(|peer| &peer.reported_gaps).collect();
     context.progress.has_lost_private_operations = reports.iter().all(|report| report.has_lost_private_operations);
+    if context.progress.incomplete_recovery.is_none() && reports.iter().all(|report| report.has_incomplete_recovery) {
+        record_incomplete_recovery(context);
+    }
     inherit_unrecoverable_conversations(context, &reports)
 }
 
@@ -239,7 +242,7 @@ fn record_losses(context: &mut Context, gap: GapRow, peers: &Peers) -> Result<()
     }
     if !context.progress.own_gap.has_shared_operations {
         context.progress.recovered_at = advance_sync_clock(context);
-        record_incomplete_recovery(&mut context.progress);
+        record_incomplete_recovery(context);
         // The conversation with the own account also stands for the unknown groups that have no other member.
         lost_ids.insert(ConversationId::derive_direct(gap.account_id, gap.account_id));
     }

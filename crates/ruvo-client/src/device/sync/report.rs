@@ -123,6 +123,7 @@ fn report_to_own_device(context: &Context) -> Result<ReportedGaps> {
         is_restored: progress.own_gap.is_restored,
         has_lost_private_operations: progress.has_lost_private_operations,
         has_unknown_senders: progress.unknown_senders_at > 0,
+        has_incomplete_recovery: progress.incomplete_recovery.is_some(),
         unrecoverable_conversation_ids: lost_ids,
         ..ReportedGaps::default()
     })
