@@ -164,7 +164,7 @@ pub struct Placement {
     pub keeps_payload: bool,
     /// For a pending copy of an operation that was sealed before, the timestamp that it will get. Otherwise 0.
     pub reserved_timestamp: u64,
-    /// If a restored backup may have had the operation unsealed, a lower bound of its first copy's timestamp. Otherwise 0.
+    /// If the operation was unsealed in a restored backup, a lower bound of its first copy's timestamp. Otherwise 0.
     pub min_timestamp: u64,
     /// For a no-op in place of a failed operation, the value of [`History::set_failure_code`](crate::History::set_failure_code).
     pub failure_code: u32,

@@ -123,19 +123,13 @@ impl History<'_> {
 
     /// Like [`Self::reissue`], for an operation that no store has sealed before the relay's time `min_time_ms`.
     pub fn reissue_since(&mut self, handle: OperationHandle, min_time_ms: u64) -> Result<(), HistoryError> {
-        self.move_to_incarnation(handle, true, Some(min_time_ms))
+        self.move_to_incarnation(handle, true, min_time_ms)
     }
 
     /// Like [`Self::reissue`], for an operation that no other copy of the store has. Unless it was sealed, it still goes
     /// to the members at its upload.
     pub fn reissue_only_copy(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
-        self.move_to_incarnation(handle, false, None)
-    }
-
-    /// Like [`Self::reissue_only_copy`], if an undetected restore may have returned the operation to the outbox. It has the
-    /// position of a restored copy from the relay's time `min_time_ms` on, and so precedes what that restore has discarded.
-    pub fn reissue_with_position(&mut self, handle: OperationHandle, min_time_ms: u64) -> Result<(), HistoryError> {
-        self.move_to_incarnation(handle, false, Some(min_time_ms))
+        self.move_to_incarnation(handle, false, 0)
     }
 
     /// Stores those of `first_copies` again whose dots precede an acknowledged operation. They are the outbox's
@@ -158,7 +152,7 @@ impl History<'_> {
         &mut self,
         handle: OperationHandle,
         may_have_copy: bool,
-        min_time_ms: Option<u64>,
+        min_time_ms: u64,
     ) -> Result<(), HistoryError> {
         let record = self.load_record(handle)?;
         let payload = record.header.payload.clone();
@@ -191,10 +185,7 @@ impl History<'_> {
         };
         let state = self.edit_conversation(payload.conversation_id)?;
         state.must_update_pending = true;
-        if let Some(min_time_ms) = min_time_ms
-            && placement.reserved_timestamp == 0
-            && placement.min_timestamp == 0
-        {
+        if may_have_copy && placement.reserved_timestamp == 0 && placement.min_timestamp == 0 {
             let min_timestamp = min_time_ms.saturating_mul(1 << Position::LOGICAL_BITS);
             placement.min_timestamp = state.last_timestamp.max(min_timestamp).saturating_add(placement.counter);
         }

@@ -1,38 +1,25 @@
-//! A restore of a device that coincides with another loss neither reorders its messages nor hides what is missing.
+//! A device's restore that coincides with another loss hides nothing that is missing, and a new epoch alone is no restore.
 
 use ruvo_client::Change;
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{DirectorySnapshot, SdkDevice, assert_converged, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
 
 #[test]
-fn message_from_a_snapshot_precedes_later_ones_although_a_new_epoch_hides_the_restore() {
+fn offline_message_follows_earlier_uploads_after_a_new_epoch() {
     let cluster = TestCluster::start();
     let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let conversation_id = laptop.open_conversation(&friend);
-    run_sync_rounds(&[&laptop, &friend]);
-    back_up_relay(&cluster);
-    laptop.send_text(conversation_id, "first").unwrap();
-    let directory = laptop.close();
-    let snapshot = DirectorySnapshot::capture(&directory);
-    let laptop = SdkDevice::open(directory);
-    friend.set_blocked(laptop.account_id(), true, TIMEOUT).unwrap();
-    laptop.sync_once();
-    friend.set_blocked(laptop.account_id(), false, TIMEOUT).unwrap();
-    friend.disconnect();
-    laptop.send(conversation_id, "second");
-    let directory = laptop.close();
     friend.sync_once();
-    assert_eq!(friend.read_texts(conversation_id), ["second"]);
-
-    snapshot.restore_in_place();
+    laptop.send_text(conversation_id, "offline").unwrap();
+    let laptop = laptop.restart();
+    friend.send(conversation_id, "uploaded first");
+    back_up_relay(&cluster);
     restore_relay(&cluster);
-    let restored = SdkDevice::open(directory);
-    run_sync_rounds(&[&restored, &friend]);
-    for device in [&restored, &friend] {
-        assert_eq!(device.read_texts(conversation_id), ["first", "second"]);
-    }
+
+    run_sync_rounds(&[&laptop, &friend]);
+    assert_converged(&[&laptop, &friend], conversation_id, &["uploaded first", "offline"]);
 }
 
 #[test]

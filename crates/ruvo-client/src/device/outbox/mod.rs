@@ -31,7 +31,7 @@ pub use holds::{HeldOperation, HoldReason, cancel_held_operations, find_hold_rea
 use key_waits::KeyWaits;
 use mailbox_checks::MailboxChecks;
 pub use receipt::Receipt;
-use ruvo_history::{Change, ConversationId, Created, Draft, Header, HistoryError, Lane, OperationHandle, StateScope};
+use ruvo_history::{Change, ConversationId, Created, Draft, Header, HistoryError, OperationHandle, StateScope};
 use ruvo_protocol::AccountId;
 use upload::UploadPass;
 
@@ -210,8 +210,7 @@ pub fn reissue_operations(context: &mut Context, is_restored: bool, time: ClockR
     let first_created_handle = find_first_handle_of_copy(context)?.or(context.first_created_handle);
     let mut first_copies = Vec::new();
     for handle in context.store.outbox().list_handles()? {
-        let may_be_in_backup = first_created_handle.is_none_or(|first_handle| handle < first_handle);
-        let is_only_copy = !(is_restored && may_be_in_backup);
+        let is_only_copy = !is_restored || first_created_handle.is_some_and(|first_handle| first_handle <= handle);
         if is_only_copy {
             seal_no_op_of_refusal(context, handle, time.relay_time_ms)?;
         }
@@ -223,13 +222,10 @@ pub fn reissue_operations(context: &mut Context, is_restored: bool, time: ClockR
             if !header.is_pending() {
                 first_copies.push(history.get_operation(handle)?);
             }
-            if !is_only_copy {
-                history.reissue_since(handle, created_at_ms.max(backup_time_ms))
-            } else if may_be_in_backup && header.payload.lane == Lane::Message {
-                // A loss on the relay may hide a restore in place.
-                history.reissue_with_position(handle, created_at_ms.max(backup_time_ms))
-            } else {
+            if is_only_copy {
                 history.reissue_only_copy(handle)
+            } else {
+                history.reissue_since(handle, created_at_ms.max(backup_time_ms))
             }
         })?;
     }

@@ -10,7 +10,8 @@ use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
 use crate::removals::stores_text;
 use crate::restored_outbox::restore_before_damaged_cancellation;
-use crate::sdk_device::{generate_texts, run_sync_rounds};
+use crate::restores::{back_up_relay, restore_relay};
+use crate::sdk_device::{DirectorySnapshot, SdkDevice, generate_texts, run_sync_rounds};
 
 #[test]
 #[should_panic(expected = "the removed member stores a message that the relay accepted after the removal")]
@@ -47,4 +48,34 @@ fn restored_outbox_reports_a_cancellation_whose_only_no_op_is_damaged() {
     let reason = get_final_hold_reason(&[&restored, &admin], group_id);
     assert!(admin.read_texts(group_id).is_empty());
     assert_eq!(reason, None, "the cancelled message stays held");
+}
+
+#[test]
+#[should_panic(expected = "the snapshot's message follows a later one")]
+fn message_from_a_snapshot_precedes_later_ones_although_a_new_epoch_hides_the_restore() {
+    let cluster = TestCluster::start();
+    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = laptop.open_conversation(&friend);
+    run_sync_rounds(&[&laptop, &friend]);
+    back_up_relay(&cluster);
+    laptop.send_text(conversation_id, "first").unwrap();
+    let directory = laptop.close();
+    let snapshot = DirectorySnapshot::capture(&directory);
+    let laptop = SdkDevice::open(directory);
+    friend.set_blocked(laptop.account_id(), true, TIMEOUT).unwrap();
+    laptop.sync_once();
+    friend.set_blocked(laptop.account_id(), false, TIMEOUT).unwrap();
+    friend.disconnect();
+    laptop.send(conversation_id, "second");
+    let directory = laptop.close();
+    friend.sync_once();
+    assert_eq!(friend.read_texts(conversation_id), ["second"]);
+
+    snapshot.restore_in_place();
+    restore_relay(&cluster);
+    let restored = SdkDevice::open(directory);
+    run_sync_rounds(&[&restored, &friend]);
+    let texts = friend.read_texts(conversation_id);
+    assert_eq!(texts.len(), 2);
+    assert!(texts == ["first", "second"], "the snapshot's message follows a later one");
 }
