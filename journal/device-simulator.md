@@ -87,4 +87,5 @@ These failed when this was written, and a seed replays only with the same build:
 | 1013581 at 1b90b36 | `stale_state` | An admin lacks a title because it blocks its author, and adds a member. That add is now [held](sync-gaps.md#a-blocked-members-write-of-state), so it takes a release. That member shows the admin's value without a gap until the author reveals the title or the block ends. Naming the author in the add would reveal the block. A flag in the add would need an answer that ends the gap, which nobody can give once the admin has left a group of two |
 | 36005323 and 910004768 at 624efec, and 77200223 with `--only membership,expiry,relay-restore,outage,damage,device-restore,prune` | `endless_hold` | A [`restored_outbox` hold](restored-outbox-holds.md) that no device can end. It has been narrowed since |
 | 94000353 at 98369856 | `endless_hold` | The same hold, after [damage to every copy of a cancellation](restored-outbox-holds.md#what-remains) |
-| 94030311 at eda20f7d, with `--all-features --churn --only membership,block,link,device-restore,relay-restore,expiry` | `endless_hold` | An acknowledged leaving was withheld, expired, and lost by a restore. An operation names a missing change, which holds the group as documented. I infer that it is the leaving's confirmation, whose equal ID hides the loss from the oracle |
+| 94030311 at eda20f7d, with `--all-features --churn --only membership,block,link,device-restore,relay-restore,expiry` | `endless_hold` | An acknowledged leaving was withheld, expired, and lost by a restore. An operation names a missing change, which holds the group as documented. I infer that it is the leaving's confirmation, whose equal ID hides the loss from the oracle. That is the open bug of a hold that only a release ends |
+| 99005463 and 99005560 at d12afeef | `display_order` | [A new epoch hides a restore in place](order-after-an-undetected-restore.md) |

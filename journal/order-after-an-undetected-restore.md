@@ -10,7 +10,7 @@
 ## An attempt that was reverted
 
 After a loss on the relay, c77d5868 gave each unsealed message of an earlier process the minimum timestamp of a restored copy: its time of creation. It still went to the current members.
-The test passed, as did both seeds, with the same trace up to the sync that had failed, and 10,000 new seeds had no `display_order`.
+The test passed, as did both seeds, with the same trace up to the sync that had failed, and 12,500 new seeds had no `display_order`.
 
 The device cannot tell such an outbox from that of any app that was closed during the loss, and an independent model tester found two regressions in that usual case:
 
