@@ -43,6 +43,16 @@ pub enum Call {
     Cutoffs,
 }
 
+/// What a connection does from its start.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StartMode {
+    Subscribed,
+    /// It only sends and makes requests until it is told to subscribe or to sync, or has an operation for a group.
+    Unsubscribed,
+    /// The same, but only a subscription or a sync makes it answer the requests of its own account.
+    KeyRetirement,
+}
+
 type Reply = SyncSender<Result<Option<response::Kind>>>;
 
 /// The queue needs no limit: each call blocks its thread, and the device's pipeline bounds the batches.
@@ -97,9 +107,9 @@ impl Status {
 }
 
 impl Connection {
-    /// Starts the thread. Without `is_subscribed`, it only sends and makes requests until it is told to subscribe or
-    /// to sync, or has an operation for a group.
-    pub fn start(shared: Arc<Shared>, is_subscribed: bool) -> Result<Self> {
+    /// Starts the thread.
+    pub fn start(shared: Arc<Shared>, mode: StartMode) -> Result<Self> {
+        let is_subscribed = mode == StartMode::Subscribed;
         let (connector, mut session, session_number) = {
             let mut device = shared.lock_device()?;
             (Connector::new(device.config())?, device.start_session(Instant::now())?, device.session_number())
@@ -119,7 +129,7 @@ impl Connection {
             session,
             session_number,
             is_subscribed,
-            defers_own_answers: false,
+            defers_own_answers: mode == StartMode::KeyRetirement,
             is_long_lived: false,
             calls: Vec::new(),
             awaited_sequence: None,
@@ -214,7 +224,7 @@ struct Worker {
     /// If the device's differs, this connection is closing, and another thread has already started the next.
     session_number: u64,
     is_subscribed: bool,
-    /// Whether only [`Call::Cutoffs`] has caused the subscription.
+    /// Whether the app has retired a key, and has not asked this connection to subscribe or to sync.
     defers_own_answers: bool,
     /// Whether the app has called `connect`. Only then is a standby connection worth its handshake.
     is_long_lived: bool,

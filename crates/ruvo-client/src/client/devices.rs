@@ -9,7 +9,7 @@ use ruvo_protocol::wire::{
 };
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, DeviceList};
 
-use super::connection::Call;
+use super::connection::{Call, StartMode};
 use super::{Client, Deadline};
 use crate::crypto::identity::PublicKeys;
 use crate::device::extend_record;
@@ -73,6 +73,7 @@ impl Client {
     pub fn revoke_device(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
         if device_id != self.device_id() {
+            self.open_connection(StartMode::KeyRetirement, Some(deadline))?;
             return self.append_revocation(device_id, deadline).map(|()| self.wait_for_cutoffs(deadline));
         }
         self.retire_device(deadline, Error::DeviceRevoked, || {
@@ -131,6 +132,7 @@ impl Client {
     /// After a failure or a timeout, the old key may have stopped working. Repeat the call until it returns a key.
     pub fn replace_recovery_key(&self, timeout: impl Into<Deadline>) -> Result<RecoveryKey> {
         let deadline = &timeout.into();
+        self.open_connection(StartMode::KeyRetirement, Some(deadline))?;
         let secret = self.edit_own_list(deadline, |editor| editor.replace_recovery_key())?;
         self.wait_for_cutoffs(deadline);
         let inherited_record_key = Some(self.membership.recovery_record_key);
@@ -189,7 +191,7 @@ impl Client {
     }
 
     pub(super) fn send_request(&self, kind: request::Kind, deadline: &Deadline) -> Result<Option<response::Kind>> {
-        self.open_connection(false, Some(deadline))?.wait_for_call(Call::Request(kind), deadline)
+        self.open_connection(StartMode::Unsubscribed, Some(deadline))?.wait_for_call(Call::Request(kind), deadline)
     }
 }
 

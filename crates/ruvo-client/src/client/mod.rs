@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use connection::{Call, Connection, ConnectionHandle};
+use connection::{Call, Connection, ConnectionHandle, StartMode};
 pub use deadline::{CancellationGuard, Deadline};
 pub use enrollment::{PendingAccount, PendingRecovery};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -124,7 +124,7 @@ impl Client {
     /// Starts to upload, receive and sync in the background, and returns at once. The client reconnects by itself,
     /// until [`Event::Stopped`].
     pub fn connect(&self) -> Result<()> {
-        self.open_connection(true, None).map(|connection| connection.subscribe())
+        self.open_connection(StartMode::Subscribed, None).map(|connection| connection.subscribe())
     }
 
     /// Checks the connection at once, and replaces it if the relay does not answer. A client that is reconnecting ends
@@ -246,12 +246,12 @@ impl Client {
 
     fn wait_for_call(&self, call: Call, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
-        self.open_connection(false, Some(deadline))?.wait_for_call(call, deadline).map(drop)
+        self.open_connection(StartMode::Unsubscribed, Some(deadline))?.wait_for_call(call, deadline).map(drop)
     }
 
-    /// `is_subscribed` applies only to a connection that this call starts. It starts none after `deadline`, because a
+    /// `mode` applies only to a connection that this call starts. It starts none after `deadline`, because a
     /// cancelled call's thread may get here after the app has disconnected.
-    fn open_connection(&self, is_subscribed: bool, deadline: Option<&Deadline>) -> Result<ConnectionHandle> {
+    fn open_connection(&self, mode: StartMode, deadline: Option<&Deadline>) -> Result<ConnectionHandle> {
         self.shared.process_id.require_current()?;
         let mut slot = self.connection.lock();
         if self.is_closed.load(Ordering::Relaxed) {
@@ -265,7 +265,7 @@ impl Client {
         let stopped_connection = slot.take_if(|connection| connection.handle().has_stopped());
         let connection = match &mut *slot {
             Some(connection) => connection,
-            None => slot.insert(Connection::start(Arc::clone(&self.shared), is_subscribed)?),
+            None => slot.insert(Connection::start(Arc::clone(&self.shared), mode)?),
         };
         let handle = connection.handle().clone();
         // The stopped thread's listener may be waiting for the slot.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::connection::Call;
+use super::connection::{Call, StartMode};
 use super::{Client, Deadline};
 use crate::device::Counters;
 use crate::{Result, SyncProgress};
@@ -46,7 +46,12 @@ impl Client {
     ) -> Result<SyncReport> {
         let (deadline, old_counters) = (&timeout.into(), self.shared.lock_device()?.counters());
         let mut report = || report_progress(self.get_sync_progress());
-        self.open_connection(true, Some(deadline))?.poll_call(Call::Sync, deadline, PROGRESS_INTERVAL, &mut report)?;
+        self.open_connection(StartMode::Subscribed, Some(deadline))?.poll_call(
+            Call::Sync,
+            deadline,
+            PROGRESS_INTERVAL,
+            &mut report,
+        )?;
         report();
         self.build_sync_report(old_counters)
     }

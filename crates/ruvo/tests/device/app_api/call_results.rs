@@ -63,18 +63,36 @@ fn deleted_account_creates_no_operation_after_a_restart_unless_a_relay_restore_r
 
 #[test]
 fn retiring_a_key_supplies_no_history_to_the_other_devices_before_the_next_sync() {
+    check_history_after_retirement(false);
+}
+
+#[test]
+fn retiring_a_key_supplies_no_history_although_a_group_message_is_pending() {
+    check_history_after_retirement(true);
+}
+
+fn check_history_after_retirement(has_pending_message: bool) {
     let cluster = TestCluster::start();
     let (laptop, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
     let id = laptop.open_conversation(&laptop);
     laptop.send(id, "note");
+    let group_id = laptop.upload(laptop.create_group(&[])).conversation_id;
     laptop.disconnect();
+    let prepare_call = || {
+        if has_pending_message {
+            laptop.disconnect();
+            laptop.send_text(group_id, "pending").unwrap();
+        }
+    };
     let [first, second, kept] = [(); 3].map(|()| SdkDevice::recover_account(&cluster, &recovery_key));
     run_sync_rounds(&[&first, &second, &kept]);
 
+    prepare_call();
     laptop.replace_recovery_key(TIMEOUT).unwrap();
     for unknown in [&first, &second] {
         unknown.sync_once();
         assert!(unknown.read_texts(id).is_empty());
+        prepare_call();
         laptop.revoke_device(unknown.device_id(), TIMEOUT).unwrap();
     }
     laptop.sync(TIMEOUT).unwrap();
