@@ -53,6 +53,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A clock that is set back after a restore in place misplaces operations | Reading | Only the clock tells an operation of the backup from one that an earlier process has created since the restore: the files are the same | D `message_after_a_restore_in_place_keeps_its_position_although_the_clock_is_set_back` |
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md). A removal by an admin that learns of the deletion was not attempted | D `deleted_account_leaves_a_group_that_no_device_has_revealed_within_an_hour` |
 | A send after a deletion that was cancelled or timed out fails with `account_deleted` | A tester | Without the response, the device cannot know whether the relay has the request. Refusing sends until it does would stop an offline device; not attempted | D `send_after_a_deletion_that_timed_out_is_refused_or_delivered` |
+| `watch` keeps the text of an edit that a removal voids while another command has the device open | A tester | [Its cursor names only new, pending and buffered operations](watch-of-an-undone-edit.md). Found too late for an attempt | `change_cursor_names_the_target_of_an_edit_that_a_removal_voids` of `ruvo-client` |
 
 ## Without a test
 

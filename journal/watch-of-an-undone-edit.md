@@ -8,3 +8,6 @@
 | Fix | Its cursor keeps the targets of the pending edits |
 | Test | `change_cursor_names_the_target_of_an_edit_that_is_undone` |
 | Cost | Each cursor reads the headers of the outbox, at most once a second and once per command |
+
+Another model tester showed that it still misses an earlier edit that a removal voids or spares during another command. Reading a group's printed messages again after
+each change of its members would find those; I did not build it.

@@ -57,3 +57,36 @@ fn change_cursor_names_the_target_of_an_edit_that_is_undone() {
     let changes = scripted.device.list_changed_messages(&cursor).unwrap();
     assert_eq!(Vec::from_iter(changes.values().flatten().map(|identity| identity.id)), [message_id]);
 }
+
+/// Open bugs, which `journal/open-device-bugs.md` lists.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the cursor omits the message whose edit was voided")]
+    fn change_cursor_names_the_target_of_an_edit_that_a_removal_voids() {
+        let mut scripted = ScriptedDevice::new();
+        let [mut admin, mut author] = [(); 2].map(|()| TestSender::new(&mut scripted, true));
+        let members = vec![scripted.device.context.account_id(), author.history.account_id()];
+        let (id, creation) = admin.history.publish_draft(Draft::CreateGroup { members }, 1);
+        author.history.receive(&creation);
+        let message = author.history.send_text(id, "original", 2);
+        admin.history.receive([&message]);
+        let message_id = message.header.payload.identity.id;
+        let edit = author.history.publish(id, Change::Edit { message_id, content: Content::from_text("edited") }, 3);
+        scripted.log_in();
+        scripted.deliver_envelopes(vec![
+            admin.encrypt(&creation[0]),
+            author.encrypt(&message),
+            author.encrypt(&edit[0]),
+        ]);
+        assert_eq!(scripted.list_texts(id), ["edited"]);
+        let cursor = scripted.device.create_change_cursor().unwrap();
+
+        let removal = admin.history.publish(id, Change::RemoveMembers(vec![author.history.account_id()]), 4);
+        scripted.deliver_envelopes(removal.iter().map(|operation| admin.encrypt(operation)).collect());
+        assert_eq!(scripted.list_texts(id), ["original"]);
+        let changes = scripted.device.list_changed_messages(&cursor).unwrap();
+        assert!(changes.contains_key(&id), "the cursor omits the message whose edit was voided");
+    }
+}
