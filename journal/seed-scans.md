@@ -102,6 +102,8 @@ In that seed, 100107431, the first nodes were bootstrapped again, and the real c
 the second bootstrap's, and restarted that node forever instead of resolving the conflict. By reading, the real `status` cannot poll nodes that its map lacks, so it asks for the other side's `cluster.toml`, and
 with that names `discard-history`. The simulated operator now leaves such a node alone during the conflict, and the seed passes. No check changed.
 
+At 83f5f842, 0 of 13,000 seeds from 100200000 failed, and none of the seeds 5,000 to 6,499 of `ruvo-replication`'s random faults.
+
 ## Intermittent tests without a cause
 
 | Test | Runs | What is known |
