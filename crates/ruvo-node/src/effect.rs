@@ -49,7 +49,7 @@ pub(crate) enum JobOutput {
     TrimPage { node_id: NodeId, page: Box<TrimPage> },
     LoginsPrefetched(Vec<ConnectionId>),
     MapStored,
-    AccountChangesDeleted,
+    AccountChangesStored,
     BootstrapIdStored(u64),
 }
 

@@ -76,11 +76,11 @@ impl Node {
         let mut context =
             Context { node_id, options, now, cluster_map, cluster_clock, replication, rng, output, counters };
         let restored_accounts = RestoredAccounts::read(&storage.store, now.instant)?;
-        let control = Control::open(storage, condition, &mut context)?;
+        let control = Control::open(storage.clone(), condition, &mut context)?;
         check_cluster_map(&context.cluster_map, node_id)?;
         let mut node = Self {
             routes: Routes::new(&context),
-            shards: Shards::new(&context, restored_accounts),
+            shards: Shards::new(&context, restored_accounts, storage.store),
             control,
             devices: Devices::new(&mut context),
             context,

@@ -31,7 +31,7 @@ impl Node {
             }
             Ok(JobResult(JobOutput::TrimPage { node_id, page })) => self.shards().send_trim_page(node_id, *page),
             Ok(JobResult(JobOutput::LoginsPrefetched(ids))) => self.devices().complete_login_prefetch(ids),
-            Ok(JobResult(JobOutput::MapStored | JobOutput::AccountChangesDeleted)) => {}
+            Ok(JobResult(JobOutput::MapStored | JobOutput::AccountChangesStored)) => {}
             Ok(JobResult(JobOutput::BootstrapIdStored(id))) => self.control.handle_bootstrap_id_stored(id),
             Err(error) => self.record_failure(Err(error)),
         }

@@ -30,6 +30,7 @@ use std::time::{Duration, Instant};
 use ruvo_controller::ClusterMap;
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_shard::Shard;
+use ruvo_storage::Store;
 
 pub use self::account_state::{AccountStateChange, UNKNOWN_ACCOUNT_FEATURE_VERSION};
 use self::backlogs::BacklogTraffic;
@@ -73,6 +74,8 @@ pub struct Shards {
     last_trim_source: (ShardId, u64),
     trim_scan_count: usize,
     restored_accounts: Option<RestoredAccounts>,
+    /// For `restored_accounts`.
+    store: Arc<dyn Store>,
 }
 
 /// The operations on [`Shards`] that need the lower layers.
@@ -83,7 +86,7 @@ pub struct ShardsView<'a> {
 }
 
 impl Shards {
-    pub fn new(context: &Context, restored_accounts: Option<RestoredAccounts>) -> Self {
+    pub fn new(context: &Context, restored_accounts: Option<RestoredAccounts>, store: Arc<dyn Store>) -> Self {
         Self {
             replicas: BTreeMap::new(),
             is_apply_paused: false,
@@ -102,6 +105,7 @@ impl Shards {
             last_trim_source: (ShardId(0), 0),
             trim_scan_count: 0,
             restored_accounts,
+            store,
         }
     }
 

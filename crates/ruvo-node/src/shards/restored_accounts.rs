@@ -7,6 +7,7 @@
 //! Version 0.1.0 exits on such a log entry. While a member may run it, the changes stay out of the log, and a restored node
 //! sends them to its peers, which refuse those logins too.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,7 +21,7 @@ use super::{AccountStateChange, Shards, ShardsView, UNKNOWN_ACCOUNT_FEATURE_VERS
 use crate::effect::{Effect, JobOutput, JobResult};
 use crate::peer_wire::peer_message;
 
-/// Exists from a `restore` until the changes are committed. The node's other keys start with other bytes.
+/// Exists from a `restore`, or a restored peer's message, until the changes are committed. The node's other keys start with other bytes.
 const CHANGES_KEY: &[u8] = b"account-changes";
 /// The time after which a change that is still missing is submitted again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,15 +33,17 @@ struct LastChange {
     change: AccountStateChange,
     /// The values of `state_change_id` that precede it. Any other is from a later command, on another workstation.
     earlier_ids: BTreeSet<u64>,
-    /// Whether it is from a peer's message. It is then neither stored nor passed on.
+    /// Whether it is from a peer's message. Until a restart, it is then passed on only to a peer that connects, so
+    /// that it cannot circulate forever.
     is_from_peer: bool,
 }
 
 /// The changes that a restored node has yet to see committed.
 pub struct RestoredAccounts {
     changes: BTreeMap<AccountId, LastChange>,
-    /// `None` if all changes are from peers.
-    store: Option<Arc<dyn Store>>,
+    /// The value of [`CHANGES_KEY`], and whether the store has yet to get the changes that peers have appended.
+    recorded_changes: Vec<AccountStateChange>,
+    is_write_due: bool,
     /// When each peer last sent a clock reading on its current connection. Only feature version 2 and later send those.
     clock_reading_times: BTreeMap<NodeId, Instant>,
     next_check_at: Instant,
@@ -62,11 +65,18 @@ impl RestoredAccounts {
         let changes = ruvo_controller::decode_json(&value).map_err(|error| {
             StorageError::corrupt(format!("the restored account changes cannot be decoded: {error}"))
         })?;
-        Ok(Some(Self::new(select_last_changes(changes), Some(Arc::clone(store)), now)))
+        Ok(Some(Self::new(changes, now)))
     }
 
-    fn new(changes: BTreeMap<AccountId, LastChange>, store: Option<Arc<dyn Store>>, now: Instant) -> Self {
-        Self { changes, store, clock_reading_times: BTreeMap::new(), next_check_at: now, has_warned: false }
+    fn new(recorded_changes: Vec<AccountStateChange>, now: Instant) -> Self {
+        Self {
+            changes: select_last_changes(recorded_changes.clone()),
+            recorded_changes,
+            is_write_due: false,
+            clock_reading_times: BTreeMap::new(),
+            next_check_at: now,
+            has_warned: false,
+        }
     }
 }
 
@@ -113,8 +123,14 @@ impl Shards {
 
     /// Adds a `change` that a restored peer cannot submit yet, unless the account already has one.
     pub fn add_restored_change(&mut self, change: AccountStateChange, now: Instant) {
-        let accounts = self.restored_accounts.get_or_insert_with(|| RestoredAccounts::new(BTreeMap::new(), None, now));
-        accounts.changes.entry(change.account_id).or_insert(LastChange::new(change, true));
+        let accounts = self.restored_accounts.get_or_insert_with(|| RestoredAccounts::new(Vec::new(), now));
+        if let Entry::Vacant(entry) = accounts.changes.entry(change.account_id) {
+            entry.insert(LastChange::new(change, true));
+            if !accounts.recorded_changes.contains(&change) {
+                accounts.recorded_changes.push(change);
+                accounts.is_write_due = true;
+            }
+        }
     }
 
     pub fn is_account_check_due(&self, now: Instant) -> bool {
@@ -184,12 +200,14 @@ impl ShardsView<'_> {
         node_ids.filter(|&node_id| node_id != self.context.node_id && !is_proved(node_id)).collect()
     }
 
-    /// While the stored changes cannot be submitted, sends each to the present and joining nodes of its shard. `connected_id`
+    /// While the changes cannot be submitted, sends each to the present and joining nodes of its shard. `connected_id`
     /// instead gets all, since it may join any shard before the next check.
     pub fn send_restored_changes(&mut self, connected_id: Option<NodeId>) {
         let is_waiting = self.find_understood_version() < ACCOUNT_STATE_FEATURE_VERSION;
         let Some(accounts) = self.state.restored_accounts.as_ref().filter(|_| is_waiting) else { return };
-        for LastChange { change, .. } in accounts.changes.values().filter(|last| !last.is_from_peer) {
+        for LastChange { change, .. } in
+            accounts.changes.values().filter(|last| connected_id.is_some() || !last.is_from_peer)
+        {
             let shard = self.context.cluster_map.find_shard(change.account_id.shard_hash());
             let node_ids = connected_id.map_or_else(|| shard.list_nodes().collect(), |node_id| vec![node_id]);
             for node_id in node_ids.into_iter().filter(|&node_id| node_id != self.context.node_id) {
@@ -230,13 +248,19 @@ impl ShardsView<'_> {
         }
         accounts.next_check_at = self.context.now.instant + RETRY_INTERVAL;
         completed_ids.iter().for_each(|account_id| _ = accounts.changes.remove(account_id));
-        if let Some(store) = self.state.restored_accounts.take_if(|it| it.changes.is_empty()).and_then(|it| it.store) {
-            self.context.output.effects.push_back(Effect::RunJob(Job::new(JobQueue::StoreWrite, move || {
-                let mut batch = WriteBatch::new();
-                batch.delete(CHANGES_KEY);
-                store.commit(batch).map(|()| JobResult(JobOutput::AccountChangesDeleted))
-            })));
+        let mut batch = WriteBatch::new();
+        if accounts.changes.is_empty() {
+            self.state.restored_accounts = None;
+            batch.delete(CHANGES_KEY);
+        } else if std::mem::take(&mut accounts.is_write_due) {
+            batch.put(CHANGES_KEY, ruvo_controller::encode_json(&accounts.recorded_changes));
+        } else {
+            return Ok(());
         }
+        let store = Arc::clone(&self.state.store);
+        self.context.output.effects.push_back(Effect::RunJob(Job::new(JobQueue::StoreWrite, move || {
+            store.commit(batch).map(|()| JobResult(JobOutput::AccountChangesStored))
+        })));
         Ok(())
     }
 }

@@ -220,6 +220,16 @@ async fn waiting_change_from_a_node_without_the_shard_ends_an_earlier_login() {
     device.run_until(|device| !device.session.is_established()).await;
     let account = cluster.administrator().inspect_account(device.account_id()).unwrap();
     assert_eq!((account.state, account.state_change_id), (Some(AccountState::Suspended), 0));
+
+    let node = cluster.find_leader(ShardId(0));
+    wait_until("a node of the shard to store the change", || {
+        let journal = std::fs::read(node.data_directory().join("store/0.jnl")).unwrap();
+        journal.windows(b"account-changes".len()).any(|bytes| bytes == b"account-changes")
+    });
+    kill_nodes(cluster.nodes());
+    restored_node[0].wipe_disk().unwrap();
+    cluster.start_stopped_nodes();
+    assert_refused(device.clone_state(), "AccountSuspended").await;
 }
 
 #[tokio::test]
