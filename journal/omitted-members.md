@@ -42,3 +42,9 @@ supplement had another stream, and the member kept a gap after it had the messag
 
 **Proof, while the other members are offline.** The relay has lost the add in a restore. In one execution the sender releases a message and goes offline, and in the other it sends nothing. It cannot address
 the added account, and the relay has no record that connects the two. That account gets the same input in both, so a gap in the first is a false one in the second.
+
+### An edit for a member that was added again
+
+An independent model tester found that such a member misses a released edit of a message from its earlier membership. I built a fix: the search also examines a shown edit that omits a member,
+and that member is entitled to it if it may read a copy of the message, and its add precedes the edit. The expected failure and the tester's script then passed, as did the other merge tests and 200 new seeds.
+It changes who reads an edit, and neither the device suite nor a tester had seen it before the release, so it is not included.
