@@ -25,3 +25,4 @@ No exemption was deleted, because no bug of one is gone. No seed below failed be
 | With the [reverted order fix](order-after-an-undetected-restore.md), [inherited losses](undecryptable-and-lost-own-operations.md) and two narrower exemptions | 5,000 from 101002000, and the 1,500 above from 101500000 | 101500783, an [open hold](restored-outbox-holds.md#what-remains) |
 | With the narrower exemption for holds | 1,500 from 101010000, and 500 with recoveries | 101010277, [fixed](late-correspondents.md) |
 | With that fix | 2,500 from 101020000 and 101030000, and 1,500 with restores and recoveries | None |
+| 9f3d7574, without the order fix | 7,000 from 101040000 | None |
