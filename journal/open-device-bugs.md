@@ -54,6 +54,8 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md). A removal by an admin that learns of the deletion was not attempted | D `deleted_account_leaves_a_group_that_no_device_has_revealed_within_an_hour` |
 | A send after a deletion that was cancelled or timed out fails with `account_deleted` | A tester | Without the response, the device cannot know whether the relay has the request. Refusing sends until it does would stop an offline device; not attempted | D `send_after_a_deletion_that_timed_out_is_refused_or_delivered` |
 | `watch` keeps the text of an edit that a removal voids while another command has the device open | A tester | [Its cursor names only new, pending and buffered operations](watch-of-an-undone-edit.md). Found too late for an attempt | `change_cursor_names_the_target_of_an_edit_that_a_removal_voids` of `ruvo-client` |
+| Repeating a `recoverAccount` whose result Kotlin's `withTimeout` has discarded fails with `DeviceExists`, although `openDevice` works | A tester | A recovery refuses any complete store. Found too late for an attempt | Kotlin's `knownIssueDiscardedRecoveryCanBeRepeated` |
+| A device that another one has revoked or deleted accepts operations, which stay pending | Two testers | [It does not store the relay's refusal](send-after-deletion-and-restart.md). Not attempted | D `other_device_of_a_deleted_account_refuses_operations_once_it_knows` |
 
 ## Without a test
 
@@ -65,3 +67,4 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
 | A revoked device's valid messages are missing, with a gap, while no member has the promised cutoff | A tester | Narrowed. The rest is [indistinguishable from a forgery](waiting-for-a-cutoff.md#what-remains) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
+| A store that an earlier version has closed does not open without a free inode | A tester | SQLite must create its log, which those versions delete. Not attempted | Only root can mount such a file system |

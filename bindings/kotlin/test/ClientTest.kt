@@ -110,6 +110,15 @@ class ClientTest {
             }
         }
 
+    /** An open bug, which `journal/open-device-bugs.md` lists. */
+    @Test(expected = RuvoException.DeviceExists::class)
+    fun knownIssueDiscardedRecoveryCanBeRepeated() =
+        runWithClients { laptop, _, _ ->
+            val recoveryKey = laptop.replaceRecoveryKey()
+            discardResult { recoverAccount(getPath("phone"), config, recoveryKey) }
+            recoverAccount(getPath("phone"), config, recoveryKey).close()
+        }
+
     @Test
     fun liveMessageArrivesThroughTheFlow() =
         runWithClients { laptop, friend, conversationId ->

@@ -1,4 +1,4 @@
-//! A deletion takes effect before the device has finished what must precede it.
+//! What the deletion of an account leaves unfinished.
 
 use std::time::Duration;
 
@@ -45,4 +45,17 @@ fn send_after_a_deletion_that_timed_out_is_refused_or_delivered() {
             timeout = timeout.mul_f64(1.1);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "the device accepted a message that it can never send")]
+fn other_device_of_a_deleted_account_refuses_operations_once_it_knows() {
+    let cluster = TestCluster::start();
+    let laptop = SdkDevice::create_account(&cluster);
+    let conversation_id = laptop.open_conversation(&laptop);
+    let phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&phone, &laptop]);
+    laptop.delete_account(TIMEOUT).unwrap();
+    assert_eq!(phone.sync(TIMEOUT).unwrap_err().code(), "account_deleted");
+    assert!(phone.send_text(conversation_id, "text").is_err(), "the device accepted a message that it can never send");
 }
