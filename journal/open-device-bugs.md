@@ -56,6 +56,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | `watch` keeps the text of an edit that a removal voids while another command has the device open | A tester | [Its cursor names only new, pending and buffered operations](watch-of-an-undone-edit.md). Found too late for an attempt | `change_cursor_names_the_target_of_an_edit_that_a_removal_voids` of `ruvo-client` |
 | Repeating a `recoverAccount` whose result Kotlin's `withTimeout` has discarded fails with `DeviceExists`, although `openDevice` works | A tester | A recovery refuses any complete store. Found too late for an attempt | Kotlin's `knownIssueDiscardedRecoveryCanBeRepeated` |
 | A device that another one has revoked or deleted accepts operations, which stay pending | Two testers | [It does not store the relay's refusal](send-after-deletion-and-restart.md). Not attempted | D `other_device_of_a_deleted_account_refuses_operations_once_it_knows` |
+| A device without space for its unread messages cannot revoke itself | A tester | A regression, [kept because the lost history was worse](self-revocation-before-an-answer.md): a new device's request may follow those messages | D `device_revokes_itself_without_space_for_its_unread_messages` |
 
 ## Without a test
 

@@ -10,3 +10,6 @@
 | Cost | The call takes as long as that sync |
 
 A device that has not synced since its link has asked for nothing, and still gets the gap.
+
+**A regression.** Another model tester showed that a device without space for its unread messages now fails with `io_failure`, and stays active. I kept that. Ignoring the
+failed sync would lose the history again, whereas this error is explicit, and the account has another device that can revoke it.

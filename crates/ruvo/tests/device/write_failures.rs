@@ -65,14 +65,21 @@ fn store_of_an_earlier_format_is_readable_while_its_migration_cannot_commit() {
     }
 }
 
+/// Returns `ruvo --json device`, whose files cannot grow beyond `max_block_count` blocks of `ulimit`.
+fn build_limited_command(max_block_count: &str) -> Command {
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"trap "" XFSZ; ulimit -f "$0"; exec "$@""#, max_block_count]);
+    command.args([env!("CARGO_BIN_EXE_ruvo"), "--json", "device"]);
+    command
+}
+
 #[test]
 fn store_of_an_earlier_format_is_readable_while_no_file_can_grow() {
     for name in ["store-5/plain", "store-5/encrypted", "store-6/plain", "store-6/encrypted"] {
         let directory = copy_fixture(name);
         let run_command = |arguments: &[&str], max_block_count: &str| -> Value {
-            let mut command = Command::new("sh");
-            command.args(["-c", r#"trap "" XFSZ; ulimit -f "$0"; exec "$@""#, max_block_count]);
-            command.args([env!("CARGO_BIN_EXE_ruvo"), "--json", "device", "--offline", "--dir"]).arg(directory.path());
+            let mut command = build_limited_command(max_block_count);
+            command.args(["--offline", "--dir"]).arg(directory.path());
             command.envs(name.ends_with("encrypted").then(|| ("RUVO_STORE_KEY", "17".repeat(32))));
             serde_json::from_slice(&command.args(arguments).output().unwrap().stdout).unwrap()
         };
@@ -85,5 +92,25 @@ fn store_of_an_earlier_format_is_readable_while_no_file_can_grow() {
         let conversations = run_command(&["list-conversations"], "unlimited");
         assert!(conversations["conversations"][0].is_object(), "{name}: {conversations}");
         assert_eq!(results, [conversations.clone(), conversations], "{name}");
+    }
+}
+
+/// Open bugs, which `journal/open-device-bugs.md` lists.
+mod known_issues {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "the revocation needs space for the mailbox")]
+    fn device_revokes_itself_without_space_for_its_unread_messages() {
+        let cluster = TestCluster::start();
+        let laptop = SdkDevice::create_account(&cluster);
+        let (conversation_id, tablet) = (laptop.open_conversation(&laptop), laptop.link_device(&cluster));
+        crate::sdk_device::run_sync_rounds(&[&tablet, &laptop]);
+        let (device_id, directory) = (tablet.device_id().to_string(), tablet.close());
+        laptop.send_all(conversation_id, &vec!["x".repeat(90_000); 30]);
+        let mut command = build_limited_command("2048");
+        command.arg("--dir").arg(directory).args(["revoke-device", &device_id]);
+        let result: Value = serde_json::from_slice(&command.output().unwrap().stdout).unwrap();
+        assert!(result["error"].is_null(), "the revocation needs space for the mailbox: {result}");
     }
 }
