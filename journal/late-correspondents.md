@@ -13,3 +13,11 @@
 |---|---|
 | Keep the own gap open after every loss on the relay | A new correspondent with a gap of its own would wait for this device, and this device for it, so new conversations would have a gap for good |
 | Open the own gap again when a request shows older operations | A request is not signed for the history, so any account could hold the device's groups |
+
+## What remains
+
+An independent model tester found an order that the fix misses. A newly linked device gets the peer's operations before its own account has answered it, and so before it inherits the recovery.
+It then marks no conversation, and reports no gap. That closes the peer's gap, whose next answer ends the recovered device's too. Version 624efec has the same result.
+
+Marking the stored conversations at the inheritance would probably fix it. It was found too late for an attempt.
+`device_that_is_linked_after_an_incomplete_recovery_keeps_the_gap_of_a_late_correspondent` is expected to fail.
