@@ -45,6 +45,6 @@ the added account, and the relay has no record that connects the two. That accou
 
 ### An edit for a member that was added again
 
-An independent model tester found that such a member misses a released edit of a message from its earlier membership. I built a fix: the search also examines a shown edit that omits a member,
-and that member is entitled to it if it may read a copy of the message, and its add precedes the edit. The expected failure and the tester's script then passed, as did the other merge tests and 200 new seeds.
-It changes who reads an edit, and neither the device suite nor a tester had seen it before the release, so it is not included.
+An independent model tester found that such a member misses a released edit of a message from its earlier membership. The search now also examines a shown edit that omits a member,
+and that member is entitled to it if it may read a copy of the message, and its add precedes the edit. The tester's script passes.
+The test is `edit_reaches_a_reader_of_its_message_whose_repeated_add_its_author_did_not_know`, which was an expected failure before.

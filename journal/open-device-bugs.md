@@ -13,7 +13,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A device of an earlier version passes forgeries on | A tester | It does not mark them. [Refusing unmarked ones was built, and lost valid history](recovered-device-passed-forgeries-on.md) | `cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` of `ruvo-client` |
 | A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains). An attempt to show a gap meanwhile [kept it for good](omitted-members.md#a-gap-until-the-supplement-arrives), and none is possible without an online member | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
 | A member keeps a message's earlier text if an edit races with its supplement, and the account then leaves | A tester | [Narrowed](edit-before-a-leaving.md#what-remains) from any offline edit. The cutoff voids a later copy | M `edit_that_races_with_a_supplement_reaches_the_added_member_although_its_account_then_leaves` |
-| A member that was added again misses a released edit of a message from its earlier membership, without a gap | A tester | A supplement is only for an add that precedes the message, also for its edit. [A fix was built, too late for a review](omitted-members.md#an-edit-for-a-member-that-was-added-again) | M `edit_reaches_a_reader_of_its_message_whose_repeated_add_its_author_did_not_know` |
 | A released add gives overwritten state | The simulator | An attempt [lost the current value without a gap](indistinguishable-executions.md#a-released-add) | D `released_add_gives_no_overwritten_state` |
 | A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count: [impossible](limits-of-evidence.md#a-restore-in-place-during-a-new-epoch) | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
 | A rollback before `finalize-upgrade` skips messages | Reading | That log has no branches | D `rollback_before_the_upgrade_is_finalized_skips_no_message` |

@@ -176,7 +176,9 @@ impl History<'_> {
                 } else if matches!(record.header.payload.action, Action::Edit { .. } | Action::Delete { .. }) {
                     let records = self.load_subject(&Subject::from_payload(&record.header.payload))?;
                     let is_message = |it: &&Record| self.is_own_group_message(it) && represents_message(it);
-                    let message = records.iter().find(is_message).filter(|_| self.has_supplement(&records));
+                    let omits_member = record.resolution.status == Status::Latest && search.omits_member(record);
+                    let message =
+                        records.iter().find(is_message).filter(|_| omits_member || self.has_supplement(&records));
                     messages.extend(message.map(|message| (message.position(), message.handle)));
                 } else if represents_message(record)
                     && record.timestamp >= min_timestamp
@@ -281,7 +283,15 @@ impl Search {
         let headers = records.iter().map(|record| &*record.header);
         let copies =
             headers.filter(|it| (it.payload.identity, &it.payload.action) == (original.identity, &original.action));
-        let omitted_adds = self.list_omitted_adds(copies, timestamp)?;
+        let messages = records.iter().filter(|it| it.header.payload.action == Action::Message);
+        let reader_ids: BTreeSet<_> =
+            messages.filter_map(|it| self.membership.list_readers(&it.header)).flatten().collect();
+        // A member that was added again still has the message from its earlier membership.
+        let is_entitled = |add: &CurrentAdd| {
+            add.timestamp < timestamp || (add.timestamp < record.timestamp && reader_ids.contains(&add.account_id))
+        };
+        let mut omitted_adds = self.list_omitted_adds(copies, u64::MAX)?;
+        omitted_adds.retain(is_entitled);
         let extend_view = |view: &View| -> View {
             let new_adds =
                 omitted_adds.iter().filter(|add| !self.membership.includes_current_add(view, add.account_id));
@@ -292,7 +302,7 @@ impl Search {
         let audience = self.membership.list_audience(&payload.audience)?;
         let may_read = |account_id: &AccountId| {
             let index = self.adds.binary_search_by_key(account_id, |add| add.account_id);
-            index.is_ok_and(|index| self.adds[index].timestamp < timestamp)
+            index.is_ok_and(|index| is_entitled(&self.adds[index]))
         };
         let excluded_ids: Vec<_> = audience.iter().copied().filter(|account_id| !may_read(account_id)).collect();
         let withheld = self.membership.build_withheld_bitmap(&payload, &[], &excluded_ids);

@@ -141,22 +141,3 @@ fn edit_that_races_with_a_supplement_reaches_the_added_member_although_its_accou
     let is_edited = added.read_texts(id) == [Some("revision".to_owned())];
     assert!(is_edited || get_summary(&mut added, id).has_gap, "the added member keeps the earlier text");
 }
-
-#[test]
-#[should_panic(expected = "the member that was added again keeps the earlier text")]
-fn edit_reaches_a_reader_of_its_message_whose_repeated_add_its_author_did_not_know() {
-    let ([mut admin, mut author, mut member], id) = create_group(3);
-    let message = author.send_text(id, "original", 10);
-    deliver(std::slice::from_ref(&message), [&mut admin, &mut member]);
-    deliver(&admin.publish(id, build_removal(2), 20), [&mut author, &mut member]);
-    let add = admin.publish(id, build_add(2), 30);
-    author.publish(id, build_edit(&message, "revision"), 40);
-    deliver(&add, [&mut author, &mut member]);
-
-    supplements::receive_sealed(&mut member, &supplements::seal_supplements(&mut author, id));
-    let is_edited = member.read_texts(id) == [Some("revision".to_owned())];
-    assert!(
-        is_edited || get_summary(&mut member, id).has_gap,
-        "the member that was added again keeps the earlier text"
-    );
-}

@@ -203,3 +203,17 @@ fn edit_is_withheld_from_an_account_that_may_read_no_copy_of_its_message() {
     assert!(recipients.readers.contains(&TestDevice::derive_account_id(3)));
     assert_eq!(recipients.withheld_accounts, derive_account_ids([2]));
 }
+
+#[test]
+fn edit_reaches_a_reader_of_its_message_whose_repeated_add_its_author_did_not_know() {
+    let ([mut admin, mut author, mut member], id) = create_group(3);
+    let message = author.send_text(id, "original", 10);
+    deliver(std::slice::from_ref(&message), [&mut admin, &mut member]);
+    deliver(&admin.publish(id, Change::RemoveMembers(derive_account_ids([2])), 20), [&mut author, &mut member]);
+    let add = admin.publish(id, Change::AddMembers(derive_account_ids([2])), 30);
+    author.publish(id, build_edit(&message, "revision"), 40);
+    deliver(&add, [&mut author, &mut member]);
+
+    receive_sealed(&mut member, &seal_supplements(&mut author, id));
+    assert_eq!(member.read_texts(id), [Some("revision".to_owned())]);
+}
