@@ -21,3 +21,6 @@ It then marks no conversation, and reports no gap. That closes the peer's gap, w
 
 Marking the stored conversations at the inheritance would probably fix it. It was found too late for an attempt.
 `device_that_is_linked_after_an_incomplete_recovery_keeps_the_gap_of_a_late_correspondent` is expected to fail.
+
+The tester also found that any device of the peer ends the mark if it reports no gap in this account. One that has never got the conversation has none, although its mailbox was lost too.
+That was also too late for an attempt, and `second_device_of_a_late_correspondent_does_not_end_the_gap_of_a_lost_store` is expected to fail.

@@ -19,6 +19,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A former member hides its own message | A review | An attempt [kept voided messages for good](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_ignores_the_confirmation_of_a_removed_admin` |
 | A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives: [a proof](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost) | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
 | After a relay restore and a recovery, a newly linked device closes the gap of a correspondent that returns late | A tester | [Narrowed](late-correspondents.md#what-remains) to one order of answers; found too late for an attempt | D `device_that_is_linked_after_an_incomplete_recovery_keeps_the_gap_of_a_late_correspondent` |
+| So does a device of that correspondent that has never got the conversation | A tester | [It reports no gap in an account that it does not know](late-correspondents.md#what-remains); found too late for an attempt | D `second_device_of_a_late_correspondent_does_not_end_the_gap_of_a_lost_store` |
 | A direct conversation that is lost everywhere shows no gap when it is opened again | The simulator | Its next opening looks like its first: [impossible](limits-of-evidence.md#a-conversation-that-is-lost-everywhere). The account shows a gap | D `conversation_that_the_relay_and_every_store_have_lost_shows_a_gap_when_it_is_opened_again` |
 | A retry reaches a member that was removed after its encryption | Reading | The message precedes the removal, so no promise is broken. [An attempt passes the test](removed-recipients.md#an-attempt-for-unaccepted-sends), but renews every session at each such reconnect, and was left out without a test under load | D `retry_of_an_unaccepted_send_omits_a_removed_member` |
 | The relay loses a leaving | The simulator | The device that left looks like any absent one: [a proof and two attempts](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |

@@ -98,3 +98,28 @@ fn device_that_is_linked_after_an_incomplete_recovery_keeps_the_gap_of_a_late_co
     assert_eq!(friend.read_texts(conversation_id), ["by the friend"]);
     assert!(friend.has_gap(conversation_id), "the linked device has closed the correspondent's gap");
 }
+
+#[test]
+#[should_panic(expected = "the correspondent's second device has ended the gap")]
+fn second_device_of_a_late_correspondent_does_not_end_the_gap_of_a_lost_store() {
+    let cluster = TestCluster::start();
+    let (friend, (lost, recovery_key)) =
+        (SdkDevice::create_account(&cluster), SdkDevice::create_recoverable_account(&cluster));
+    let second = friend.link_device(&cluster);
+    run_sync_rounds(&[&friend, &second]);
+    back_up_relay(&cluster);
+    let conversation_id = friend.open_conversation(&lost);
+    friend.send(conversation_id, "by the friend");
+    lost.send(lost.open_conversation(&friend), "lost");
+    restore_relay(&cluster);
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered]);
+
+    for device in [&friend, &recovered, &second, &recovered, &friend, &second, &friend, &second, &recovered] {
+        device.sync_once();
+    }
+    run_sync_rounds(&[&friend, &recovered, &second]);
+    assert_eq!(recovered.read_texts(conversation_id), ["by the friend"]);
+    assert!(recovered.has_gap(conversation_id), "the correspondent's second device has ended the gap");
+}
