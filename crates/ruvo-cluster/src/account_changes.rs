@@ -118,6 +118,15 @@ impl Administrator {
             .unwrap_or_else(|error| vec![error])
     }
 
+    /// Returns the workstation's record, or nothing if a node may still have to repeat one of its changes after a restore.
+    pub fn list_committed_account_changes(&self) -> Result<Vec<AccountStateChange>> {
+        let changes = self.list_account_changes()?;
+        let is_committed = changes.is_empty()
+            || (self.list_statuses().into_iter())
+                .all(|(_, status)| status.is_ok_and(|it| it.node.has_restored_changes == Some(false)));
+        Ok(if is_committed { changes } else { Vec::new() })
+    }
+
     /// Returns the workstation's record, oldest first.
     pub fn list_account_changes(&self) -> Result<Vec<AccountStateChange>> {
         Ok(read_changes(self.get_record_directory())?.into_iter().map(|it| it.change).collect())
@@ -195,8 +204,8 @@ pub(crate) fn select_account_changes(
     cluster_map: &ClusterMap,
 ) -> Result<(Vec<AccountStateChange>, usize)> {
     let backup_map: ClusterMap = read_toml_file(&directory.join(CLUSTER_MAP_NAME))?;
-    let mut recorded_changes = read_changes(directory)?;
-    recorded_changes.retain(|it| !it.precedes_backup);
+    let (earlier_changes, mut recorded_changes): (Vec<_>, Vec<_>) =
+        read_changes(directory)?.into_iter().partition(|it| it.precedes_backup);
     // The file may be a copy of the workstation's, in which every change has an origin.
     for recorded in recorded_changes.iter_mut().filter(|it| !it.is_foreign_to(&backup_map)) {
         recorded.origin = None;
@@ -220,7 +229,12 @@ pub(crate) fn select_account_changes(
             _ => Some(it.change),
         }
     });
-    Ok((changes.collect(), recorded_changes.iter().filter(|it| it.origin.is_some()).count()))
+    let changes = Vec::from_iter(changes);
+    let account_ids = BTreeSet::from_iter(changes.iter().map(|change| change.account_id));
+    // A node repeats only an account's last change, and only after one that it knows to be earlier. A deletion would be the last.
+    let predecessors = (earlier_changes.iter().map(|it| it.change))
+        .filter(|change| change.state != AccountState::Deleted && account_ids.contains(&change.account_id));
+    Ok((predecessors.chain(changes).collect(), recorded_changes.iter().filter(|it| it.origin.is_some()).count()))
 }
 
 /// Only appends to the file in `backup`, since a copy of the workstation's directory may have added other changes.

@@ -23,6 +23,9 @@ pub struct NodeStatus {
     /// The groups that its map places on it, and of which it has no replica.
     #[serde(default)]
     pub missing_replica_count: usize,
+    /// Whether it has changes of accounts from a restore that their shards may still lack. `None` from an earlier release.
+    #[serde(default)]
+    pub has_restored_changes: Option<bool>,
     /// Identifies the run of `--bootstrap` and the recoveries of the controller from which its cluster descends, once it knows that.
     pub history_id: Option<u64>,
     /// The nodes from another history of the cluster that it has met.

@@ -64,6 +64,7 @@ fn build_status(node_id: NodeId) -> RelayStatus {
             withdrawal_reason: None,
             is_map_unconfirmed: false,
             missing_replica_count: 0,
+            has_restored_changes: Some(false),
             silent_followers: Vec::new(),
             responsive_followers: Vec::new(),
             counters: Default::default(),

@@ -133,6 +133,10 @@ impl Shards {
         }
     }
 
+    pub fn has_restored_changes(&self) -> bool {
+        self.restored_accounts.is_some()
+    }
+
     pub fn is_account_check_due(&self, now: Instant) -> bool {
         self.restored_accounts.as_ref().is_some_and(|accounts| now >= accounts.next_check_at)
     }
@@ -200,10 +204,10 @@ impl ShardsView<'_> {
         node_ids.filter(|&node_id| node_id != self.context.node_id && !is_proved(node_id)).collect()
     }
 
-    /// While the changes cannot be submitted, sends each to the present and joining nodes of its shard. `connected_id`
+    /// While a change may be waiting for a feature version, sends each to the present and joining nodes of its shard. `connected_id`
     /// instead gets all, since it may join any shard before the next check.
     pub fn send_restored_changes(&mut self, connected_id: Option<NodeId>) {
-        let is_waiting = self.find_understood_version() < ACCOUNT_STATE_FEATURE_VERSION;
+        let is_waiting = self.find_understood_version() < UNKNOWN_ACCOUNT_FEATURE_VERSION;
         let Some(accounts) = self.state.restored_accounts.as_ref().filter(|_| is_waiting) else { return };
         for LastChange { change, .. } in
             accounts.changes.values().filter(|last| connected_id.is_some() || !last.is_from_peer)
@@ -232,7 +236,7 @@ impl ShardsView<'_> {
                         None => completed_ids.push(account_id),
                     }
                 }
-                None if has_all_replicas && feature_version >= ACCOUNT_STATE_FEATURE_VERSION => {
+                None if has_all_replicas && feature_version >= UNKNOWN_ACCOUNT_FEATURE_VERSION => {
                     completed_ids.push(account_id)
                 }
                 _ => {}

@@ -30,7 +30,7 @@ pub struct SalvageArguments {
 }
 
 pub fn create_backup(administrator: &Administrator, directory: &Path, output: Output) -> Result<(), Failure> {
-    let earlier_changes = administrator.list_account_changes();
+    let earlier_changes = administrator.list_committed_account_changes();
     let manifest = administrator.create_backup(directory).map_err(convert_error)?;
     // `register_backup` reports an unreadable record.
     let earlier_changes = earlier_changes.ok().filter(|_| manifest.leaderless_shards.is_empty()).unwrap_or_default();

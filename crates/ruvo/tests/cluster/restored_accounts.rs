@@ -11,7 +11,7 @@ use ruvo_relay::admin::{AdminClient, AdminConfig};
 use ruvo_session::Event;
 use ruvo_session::test_identity::TestAccount;
 
-use crate::conflicts::{kill_nodes, restore_backup, start_nodes};
+use crate::conflicts::{kill_nodes, replace_first_nodes, restore_backup, start_nodes};
 use crate::device::Device;
 use crate::fixture::{
     TIMEOUT, TestCluster, create_options, start_with_feature_version_1, wait_until, write_feature_version,
@@ -244,6 +244,40 @@ async fn account_that_a_restore_has_lost_stays_suspended_with_feature_version_2(
     run_account_command(&cluster, "suspend-account", TestAccount::derive_account_id(1));
     restore_all_nodes(&cluster, &backup_path);
     assert_refused(sign_up(), "AccountSuspended").await;
+}
+
+#[tokio::test]
+async fn deletion_of_a_lost_account_waits_for_the_upgrade_across_a_move_and_a_backup() {
+    let owner = LocalCluster::create_temporary(create_options()).unwrap();
+    write_feature_version(&owner, 2);
+    let mut cluster = TestCluster::start_cluster(LocalCluster::open(owner.directory(), create_options()).unwrap());
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    let account_id = cluster.create_device(ShardId(0)).await.account_id();
+    run_account_command(&cluster, "delete-account", account_id);
+    restore_all_nodes(&cluster, &backup_path);
+    let count_committed =
+        |cluster: &TestCluster| cluster.administrator().list_committed_account_changes().unwrap().len();
+    assert_eq!(count_committed(&cluster), 0, "a backup would take the waiting deletion for a part of its shards");
+
+    replace_first_nodes(&mut cluster).await;
+    cluster.run_admin(&["finalize-upgrade"]);
+    wait_until("the deletion to commit", || count_committed(&cluster) == 1);
+    assert_state(&cluster, account_id, "deleted");
+}
+
+#[tokio::test]
+async fn suspension_after_an_unrecorded_change_outlasts_a_restore() {
+    let cluster = TestCluster::start();
+    let account_id = cluster.create_device(ShardId(0)).await.account_id();
+    run_account_command(&cluster, "resume-account", account_id);
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    // Like a command that has timed out, this records nothing.
+    cluster.administrator().set_account_state(account_id, AccountState::Suspended).unwrap();
+    run_account_command(&cluster, "suspend-account", account_id);
+    restore_all_nodes(&cluster, &backup_path);
+    assert_state(&cluster, account_id, "suspended");
 }
 
 fn restore_at_other_addresses(cluster: &TestCluster, backup_path: &Path) {
