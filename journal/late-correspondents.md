@@ -24,3 +24,7 @@ Marking the stored conversations at the inheritance would probably fix it. It wa
 
 The tester also found that any device of the peer ends the mark if it reports no gap in this account. One that has never got the conversation has none, although its mailbox was lost too.
 That was also too late for an attempt, and `second_device_of_a_late_correspondent_does_not_end_the_gap_of_a_lost_store` is expected to fail.
+
+The fix has a regression, which the same tester found. The device reports a gap in its whole account, so the correspondent's gap never closes, even if the lost store wrote nothing. It then also shows
+in groups that are created later. About 200 probes had no hold. I kept the fix, because the tester's 21 random runs had 3 silent losses with it and 11 without.
+`late_correspondent_has_no_gap_in_a_group_that_follows_the_recovery` is expected to fail.

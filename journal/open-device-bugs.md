@@ -45,6 +45,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | An app opens a device whose `create_account` result it never got, which erases the recovery key | Reading | [It looks like an app that has shown the key](discarded-recovery-key.md), unless the app confirms that with a new call. Not attempted | Python's `test_known_issue_open_keeps_the_recovery_key_of_a_discarded_account` |
 | A former member keeps a voided message | The simulator | It may not read the later confirmation: [a proof](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
 | Members diverge after a reverted deletion | A review | It looks like a forged notice. An attempt [let any member depose the admins](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
+| After a relay restore and a lost store, a correspondent that returns late keeps a false gap, also in later groups | A tester | [A regression](late-correspondents.md#what-remains), kept because a silent loss was worse; found too late for an attempt | D `late_correspondent_has_no_gap_in_a_group_that_follows_the_recovery` |
 | Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation. An attempt [hid lost notes](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a gap for an hour, and for as long as an admin is away | A tester | [Narrowed](outsider-holes.md#the-gap-lasted-for-good). Until then, a new member whose add is delayed looks the same | M `outsider_that_names_an_unknown_add_opens_no_gap` |
 | A restored outbox stays held after another device's add, or after damage to every copy of its cancellation | The simulator | Narrowed. [No device can exclude a first copy](restored-outbox-holds.md#what-remains): a proof for a restored relay, and otherwise not attempted | D `restored_outbox_is_sent_or_fails_after_an_add_of_another_device_and_the_loss_of_its_first_copy`, `restored_outbox_reports_a_cancellation_whose_only_no_op_is_damaged` |

@@ -1,7 +1,7 @@
 //! Results, members, gaps and messages that differ from what happened.
 
 use crate::deleted_admins::{create_ordered_group, delete_account};
-use crate::fixture::TestCluster;
+use crate::fixture::{TIMEOUT, TestCluster};
 use crate::hold_evidence::{is_member, set_blocked};
 use crate::lost_removals::trim_mailboxes;
 use crate::outbox::create_group;
@@ -71,4 +71,25 @@ fn direct_message_follows_an_earlier_held_message_to_the_same_recipient() {
     recipient.sync_once();
     let texts = [group_id, direct_id].map(|id| recipient.read_texts(id)).concat();
     assert_ne!(texts, ["second"], "the direct message has overtaken the held one");
+}
+
+#[test]
+#[should_panic(expected = "the new group has a false gap")]
+fn late_correspondent_has_no_gap_in_a_group_that_follows_the_recovery() {
+    let cluster = TestCluster::start();
+    let friend = SdkDevice::create_account(&cluster);
+    let (lost, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    back_up_relay(&cluster);
+    friend.send(friend.open_conversation(&lost), "by the friend");
+    restore_relay(&cluster);
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered]);
+    run_sync_rounds(&[&friend, &recovered]);
+
+    let group_id = recovered.upload(recovered.create_group(&[friend.account_id()])).conversation_id;
+    recovered.send(group_id, "first");
+    run_sync_rounds(&[&friend, &recovered]);
+    assert_eq!(friend.read_texts(group_id), ["first"]);
+    assert!(!friend.has_gap(group_id), "the new group has a false gap");
 }
