@@ -776,7 +776,7 @@ A model that wrote none of the changes read those up to eb4fcbd9, and reread the
 | `removal_by_a_former_admin_that_every_member_lacks_protects_later_messages` | Now passes, with a fourth account, a second sender and an expiry | **Weaker** in one case: the original group, in which only the removed member can answer, has no test. Restored |
 | `outsider_that_names_an_unknown_add_opens_no_gap` | Replaced by a test in which the gap ends after an hour and every admin's answer | **Weaker.** The gap still opens, and stays while an admin is away. No expected failure marks that. Restored |
 | Device oracle, `can_confirm_members` | A lost change excuses a hold only in its group, unless the relay was restored | Stricter in that, but **weaker** for the device's own account, which no longer has to be an admin. Restored |
-| `disk_image_of_a_lost_history_does_not_win_a_recovery` | Now passes, in 16 cases | **Weaker** in one case: each writes a checkpoint before the image, and the original wrote none. Restored: each case also runs without one. The two new assertions hold only with a checkpoint: without one, the majority keeps its log, but I saw no superseded file, and once no new epoch. I did not trace why |
+| `disk_image_of_a_lost_history_does_not_win_a_recovery` | Now passes, in 16 cases | **Weaker** in one case: each writes a checkpoint before the image, and the original wrote none. Restored: each case also runs without one. The two new assertions hold only with a checkpoint: without one, the majority keeps its log, but I saw no superseded file, and once no new epoch. That was [a bug](image-of-a-lost-history.md) |
 | `reissue-one-time-key.patch` | Its context changed in f5555f95 | It no longer applied, which ended `injected-bugs/run`. Repaired in c09ab7fb |
 | `change_in_a_cluster_at_other_addresses_does_not_reach_the_original` | The copy's own deletion returns as a suspension | **Weaker,** for the rule that 786afd3c changed |
 | `restored_nodes_do_not_supersede_an_added_node_that_was_down` | The added node starts before the second restore | Stricter in its assertions, but **weaker** in its setup: all nodes no longer start together |
@@ -819,3 +819,29 @@ No second reader has checked these changes yet.
 | `change_in_a_cluster_at_other_addresses_does_not_reach_the_original` | The deletion returns as a deletion at the other addresses. It is made as after a move, since a test cluster's must not return, which the former expected failure now asserts |
 | `original_serves_after_a_replacement_that_never_joined` | Five replacements, of 1 to 16 s |
 | `controller_from_a_backup_keeps_a_later_retention` | Its first sequence, with one restart. Before the second kill, it only waits until the store's journal has the map |
+
+## Review of the changes from d12afeef to 1fe9fb53
+
+A model that wrote none of the changes read them. It found no deleted or ignored test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Device oracle, released add (1ebade49) | The exemption needs a block or a loss between the hiding write and the add, and a write from another store | Stricter: each new case was exempt before. A seed with expiry still counts as a loss at any time |
+| Device oracle, `is_untraceable` (1ebade49) | The backup of the author's shard must precede the operation's settlement | Stricter. No random draw is added, so seeds are unchanged |
+| Device oracle, `can_confirm_members` (7065cb46) | Also true after at most one lost store without another loss or block | Stricter: it only adds cases in which a hold is a violation |
+| Relay oracle, `follows_leader` (f764cd5f) | A voter whose commit index exceeds the leader's log is its follower only with an entry of that term | **Weaker, with reason:** such a leader's rounds count as a fork's, and are not checked. It applies only to a shard that is already at risk. A voter that gives up a committed entry still fails, which the new unit test shows in both forms. Nothing bounds how long the refuted leader stays |
+| Relay simulator, `restart_exited_members` (6f4f1eae) | No restart of a member that another bootstrap's map has removed | Checks as strict. **Weaker workload:** no seed has an operator or service manager that keeps restarting such a node. That case never ended before, and the commit adds no test that the real `status` gives the assumed advice first |
+| `disk_image_of_a_lost_history_does_not_win_a_recovery` (5dab6c32, 4a748044) | Each case also runs without a checkpoint, and needs a new epoch there too | Stricter. The count of superseded files is asserted only with a checkpoint, as before. |
+| `restored_nodes_do_not_supersede_an_added_node_that_was_down` (2637c791) | The added node runs throughout again; the former setup is a second test | Stricter: both setups have all assertions |
+| `original_serves_after_a_replacement_that_never_joined` (2637c791) | Five replacements of 1 to 16 s instead of one of 2 s | Stricter. Only the 1 s one meets a fresh cluster |
+| `controller_from_a_backup_keeps_a_later_retention` (2637c791) | One restart, then a wait for the field in `store/0.jnl`, instead of repeated restarts | As strict in its assertions, stricter in its setup: no further restart can cause the write. It depends on the file's format, and times out if that changes |
+| `change_in_a_cluster_at_other_addresses_does_not_reach_the_original` (c523cc68) | The deletion is made as after a move, and must return as a deletion | As strict, over three tests: the original stays `active` in this and the next one, and the suspension and resumption are in `deletion_in_a_cluster_that_may_be_a_test_is_repeated_as_a_suspension`. The former setup (own directory, original running) now expects `active` at the standby instead of `suspended`, for the changed rule |
+| `restore_on_the_machines_of_a_test_cluster_repeats_none_of_its_changes` (c523cc68) | Expected failure, now passing | Stricter. Its setup now also copies the credentials and restores the original first. A move of cluster and workstation is a new expected failure |
+| `message_from_a_snapshot_precedes_later_ones_although_a_new_epoch_hides_the_restore` (c77d5868, 9f3d7574) | Added as passing, then made an expected failure | **Weaker** than at 190ea9d0, because the fix was reverted; unchanged against the start of the range. A new test covers the regression |
+| `message_of_a_lost_store_stays_a_gap_…` (1c26c987, 3fa0febf) | A linked device is added | Stricter. The linked device now syncs before the recovered one in each round |
+| `store_of_an_earlier_format_is_readable_while_no_file_can_grow` (1dea2073) | Expected failure, now passing for 4 stores and 2 limits | Stricter |
+| Kotlin `knownIssueDiscardedClientReleasesItsDirectory` (4c1b75d3) | The case in one process passes as a new test; the expected failure is now for another process | Stricter |
+| `change_tags_are_kept_…`, `sender_with_the_most_change_tags_loses_its_oldest` (a513494c) | 128 received tags instead of 64 | As strict, for the changed limit: both still compare exact lists after an overflow |
+| `restore_refuses_a_used_disk_and_a_damaged_or_foreign_backup` (190ea9d0) | The error must also name the file | Stricter |
+| `a_backup_from_before_the_split_restores_the_whole_range_only_if_forced`, `assert_fork_needs_a_selection`, `backup_does_not_send_a_cancelled_message_whose_no_op_is_damaged`, `start_sized_traffic`, `readings_count_although_the_map_lacks_…` | Setup moved to a shared function | As strict: same steps, timeouts and assertions |
+| Replication simulator's `Network.earlier_releases`; `state_range` in fixtures; `open::Access` in store tests; `pub` helpers | New option that is empty by default, new field, renamed argument | As strict |

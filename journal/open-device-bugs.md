@@ -71,3 +71,4 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A revoked device's valid messages are missing, with a gap, while no member has the promised cutoff | A tester | Narrowed. The rest is [indistinguishable from a forgery](waiting-for-a-cutoff.md#what-remains) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
 | A store that an earlier version has closed does not open without a free inode | A tester | SQLite must create its log, which those versions delete. Not attempted | Only root can mount such a file system |
+| On a node of 0.1.0, a connected device misses its account's block, and sends to a member that the blocked admin has removed | A tester | That node does not announce a changed block. Not attempted | The suites build no earlier version |
