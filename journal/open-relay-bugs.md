@@ -57,3 +57,6 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A burst of several MB can be [repeated on a slow link](large-entry-on-slow-links.md#many-short-frames) between two nodes that share no shard | Review | Not reproduced. It needs a large cluster and shaped links, which take root |
 | With most clocks wrong, devices and tokens get that time | Tester | No node has the right time, so there is no behavior to assert |
 | Rate limits are per node and omit logins, monitoring is unauthenticated, credentials are irrevocable, and nodes trust each other | Review | These are missing features, without an interface to test |
+| If a copy has split once and the other history twice, `status` names only one child, and omits a valid `--keep parent` | Tester | Found after the last fixes; not attempted |
+| A merged `salvage` counts two directories of one node as two disks | Review | Not reproduced or attempted |
+| A node of an earlier release that is restored from before a split starts a needless epoch | Tester | It needs that release's executable. Without the epoch, that node never caught up |
