@@ -39,6 +39,7 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A later message overtakes a held one | A tester | [Every alternative breaks another promise](order-across-conversations.md#a-held-message), unless evidence ends the hold. An attempt made a direct message time out behind the held one | D `direct_message_follows_an_earlier_held_message_to_the_same_recipient` |
 | A backup that is restored twice misorders messages | The simulator | Each restore estimates their times anew, and [the attempt without an estimate lost a write](restored-copies.md#a-backup-that-is-restored-twice) | M `messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost` |
 | A snapshot's pending message follows later ones if a new epoch hides its restore | The simulator | [An attempt backdated every offline message, and hid one from a new member](order-after-an-undetected-restore.md#an-attempt-that-was-reverted) | D `message_from_a_snapshot_precedes_later_ones_although_a_new_epoch_hides_the_restore` |
+| A backup that has not connected cancels a message that its original has sent | The simulator, with seed 103004180 at 1fe9fb53 | Only a later sync withdraws the failure, and that seed loses the device first. [A refusal was rejected on paper](device-simulator.md#faults-that-it-found-after-those-fixes); not attempted | D `offline_backup_does_not_cancel_a_message_that_its_original_has_sent` |
 | A backup sends a cancelled message | The simulator | Only the lost store knew of the cancellation: [a proof](indistinguishable-executions.md#a-cancellation-that-reached-nobody) | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody` |
 | A preview shows a message that a later removal voids | A review | [Its mailbox has nothing of that removal yet](preview-after-removal.md#a-removal-that-is-not-confirmed-yet): narrowed, and the rest is indistinguishable | `notification::tests::known_issues` of `ruvo-client` |
 | A client that Kotlin's `withTimeout` discards keeps other processes out until the call is repeated or it is collected | Reading | [Narrowed](discarded-recovery-key.md#a-discarded-client). Until a second call, it looks like one that the scope has passed on | Kotlin's `knownIssueDiscardedClientReleasesItsDirectoryToAnotherProcess` |

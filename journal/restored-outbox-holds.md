@@ -30,7 +30,7 @@ hold ends there before the new rule applies. Seed 36005323 replays only at its c
 | The no-op of a cancellation is damaged on every device that has it (seed 94000353) | The hold is right, since the message was cancelled, but only the app ends it. The damaged row has a key of its message that would identify it, which I did not build. `restored_outbox_reports_a_cancellation_whose_only_no_op_is_damaged` is expected to fail |
 
 Seed 101500783 at d12afeef, with `--all-features --only device-restore,relay-restore,link,membership,block`, is the first case. The relay was restored 0.4 s after the device's backup, another account's add
-was sealed 41 s later, and every member has a gap in the restored account's operations. Seed 103000533 at 1fe9fb53 is the same case.
+was sealed 41 s later, and every member has a gap in the restored account's operations. Seeds 103000533 and 103004072 at 1fe9fb53 are the same case.
 
 Without a restore of the relay, a tag for every send, like the [change tags](change-tags.md), would tell whether a first copy exists. That is a write of the account log for each message, and I did not build it.
 The oracle reports these holds, and has no exemption for them.

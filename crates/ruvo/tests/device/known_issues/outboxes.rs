@@ -79,3 +79,19 @@ fn message_from_a_snapshot_precedes_later_ones_although_a_new_epoch_hides_the_re
     assert_eq!(texts.len(), 2);
     assert!(texts == ["first", "second"], "the snapshot's message follows a later one");
 }
+
+#[test]
+#[should_panic(expected = "a delivered message is reported as cancelled")]
+fn offline_backup_does_not_cancel_a_message_that_its_original_has_sent() {
+    let cluster = TestCluster::start();
+    let ([admin, author, member], group_id) = create_group(&cluster);
+    let author = author.lose_mailbox(&cluster, group_id);
+    author.send_text(group_id, "sent").unwrap();
+    assert_eq!(author.sync_once().held_count, 1);
+    let restored = author.copy(&cluster);
+    run_sync_rounds(&[&admin, &member, &author]);
+    assert_eq!(member.read_texts(group_id), ["sent"]);
+
+    let cancelled_ids = restored.cancel_held_operations(group_id, None).unwrap_or_default();
+    assert!(cancelled_ids.is_empty(), "a delivered message is reported as cancelled");
+}
