@@ -29,6 +29,11 @@ fn seeds_with_sampled_features_have_no_violation() {
 }
 
 #[test]
+fn repeated_answers_about_a_group_end() {
+    assert_no_violation("--seed 103003276");
+}
+
+#[test]
 fn seeds_with_all_features_have_no_violation() {
     let counters = &assert_no_violation("--seed 0 --seed-count 20 --all-features")["counters"];
     let activities = "ChangeMembers Block Prune Link Revoke Recover RestoreDevice Crash Expire RestoreRelay ToggleNodes DamageHeader";

@@ -14,6 +14,27 @@ use crate::device::context::Context;
 use crate::store::tables::group_answers::Coverage;
 use crate::wire::SyncRequest;
 
+/// An exchange can itself supply an operation that stays unverified until the answer is planned, and is then dropped. That
+/// answer confirms nothing, so it would be repeated without end. Otherwise the coverage rises at most twice per request.
+const MAX_REPETITION_COUNT: u32 = 16;
+
+/// The repetitions of the answers about each group, since their requester last started an exchange itself.
+#[derive(Default)]
+pub(super) struct RepeatedAnswers(BTreeMap<DeviceAddress, BTreeMap<ConversationId, u32>>);
+
+impl RepeatedAnswers {
+    /// Counts a repetition, and returns whether it is within [`MAX_REPETITION_COUNT`].
+    fn admit_repetition(&mut self, peer: DeviceAddress, id: ConversationId) -> bool {
+        let count = self.0.entry(peer).or_default().entry(id).or_default();
+        *count = count.saturating_add(1);
+        *count <= MAX_REPETITION_COUNT
+    }
+
+    pub(super) fn reset_counts(&mut self, peer: DeviceAddress) {
+        self.0.remove(&peer);
+    }
+}
+
 impl HistorySync {
     /// Plans to send `operations`, which are not applied yet, to the devices whose request has overtaken them.
     ///
@@ -73,12 +94,12 @@ impl HistorySync {
             let coverage = compute_coverage(context, id, &gaps, &peers)?;
             for peer in context.store.group_answers().list_peers_below(id, coverage)? {
                 context.store.group_answers().set_coverage(id, peer, coverage)?;
-                requesters.insert(peer);
+                requesters.extend(self.repeated_answers.admit_repetition(peer, id).then_some(peer));
             }
             for peer in context.store.group_answers().list_peers_below(id, Coverage::MAX)? {
                 if context.history.run(&context.store, |history| view.is_complete_for(history, id, peer.account_id))? {
                     context.store.group_answers().set_coverage(id, peer, Coverage::MAX)?;
-                    requesters.insert(peer);
+                    requesters.extend(self.repeated_answers.admit_repetition(peer, id).then_some(peer));
                 }
             }
         }

@@ -92,6 +92,7 @@ pub struct HistorySync {
     /// The mailbox sequence of the last request. An answer must include everything that arrived before its request.
     last_request_sequence: u64,
     delivered_dots: delivered::DeliveredDots,
+    repeated_answers: group_answers::RepeatedAnswers,
     blocked_accounts: blocked_accounts::BlockedAccounts,
     block_checks: withheld_changes::BlockChecks,
     send_counts: send_counts::SendCounts,

@@ -65,6 +65,7 @@ impl HistorySync {
         // The answer must not claim to have everything from a correspondent that this device had not known.
         self.extend_unbounded_gap(context, [peer.account_id])?;
         if !request.is_reply {
+            self.repeated_answers.reset_counts(peer);
             outbound_megolm::mark_keys_lost(&context.store, peer)?;
             self.schedule_request(context, peer, RequestState::DueAsReply)?;
         }
