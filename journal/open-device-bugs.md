@@ -73,4 +73,3 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
 | A store that an earlier version has closed does not open without a free inode | A tester | SQLite must create its log, which those versions delete. Not attempted | Only root can mount such a file system |
 | On a node of 0.1.0, a connected device misses its account's block, and sends to a member that the blocked admin has removed | A tester | That node does not announce a changed block. Not attempted | The suites build no earlier version |
-| After several relay restores and recoveries, two connected devices exchange sync requests without end | The simulator, with seed 103003276 at 1fe9fb53 | `repeat_unconfirmed_answers` starts an exchange every 200 ms, since each answer confirms less than the device could just afterwards. I infer that the peer supplies unverifiable operations each time. It also occurs without the [fix for late correspondents](late-correspondents.md). Not attempted | Found in the last scan, and not isolated |

@@ -60,3 +60,4 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | If a copy has split once and the other history twice, `status` names only one child, and omits a valid `--keep parent` | Tester | Found after the last fixes; not attempted |
 | A merged `salvage` counts two directories of one node as two disks | Review | Not reproduced or attempted |
 | A node of an earlier release that is restored from before a split starts a needless epoch | Tester | It needs that release's executable. Without the epoch, that node never caught up |
+| A backup that is taken from a test cluster's directory while a node is down repeats the test's deletions | Tester | Found after the last fixes. A silent node [may have waiting changes](account-changes-of-other-backups.md), so that backup marks none |
