@@ -24,6 +24,10 @@ The same command with `--rate 20000`, in three alternating runs:
 |---|---|---|---|---|---|
 | 624efec | 3,942; 4,035; 4,062 | 10.2; 8.7; 8.4 | 26.5; 24.7; 22.7 | 53.2; 51.2; 50.4 | 226; 232; 228 |
 | b40cdcf | 4,044; 3,959; 3,960 | 8.6; 10.0; 10.2 | 21.1; 34.8; 35.3 | 34.0; 60.4; 67.1 | 242; 238; 237 |
+| 624efec | 3,828; 3,972; 4,080 | 12.9; 9.9; 8.0 | 35.1; 28.8; 23.9 | 66.6; 53.0; 47.9 | 228; 229; 228 |
+| 6a9a560 | 3,937; 3,931; 4,024 | 10.5; 10.6; 9.2 | 26.9; 31.9; 35.6 | 44.0; 59.4; 100.4 | 232; 234; 236 |
 
-No run had a violation or a refusal. The median is 1.9% lower for operations per CPU-second, 10 ms higher for the p99, and 10 MiB higher for memory. The ranges overlap,
+No run had a violation or a refusal. At b40cdcf, the median is 1.9% lower for operations per CPU-second, 10 ms higher for the p99, and 10 MiB higher for memory. The ranges overlap,
 except for memory, and I did not look for the cause of the two slower runs.
+At 6a9a560, it is 0.9% lower for operations per CPU-second, 3 ms higher for the p99, and 6 MiB higher for memory.
+The first run of that series waited 39 s for its virtual CPUs, and the others less than 2 s.

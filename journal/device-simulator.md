@@ -89,3 +89,8 @@ These failed when this was written, and a seed replays only with the same build:
 | 94000353 at 98369856 | `endless_hold` | The same hold, after [damage to every copy of a cancellation](restored-outbox-holds.md#what-remains) |
 | 94030311 at eda20f7d, with `--all-features --churn --only membership,block,link,device-restore,relay-restore,expiry` | `endless_hold` | An acknowledged leaving was withheld, expired, and lost by a restore. An operation names a missing change, which holds the group as documented. I infer that it is the leaving's confirmation, whose equal ID hides the loss from the oracle. That is the open bug of a hold that only a release ends |
 | 99005463 and 99005560 at d12afeef | `display_order` | [A new epoch hides a restore in place](order-after-an-undetected-restore.md) |
+| 103000533 and 103004072 at 1fe9fb53 | `endless_hold` | The `restored_outbox` hold |
+| 103004180 at 1fe9fb53 | `failed_but_shown` | A backup that has not connected cancels a message that its original has sent |
+| 103009808 at 1fe9fb53 | `failed_but_shown`, `hidden_message` | Undiagnosed, and without a test. A message is cancelled, and a backup that has it is restored five times. The seed also fails at 6d8390c3 |
+| 103009952 at 1fe9fb53 | `delivery_order` | Undiagnosed, and without a test. An own device displays a message 1.1 s before an earlier one of another conversation, without a gap. The seed also fails at 6d8390c3 |
+| None; `devices_also_converge_despite_revocations_and_restores` | A hold | It failed 1 of 60 runs at 6a9a5606, and 2 of 60 at 6d8390c3. In the three records that I read, the only admin is killed in the sync after its add, restored, and revoked, and its other device then stays held |

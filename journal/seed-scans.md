@@ -103,6 +103,7 @@ the second bootstrap's, and restarted that node forever instead of resolving the
 with that names `discard-history`. The simulated operator now leaves such a node alone during the conflict, and the seed passes. No check changed.
 
 At 83f5f842, 0 of 13,000 seeds from 100200000 failed, and none of the seeds 5,000 to 6,499 of `ruvo-replication`'s random faults.
+At 1fe9fb53, 0 of 20,000 from 102000000 failed. That build, which also ran the last scan of devices, included the change of 6fee3f05.
 
 ## Intermittent tests without a cause
 
