@@ -93,4 +93,4 @@ These failed when this was written, and a seed replays only with the same build:
 | 103004180 at 1fe9fb53 | `failed_but_shown` | A backup that has not connected cancels a message that its original has sent |
 | 103009808 at 1fe9fb53 | `failed_but_shown`, `hidden_message` | Undiagnosed, and without a test. A message is cancelled, and a backup that has it is restored five times. The seed also fails at 6d8390c3 |
 | 103009952 at 1fe9fb53 | `delivery_order` | Undiagnosed, and without a test. An own device displays a message 1.1 s before an earlier one of another conversation, without a gap. The seed also fails at 6d8390c3 |
-| None; `devices_also_converge_despite_revocations_and_restores` | A hold | It failed 1 of 60 runs at 6a9a5606, and 2 of 60 at 6d8390c3. In the three records that I read, the only admin is killed in the sync after its add, restored, and revoked, and its other device then stays held |
+| None; `devices_also_converge_despite_revocations_and_restores` | A hold | It failed 1 of 60 runs at 6a9a5606, and 2 of 60 at 6d8390c3. A [pending removal discards its target's answer](open-device-bugs.md#without-a-test). An add that a kill had lost was a wrong guess |

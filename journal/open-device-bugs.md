@@ -73,3 +73,4 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
 | A store that an earlier version has closed does not open without a free inode | A tester | SQLite must create its log, which those versions delete. Not attempted | Only root can mount such a file system |
 | On a node of 0.1.0, a connected device misses its account's block, and sends to a member that the blocked admin has removed | A tester | That node does not announce a changed block. Not attempted | The suites build no earlier version |
+| In a group of three, a removal stays held if its author's own account has a lasting gap | The convergence test; a tester | By reading, `knows_member` and `is_exhausted` omit the target of the pending removal, so its answer does not count. Diagnosed too late to change and review a rule of holds | `devices_also_converge_despite_revocations_and_restores` shows it in about 3% of its runs; no directed test was written |
