@@ -1,0 +1,71 @@
+# Where the time goes at full size
+
+Commit 9b613f5, one run.
+
+**Question.** Does the relay carry the full 150,000 operations/s, and what limits it? That needs about 37 relay cores, so one machine cannot answer.
+
+**Answer.** It acknowledges 99% of that rate with no violation, but at a p99 of 2.3 s. The typical machine is half idle. **The tail comes from
+the tenth of the machines that are slow at that moment, which keep their shards and devices.**
+
+**Method.** `workloads/full-peak.toml --scale 150` through `scripts/scale-run`: 150 relay machines with one node each in 3 zones, and 100
+generator machines, all with 4 virtual cores. 495,000 accounts, and 742,500 connected devices with standbys, which is 1.2% of the target.
+Traffic passes through tunnels on the machines' own cores. A script sampled the kernel's counters on every machine each 2 s. 225 M envelopes were checked. The run held 1,008 cores for about 12 minutes.
+
+## Requests
+
+| Offered/s, 20 s each | Acknowledged/s | Delivery p50, ms | p99 | Slowest send | Refusals | Relay CPU per operation, µs | Packets per operation: relays + devices |
+|---|---|---|---|---|---|---|---|
+| 30,000 | 29,989 | 11 | 74 | 0.8 s | 0 | 2,200 | 33 + 11 |
+| 60,000 | 60,166 | 14 | 139 | 4.9 s | 1,718 | | |
+| 90,000 | 90,158 | 15 | 169 | 1.2 s | 0 | | |
+| 120,000 | 119,850 | 19 | 159 | 6.4 s | 0 | 730 | 22 + 9 |
+| 150,000 | 148,783 | 31 | 2,310 | 23.5 s | 32,214 | 600 | 19 + 9 |
+| **Limit** | | **9** | Not measured | | 0 | **90** | **13** |
+
+A delivery needs three one-way trips and two commits. With the measured round trip of 2.3 ms and sync of 0.5 ms, that is 9 ms. The limits of CPU and
+packets come from a minimal server that does only the job's socket calls (75 µs), plus 7 µs for the WAL, 4 for transfers between nodes, 1 for applying and
+3 for the store. They assume full batches and `Ack`s that share packets; with one `Ack` per delivery, devices alone take 21 packets. The p99 includes the generators' machines, which are as uneven. Its limit needs a probe beside the load.
+
+## What the machines did
+
+| At 150,000/s, in cores of 4 | Median | 90% | Highest | The slowest machine |
+|---|---|---|---|---|
+| Relay process | 0.60 | 0.64 | 0.73 | 0.55 |
+| Sending and receiving outside it, mostly tunnels | 1.49 | 1.57 | 1.87 | 0.55 |
+| Idle while waiting for the disk | 0.21 | 0.25 | 0.27 | |
+| Idle otherwise | 1.40 | 1.57 | 1.69 | |
+| Withheld by the host | 0.28 | 1.19 | 2.41 | 2.41 |
+| Event loop: running; waiting for a core | 0.39; 0.24 | 0.41; 0.30 | 0.48; 0.36 | 0.30; 0.34 |
+| Mean round; mean WAL write, ms | 0.26; 0.9 | 0.67; 2.4 | 3.8; 16 | 3.8; 16 |
+
+Each column is a percentile of its own row. The median node ran 1,576 rounds and 637 syncs per second for 994 sends, so it hardly batches.
+
+**Why the last ones were last: slower machines, not more work.** Eight machines that had lost 1.2 to 2.4 cores made 99% of the refusals. The slowest accepted
+a quarter of its sends, kept both leaderships for 16 s, and never withdrew. Of the 15 machines that lacked over a core at the first step, only 3 did
+so two minutes later. A static placement therefore cannot avoid them.
+
+## Phases
+
+| Phase | Half, s | 90%, s | Last, s | Limit | Why the last were last |
+|---|---|---|---|---|---|
+| Generators create 495,000 accounts | 13 | 17 | 19 | Not computed | |
+| Generators log in 742,500 devices | 17 | 21 | 27 | 0.5 s: 400 µs each on 600 cores | The generators limit this phase, with one thread each |
+| Relays drain 150 fresh backlogs of 300,000 | 4 | 8 | 18 | 1.5 s each, at the 83 MB/s that a machine reached | Two healthy relays sent one at 10,000 envelopes/s. Not diagnosed |
+
+## Faults at 60,000/s
+
+| Event | Worst second's p99, ms |
+|---|---|
+| None, 15 s | 1,499 |
+| One machine is cut off for 20 s | 301 |
+| The backlogs return | 868 |
+| 7 machines lose power for 15 s; every shard keeps a majority | 1,024 |
+
+The worst second had no injected fault. One machine has under 1% of the devices, so a p99 over all of them hides its failure: report the p99.9 and the
+failed nodes' devices too.
+
+## The network's limit
+
+A minimal C program between two machines carried 40,000 TCP messages/s on 4 cores at a p99 of 19 ms, and 8,000 on one core at 5 ms, the highest
+rates tried. The tunnel combines packets to the same machine. So the cost follows the number of machines that one talks to, not only the packets:
+6 relay machines each served 2,000 operations/s with the 2 cores that 1,000 take here, at a p99 of 72 ms.
