@@ -39,7 +39,7 @@ pub const PROTOCOL_VERSION: u32 = 1;
 ///
 /// A build that adds one raises this number, and uses the addition only once the cluster map's `feature_version` has
 /// reached it. It then puts a `require_feature_version` command ahead of each new log command.
-pub const FEATURE_VERSION: u32 = 3;
+pub const FEATURE_VERSION: u32 = 4;
 
 /// The feature version from which shards have branches and a monotonic clock, and the cluster map has the retention.
 pub const BRANCH_FEATURE_VERSION: u32 = 2;
