@@ -1,13 +1,11 @@
-//! The node's thread: it feeds each round of input to the [`Node`] and executes the effects.
+//! The node's thread: it feeds each round of input to the [`Node`].
 
-use std::collections::BTreeMap;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::Histogram;
-use rustix::time::{ClockId, clock_gettime};
-use ruvo_node::{Effect, JobResult, Node, NodeError, ShardStatus};
-use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
+use ruvo_node::{Node, NodeError, ShardStatus};
+use ruvo_protocol::{DeviceAddress, Now, ShardId};
 use ruvo_push::Dispatcher;
 use ruvo_replication::LogSuffix;
 use ruvo_storage::{DiskSpace, StorageError};
@@ -16,13 +14,10 @@ use serde_json::Value;
 use crate::RelayError;
 use crate::admin::{AdminRequest, AdminResponse, CertificateStatus, RelayStatus, RestartReservations};
 use crate::disk_watchdog::DiskWatchdog;
-use crate::jobs::JobRunner;
 use crate::monitoring::MIN_LOGGED_DELAY;
-use crate::push::submit_wake_up;
 use crate::reloadable::Reloadable;
-use crate::transport::{
-    DeviceCommand, DeviceEvent, PeerEvent, Transport, TransportEvents, list_peer_addresses, list_refused_nodes,
-};
+use crate::runtime::RelayRuntime;
+use crate::transport::{DeviceEvent, PeerEvent, TransportEvents, list_peer_addresses};
 
 /// The time that a node has to hand over its leaderships after SIGTERM.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -44,12 +39,8 @@ pub(crate) enum ControlMessage {
 }
 
 pub(crate) struct EventLoop {
-    pub node_id: NodeId,
     pub node: Node,
-    pub transport: Transport,
-    pub peer_address_overrides: BTreeMap<NodeId, String>,
-    pub jobs: JobRunner<JobResult>,
-    pub push: Option<Dispatcher>,
+    pub runtime: RelayRuntime,
     pub control_receiver: mpsc::Receiver<ControlMessage>,
     pub shutdown_deadline: Option<Instant>,
     pub is_load_required: bool,
@@ -67,13 +58,9 @@ impl EventLoop {
     pub fn run(&mut self) -> Result<(), RelayError> {
         let mut events = TransportEvents::default();
         let mut now = Now::read_system_clocks();
-        let mut cpu_time = read_thread_cpu_time();
         loop {
-            self.node.start_append(now)?;
-            self.execute_effects();
-            self.node.flush(now)?;
-            self.execute_effects();
-            self.write_to_devices(now)?;
+            self.node.run_round(&mut self.runtime, now)?;
+            self.runtime.transport.flush();
             if self.is_load_required {
                 return Err(RelayError::LoadRequired);
             }
@@ -81,12 +68,12 @@ impl EventLoop {
                 self.begin_shutdown("the node was removed from the cluster", now);
             }
             let round_time = now.instant.elapsed();
-            self.node.record_round_time(round_time.max(self.transport.devices.measure_write_lag()));
+            self.node.record_round_time(round_time.max(self.runtime.transport.devices.measure_write_lag()));
             self.round_durations.observe(round_time.as_secs_f64());
             let handover_deadline = self.shutdown_deadline.filter(|_| !self.node.is_draining());
             let is_drained = self.node.is_drained() && self.count_proxied_connections() == 0;
             if is_drained || handover_deadline.is_some_and(|deadline| deadline <= now.instant) {
-                self.transport.devices.wait_for_writes();
+                self.runtime.transport.devices.wait_for_writes();
                 return Ok(());
             }
             let probe_deadline = self.node.find_cpu_probe_deadline();
@@ -95,48 +82,22 @@ impl EventLoop {
             }
             let node_deadline = self.node.poll_timeout();
             let deadline = handover_deadline.map_or(node_deadline, |deadline| deadline.min(node_deadline));
-            let pause_end = self.transport.end_round(Some(deadline));
-            while let Some(result) = self.jobs.wait_for_result(pause_end) {
-                self.acknowledge_job(result, now)?;
+            let pause_end = self.runtime.transport.end_round(Some(deadline));
+            while let Some(result) = self.runtime.jobs.wait_for_result(pause_end) {
+                self.node.acknowledge_job(result, &mut self.runtime, now)?;
             }
-            self.transport.receive(Some(deadline), &mut events).map_err(RelayError::Runtime)?;
+            self.runtime.transport.receive(Some(deadline), &mut events).map_err(RelayError::Runtime)?;
             let previous_round = std::mem::replace(&mut now, Now::read_system_clocks());
             let interval = now.instant - previous_round.instant;
             if interval >= MIN_LOGGED_DELAY {
                 tracing::warn!(?interval, ?round_time, "the event loop was delayed");
             }
             self.handle_inputs(&mut events, now);
-            // After the inputs, so that a stall of this process is not taken for the silence of a peer.
-            if self.node.poll_timeout() <= now.instant {
-                let previous_cpu_time = std::mem::replace(&mut cpu_time, read_thread_cpu_time());
-                self.node.record_cpu_time(cpu_time.saturating_sub(previous_cpu_time));
-                self.node.handle_timeout(now);
-            }
         }
-    }
-
-    /// These writes are half of a round, and the WAL append usually completes during them.
-    fn write_to_devices(&mut self, now: Now) -> Result<(), RelayError> {
-        while self.transport.devices.write_connections() {
-            if let Some(result) = self.jobs.poll_result() {
-                self.acknowledge_job(result, now)?;
-            }
-        }
-        self.transport.flush();
-        Ok(())
-    }
-
-    /// Handles a result between two flushes, so that no leader waits for the rest of this round. Its notification still
-    /// starts the next round.
-    fn acknowledge_job(&mut self, result: Result<JobResult, StorageError>, now: Now) -> Result<(), RelayError> {
-        self.node.handle_job_result(result, now);
-        self.node.flush_acknowledgements(now)?;
-        self.execute_effects();
-        Ok(())
     }
 
     fn handle_inputs(&mut self, events: &mut TransportEvents, now: Now) {
-        while let Some(result) = self.jobs.poll_result() {
+        while let Some(result) = self.runtime.jobs.poll_result() {
             self.node.handle_job_result(result, now);
         }
         for (node_id, event) in events.peers.drain(..) {
@@ -146,7 +107,8 @@ impl EventLoop {
                 PeerEvent::Disconnected => self.node.handle_peer_disconnected(node_id, now),
             }
         }
-        self.transport
+        self.runtime
+            .transport
             .peers
             .take_progressing_peers()
             .into_iter()
@@ -192,7 +154,7 @@ impl EventLoop {
             tracing::info!(cause, "shutting down");
             self.shutdown_deadline = Some(now.instant + SHUTDOWN_TIMEOUT);
             self.node.begin_shutdown();
-            if let Some(ingress) = &self.transport.devices.ingress {
+            if let Some(ingress) = &self.runtime.transport.devices.ingress {
                 ingress.begin_drain(self.max_drain_duration);
             }
         }
@@ -247,8 +209,11 @@ impl EventLoop {
             }
             // The connection's thread probes these addresses.
             AdminRequest::ProbePeers { ref node_ids } => {
-                let mut addresses =
-                    list_peer_addresses(self.node_id, self.node.cluster_map(), &self.peer_address_overrides);
+                let mut addresses = list_peer_addresses(
+                    self.runtime.node_id,
+                    self.node.cluster_map(),
+                    &self.runtime.peer_address_overrides,
+                );
                 addresses.retain(|node_id, _| node_ids.contains(node_id));
                 serde_json::to_value(addresses)
             }
@@ -269,7 +234,7 @@ impl EventLoop {
 
     fn build_status(&self) -> RelayStatus {
         RelayStatus {
-            node_id: self.node_id,
+            node_id: self.runtime.node_id,
             pid: std::process::id(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             is_shutting_down: self.shutdown_deadline.is_some(),
@@ -281,57 +246,17 @@ impl EventLoop {
             certificate: CertificateStatus::clone(&self.certificate.load()),
             damaged_shards: self.node.list_damaged_replicas(),
             node: self.node.status(),
-            transport: self.transport.load_counters(),
-            push: self.push.as_ref().map(Dispatcher::get_statistics),
+            transport: self.runtime.transport.load_counters(),
+            push: self.runtime.push.as_ref().map(Dispatcher::get_statistics),
         }
     }
 
     fn count_proxied_connections(&self) -> usize {
-        self.transport.devices.ingress.as_ref().map_or(0, |ingress| ingress.proxied_connection_count())
+        self.runtime.transport.devices.ingress.as_ref().map_or(0, |ingress| ingress.proxied_connection_count())
     }
 
     fn find_shard_status(&self, shard_id: ShardId) -> Result<ShardStatus, String> {
         let status = self.node.status().shards.into_iter().find(|shard| shard.shard_id == shard_id);
         status.ok_or_else(|| format!("this node has no replica of shard {shard_id}"))
     }
-
-    /// Writes to the peers at once, and queues the commands for devices.
-    fn execute_effects(&mut self) {
-        let Transport { devices, peers, .. } = &mut self.transport;
-        while let Some(effect) = self.node.poll_effect() {
-            match effect {
-                Effect::SendToDevice { connection_id, frame } => {
-                    devices.apply_command(connection_id, DeviceCommand::Send(frame))
-                }
-                Effect::DeviceLoggedIn { connection_id } => {
-                    devices.apply_command(connection_id, DeviceCommand::LiftLoginLimit)
-                }
-                Effect::CloseDevice { connection_id } => devices.apply_command(connection_id, DeviceCommand::Close),
-                Effect::SendToPeer { node_id, frame } => peers.send(node_id, frame),
-                Effect::UpdatePeers => {
-                    let cluster_map = self.node.cluster_map();
-                    let addresses = list_peer_addresses(self.node_id, cluster_map, &self.peer_address_overrides);
-                    peers.update_peers(
-                        addresses,
-                        list_refused_nodes(self.node_id, cluster_map),
-                        &self.node.list_replication_peers(),
-                    );
-                    devices.ingress.iter().for_each(|ingress| ingress.update_addresses(cluster_map));
-                }
-                Effect::WakeDevice(wake_up) => self.push.iter().for_each(|push| submit_wake_up(push, &wake_up)),
-                Effect::CancelWakeUp { device } => self.push.iter().for_each(|push| push.cancel(device)),
-                Effect::ReplacePushToken { device, token } => {
-                    if let (Some(push), Ok(token)) = (&self.push, token.parse()) {
-                        push.replace_token(device, token);
-                    }
-                }
-                Effect::RunJob(job) => self.jobs.submit(job),
-            }
-        }
-        peers.flush();
-    }
-}
-
-fn read_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
 }

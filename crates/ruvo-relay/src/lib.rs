@@ -16,6 +16,7 @@ mod node_tls;
 mod pending_load;
 mod push;
 mod reloadable;
+mod runtime;
 mod startup;
 #[cfg(test)]
 mod testing;

@@ -20,6 +20,7 @@ use crate::monitoring::{Durations, spawn_monitoring_server};
 use crate::node_tls::NodeTls;
 use crate::pending_load::{PendingLoad, prepare_discard};
 use crate::push::start_dispatcher;
+use crate::runtime::{RelayRuntime, read_thread_cpu_time};
 use crate::threads::{lower_thread_priority, spawn_thread};
 use crate::transport::{Transport, TransportSettings, WakingSender, bind_listener};
 use crate::{ConfigError, RelayConfig, TlsConfigError};
@@ -186,13 +187,17 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         .map_err(RelayError::Runtime)?;
     tracing::info!(device_address = %config.listen.device, "listening");
 
-    let mut event_loop = EventLoop {
+    let runtime = RelayRuntime {
         node_id: config.node_id,
-        node,
         transport,
         peer_address_overrides: config.peer_address_overrides.clone(),
         jobs,
         push,
+        cpu_time: read_thread_cpu_time(),
+    };
+    let mut event_loop = EventLoop {
+        node,
+        runtime,
         control_receiver,
         shutdown_deadline: None,
         is_load_required: false,

@@ -339,15 +339,29 @@ impl Cluster {
     fn run_round(&mut self, node_id: NodeId, scheduler: &mut Scheduler) -> CheckResult {
         let _span = tracing::error_span!("node", id = node_id.0).entered();
         let started_at = Instant::now();
-        let result = self.get_host(node_id).run_round(scheduler);
+        let mut effects = Vec::new();
+        let result = self.get_host(node_id).run_round(&mut effects, scheduler);
         self.get_host(node_id).work.real_duration += started_at.elapsed();
+        self.execute_effects(node_id, effects, scheduler)?;
         match result {
             Ok(true) => {}
             Ok(false) => return Ok(()),
             Err(error) => return self.handle_exit(node_id, &error),
         }
-        while let Some(effect) = self.get_host(node_id).process.as_mut().and_then(|process| process.node.poll_effect())
+        if self
+            .get_host(node_id)
+            .process
+            .as_ref()
+            .is_some_and(|process| process.is_shutting_down && process.node.status().leader_count == 0)
         {
+            self.interruptions.push_back(Interruption::Exited(node_id));
+        }
+        // A status takes time in proportion to the map, and the large clusters have no faults.
+        if self.scenario.has_default_limits { Ok(()) } else { self.monitor_replicas(node_id) }
+    }
+
+    fn execute_effects(&mut self, node_id: NodeId, effects: Vec<Effect>, scheduler: &mut Scheduler) -> CheckResult {
+        for effect in effects {
             let ends_process = self.intercept_effect(node_id, &effect);
             if ends_process && scheduler.random.draw_bool(0.5) {
                 break;
@@ -376,16 +390,7 @@ impl Cluster {
                 break;
             }
         }
-        if self
-            .get_host(node_id)
-            .process
-            .as_ref()
-            .is_some_and(|process| process.is_shutting_down && process.node.status().leader_count == 0)
-        {
-            self.interruptions.push_back(Interruption::Exited(node_id));
-        }
-        // A status takes time in proportion to the map, and the large clusters have no faults.
-        if self.scenario.has_default_limits { Ok(()) } else { self.monitor_replicas(node_id) }
+        Ok(())
     }
 
     fn handle_exit(&mut self, node_id: NodeId, error: &NodeError) -> CheckResult {

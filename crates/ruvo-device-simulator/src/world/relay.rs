@@ -202,11 +202,9 @@ impl Relay {
             Input::JobResult(result) => node.handle_job_result(*result, now),
             Input::Timeout => {}
         }
-        if node.poll_timeout() <= now.instant {
-            node.handle_timeout(now);
-        }
-        node.start_append(now).and_then(|()| node.flush(now)).expect("a node on an undamaged disk does not fail");
-        while let Some(effect) = node.poll_effect() {
+        let mut effects = Vec::new();
+        node.run_round(&mut effects, now).expect("a node on an undamaged disk does not fail");
+        for effect in effects {
             let (receiver_id, input) = match effect {
                 Effect::SendToDevice { connection_id, frame } => {
                     network.send_to_device(connection_id, Some(frame), scheduler);

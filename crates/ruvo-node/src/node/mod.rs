@@ -7,7 +7,7 @@ mod peers;
 mod replica_events;
 mod round;
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha12Rng;
@@ -27,9 +27,9 @@ use crate::shards::{RestoredAccounts, Shards, ShardsView};
 
 /// One relay node.
 ///
-/// The runtime repeats a round: any number of `handle_*` calls, then [`Self::flush`], then [`Self::poll_effect`] until
-/// it returns `None`. It starts the next round on new input or at [`Self::poll_timeout`]. Everything that one round
-/// causes shares log entries, peer frames and a WAL sync, so longer rounds cost less per operation.
+/// The runtime repeats a round: any number of `handle_*` calls, then [`Self::run_round`]. It starts the next round on new
+/// input or at [`Self::poll_timeout`]. Everything that one round causes shares log entries, peer frames and a WAL sync, so
+/// longer rounds cost less per operation.
 pub struct Node {
     context: Context,
     routes: Routes,
@@ -39,9 +39,8 @@ pub struct Node {
     /// The first error outside `flush`, which the next `flush` returns.
     failure: Option<StorageError>,
     next_tick_at: Instant,
-    /// When timers last ran, and the CPU time that the runtime has reported since.
+    /// When timers last ran.
     last_timeout_at: Instant,
-    cpu_time: Duration,
     /// An empty buffer, kept for its capacity.
     shard_events: Vec<ShardEvent>,
 }
@@ -87,7 +86,6 @@ impl Node {
             failure: None,
             next_tick_at: now.instant,
             last_timeout_at: now.instant,
-            cpu_time: Duration::ZERO,
             shard_events: Vec::new(),
         };
         node.reconcile_with_map();

@@ -8,12 +8,59 @@ use ruvo_storage::StorageError;
 use super::{Node, check_feature_version};
 use crate::effect::{Effect, JobOutput, JobResult};
 use crate::error::NodeError;
+use crate::runtime::Runtime;
 use crate::timing::TICK_INTERVAL;
 
 /// The period of the timer whose delays a CPU probe measures.
 const CPU_PROBE_ROUND_TIME: Duration = Duration::from_millis(5);
 
 impl Node {
+    /// Completes the round whose inputs the node has just handled, and passes its effects to `runtime`. After an error the
+    /// process must exit.
+    pub fn run_round(&mut self, runtime: &mut impl Runtime, now: Now) -> Result<(), NodeError> {
+        // After the inputs, so that a stall of this process is not taken for the silence of a peer.
+        if self.poll_timeout() <= now.instant {
+            self.record_timer_delay(runtime.take_cpu_time(), now);
+            self.handle_timeout(now);
+        }
+        self.start_append(now)?;
+        self.execute_effects(runtime);
+        self.flush(now)?;
+        self.execute_effects(runtime);
+        // These writes are half of a round, and the WAL append usually completes during them.
+        while runtime.write_to_devices() {
+            if let Some(result) = runtime.poll_job_result() {
+                self.acknowledge_job(result, runtime, now)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles the result of a job and sends the acknowledgements that it releases, so that no leader waits for this node's
+    /// next round. That round must still follow. After an error the process must exit.
+    pub fn acknowledge_job(
+        &mut self,
+        result: Result<JobResult, StorageError>,
+        runtime: &mut impl Runtime,
+        now: Now,
+    ) -> Result<(), NodeError> {
+        self.handle_job_result(result, now);
+        self.begin_flush(now)?;
+        self.context.replication.start_append();
+        self.context.replication.send_messages(now);
+        self.handle_replication_events()?;
+        self.context.output.finish_peer_frames(now.instant);
+        self.execute_effects(runtime);
+        Ok(())
+    }
+
+    fn execute_effects(&mut self, runtime: &mut impl Runtime) {
+        while let Some(effect) = self.poll_effect() {
+            runtime.execute_effect(effect, self);
+        }
+        runtime.write_to_peers();
+    }
+
     /// Handles the result of an [`Effect::RunJob`].
     pub fn handle_job_result(&mut self, result: Result<JobResult, StorageError>, now: Now) {
         self.context.now = now;
@@ -37,23 +84,21 @@ impl Node {
         }
     }
 
-    /// Adds `cpu_time` to what the node's thread has used. Call it before [`Self::handle_timeout`], which otherwise
-    /// takes a long round for a stall.
-    pub fn record_cpu_time(&mut self, cpu_time: Duration) {
-        self.cpu_time += cpu_time;
-    }
-
     /// Returns until when the runtime must keep the node's thread busy after this round, so that a CPU quota stalls it.
     pub fn find_cpu_probe_deadline(&self) -> Option<Instant> {
         self.context.replication.is_probing_cpu().then(|| self.last_timeout_at + CPU_PROBE_ROUND_TIME)
     }
 
-    /// Runs the timers that are due. It may be called early.
-    pub fn handle_timeout(&mut self, now: Now) {
+    /// `cpu_time` is what the thread has used since timers last ran. It tells a long round from a stall.
+    fn record_timer_delay(&mut self, cpu_time: Duration, now: Now) {
         self.context.now = now;
         let due_at = self.find_timer_deadline().max(std::mem::replace(&mut self.last_timeout_at, now.instant));
-        let timer_delay = now.instant.saturating_duration_since(due_at);
-        self.context.replication.record_timer_delay(timer_delay, std::mem::take(&mut self.cpu_time));
+        self.context.replication.record_timer_delay(now.instant.saturating_duration_since(due_at), cpu_time);
+    }
+
+    /// The step of [`Self::run_round`] that runs the timers that are due. A test may call it instead.
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.context.now = now;
         self.context.replication.handle_timeout(now);
         if now.instant >= self.next_tick_at {
             self.next_tick_at = now.instant + TICK_INTERVAL;
@@ -84,27 +129,15 @@ impl Node {
         .fold(deadline, Instant::min)
     }
 
-    /// Proposes the round's input and starts its WAL append, so that the disk works during the rest of the round. Calling
-    /// it before [`Self::flush`] is optional, and its errors are as fatal.
-    pub fn start_append(&mut self, now: Now) -> Result<(), NodeError> {
+    /// Proposes the round's input and starts its WAL append, so that the disk works during the rest of the round.
+    fn start_append(&mut self, now: Now) -> Result<(), NodeError> {
         self.begin_flush(now)?;
         self.route_commands()?;
         self.context.replication.start_append();
         Ok(self.handle_replication_events()?)
     }
 
-    /// Sends the acknowledgements that a job's result has released, without waiting for the next [`Self::flush`], which
-    /// must still follow. Calling it is optional, and its errors are as fatal.
-    pub fn flush_acknowledgements(&mut self, now: Now) -> Result<(), NodeError> {
-        self.begin_flush(now)?;
-        self.context.replication.start_append();
-        self.context.replication.send_messages(now);
-        self.handle_replication_events()?;
-        self.context.output.finish_peer_frames(now.instant);
-        Ok(())
-    }
-
-    /// Ends a round. After an error the process must exit, without running further effects.
+    /// The step of [`Self::run_round`] that applies entries and builds frames. A test may call it instead.
     pub fn flush(&mut self, now: Now) -> Result<(), NodeError> {
         self.begin_flush(now)?;
         self.propose_and_apply()?;

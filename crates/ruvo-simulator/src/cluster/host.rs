@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ruvo_controller::{ClusterMap, Command};
-use ruvo_node::{ConnectionId, DiscardedHistory, JobResult, Node, NodeConfig, NodeError};
+use ruvo_node::{ConnectionId, DiscardedHistory, Effect, JobResult, Node, NodeConfig, NodeError, Runtime};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
 use ruvo_replication::RecoveryScope;
 use ruvo_storage::{DiskCondition, Job, JobQueue, SimulatedDisk, Storage, StorageError};
@@ -116,6 +116,27 @@ pub struct Process {
     pub(super) blocked_jobs: Vec<(Job<JobResult>, Time)>,
     /// Since when a round has waited for the CPU quota.
     stall_start_time: Option<Time>,
+}
+
+/// The runtime of one round.
+struct RoundRuntime<'a> {
+    effects: &'a mut Vec<Effect>,
+    /// The results that arrive while the round writes to devices.
+    late_results: VecDeque<Result<JobResult, StorageError>>,
+}
+
+impl Runtime for RoundRuntime<'_> {
+    fn execute_effect(&mut self, effect: Effect, _: &Node) {
+        self.effects.push(effect);
+    }
+
+    fn write_to_devices(&mut self) -> bool {
+        !self.late_results.is_empty()
+    }
+
+    fn poll_job_result(&mut self) -> Option<Result<JobResult, StorageError>> {
+        self.late_results.pop_front()
+    }
 }
 
 impl Host {
@@ -237,8 +258,9 @@ impl Host {
         }
     }
 
-    /// Passes the queued inputs to the node and flushes it, if an alarm is due. Returns whether it did.
-    pub fn run_round(&mut self, scheduler: &mut Scheduler) -> Result<bool, NodeError> {
+    /// Passes the queued inputs to the node and runs a round, if an alarm is due. Returns whether it did. `effects` gets
+    /// those that the relay would have executed, also before an error.
+    pub fn run_round(&mut self, effects: &mut Vec<Effect>, scheduler: &mut Scheduler) -> Result<bool, NodeError> {
         let now = self.read_clocks(scheduler);
         let Some(process) = &mut self.process else { return Ok(false) };
         let is_due = process.input_alarm.take_if_due(scheduler.now) | process.timeout_alarm.take_if_due(scheduler.now);
@@ -263,14 +285,15 @@ impl Host {
                 process.storage.record_failure(error);
             }
         };
-        // The relay acknowledges a job at once only if its result arrives between two rounds' inputs.
+        // A job's result arrives before a round's inputs, with them, or while the round writes to devices.
+        let has_late_results = self.work.round_count % 4 == 1;
         if self.work.round_count.is_multiple_of(2) {
             let is_job_result = |input: &mut Input| matches!(input, Input::JobResult(_));
             while let Some(Input::JobResult(result)) = process.inputs.pop_front_if(is_job_result) {
-                node.handle_job_result(*result, now);
-                node.flush_acknowledgements(now).inspect_err(record_failure)?;
+                node.acknowledge_job(*result, effects, now).inspect_err(record_failure)?;
             }
         }
+        let mut runtime = RoundRuntime { effects, late_results: VecDeque::new() };
         for input in process.inputs.drain(..) {
             match input {
                 Input::DeviceConnected(connection_id) => node.handle_device_connected(connection_id, now),
@@ -284,6 +307,7 @@ impl Host {
                     node.handle_peer_frame(node_id, frame, now);
                 }
                 Input::PeerDisconnected(node_id) => node.handle_peer_disconnected(node_id, now),
+                Input::JobResult(result) if has_late_results => runtime.late_results.push_back(*result),
                 Input::JobResult(result) => node.handle_job_result(*result, now),
                 Input::Command(command) => _ = node.change_cluster(&command, now),
                 Input::ForceRecovery(shard_id, scope) => {
@@ -303,10 +327,11 @@ impl Host {
                 }
             }
         }
-        if node.poll_timeout() <= now.instant {
-            node.handle_timeout(now);
+        if !runtime.late_results.is_empty() {
+            let time = scheduler.now + Duration::from_micros(50);
+            process.input_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
         }
-        node.start_append(now).and_then(|()| node.flush(now)).inspect_err(record_failure)?;
+        node.run_round(&mut runtime, now).inspect_err(record_failure)?;
         // A node with a slow disk stands for an overloaded one.
         node.record_round_time(self.disk_latency + stall_duration);
         let time = scheduler.convert_instant(node.poll_timeout()).max(scheduler.now + Duration::from_micros(50));
