@@ -1,11 +1,13 @@
 //! An account's device list: a signed hash chain that both devices and the relay verify.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use prost::Message;
 use sha2::{Digest, Sha256};
 
-use crate::limits::{MAX_DEVICE_COUNT, MAX_DEVICE_LIST_CHANGE_BYTES, MAX_DEVICE_LIST_LENGTH};
-use crate::wire::{DeviceKeys, DeviceListChange, DeviceListEntry};
+use crate::limits::{MAX_DEVICE_COUNT, MAX_DEVICE_LIST_CHANGE_BYTES};
+use crate::wire::{ActiveDevice, DeviceKeys, DeviceListChange, DeviceListEntry, DeviceListSummary};
 use crate::{AccountId, DeviceId, DeviceIndex, verify_signature};
 
 const ENTRY_CONTEXT: &[u8] = b"ruvo device list v1";
@@ -58,8 +60,14 @@ pub enum DeviceListError {
     LastDevice,
     #[error("an account has at most {MAX_DEVICE_COUNT} devices")]
     TooManyDevices,
-    #[error("a device list has at most {MAX_DEVICE_LIST_LENGTH} entries")]
-    TooManyEntries,
+}
+
+/// What [`DeviceList::apply_entry`] verifies besides an entry's position and action. Each level includes the earlier ones.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Verification {
+    None,
+    Signature,
+    UniqueKey,
 }
 
 impl DeviceList {
@@ -75,13 +83,85 @@ impl DeviceList {
         entries: impl IntoIterator<Item = &'a DeviceListEntry>,
     ) -> Result<Self, DeviceListError> {
         let mut list = Self::new(account_id);
-        entries.into_iter().try_for_each(|entry| list.apply_entry(entry, true))?;
+        entries.into_iter().try_for_each(|entry| list.append_verified(entry))?;
         Ok(list)
+    }
+
+    /// Verifies `entries` for the holder of `recovery_key`. That key signs an entry only after verifying the list, and
+    /// the entry's hash covers all earlier ones, so only the signatures from its last entry on are verified.
+    pub fn from_entries_with_recovery_key(
+        account_id: AccountId,
+        entries: &[DeviceListEntry],
+        recovery_key: &[u8; 32],
+    ) -> Result<Self, DeviceListError> {
+        let is_recovery = |entry: &DeviceListEntry| {
+            DeviceListChange::decode(entry.change.clone()).is_ok_and(|change| change.signer_device_index == 0)
+        };
+        let last_index = entries.iter().rposition(is_recovery).filter(|&it| entries[it].is_signed_by(recovery_key));
+        let (covered_entries, later_entries) = entries.split_at(last_index.unwrap_or(0));
+        Self::from_verified_entries(account_id, covered_entries)?.extend(later_entries)
+    }
+
+    /// Continues from the result of [`Self::to_summary`]. The list lacks the devices that were revoked before it, so the
+    /// caller checks that an appended entry adds none of their keys.
+    pub fn from_summary(account_id: AccountId, summary: &DeviceListSummary) -> Result<Self, DeviceListError> {
+        let parse_device = |device: &ActiveDevice| {
+            Device::parse(DeviceIndex(device.index), device.is_recovered, &device.keys.clone().unwrap_or_default())
+        };
+        let devices = summary.devices.iter().map(parse_device).collect::<Result<Vec<_>, _>>()?;
+        let indexes = devices.iter().map(|device| u64::from(device.index.0));
+        let bounded_indexes = [0].into_iter().chain(indexes).chain([u64::from(summary.version) + 1]);
+        if devices.len() > MAX_DEVICE_COUNT || !bounded_indexes.is_sorted_by(|first, second| first < second) {
+            return Err(DeviceListError::Malformed { reason: "a summary has too many devices, or invalid indexes" });
+        }
+        Ok(Self {
+            account_id,
+            version: summary.version,
+            head_hash: parse_key(&summary.head_hash)?,
+            recovery_key: parse_optional_key(&summary.recovery_key)?,
+            active_count: devices.len(),
+            devices,
+        })
+    }
+
+    /// Returns what the next entry is verified against. Its size does not depend on the number of entries.
+    pub fn to_summary(&self) -> DeviceListSummary {
+        let build_device = |device: &Device| ActiveDevice {
+            index: device.index.0,
+            is_recovered: device.is_recovered,
+            keys: Some(DeviceKeys {
+                signing_key: Bytes::copy_from_slice(&device.signing_key),
+                identity_key: Bytes::copy_from_slice(&device.identity_key),
+            }),
+        };
+        DeviceListSummary {
+            version: self.version,
+            head_hash: Bytes::copy_from_slice(&self.head_hash),
+            recovery_key: self.recovery_key.map_or_else(Bytes::new, |key| Bytes::copy_from_slice(&key)),
+            devices: self.active_devices().map(build_device).collect(),
+        }
     }
 
     /// Verifies `entry` and appends it. On an error the list is unchanged.
     pub fn append(&mut self, entry: &DeviceListEntry) -> Result<(), DeviceListError> {
-        self.apply_entry(entry, false)
+        self.apply_entry(entry, Verification::UniqueKey)
+    }
+
+    /// Like [`Self::append`] for each of `entries`, with one scan of the devices for all of them.
+    pub fn extend(mut self, entries: &[DeviceListEntry]) -> Result<Self, DeviceListError> {
+        let old_count = self.devices.len();
+        entries.iter().try_for_each(|entry| self.apply_entry(entry, Verification::Signature))?;
+        let ((old_devices, new_devices), mut new_keys) = (self.devices.split_at(old_count), BTreeSet::new());
+        let duplicate = new_devices.iter().find(|device| !new_keys.insert(device.signing_key));
+        match duplicate.or_else(|| old_devices.iter().find(|device| new_keys.contains(&device.signing_key))) {
+            Some(device) => Err(DeviceListError::DuplicateDevice { device_id: device.id() }),
+            None => Ok(self),
+        }
+    }
+
+    /// Appends `entry`, which comes from the caller's own store. See [`Self::from_verified_entries`].
+    pub fn append_verified(&mut self, entry: &DeviceListEntry) -> Result<(), DeviceListError> {
+        self.apply_entry(entry, Verification::None)
     }
 
     /// Treats a device as revoked without an entry, because a branch of the list that the relay has lost revokes it.
@@ -122,7 +202,7 @@ impl DeviceList {
         self.recovery_key.as_ref()
     }
 
-    /// Every device ever added, in index order.
+    /// Every device ever added, in index order. See [`Self::from_summary`] for the exception.
     pub fn devices(&self) -> &[Device] {
         &self.devices
     }
@@ -141,7 +221,7 @@ impl DeviceList {
         self.devices.binary_search_by_key(&index, |device| device.index).ok()
     }
 
-    fn apply_entry(&mut self, entry: &DeviceListEntry, is_verified: bool) -> Result<(), DeviceListError> {
+    fn apply_entry(&mut self, entry: &DeviceListEntry, verification: Verification) -> Result<(), DeviceListError> {
         if entry.change.len() > MAX_DEVICE_LIST_CHANGE_BYTES {
             return Err(DeviceListError::Malformed { reason: "change is too large" });
         }
@@ -149,8 +229,9 @@ impl DeviceList {
             .map_err(|_| DeviceListError::Malformed { reason: "change is not a DeviceListChange" })?;
         self.check_position(entry, &change)?;
 
-        let added_device = change.add_device.as_ref().map(|keys| Device::parse(&change, keys)).transpose()?;
-        let recovery_key = (!change.recovery_key.is_empty()).then(|| parse_key(&change.recovery_key)).transpose()?;
+        let parse_device = |keys| Device::parse(DeviceIndex(change.version), change.signer_device_index == 0, keys);
+        let added_device = change.add_device.as_ref().map(parse_device).transpose()?;
+        let recovery_key = parse_optional_key(&change.recovery_key)?;
         let revoked_index = (change.revoke_device_index != 0).then_some(DeviceIndex(change.revoke_device_index));
         if added_device.is_none() && revoked_index.is_none() && recovery_key.is_none() {
             return Err(DeviceListError::Malformed { reason: "change has no action" });
@@ -162,8 +243,13 @@ impl DeviceList {
             (_, index) => self.find_active_device(DeviceIndex(index)).map(|device| &device.signing_key),
         };
         let signer_key = signer_key.ok_or(DeviceListError::InvalidSignature)?;
-        if !is_verified {
-            self.verify_entry(entry, signer_key, added_device.as_ref())?;
+        if verification >= Verification::Signature && !entry.is_signed_by(signer_key) {
+            return Err(DeviceListError::InvalidSignature);
+        }
+        if let Some(added) = added_device.as_ref().filter(|_| verification >= Verification::UniqueKey)
+            && self.devices.iter().any(|device| device.signing_key == added.signing_key)
+        {
+            return Err(DeviceListError::DuplicateDevice { device_id: added.id() });
         }
         self.active_count = self.count_active_devices_after(added_device.is_some(), revoked_index)?;
 
@@ -183,32 +269,13 @@ impl DeviceList {
 
     fn check_position(&self, entry: &DeviceListEntry, change: &DeviceListChange) -> Result<(), DeviceListError> {
         let expected_hash: &[u8] = if self.version == 0 { &[] } else { &self.head_hash };
-        if change.version != self.version + 1 || change.previous_hash != expected_hash {
+        if Some(change.version) != self.version.checked_add(1) || change.previous_hash != expected_hash {
             Err(DeviceListError::Conflict { entry_version: change.version, list_version: self.version })
         } else if self.version == 0 && entry.derive_account_id() != self.account_id {
             Err(DeviceListError::WrongAccount { expected: self.account_id, actual: entry.derive_account_id() })
-        } else if change.version as usize > MAX_DEVICE_LIST_LENGTH {
-            Err(DeviceListError::TooManyEntries)
         } else {
             Ok(())
         }
-    }
-
-    fn verify_entry(
-        &self,
-        entry: &DeviceListEntry,
-        signer_key: &[u8; 32],
-        added: Option<&Device>,
-    ) -> Result<(), DeviceListError> {
-        if !verify_signature(signer_key, &[ENTRY_CONTEXT, &entry.change].concat(), &entry.signature) {
-            return Err(DeviceListError::InvalidSignature);
-        }
-        if let Some(added) = added
-            && self.devices.iter().any(|device| device.signing_key == added.signing_key)
-        {
-            return Err(DeviceListError::DuplicateDevice { device_id: added.id() });
-        }
-        Ok(())
     }
 
     fn count_active_devices_after(
@@ -235,9 +302,8 @@ impl Device {
         DeviceId::derive(&self.signing_key, &self.identity_key)
     }
 
-    fn parse(change: &DeviceListChange, keys: &DeviceKeys) -> Result<Self, DeviceListError> {
+    fn parse(index: DeviceIndex, is_recovered: bool, keys: &DeviceKeys) -> Result<Self, DeviceListError> {
         let (signing_key, identity_key) = (parse_key(&keys.signing_key)?, parse_key(&keys.identity_key)?);
-        let (index, is_recovered) = (DeviceIndex(change.version), change.signer_device_index == 0);
         Ok(Self { index, signing_key, identity_key, is_recovered, revoked: false })
     }
 }
@@ -279,6 +345,14 @@ impl DeviceListEntry {
     pub fn compute_hash(&self) -> [u8; 32] {
         Sha256::new().chain_update(ENTRY_CONTEXT).chain_update(&self.change).finalize().into()
     }
+
+    fn is_signed_by(&self, signing_key: &[u8; 32]) -> bool {
+        verify_signature(signing_key, &[ENTRY_CONTEXT, &self.change].concat(), &self.signature)
+    }
+}
+
+fn parse_optional_key(bytes: &[u8]) -> Result<Option<[u8; 32]>, DeviceListError> {
+    (!bytes.is_empty()).then(|| parse_key(bytes)).transpose()
 }
 
 fn parse_key(bytes: &[u8]) -> Result<[u8; 32], DeviceListError> {
@@ -355,6 +429,55 @@ mod tests {
         let other_entry = sign_change(&DeviceListChange::create_account(build_keys(9), None), 9);
         let result = DeviceList::new(list.account_id()).append(&other_entry);
         assert!(matches!(result, Err(DeviceListError::WrongAccount { .. })));
+    }
+
+    #[test]
+    fn summary_continues_like_the_whole_list() {
+        let mut list = create_list();
+        list.append(&add_device(&list, RECOVERY_SEED, 2)).unwrap();
+        list.append(&revoke_device(&list, 2, 1)).unwrap();
+        let mut continued = DeviceList::from_summary(list.account_id(), &list.to_summary()).unwrap();
+        assert_eq!(continued.append(&add_device(&list, 1, 4)), Err(DeviceListError::InvalidSignature));
+        for signer in [2, RECOVERY_SEED] {
+            let entry = add_device(&list, signer, list.version() as u8 + 1);
+            list.append(&entry).unwrap();
+            continued.append(&entry).unwrap();
+        }
+        assert_eq!(continued.to_summary(), list.to_summary());
+        let summary = DeviceListSummary { version: 1, ..list.to_summary() };
+        let result = DeviceList::from_summary(list.account_id(), &summary);
+        assert!(matches!(result, Err(DeviceListError::Malformed { .. })));
+    }
+
+    #[test]
+    fn extend_rejects_a_key_of_the_list_or_of_an_earlier_new_entry() {
+        let (list, mut longer_list) = (create_list(), create_list());
+        let second_entry = add_device(&list, 1, 2);
+        longer_list.append(&second_entry).unwrap();
+        assert_eq!(list.clone().extend(std::slice::from_ref(&second_entry)).unwrap(), longer_list);
+        for seed in [1, 2] {
+            let result = list.clone().extend(&[second_entry.clone(), add_device(&longer_list, 1, seed)]);
+            assert!(matches!(result, Err(DeviceListError::DuplicateDevice { .. })));
+        }
+    }
+
+    #[test]
+    fn recovery_key_covers_only_the_entries_before_its_own_signature() {
+        let change = DeviceListChange::create_account(build_keys(1), Some(&derive_public_key(RECOVERY_SEED)));
+        let (mut list, mut entries) = (create_list(), vec![sign_change(&change, 1)]);
+        for (signer, seed) in [(1, 2), (RECOVERY_SEED, 3), (3, 4)] {
+            entries.push(add_device(&list, signer, seed));
+            list.append(&entries[entries.len() - 1]).unwrap();
+        }
+        let verify_without_signature = |index: usize, key_seed| {
+            let mut entries = entries.clone();
+            entries[index].signature = vec![0; 64].into();
+            DeviceList::from_entries_with_recovery_key(list.account_id(), &entries, &derive_public_key(key_seed))
+        };
+        assert_eq!(verify_without_signature(1, RECOVERY_SEED).as_ref(), Ok(&list));
+        for (index, key_seed) in [(2, RECOVERY_SEED), (3, RECOVERY_SEED), (1, 9)] {
+            assert_eq!(verify_without_signature(index, key_seed), Err(DeviceListError::InvalidSignature));
+        }
     }
 
     #[test]

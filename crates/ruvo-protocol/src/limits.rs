@@ -24,8 +24,8 @@ pub const EXTENDED_SEND_WINDOW: u64 = 1 << 19;
 pub const MAX_PENDING_REQUEST_COUNT: usize = 256;
 /// The active devices of one account.
 pub const MAX_DEVICE_COUNT: usize = 16;
-/// The entries of one device list.
-pub const MAX_DEVICE_LIST_LENGTH: usize = 2_048;
+/// The entries of one answer to `GetDeviceList`. Before feature version 4, also those of a whole list.
+pub const MAX_DEVICE_LIST_PAGE_LENGTH: usize = 2_048;
 /// The encoded size of one device list change.
 pub const MAX_DEVICE_LIST_CHANGE_BYTES: usize = 512;
 /// The stored one-time keys of one device. Beyond it, the oldest are discarded.

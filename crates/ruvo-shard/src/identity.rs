@@ -1,22 +1,21 @@
-//! Requests about accounts: device lists, incarnations, prekeys, tokens, and link and recovery records.
+//! Requests about accounts: incarnations, prekeys, tokens, and link and recovery records.
 
 use bytes::Bytes;
 use ruvo_protocol::limits::MAX_ONE_TIME_KEY_COUNT;
 use ruvo_protocol::wire::{self, Error, ErrorCode, Prekey, Response, response};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, DeviceListError};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 use ruvo_storage::StorageError;
 
-use crate::account::{Account, Device};
+use crate::account::Device;
 use crate::account_log::ACCOUNT_LOG_FEATURE_VERSION;
 use crate::authorization::{build_revoked_error, build_superseded_error, build_unknown_account_error};
 use crate::block_times::BLOCK_TIME_FEATURE_VERSION;
 use crate::format::shard_request::Kind;
 use crate::format::{
-    DeviceListRecord, ExpiringRecord, KeyRecord, MailboxRecord, OneTimeKeyRecord, Origin, RedeemToken, SendState,
-    ShardRequest, StartIncarnation, StoreLinkRecord,
+    ExpiringRecord, KeyRecord, OneTimeKeyRecord, Origin, RedeemToken, SendState, ShardRequest, StartIncarnation,
+    StoreLinkRecord,
 };
 use crate::keys::{Table, build_record_expiry_key};
-use crate::mailbox::Mailbox;
 use crate::partition::parse_shard_hash;
 use crate::shard::{Shard, ShardEvent};
 
@@ -104,30 +103,6 @@ impl Shard {
         self.execute_request(request)
     }
 
-    /// Returns the one of `entries` that validly continues the device list of `account_id`.
-    pub fn find_next_list_entry(
-        &self,
-        account_id: AccountId,
-        entries: &[wire::DeviceListEntry],
-    ) -> Result<Option<wire::DeviceListEntry>, StorageError> {
-        let (_, mut list) = self.read_device_list(account_id)?;
-        let mut results = entries.iter().map(|entry| (entry, list.append(entry)));
-        // Only an entry at the right position has its signature verified, and the first such entry decides.
-        let result = results.find(|(_, result)| !matches!(result, Err(DeviceListError::Conflict { .. })));
-        Ok(result.filter(|(_, result)| result.is_ok()).map(|(entry, _)| entry.clone()))
-    }
-
-    /// Returns the key that verifies a recovery login of `account_id`.
-    pub fn read_recovery_key(&self, account_id: AccountId) -> Result<Option<[u8; 32]>, StorageError> {
-        Ok(self.read_device_list(account_id)?.1.recovery_key().copied())
-    }
-
-    /// Returns the signing key of the device at `address`, if the device list has revoked one with that index.
-    pub fn read_revoked_key(&self, address: DeviceAddress) -> Result<Option<[u8; 32]>, StorageError> {
-        let (_, list) = self.read_device_list(address.account_id)?;
-        Ok(list.find_device(address.device_index).filter(|device| device.revoked).map(|device| device.signing_key))
-    }
-
     /// Reads the keys for a login of the active `device` in `incarnation`.
     pub fn read_login_keys(&self, device: DeviceAddress, incarnation: u64) -> Result<LoginKeys, StorageError> {
         let KeyRecord { signing_key, one_time_key_count, publication_sequence, change_login_id, .. } =
@@ -167,11 +142,11 @@ impl Shard {
         match request.kind.ok_or_else(malformed)? {
             Kind::CreateAccount(create) => {
                 let entry = create.first_entry.ok_or_else(malformed)?;
-                self.append_device_list(device?.account_id, entry, create.fallback_key, has_account_log)?;
+                self.append_device_list(device?.account_id, entry, create.fallback_key, request.feature_version)?;
             }
             Kind::AppendDeviceList(append) => {
                 let entry = append.entry.ok_or_else(malformed)?;
-                self.append_device_list(device?.account_id, entry, append.fallback_key, has_account_log)?;
+                self.append_device_list(device?.account_id, entry, append.fallback_key, request.feature_version)?;
             }
             Kind::StartIncarnation(start) => {
                 self.start_incarnation(device?, origin.incarnation, start, has_account_log)?;
@@ -227,77 +202,10 @@ impl Shard {
         Ok(None)
     }
 
-    /// Returns the ID of the device at `address`, even if it is revoked.
-    pub fn find_device_id(&self, address: DeviceAddress) -> Result<Option<ruvo_protocol::DeviceId>, StorageError> {
-        let (_, list) = self.read_device_list(address.account_id)?;
-        Ok(list.devices().iter().find(|device| device.index == address.device_index).map(ruvo_protocol::Device::id))
-    }
-
     /// Returns the key of the recovery record of `origin`'s account.
     fn authorize_recovery_record(&mut self, origin: DeviceAddress, incarnation: u64) -> RequestResult<Vec<u8>> {
         self.authorize_origin(origin, incarnation)?;
         Ok(Table::Recovery.build_account_key(origin.account_id))
-    }
-
-    fn read_device_list(&self, account_id: AccountId) -> Result<(DeviceListRecord, DeviceList), StorageError> {
-        let key = Table::DeviceList.build_account_key(account_id);
-        let record: DeviceListRecord = self.records.get(&key)?.unwrap_or_default();
-        let list = DeviceList::from_verified_entries(account_id, &record.entries)
-            .map_err(|error| StorageError::corrupt(format!("the device list of {account_id} is invalid: {error}")))?;
-        Ok((record, list))
-    }
-
-    fn list_device_entries(&mut self, request: &wire::GetDeviceList) -> RequestResult {
-        let account_id = AccountId::try_from(&request.account_id[..])?;
-        let record = self.records.get(&Table::DeviceList.build_account_key(account_id)).map_err(Storage)?;
-        let DeviceListRecord { entries } = record.ok_or_else(|| build_unknown_account_error(account_id))?;
-        let version = entries.len() as u32;
-        let entries = entries.into_iter().skip(request.known_version as usize).collect();
-        let is_deleted = self.accounts.get(account_id).map_err(Storage)?.is_some_and(Account::is_deleted);
-        Ok(Some(response::Kind::DeviceList(wire::DeviceListEntries { entries, version, is_deleted })))
-    }
-
-    /// Appends `entry`, whose signature is its only authorization. The first entry creates the account.
-    fn append_device_list(
-        &mut self,
-        account_id: AccountId,
-        entry: wire::DeviceListEntry,
-        fallback_key: Option<Prekey>,
-        has_account_log: bool,
-    ) -> RequestResult<()> {
-        let (mut record, mut list) = self.read_device_list(account_id).map_err(Storage)?;
-        if record.entries.iter().any(|stored| stored.change == entry.change) {
-            return Ok(());
-        }
-        list.append(&entry).map_err(convert_device_list_error)?;
-        let added_device = list.find_device(DeviceIndex(list.version()));
-        if added_device.is_some() && fallback_key.is_none() {
-            return Err(Error::new(ErrorCode::Malformed, "an entry that adds a device needs a fallback_key").into());
-        }
-        if list.version() == 1 {
-            self.create_account(account_id)?;
-        }
-        record.entries.push(entry);
-        self.records.put(Table::DeviceList.build_account_key(account_id), &record);
-
-        let account = self.accounts.modify(account_id).map_err(Storage)?.expect("an account with a device list exists");
-        account.device_list_version = list.version();
-        let is_revoked = |device: &Device| list.find_device(device.index).is_some_and(|listed| listed.revoked);
-        let revoked = account.devices.iter().position(is_revoked).map(|index| account.devices.remove(index));
-        if let Some(&ruvo_protocol::Device { index, signing_key, .. }) = added_device {
-            let mailbox = Mailbox::new(MailboxRecord { created_epoch: self.epoch, ..MailboxRecord::default() });
-            account.devices.reserve_exact(1);
-            account.devices.push(Device { index, sends: Box::default(), mailbox, push_token: None });
-            let key = Table::Keys.build_device_key(DeviceAddress { account_id, device_index: index });
-            let signing_key = Bytes::copy_from_slice(&signing_key);
-            self.records.put(key, &KeyRecord { signing_key, fallback_key, ..KeyRecord::default() });
-        }
-        if has_account_log && let Some(device) = &revoked {
-            let address = DeviceAddress { account_id, device_index: device.index };
-            self.log_incarnation_end(address, &device.sends, true).map_err(Storage)?;
-        }
-        self.discard_devices(account_id, revoked);
-        Ok(())
     }
 
     /// Deletes the keys and mailboxes of `devices`, which were removed from the account, and reports the change.
@@ -469,14 +377,4 @@ impl Shard {
 fn build_record_response(record: Option<Bytes>) -> RequestResult {
     let record = record.ok_or_else(|| Error::new(ErrorCode::NotFound, "the record does not exist"))?;
     Ok(Some(response::Kind::Record(record)))
-}
-
-fn convert_device_list_error(error: DeviceListError) -> Error {
-    let code = match error {
-        DeviceListError::Conflict { .. } => ErrorCode::DeviceListConflict,
-        DeviceListError::InvalidSignature | DeviceListError::LastDevice => ErrorCode::PermissionDenied,
-        DeviceListError::TooManyDevices | DeviceListError::TooManyEntries => ErrorCode::LimitExceeded,
-        _ => ErrorCode::Malformed,
-    };
-    Error::new(code, error.to_string())
 }

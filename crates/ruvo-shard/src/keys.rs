@@ -46,6 +46,10 @@ pub enum Table {
     ArchivedBranch = 17,
     /// Account: the last `SetAccountState` of an account that does not exist.
     UnknownAccount = 18,
+    /// Account, the version of the page's last entry: `DeviceListRecord`.
+    DeviceListPage = 28,
+    /// Account, a signing key that an archived page adds: the device's index.
+    ArchivedDeviceKey = 29,
 }
 
 impl Table {

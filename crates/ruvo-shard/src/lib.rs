@@ -20,6 +20,7 @@ mod chunk_view;
 mod compact_checkpoint;
 mod destination_parts;
 mod destination_positions;
+mod device_lists;
 mod early_trims;
 mod envelope_log;
 mod forwards;

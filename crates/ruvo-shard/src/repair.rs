@@ -13,16 +13,23 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{StorageError, write_value_header};
 
 use crate::backlog::repair_backlogs;
-use crate::format::{
-    AccountRecord, ChunkHeader, DeviceListRecord, EnvelopeLogRecord, MailboxRecord, OutboxRecord, ShardRecord,
-};
+use crate::device_lists::has_whole_list;
+use crate::format::{AccountRecord, ChunkHeader, EnvelopeLogRecord, MailboxRecord, OutboxRecord, ShardRecord};
 use crate::forwards::parse_sender;
 use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
 use crate::outbox::Outbox;
 
 /// The tables whose keys start with an account ID, other than that of the chunks.
-const ACCOUNT_TABLES: [Table; 6] =
-    [Table::Account, Table::DeviceList, Table::Keys, Table::Recovery, Table::OneTimeKeys, Table::AccountLog];
+const ACCOUNT_TABLES: [Table; 8] = [
+    Table::Account,
+    Table::DeviceList,
+    Table::Keys,
+    Table::Recovery,
+    Table::OneTimeKeys,
+    Table::AccountLog,
+    Table::DeviceListPage,
+    Table::ArchivedDeviceKey,
+];
 
 /// What one account has in the outbox and in the backlogs.
 #[derive(Default)]
@@ -127,9 +134,7 @@ fn repair_outbox(shard: &ShardRecord, state: &StateReader, writer: &mut StateWri
 
 /// Whether the device list and each device's keys are those of `account`.
 fn has_identity(state: &StateReader, account_id: AccountId, account: &AccountRecord) -> Result<bool, StorageError> {
-    let list = state.get(&Table::DeviceList.build_account_key(account_id))?.map(decode_value).transpose()?;
-    let mut is_complete =
-        list.is_some_and(|list: DeviceListRecord| list.entries.len() == account.device_list_version as usize);
+    let mut is_complete = has_whole_list(state, account_id, account.device_list_version)?;
     for device in &account.devices {
         let address = DeviceAddress { account_id, device_index: DeviceIndex(device.device_index) };
         is_complete &= state.get(&Table::Keys.build_device_key(address))?.is_some();

@@ -5,6 +5,7 @@
 
 use foldhash::HashMap;
 use prost::Message;
+use ruvo_protocol::limits::MAX_DEVICE_LIST_PAGE_LENGTH;
 use ruvo_protocol::wire::{Error, ErrorCode, Response, response};
 use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_shard::format::{Origin, ShardRequest, shard_request};
@@ -38,7 +39,9 @@ impl QueryUsage {
 
     fn record_response(&mut self, account_id: Option<AccountId>, response: &Response) {
         let read_bytes = match &response.kind {
-            Some(response::Kind::DeviceList(list)) => list.version as usize * DEVICE_LIST_ENTRY_BYTES,
+            Some(response::Kind::DeviceList(list)) => {
+                (list.version as usize).min(MAX_DEVICE_LIST_PAGE_LENGTH) * DEVICE_LIST_ENTRY_BYTES
+            }
             _ => 0,
         };
         self.add_bytes(account_id, read_bytes.max(response.encoded_len()));

@@ -16,8 +16,9 @@ use super::{has_identity, parse_account_id, scan_table};
 use crate::Shard;
 use crate::chunk::CHUNK_ENVELOPES_TAG;
 use crate::chunk_view::ChunkView;
+use crate::device_lists::merge_list_pair;
 use crate::envelope_log::EnvelopeView;
-use crate::format::{AccountRecord, ChunkHeader, DeviceListRecord, MailboxRecord};
+use crate::format::{AccountRecord, ChunkHeader, MailboxRecord};
 use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
 use crate::sender_set::SenderSet;
 
@@ -36,7 +37,15 @@ impl Shard {
         if key.first() == Some(&(Table::EnvelopeLog as u8)) {
             return merge_log(key, decode_value(value)?, state, writer);
         }
-        let tables = [Table::Account, Table::Chunk, Table::DeviceList, Table::Keys, Table::Recovery];
+        let tables = [
+            Table::Account,
+            Table::Chunk,
+            Table::DeviceList,
+            Table::Keys,
+            Table::Recovery,
+            Table::DeviceListPage,
+            Table::ArchivedDeviceKey,
+        ];
         let Some(table) = tables.into_iter().find(|&table| key.first() == Some(&(table as u8))) else { return Ok(()) };
         let Some(account) = read_account(state, parse_account_id(key))? else {
             if matches!(table, Table::Account) {
@@ -54,13 +63,8 @@ impl Shard {
                     merge_chunk(key, &ChunkView::decode(value)?, mailbox, state, writer)?;
                 }
             }
-            Table::DeviceList => {
-                let (mut list, version) =
-                    (decode_value::<DeviceListRecord>(value)?, account.device_list_version as usize);
-                if list.entries.len() >= version {
-                    list.entries.truncate(version);
-                    writer.put(key, list.encode_to_vec());
-                }
+            Table::DeviceList | Table::DeviceListPage | Table::ArchivedDeviceKey => {
+                merge_list_pair(table, key, value, account.device_list_version, state, writer)?;
             }
             Table::Keys if find_device().is_none() => {}
             Table::Keys | Table::Recovery if state.get(key)?.is_none() => writer.put(key, value),

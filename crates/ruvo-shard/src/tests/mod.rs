@@ -5,6 +5,7 @@ mod account_settings;
 mod backlogs;
 mod clocks;
 mod compact_checkpoints;
+mod device_lists;
 mod early_trims;
 mod forwarding;
 mod key_claims;
