@@ -9,6 +9,7 @@ mod account_cache;
 mod account_log;
 mod account_settings;
 mod account_state;
+mod answered_sends;
 mod archived_watermarks;
 mod authorization;
 mod backlog;
@@ -49,6 +50,7 @@ mod watermarks;
 pub use account::{Account, Device};
 pub use account_log::{ACCOUNT_LOG_FEATURE_VERSION, CHANGE_TAG_FEATURE_VERSION};
 pub use account_state::ACCOUNT_STATE_FEATURE_VERSION;
+pub use answered_sends::AnsweredSend;
 pub use authorization::{
     build_replaced_key_error, build_revoked_error, build_superseded_error, build_unknown_account_error,
     derive_recovery_incarnation,

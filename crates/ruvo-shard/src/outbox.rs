@@ -1,7 +1,7 @@
 //! Accepted operations that other shards have yet to commit.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -64,6 +64,8 @@ pub struct PendingOperation {
     pub send_sequence: u64,
     pub size: u64,
     queue_count: usize,
+    /// The queues among those in which its item is not answered.
+    unanswered_count: usize,
 }
 
 struct Queue {
@@ -81,6 +83,8 @@ struct QueueItem {
     position: u64,
     /// The part of the operation's recipients that is in the queue's range.
     span: Range<usize>,
+    /// Whether this replica has seen an answer without results for it. That answer may not be logged yet.
+    is_answered: bool,
 }
 
 impl PendingOperation {
@@ -276,7 +280,7 @@ impl Outbox {
         let queue = self.queues.get(&first_hash)?;
         let queued_items = queue.items.range(queue.items.partition_point(|queued| queued.position <= position)..);
         let operations = &self.operations;
-        let items = queued_items.map(move |QueueItem { position, span }| {
+        let items = queued_items.map(move |QueueItem { position, span, .. }| {
             let item = &operations[position].item;
             ForwardItem {
                 sender_account_id: item.sender_account_id.clone(),
@@ -327,6 +331,29 @@ impl Outbox {
         self.dequeue_items(range, last_position, completed, |_, _| {});
     }
 
+    /// Marks the items in the queues of `range` as answered that have a position in `positions`.
+    /// Calls `visit` with each operation whose last unanswered item that was.
+    pub(crate) fn mark_answered(
+        &mut self,
+        range: HashRange,
+        positions: RangeInclusive<u64>,
+        mut visit: impl FnMut(&PendingOperation),
+    ) {
+        self.align_queues(range);
+        for (_, queue) in self.queues.range_mut(range.first..=range.last) {
+            let first_index = queue.items.partition_point(|item| item.position < *positions.start());
+            for item in queue.items.range_mut(first_index..).take_while(|item| item.position <= *positions.end()) {
+                if !std::mem::replace(&mut item.is_answered, true) {
+                    let operation = self.operations.get_mut(&item.position).expect("a queued operation exists");
+                    operation.unanswered_count -= 1;
+                    if operation.unanswered_count == 0 {
+                        visit(operation);
+                    }
+                }
+            }
+        }
+    }
+
     /// Empties the queues of `range`, and returns their operations in order of position.
     pub(crate) fn take_range(&mut self, range: HashRange) -> Vec<SpilledOperation> {
         let (mut parts, mut released) = (BTreeMap::new(), Vec::new());
@@ -355,12 +382,15 @@ impl Outbox {
     ) {
         self.align_queues(range);
         let advance_queue = |_: &u64, queue: &mut Queue| {
-            while let Some(QueueItem { position, span }) = queue.items.pop_front_if(|it| it.position <= last_position) {
+            while let Some(QueueItem { position, span, is_answered }) =
+                queue.items.pop_front_if(|it| it.position <= last_position)
+            {
                 let operation = self.operations.get_mut(&position).expect("a queued operation exists");
                 visit(operation, span);
                 queue.idle_tick_count = 0;
                 queue.bytes -= operation.size;
                 operation.queue_count -= 1;
+                operation.unanswered_count -= usize::from(!is_answered);
                 if operation.queue_count == 0 {
                     self.total_bytes -= operation.size;
                     completed.extend(self.operations.remove(&position));
@@ -418,14 +448,17 @@ impl Outbox {
             while let Some(next) = recipients.next_if(|next| next.account_id.shard_hash() <= range.last) {
                 span.end = next.span.end;
             }
-            self.push_item(range, QueueItem { position, span }, size);
+            self.push_item(range, QueueItem { position, span, is_answered: false }, size);
             queue_count += 1;
         }
         if queue_count == 0 {
             return None;
         }
         self.total_bytes += size;
-        self.operations.insert(position, PendingOperation { item, incarnation, send_sequence, size, queue_count });
+        self.operations.insert(
+            position,
+            PendingOperation { item, incarnation, send_sequence, size, queue_count, unanswered_count: queue_count },
+        );
         Some(size)
     }
 
@@ -469,14 +502,16 @@ impl Outbox {
     fn divide_queue(&mut self, boundary: u64) {
         let Some((first, _)) = self.find_queue(boundary).filter(|&(first, _)| first < boundary) else { return };
         let Queue { last_hash: last, items, .. } = self.queues.remove(&first).expect("the queue was just found");
-        for QueueItem { position, .. } in items {
+        for QueueItem { position, is_answered, .. } in items {
             let mut operation = self.operations.remove(&position).expect("a queued operation exists");
             operation.queue_count -= 1;
+            operation.unanswered_count -= usize::from(!is_answered);
             for range in [HashRange { first, last: boundary - 1 }, HashRange { first: boundary, last }] {
                 let span = Recipients::new(&operation.item.recipients).find_span(range);
                 if !span.is_empty() {
-                    self.push_item(range, QueueItem { position, span }, operation.size);
+                    self.push_item(range, QueueItem { position, span, is_answered }, operation.size);
                     operation.queue_count += 1;
+                    operation.unanswered_count += usize::from(!is_answered);
                 }
             }
             self.operations.insert(position, operation);

@@ -8,7 +8,7 @@ use ruvo_protocol::limits::{EXTENDED_SEND_WINDOW, SEND_WINDOW};
 use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, SendAck, SendResult, server_message};
 use ruvo_protocol::{DeviceAddress, ShardId};
 use ruvo_shard::format::{SendState, command};
-use ruvo_shard::{Outbox, Recipients, prepare_send};
+use ruvo_shard::{AnsweredSend, Outbox, Recipients, prepare_send};
 use ruvo_storage::StorageError;
 
 use super::DevicesView;
@@ -45,6 +45,8 @@ pub struct SendTracker {
     reported_sequence: u64,
     /// The sends through `reported_sequence` that are complete, and were last reported as pending.
     completed_sequences: Vec<u64>,
+    /// The sends that count as complete although the shard has yet to log that, in ascending order.
+    answered_sequences: VecDeque<u64>,
     /// Whether results wait for the next tick, because a `SendAck` was full.
     has_deferred_results: bool,
 }
@@ -61,6 +63,7 @@ impl SendTracker {
             uses_partial_acks,
             reported_sequence: 0,
             completed_sequences: Vec::new(),
+            answered_sequences: VecDeque::new(),
             has_deferred_results: false,
         }
     }
@@ -107,6 +110,7 @@ impl SendTracker {
             }
         };
         let mut ack = sends.build_ack(if is_partial { reported_sequence } else { 0 }, includes_result);
+        ack.pending_sequences.retain(|sequence| self.answered_sequences.binary_search(sequence).is_err());
         if !deferred_sequences.is_empty() {
             self.has_deferred_results = true;
             ack.pending_sequences.extend(deferred_sequences.iter().filter(|&&it| it > ack.omitted_sequence));
@@ -235,6 +239,34 @@ impl DevicesView<'_> {
                 self.state.rate_limiter.refund_account(device.account_id, fan_out);
             }
             self.abandon_unaccepted_sends(connection_id, Some(build_overload_error(reason)));
+        }
+    }
+
+    /// Acknowledges `send` ahead of the log and returns true, if its sender is connected and it waits for nothing else.
+    pub fn acknowledge_answered_send(&mut self, shard_id: ShardId, send: AnsweredSend) -> Result<bool, StorageError> {
+        let AnsweredSend { device, incarnation, send_sequence } = send;
+        let connection_id = self.state.registry.get(shard_id).find_connection(device);
+        let Some(session) = connection_id.and_then(|id| self.state.connections.get_session(id)) else {
+            return Ok(false);
+        };
+        if session.incarnation != incarnation || !send.is_complete(&session.load_device(self.shards)?.sends) {
+            return Ok(false);
+        }
+        let answered_sequences = &mut session.sends.answered_sequences;
+        if let Err(index) = answered_sequences.binary_search(&send_sequence) {
+            answered_sequences.insert(index, send_sequence);
+            self.schedule_send_ack(shard_id, device, Some(send_sequence));
+        }
+        Ok(true)
+    }
+
+    /// Acknowledges a send that the shard has logged as complete, unless [`Self::acknowledge_answered_send`] has done so.
+    pub fn handle_send_completed(&mut self, shard_id: ShardId, device: DeviceAddress, send_sequence: u64) {
+        let connection_id = self.state.registry.get(shard_id).find_connection(device);
+        let Some(session) = connection_id.and_then(|id| self.state.connections.get_session(id)) else { return };
+        match session.sends.answered_sequences.binary_search(&send_sequence) {
+            Ok(index) => _ = session.sends.answered_sequences.remove(index),
+            Err(_) => self.schedule_send_ack(shard_id, device, Some(send_sequence)),
         }
     }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::{NodeId, Now};
+use ruvo_shard::format::ForwardAck;
 
 use super::Node;
 use crate::peer_wire::peer_message::Kind;
@@ -89,7 +90,7 @@ impl Node {
                 }
             }
             Kind::Submit(submit) => self.shards().handle_submit(source, &submit),
-            Kind::ForwardAck(ack) => self.shards().handle_forward_ack(ack),
+            Kind::ForwardAck(ack) => self.handle_forward_ack(ack),
             Kind::Query(request) => self.shards().handle_query(source, request),
             Kind::Response(response) => self.devices().handle_shard_response(response),
             Kind::PositionCheck(check) => self.shards().handle_position_check(source, check),
@@ -120,6 +121,20 @@ impl Node {
             Kind::Retention(retention) => self.shards().handle_retention(source, retention),
             Kind::DiskLevel(level) => self.shards.set_disk_level(source, level.try_into().unwrap_or(DiskLevel::Normal)),
         }
+    }
+
+    /// A sender that is connected to this node gets its `SendAck` at once. Any other waits for the log.
+    fn handle_forward_ack(&mut self, ack: ForwardAck) {
+        let mut is_urgent = true;
+        if let Some((shard_id, sends)) = self.shards().preview_forward_ack(&ack) {
+            is_urgent = false;
+            for send in sends {
+                let result = self.devices().acknowledge_answered_send(shard_id, send);
+                is_urgent |= !matches!(result, Ok(true));
+                self.record_failure(result.map(drop));
+            }
+        }
+        self.shards().submit_progress(ack, is_urgent);
     }
 
     fn handle_restored_change(&mut self, source: NodeId, message: &[u8]) {

@@ -103,7 +103,7 @@ impl Node {
                     self.devices().handle_send_accepted(shard_id, device, send_sequence);
                 }
                 ShardEvent::SendCompleted { device, send_sequence } => {
-                    self.devices().schedule_send_ack(shard_id, device, Some(send_sequence));
+                    self.devices().handle_send_completed(shard_id, device, send_sequence);
                 }
                 ShardEvent::SendMismatched { device } => self.devices().schedule_send_ack(shard_id, device, None),
                 ShardEvent::SendDeferred { device, reason } => {

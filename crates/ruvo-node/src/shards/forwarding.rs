@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
+use ruvo_shard::AnsweredSend;
 use ruvo_shard::format::{ForwardAck, command};
 
 use super::{Shards, ShardsView};
@@ -18,10 +19,10 @@ use crate::timing::{
 const BATCH_BYTES: usize = 256 << 10;
 /// The stall timeout is at least this multiple of the mean time to an answer, up to [`MAX_STALL_TIMEOUT`].
 const ANSWER_TIME_MULTIPLIER: u32 = 4;
-/// How long an answer waits for other commands to share its entry. It delays `SendAck`, not delivery.
-const PROGRESS_DELAY: Duration = Duration::from_millis(2);
-/// The same while other answers are outstanding, so that an operation's destinations cost one entry instead of one each.
-const PARTIAL_PROGRESS_DELAY: Duration = Duration::from_millis(50);
+/// How long an answer waits for other commands to share its entry, if a `SendAck` or a backlog may wait for that entry.
+const URGENT_PROGRESS_DELAY: Duration = Duration::from_millis(2);
+/// The same if nothing waits for it.
+pub const PROGRESS_DELAY: Duration = Duration::from_millis(50);
 
 /// The streams of one source shard, by the first hash of their outbox queue. They end with their queues.
 pub type Streams = BTreeMap<u64, Stream>;
@@ -136,29 +137,29 @@ impl ShardsView<'_> {
         self.routing().send_to_node(NodeId(header.source_node_id), peer_message::Kind::ForwardAck(ack));
     }
 
+    /// Notes a destination's answer, which must then go to [`Self::submit_progress`]. Returns the source shard and the sends
+    /// for which it was the last answer, or `None` if only the log can handle it.
+    pub fn preview_forward_ack(&mut self, ack: &ForwardAck) -> Option<(ShardId, Vec<AnsweredSend>)> {
+        let header = ack.header?;
+        let (source_range, destination_range) = header.parse_ranges()?;
+        let (shard_id, now) = (self.state.find_led_shard(source_range.first)?, self.context.now.instant);
+        if header.backlog_cost.is_some() {
+            self.handle_backlog_answer(shard_id, destination_range.first, ack);
+        }
+        let replica = self.state.replicas.get_mut(&shard_id)?;
+        if let Some(stream) = replica.streams.get_mut(&destination_range.first) {
+            let answer_time = MAX_STALL_TIMEOUT.min(now - std::mem::replace(&mut stream.silent_since, now));
+            self.state.forward_answer_time = (self.state.forward_answer_time * 15 + answer_time) / 16;
+            stream.record_answer(header.previous_position, header.last_position);
+        }
+        Some((shard_id, replica.shard.preview_answer(ack)?))
+    }
+
     /// Submits a destination's answer to the log of its source.
-    pub fn handle_forward_ack(&mut self, ack: ForwardAck) {
-        let Some(header) = ack.header else { return };
-        let Some((source_range, destination_range)) = header.parse_ranges() else { return };
-        let (now, mut delay) = (self.context.now.instant, PROGRESS_DELAY);
-        if header.backlog_cost.is_some()
-            && let Some(shard_id) = self.state.find_led_shard(source_range.first)
-        {
-            self.handle_backlog_answer(shard_id, destination_range.first, &ack);
-        }
-        if let Some(replica) =
-            self.state.find_led_shard(source_range.first).and_then(|id| self.state.replicas.get_mut(&id))
-        {
-            if let Some(stream) = replica.streams.get_mut(&destination_range.first) {
-                let answer_time = MAX_STALL_TIMEOUT.min(now - std::mem::replace(&mut stream.silent_since, now));
-                self.state.forward_answer_time = (self.state.forward_answer_time * 15 + answer_time) / 16;
-                stream.record_answer(header.previous_position, header.last_position);
-            }
-            if replica.streams.values().any(Stream::is_waiting) {
-                delay = PARTIAL_PROGRESS_DELAY;
-            }
-        }
-        self.state.submissions.submit(RouteKey(source_range.first), command::Kind::RecordProgress(ack), now + delay);
+    pub fn submit_progress(&mut self, ack: ForwardAck, is_urgent: bool) {
+        let Some((source_range, _)) = ack.header.and_then(|header| header.parse_ranges()) else { return };
+        let deadline = self.context.now.instant + if is_urgent { URGENT_PROGRESS_DELAY } else { PROGRESS_DELAY };
+        self.state.submissions.submit(RouteKey(source_range.first), command::Kind::RecordProgress(ack), deadline);
     }
 
     /// Ends the streams that are complete, and repairs the stalled ones.

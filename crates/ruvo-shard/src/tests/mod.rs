@@ -2,6 +2,7 @@
 
 mod account_log;
 mod account_settings;
+mod answered_sends;
 mod backlogs;
 mod clocks;
 mod compact_checkpoints;
