@@ -162,9 +162,12 @@ fn measure_probe_delay(seed: u64, body_bytes: u64) -> Duration {
 
 #[test]
 fn slow_leader_is_probed_through_a_follower_later_if_that_would_repeat_a_large_queue() {
-    let compute_mean_delay =
-        |body_bytes| (0..4).map(|seed| measure_probe_delay(seed, body_bytes)).sum::<Duration>() / 4;
-    let [small_delay, large_delay] = [64, 120_000].map(compute_mean_delay);
-    assert!(small_delay < Duration::from_secs(3), "small_delay {small_delay:?}");
-    assert!(large_delay > small_delay * 3 / 2, "small_delay {small_delay:?}, large_delay {large_delay:?}");
+    // The silence timeout of 750 ms, plus the time in which one large body is presumed to arrive.
+    const MIN_LARGE_DELAY: Duration = Duration::from_millis(1_200);
+    // A seed without a forward in flight at the fault has its first one a second later.
+    let small_delays = Vec::from_iter((0..12).map(|seed| measure_probe_delay(seed, 64)));
+    assert!(small_delays.iter().sum::<Duration>() / 12 < Duration::from_secs(3), "small_delays {small_delays:?}");
+    assert!(small_delays.iter().any(|&delay| delay < MIN_LARGE_DELAY * 4 / 5), "small_delays {small_delays:?}");
+    let large_delays = Vec::from_iter((0..6).map(|seed| measure_probe_delay(seed, 120_000)));
+    assert!(large_delays.iter().all(|&delay| delay >= MIN_LARGE_DELAY), "large_delays {large_delays:?}");
 }
