@@ -21,6 +21,7 @@ pub(crate) struct JobRunner<T> {
     store_write_sender: mpsc::Sender<Job<T>>,
     store_read_sender: mpsc::Sender<Job<T>>,
     background_read_sender: mpsc::Sender<Job<T>>,
+    merge_sender: mpsc::Sender<Job<T>>,
     disk_watchdog: DiskWatchdog,
     result_receiver: mpsc::Receiver<Result<T, StorageError>>,
 }
@@ -43,6 +44,7 @@ impl<T: Send + 'static> JobRunner<T> {
                 &durations.store_read,
                 &result_sender,
             )?,
+            merge_sender: spawn_queue("store-merge", JobQueue::Merge, &durations.store_write, &result_sender)?,
             disk_watchdog,
             result_receiver,
         })
@@ -58,6 +60,7 @@ impl<T: Send + 'static> JobRunner<T> {
             JobQueue::StoreWrite => &self.store_write_sender,
             JobQueue::StoreRead => &self.store_read_sender,
             JobQueue::BackgroundRead => &self.background_read_sender,
+            JobQueue::Merge => &self.merge_sender,
         };
         // A queue is closed only after it has reported an error, which ends the node.
         let _ = sender.send(job);
@@ -86,7 +89,7 @@ fn spawn_queue<T: Send + 'static>(
         spawn_thread(thread_name, move || {
             // Every acknowledgement waits for the WAL, and a returning device for reads, so those threads keep the event
             // loop's priority. On its core, a lower one would add a scheduler slice to each disk access.
-            if matches!(queue, JobQueue::StoreWrite | JobQueue::BackgroundRead) {
+            if matches!(queue, JobQueue::StoreWrite | JobQueue::BackgroundRead | JobQueue::Merge) {
                 lower_thread_priority();
             }
             let receive_job = || job_receiver.lock().ok()?.recv().ok();

@@ -18,11 +18,14 @@ use crate::offline_split::{ParentState, StateSplit};
 use crate::position::MAX_NUMBER;
 use crate::record::{self, Checkpoint, ReplicaRecord};
 use crate::salvage::SalvagedLog;
-use crate::state::{StatePage, StateRegion};
+use crate::state::{StateRegion, ValuePart};
+use crate::state_pages::{FileProgress, PageWriter, StatePage};
 use crate::{Configuration, LogPosition};
 
-/// Includes the format version.
-const MAGIC: &[u8; 8] = b"RUVOBK02";
+/// Includes the format version. The first frame repeats it before the cluster ID, so that a checksum covers it.
+const MAGIC: &[u8; 8] = b"RUVOBK03";
+/// Starts a backup without files, which release 0.2.0 can restore.
+const MAGIC_WITHOUT_FILES: &[u8; 8] = b"RUVOBK02";
 const PAGE_BYTES: u64 = 1 << 20;
 
 /// One shard in a backup.
@@ -114,18 +117,23 @@ pub fn write_backup_with_log(
     output: &mut dyn Write,
 ) -> Result<Vec<ShardBackup>, BackupError> {
     let cluster_id = record::read_cluster_id(view)?.ok_or(BackupError::EmptyDisk)?;
-    output.write_all(MAGIC)?;
-    write_frame(&cluster_id.0, output)?;
-    let mut summaries = Vec::new();
-    for (shard, mut suffix) in shards {
+    let (mut replicas, mut has_files) = (Vec::new(), false);
+    for (shard, suffix) in shards {
         let record = ReplicaRecord::read(view, shard)?.filter(|record| record.checkpoint.position.index > 0);
         let record = record.ok_or(BackupError::EmptyReplica { shard })?;
+        has_files |= !record.region().list_files(view, &[], None)?.is_empty();
+        replicas.push((shard, record, suffix));
+    }
+    output.write_all(if has_files { MAGIC } else { MAGIC_WITHOUT_FILES })?;
+    write_frame(&[if has_files { &MAGIC[..] } else { &[] }, &cluster_id.0].concat(), output)?;
+    let mut summaries = Vec::new();
+    for (shard, record, mut suffix) in replicas {
         let checkpoint = record.checkpoint;
         let mut summary = ShardBackup { shard, position: checkpoint.position, key_count: 0 };
         let mut next_key = Some(Bytes::new());
         while let Some(start_key) = next_key {
             let page = record.region().read_page(view, &start_key, PAGE_BYTES)?;
-            summary.key_count += page.pairs.len() as u64;
+            summary.key_count += page.count_keys();
             next_key = page.next_key.clone();
             let configuration = record.configuration.clone();
             let has_suffix = next_key.is_none() && suffix.previous == checkpoint.position;
@@ -172,10 +180,10 @@ pub fn restore_children(
     check_empty_disk(storage)?;
     claim_store(&*storage.store, input)?;
     let Some(state_id) = children.first().map(|(shard, _)| shard.0.into()) else { return Ok(Vec::new()) };
-    let (mut parents, mut last_page) = (Vec::new(), None);
+    let (mut parents, mut last_page, writer) = (Vec::new(), None, PageWriter::default());
     read_pages(input, &mut parents, |ShardPage { checkpoint, page, configuration, entries, .. }| {
         last_page = configuration.range().map(|range| (range, checkpoint, entries));
-        storage.store.commit(StateRegion::new_full(state_id).build_batch(page.pairs))
+        writer.commit_pairs(StateRegion::new_full(state_id), page.pairs, &*storage.store)
     })?;
     const WRONG_RANGE: BackupError = BackupError::Invalid { reason: "a file does not have the range of its shard" };
     let (&[parent], Some((range, applied, entries))) = (&parents[..], last_page) else { return Err(WRONG_RANGE) };
@@ -228,7 +236,7 @@ fn claim_store(store: &dyn Store, input: &mut dyn Read) -> Result<(), BackupErro
 fn count_keys(region: StateRegion, view: &dyn StoreView) -> Result<u64, StorageError> {
     let (mut key_count, mut next_key) = (0, Some(Bytes::new()));
     while let Some(start_key) = next_key {
-        let page = region.read_keys(view, &start_key, PAGE_BYTES)?;
+        let page = region.read_pairs(view, &start_key, PAGE_BYTES, ValuePart::Empty)?;
         (key_count, next_key) = (key_count + page.pairs.len() as u64, page.next_key);
     }
     Ok(key_count)
@@ -236,25 +244,30 @@ fn count_keys(region: StateRegion, view: &dyn StoreView) -> Result<u64, StorageE
 
 fn restore_input(storage: &Storage, input: &mut dyn Read, summaries: &mut Vec<ShardBackup>) -> Result<(), BackupError> {
     claim_store(&*storage.store, input)?;
+    let writer = PageWriter::default();
     read_pages(input, summaries, |ShardPage { shard, checkpoint, page, configuration, entries }| {
         let region = StateRegion::new_full(shard.into());
-        let mut batch = region.build_batch(page.pairs);
-        if page.next_key.is_none() {
-            let record = ReplicaRecord::new(0, Checkpoint { state_id: region.state_id, ..checkpoint }, configuration);
-            if let Some(term) = entries.last().map(|entry| entry.term) {
-                return SalvagedLog { record, entries, term }.write(ShardId(shard), region, storage, batch);
-            }
-            record.write(ShardId(shard), &mut batch);
+        if page.next_key.is_some() {
+            return writer.commit_pairs(region, page.pairs, &*storage.store);
         }
+        let mut batch = writer.build_batch(region, page.pairs, &*storage.store)?;
+        let record = ReplicaRecord::new(0, Checkpoint { state_id: region.state_id, ..checkpoint }, configuration);
+        if let Some(term) = entries.last().map(|entry| entry.term) {
+            return SalvagedLog { record, entries, term }.write(ShardId(shard), region, storage, batch);
+        }
+        record.write(ShardId(shard), &mut batch);
         storage.store.commit(batch)
     })
 }
 
 fn read_header(input: &mut dyn Read) -> Result<ClusterId, BackupError> {
-    if read_exactly(input, MAGIC.len())? != MAGIC {
-        return Err(BackupError::Invalid { reason: "it does not start with RUVOBK02" });
+    let magic = read_exactly(input, MAGIC.len())?;
+    if magic != MAGIC && magic != MAGIC_WITHOUT_FILES {
+        return Err(BackupError::Invalid { reason: "it does not start with RUVOBK02 or RUVOBK03" });
     }
-    ClusterId::try_from(&read_frame(input)?[..]).map_err(|_| BackupError::Invalid { reason: "it has no cluster ID" })
+    let frame = read_frame(input)?;
+    let cluster_id = if magic == MAGIC { frame.strip_prefix(MAGIC) } else { Some(&frame[..]) };
+    cluster_id.and_then(|id| id.try_into().ok()).ok_or(BackupError::Invalid { reason: "it has no cluster ID" })
 }
 
 /// Visits each remaining page, and adds each complete shard to `summaries`.
@@ -263,13 +276,16 @@ fn read_pages(
     summaries: &mut Vec<ShardBackup>,
     mut visit: impl FnMut(ShardPage) -> Result<(), StorageError>,
 ) -> Result<(), BackupError> {
-    let mut key_count = 0;
+    let (mut key_count, mut file_progress) = (0, FileProgress::default());
     while let Some(shard_page) = read_page(input)? {
         let (shard, position) = (ShardId(shard_page.shard), shard_page.get_last_position());
         if summaries.iter().any(|summary| summary.shard == shard) {
             return Err(BackupError::DuplicateShard { shard });
         }
-        key_count += shard_page.page.pairs.len() as u64;
+        if !file_progress.advance(&shard_page.page) {
+            return Err(BackupError::Invalid { reason: "the parts of a run are not consecutive" });
+        }
+        key_count += shard_page.page.count_keys();
         if shard_page.page.next_key.is_none() {
             summaries.push(ShardBackup { shard, position, key_count: mem::take(&mut key_count) });
         }

@@ -8,7 +8,7 @@ use ruvo_storage::{Job, JobQueue, Store};
 
 use crate::JobResult;
 use crate::event::Completion;
-use crate::state::{StateRegion, StateWriter};
+use crate::state::{StateRegion, StateWriter, ValuePart};
 
 #[derive(Default)]
 pub(crate) struct GarbageCollector {
@@ -30,7 +30,7 @@ impl GarbageCollector {
         self.is_running = true;
         let (store, start_key) = (Arc::clone(store), self.next_key.clone());
         Some(Job::new(JobQueue::StoreWrite, move || {
-            let page = region.read_keys(&*store, &start_key, max_bytes)?;
+            let page = region.read_pairs(&*store, &start_key, max_bytes, ValuePart::Empty)?;
             if !page.pairs.is_empty() {
                 let mut writer = StateWriter::new(region);
                 page.pairs.iter().for_each(|pair| writer.delete(&pair.key));

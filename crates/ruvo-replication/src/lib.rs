@@ -27,6 +27,7 @@ mod replication;
 mod salvage;
 mod startup;
 mod state;
+mod state_pages;
 mod status;
 mod wal_latency;
 mod wal_record;
@@ -49,7 +50,8 @@ pub use record::CheckpointPosition;
 pub use replica::{LEASE_TICKS, MAX_CAMPAIGN_DELAY_TICKS};
 pub use replication::Replication;
 pub use salvage::{
-    SalvageOutcome, SalvageRequest, SalvagedReplica, StateDamage, StateMerge, StateRepair, salvage_replicas,
+    SalvageOutcome, SalvageRequest, SalvagedReplica, StateDamage, StateFileMerge, StateMerge, StateRepair,
+    salvage_replicas,
 };
 pub use state::{CheckpointBuilder, StateReader, StateWriter};
 pub use status::{

@@ -7,7 +7,8 @@ use ruvo_protocol::WithdrawalReason;
 use crate::incarnations::IncarnationHeader;
 use crate::position::MAX_NUMBER;
 use crate::record::Checkpoint;
-use crate::state::{StatePage, StateWriter};
+use crate::state::StateWriter;
+use crate::state_pages::StatePage;
 use crate::wal_record::Resumption;
 use crate::{Configuration, LogPosition, ReplicaCondition};
 

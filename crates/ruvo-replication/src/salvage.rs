@@ -15,7 +15,7 @@ use ruvo_storage::{DamagedDisk, Storage, StorageError, WriteBatch};
 use serde::Serialize;
 
 use self::copies::{Candidate, CopiedState, copy_candidates};
-pub use self::copies::{StateDamage, StateMerge};
+pub use self::copies::{StateDamage, StateFileMerge, StateMerge};
 use crate::message::LogEntry;
 use crate::position::{BOOTSTRAP_POSITION, IncompleteRank};
 use crate::record::{self, Checkpoint, ReplicaRecord};
@@ -39,6 +39,8 @@ pub struct SalvageRequest<'a> {
     pub incomplete_shards: &'a BTreeSet<ShardId>,
     /// Runs on each incomplete state, for each key of the other damaged disks' copies.
     pub merge: StateMerge,
+    /// Runs after that, with the files of those copies.
+    pub merge_files: StateFileMerge,
     /// Runs on each incomplete state after that.
     pub measure_damage: fn(&StateReader) -> Result<StateDamage, StorageError>,
     /// Runs on each incomplete state last.

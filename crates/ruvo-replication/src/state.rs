@@ -5,9 +5,11 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use prost::Message;
 use ruvo_protocol::HashRange;
-use ruvo_storage::{DamagedDisk, KeyVisitor, ScanVisitor, StorageError, Store, StoreView, Value, WriteBatch};
+use ruvo_storage::{
+    DamagedDisk, FileWriter, FullDiskAction, KeyVisitor, ScanVisitor, StorageError, Store, StoreView, StoredFile,
+    Value, WriteBatch,
+};
 
 /// Followed by the state ID and the state machine's key.
 const STATE_TAG: u8 = b's';
@@ -20,25 +22,6 @@ pub(crate) type StateId = u64;
 
 /// Writes the changes since the previous checkpoint. The reader shows that checkpoint.
 pub type CheckpointBuilder = Box<dyn FnOnce(&StateReader, &mut StateWriter) -> Result<(), StorageError> + Send>;
-
-/// One key of a state, without its prefix.
-#[derive(Clone, PartialEq, Message)]
-pub(crate) struct KeyValue {
-    #[prost(bytes = "bytes", tag = "1")]
-    pub key: Bytes,
-    #[prost(bytes = "bytes", tag = "2")]
-    pub value: Bytes,
-}
-
-/// Consecutive keys of a state.
-#[derive(Clone, PartialEq, Message)]
-pub(crate) struct StatePage {
-    #[prost(message, repeated, tag = "1")]
-    pub pairs: Vec<KeyValue>,
-    /// The first key of the next page, or `None` after the last page.
-    #[prost(bytes = "bytes", optional, tag = "2")]
-    pub next_key: Option<Bytes>,
-}
 
 /// The keys of one state whose hash is in `range`. A key is a table byte, a big-endian hash and any further bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,25 +52,18 @@ impl StateRegion {
         }
     }
 
-    /// Reads about `max_bytes` from `start_key` on, and at least one key if there is one.
-    pub fn read_page(self, view: &dyn StoreView, start_key: &[u8], max_bytes: u64) -> Result<StatePage, StorageError> {
-        let mut builder = PageBuilder { page: StatePage::default(), remaining_bytes: max_bytes };
-        self.scan(view, start_key, None, ValuePart::Whole, &mut |key, value| builder.add_pair(key, value))?;
-        Ok(builder.page)
-    }
-
-    /// Like [`Self::read_page`], with empty values.
-    pub fn read_keys(self, view: &dyn StoreView, start_key: &[u8], max_bytes: u64) -> Result<StatePage, StorageError> {
-        let mut builder = PageBuilder { page: StatePage::default(), remaining_bytes: max_bytes };
-        self.scan(view, start_key, None, ValuePart::Empty, &mut |key, value| builder.add_pair(key, value))?;
-        Ok(builder.page)
-    }
-
-    /// Returns a batch that stores `pairs` in this state.
-    pub fn build_batch(self, pairs: Vec<KeyValue>) -> WriteBatch {
-        let mut writer = StateWriter::new(self);
-        pairs.into_iter().for_each(|pair| writer.put(&pair.key, pair.value));
-        writer.batch
+    /// Returns the region's keys from `start` to `end` that have a file, without their prefix.
+    pub fn list_files(
+        self,
+        view: &dyn StoreView,
+        start: &[u8],
+        end: Option<&[u8]>,
+    ) -> Result<Vec<(Bytes, StoredFile)>, StorageError> {
+        let files = view.list_files(&self.build_key(start), &self.build_end_key(end))?.into_iter();
+        Ok(files
+            .map(|(key, file)| (key.slice(PREFIX_LENGTH..), file))
+            .filter(|(key, _)| self.contains_key(key))
+            .collect())
     }
 
     /// Copies the region's readable keys from `source` to the state `state_id` of `store`. Returns whether none is lost.
@@ -114,12 +90,15 @@ impl StateRegion {
                 }
                 Ok(())
             })?;
+            let files =
+                source.copy_files(&start, &end, store, |key, file| writer.put_file(&key[PREFIX_LENGTH..], file));
+            is_complete &= files?;
         }
         store.commit(writer.batch).map(|()| is_complete)
     }
 
     /// Visits the region's keys from `start` to `end`, without their prefix. It seeks past the keys of other regions.
-    fn scan(
+    pub fn scan(
         self,
         view: &dyn StoreView,
         start: &[u8],
@@ -127,7 +106,7 @@ impl StateRegion {
         part: ValuePart,
         visit: &mut ScanVisitor<'_>,
     ) -> Result<(), StorageError> {
-        let end = end.map_or_else(|| Self::new_full(self.state_id + 1).build_key(&[]), |end| self.build_key(end));
+        let end = self.build_end_key(end);
         let mut next_start = Some(self.build_key(start));
         while let Some(start) = next_start.take().filter(|start| *start < end) {
             let mut visit_or_seek = |key: &[u8], value| {
@@ -162,6 +141,10 @@ impl StateRegion {
         Some([&self.to_prefix()[..], &[table], first_hash].concat())
     }
 
+    fn build_end_key(self, end: Option<&[u8]>) -> Vec<u8> {
+        end.map_or_else(|| Self::new_full(self.state_id + 1).build_key(&[]), |end| self.build_key(end))
+    }
+
     fn build_key(self, key: &[u8]) -> Vec<u8> {
         [&self.to_prefix(), key].concat()
     }
@@ -175,29 +158,10 @@ impl StateRegion {
 
 /// What a scan reads of each value.
 #[derive(Clone, Copy)]
-enum ValuePart {
+pub(crate) enum ValuePart {
     Whole,
     Header,
     Empty,
-}
-
-struct PageBuilder {
-    page: StatePage,
-    remaining_bytes: u64,
-}
-
-impl PageBuilder {
-    fn add_pair(&mut self, key: &[u8], value: Bytes) -> ControlFlow<()> {
-        let pair_bytes = (size_of::<KeyValue>() + key.len() + value.len()) as u64;
-        let key = Bytes::copy_from_slice(key);
-        if pair_bytes > self.remaining_bytes && !self.page.pairs.is_empty() {
-            self.page.next_key = Some(key);
-            return ControlFlow::Break(());
-        }
-        self.remaining_bytes = self.remaining_bytes.saturating_sub(pair_bytes);
-        self.page.pairs.push(KeyValue { key, value });
-        ControlFlow::Continue(())
-    }
 }
 
 /// Reads the checkpointed state of one replica. Its calls block. After a split, it shows only the replica's hashes.
@@ -233,6 +197,23 @@ impl StateReader {
     /// Like [`Self::scan`], with only the header of each value.
     pub fn scan_headers(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<(), StorageError> {
         self.region.scan(&*self.view, start, Some(end), ValuePart::Header, visit)
+    }
+
+    /// Returns the keys in `start..end` that have a file, in ascending order. It reads no file.
+    pub fn list_files(&self, start: &[u8], end: &[u8]) -> Result<Vec<(Bytes, StoredFile)>, StorageError> {
+        self.region.list_files(&*self.view, start, Some(end))
+    }
+
+    /// Starts a file for [`StateWriter::put_file`]. Panics if this reader is a snapshot.
+    pub fn create_file(&self, full_disk_action: FullDiskAction) -> FileWriter {
+        self.store.as_ref().expect("a snapshot creates no file").create_file(full_disk_action)
+    }
+
+    /// Commits the writes of `build`, if it has any, without changing the checkpoint's log position. They must change no
+    /// answer of the state. Call it only on [`ruvo_storage::JobQueue::StoreWrite`]. Panics if this reader is a snapshot.
+    pub fn commit_rewrite(&self, build: CheckpointBuilder) -> Result<(), StorageError> {
+        let (store, batch) = (self.store.as_ref().expect("a snapshot cannot be changed"), self.build_batch(build)?);
+        if batch.is_empty() { Ok(()) } else { store.commit(batch) }
     }
 
     /// Returns a reader that later checkpoints do not change.
@@ -296,6 +277,11 @@ impl StateWriter {
     ) {
         let value = Value::Deferred { estimated_length, encode: Box::new(encode) };
         self.write(key, Some(value));
+    }
+
+    /// Gives `key` a `file` of this store, which other keys may share. No other key may start with `key`.
+    pub fn put_file(&mut self, key: &[u8], file: StoredFile) {
+        self.write(key, Some(Value::File(file)));
     }
 
     /// Removes `key` if it exists.

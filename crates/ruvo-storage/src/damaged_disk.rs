@@ -10,7 +10,10 @@ use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, OsDirectory};
 use crate::metadata::Manifest;
 use crate::storage::STORE_NAME;
-use crate::store::{CountedStore, FjallCopy, StoreView, create_read_only_view};
+use crate::store::{
+    CountedStore, FILE_LIST_PREFIX, FjallCopy, FullDiskAction, Store, StoreView, StoredFile, copy_damaged_file,
+    create_read_only_view,
+};
 use crate::wal::{WalPosition, visit_valid_records};
 
 /// The search for the end of a damaged block considers this prefix of a key. Longer keys may be skipped with it.
@@ -71,6 +74,26 @@ impl DamagedDisk {
         mut visit: impl FnMut(&[u8], Bytes) -> Result<()>,
     ) -> Result<bool> {
         self.scan_around_damage(start, end, &mut visit)
+    }
+
+    /// Copies the files of the keys in `start..end` to `store`, and visits each copy. A page that is unreadable here stays
+    /// so in the copy. Returns whether nothing is lost.
+    pub fn copy_files(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        store: &dyn Store,
+        mut visit: impl FnMut(&[u8], StoredFile),
+    ) -> Result<bool> {
+        let ([start, end], mut has_all_pages) = ([start, end].map(|key| [FILE_LIST_PREFIX, key].concat()), true);
+        let has_all_files = self.scan_readable(&start, &end, |key, reference| {
+            let writer = store.create_file(FullDiskAction::Fail);
+            let (file, is_complete) = copy_damaged_file(reference, Arc::clone(&self.directory), writer)?;
+            has_all_pages &= is_complete;
+            visit(&key[FILE_LIST_PREFIX.len()..], file);
+            Ok(())
+        })?;
+        Ok(has_all_files && has_all_pages)
     }
 
     fn scan_around_damage(

@@ -52,7 +52,7 @@ pub fn read_disk_space(path: &Path) -> Result<DiskSpace> {
 }
 
 /// Returns how many files a cache of up to `max_count` may keep open. Under a small limit, sockets get half of the process's
-/// descriptors, and each of the store's two caches an eighth.
+/// descriptors, and each of the store's three caches an eighth.
 pub(crate) fn limit_open_file_count(max_count: usize) -> usize {
     let file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
     file_limit.map_or(max_count, |limit| (limit as usize / 8).clamp(MIN_CACHED_FILE_COUNT, max_count))

@@ -15,6 +15,8 @@ pub enum JobQueue {
     StoreRead,
     /// Reads that no device waits for. Jobs run in any order, and yield the CPU to the event loop.
     BackgroundRead,
+    /// Merges of the store's files, which may take seconds. Jobs run in any order, and yield the CPU to the event loop.
+    Merge,
 }
 
 /// A blocking function and the queue that must run it. An `Err` result ends the process.

@@ -23,7 +23,7 @@ const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
 pub fn read_store_size(data_directory: &Path) -> u64 {
     let is_store_entry = |entry: &walkdir::DirEntry| {
         let name = entry.file_name().to_string_lossy();
-        entry.depth() != 1 || name == STORE_NAME || crate::store::parse_value_file_name(&name).is_some()
+        entry.depth() != 1 || name == STORE_NAME || crate::store::is_store_file_name(&name)
     };
     let entries = walkdir::WalkDir::new(data_directory).into_iter().filter_entry(is_store_entry);
     entries.filter_map(|entry| entry.ok()?.metadata().ok()).map(|metadata| metadata.len()).sum()

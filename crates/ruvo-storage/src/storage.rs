@@ -8,7 +8,9 @@ use crate::error::{Result, StorageError};
 use crate::file_system::Directory;
 use crate::metadata::{self, MANIFEST_NAME, Manifest, SYNC_COUNTER_NAME, SyncCounter, WriteCounts};
 use crate::options::StorageOptions;
-use crate::store::{CountedStore, Store, StoreView, ValueLogStore, parse_value_file_name};
+use crate::store::{
+    CountedStore, FileList, FileStore, Store, StoreView, ValueLogStore, create_read_only_view, is_store_file_name,
+};
 use crate::wal::{self, RecoveredLog, Wal};
 
 /// The name of the store in the data directory.
@@ -75,6 +77,7 @@ struct VerifiedContents {
     manifest: Manifest,
     log: RecoveredLog,
     engine: Arc<dyn Store>,
+    files: FileList,
     counts: WriteCounts,
 }
 
@@ -148,7 +151,8 @@ impl Storage {
             }
             Err(error) => return Err(error),
         };
-        let VerifiedContents { manifest, log, engine, counts } = contents.map_or_else(|| reset_disk(disk), Ok)?;
+        let VerifiedContents { manifest, log, engine, files, counts } =
+            contents.map_or_else(|| reset_disk(disk), Ok)?;
 
         let state = Arc::new(DiskState::new(disk.data_directory(), disk.runtime_directory(), manifest, counts));
         let wal = Arc::new(Wal::open(Arc::clone(&state), log, options, disk.uses_threads())?);
@@ -157,7 +161,9 @@ impl Storage {
         }
         let engine = Arc::new(CountedStore::new(engine, Arc::clone(&state)));
         let store = Arc::new(ValueLogStore::open(engine, Arc::clone(&state), options, disk.uses_threads())?);
-        Ok(Self { wal, store, state, initial_condition: condition, next_disk_id: disk.generate_random_number() | 1 })
+        let next_disk_id = disk.generate_random_number() | 1;
+        let store = Arc::new(FileStore::open(store, files, Arc::clone(&state), next_disk_id, disk.uses_threads())?);
+        Ok(Self { wal, store, state, initial_condition: condition, next_disk_id })
     }
 }
 
@@ -198,7 +204,8 @@ fn verify_contents(disk: &dyn Disk) -> Result<Option<VerifiedContents>> {
         return Err(StorageError::corrupt(detail));
     }
     let counts = WriteCounts { store_commit_count: store_counts.store_commit_count, ..log.counts };
-    Ok(Some(VerifiedContents { manifest, log, engine, counts }))
+    let files = FileList::read(&*create_read_only_view(engine.clone(), directory.clone()), &*directory)?;
+    Ok(Some(VerifiedContents { manifest, log, engine, files, counts }))
 }
 
 /// Moves any data aside and creates an empty disk that is not yet activated.
@@ -213,7 +220,7 @@ fn reset_disk(disk: &dyn Disk) -> Result<VerifiedContents> {
     let manifest = Manifest { disk_id: 0, wal_salt, first_segment: 1, released_counts: counts };
     manifest.write(&*directory)?;
     let log = RecoveredLog::scan(&*directory, &manifest)?;
-    Ok(VerifiedContents { manifest, log, engine: disk.open_store(0)?, counts })
+    Ok(VerifiedContents { manifest, log, engine: disk.open_store(0)?, files: FileList::default(), counts })
 }
 
 /// Lists the entries that hold data. The manifest is first, so that an interrupted quarantine leaves a corrupt disk.
@@ -222,7 +229,7 @@ fn list_data_names(directory: &dyn Directory) -> Result<Vec<String>> {
     names.retain(|name| {
         [MANIFEST_NAME, STORE_NAME, CORRUPTION_MARKER_NAME].contains(&name.as_str())
             || wal::parse_segment_name(name).is_some()
-            || parse_value_file_name(name).is_some()
+            || is_store_file_name(name)
     });
     names.sort_by_key(|name| name != MANIFEST_NAME);
     Ok(names)

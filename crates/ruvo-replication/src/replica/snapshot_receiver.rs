@@ -11,7 +11,8 @@ use crate::context::{Context, NewReplica};
 use crate::event::ReplicaCompletion;
 use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
 use crate::record::{Checkpoint, ReplicaRecord};
-use crate::state::{KeyValue, StateId, StateRegion};
+use crate::state::{StateId, StateRegion};
+use crate::state_pages::{FileProgress, KeyValue, PageWriter};
 use crate::{Configuration, LogPosition};
 
 /// How long to wait for a chunk before requesting it again.
@@ -40,6 +41,8 @@ struct IncomingSnapshot {
     next_key: Bytes,
     /// The parts so far of the first value from `next_key` on, if that exceeds a peer message.
     partial_value: Vec<u8>,
+    file_progress: FileProgress,
+    page_writer: PageWriter,
     received_bytes: u64,
     phase: Phase,
     ticks_since_offer: u32,
@@ -55,6 +58,8 @@ impl IncomingSnapshot {
             state_id,
             next_key: Bytes::new(),
             partial_value: Vec::new(),
+            file_progress: FileProgress::default(),
+            page_writer: PageWriter::default(),
             received_bytes: 0,
             phase,
             ticks_since_offer: 0,
@@ -174,6 +179,9 @@ impl Replica {
             self.cancel_incoming_snapshot(context);
             return self.report_committed_position(context);
         }
+        if !transfer.file_progress.advance(&page) {
+            return;
+        }
 
         let page_bytes = page.pairs.iter().map(|pair| pair.key.len() + pair.value.len()).sum::<usize>();
         context.budgets.snapshot_bytes -= page_bytes as i64;
@@ -186,17 +194,17 @@ impl Replica {
             }
             pair.value = std::mem::take(&mut transfer.partial_value).into();
         }
-        let (state_id, is_last) = (transfer.state_id, page.next_key.is_none());
+        let (state_id, writer, is_last) = (transfer.state_id, transfer.page_writer.clone(), page.next_key.is_none());
         transfer.phase = if is_last { Phase::Installing } else { Phase::Writing };
         transfer.next_key = page.next_key.map(|key| Bytes::copy_from_slice(&key)).unwrap_or_default();
         if is_last {
             let children = self.claim_skipped_children(&configuration, context);
             let record = self.build_full_record(Checkpoint { state_id, ..checkpoint }, configuration);
-            return self.install_state(record, page.pairs, children, context);
+            return self.install_state(record, (writer, page.pairs), children, context);
         }
         self.run_job(JobQueue::StoreWrite, context, move |storage| {
-            let batch = StateRegion::new_full(state_id).build_batch(page.pairs);
-            storage.store.commit(batch).map(|()| ReplicaCompletion::ChunkWritten { state_id })
+            writer.commit_pairs(StateRegion::new_full(state_id), page.pairs, &*storage.store)?;
+            Ok(ReplicaCompletion::ChunkWritten { state_id })
         });
     }
 
@@ -210,20 +218,20 @@ impl Replica {
             Some(IncomingSnapshot::new(term, SnapshotOffer::default(), state_id, Phase::Installing));
         let configuration = Configuration::clone(self.newest_committed_configuration());
         let record = self.build_full_record(Checkpoint { state_id, position, ..Checkpoint::default() }, configuration);
-        self.install_state(record, Vec::new(), Vec::new(), context);
+        self.install_state(record, Default::default(), Vec::new(), context);
     }
 
     /// Commits the last `pairs` of a state, with the `record` that makes it current.
     fn install_state(
         &self,
         record: ReplicaRecord,
-        pairs: Vec<KeyValue>,
+        (writer, pairs): (PageWriter, Vec<KeyValue>),
         children: Vec<NewReplica>,
         context: &mut Context,
     ) {
         let shard = self.shard;
         self.run_job(JobQueue::StoreWrite, context, move |storage| {
-            let mut batch = record.region().build_batch(pairs);
+            let mut batch = writer.build_batch(record.region(), pairs, &*storage.store)?;
             record.write(shard, &mut batch);
             children.iter().for_each(|child| child.record.write(child.shard, &mut batch));
             storage.store.commit(batch).map(|()| ReplicaCompletion::SnapshotInstalled { record, children })

@@ -4,11 +4,11 @@ use std::ops::RangeFrom;
 
 use bytes::Bytes;
 use ruvo_protocol::{HashRange, ShardId};
-use ruvo_storage::{DamagedDisk, Storage, StorageError};
+use ruvo_storage::{DamagedDisk, Storage, StorageError, StoredFile};
 
 use super::{SalvageRequest, SalvagedLog};
 use crate::position::{IncompleteRank, SalvageSources};
-use crate::state::{StateId, StateRegion};
+use crate::state::{StateId, StateRegion, ValuePart};
 use crate::{StateReader, StateWriter};
 
 /// A merge commits after this much of another copy.
@@ -16,6 +16,9 @@ const MERGE_PAGE_BYTES: u64 = 4 << 20;
 
 /// Writes the part of another copy's key and value that a state lacks. The keys arrive in order of their first byte.
 pub type StateMerge = fn(&[u8], Bytes, &StateReader, &mut StateWriter) -> Result<(), StorageError>;
+
+/// Gives a state those of the other copies' keys with files that it needs. The files may have damaged pages.
+pub type StateFileMerge = fn(HashRange, Vec<(Bytes, StoredFile)>, &mut StateWriter);
 
 /// The state machine's measure of an incomplete state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -80,7 +83,8 @@ impl CopiedState<'_> {
         {
             let mut next_key = Some(Bytes::from(vec![table]));
             while let Some(start_key) = next_key.take_if(|key| key.starts_with(&[table])) {
-                let page = StateRegion { state_id, range }.read_page(&*storage.store, &start_key, MERGE_PAGE_BYTES)?;
+                let other = StateRegion { state_id, range };
+                let page = other.read_pairs(&*storage.store, &start_key, MERGE_PAGE_BYTES, ValuePart::Whole)?;
                 let mut writer = StateWriter::new(region);
                 for pair in page.pairs.into_iter().filter(|pair| pair.key.starts_with(&[table])) {
                     (request.merge)(&pair.key, pair.value, &reader, &mut writer)?;
@@ -91,6 +95,12 @@ impl CopiedState<'_> {
                 next_key = page.next_key;
             }
         }
+        let (mut files, mut writer) = (Vec::new(), StateWriter::new(region));
+        for &state_id in &self.other_state_ids {
+            files.extend(StateRegion { state_id, range }.list_files(&*storage.store, &[], None)?);
+        }
+        (request.merge_files)(range, files, &mut writer);
+        storage.store.commit(writer.batch)?;
         let (damage, mut writer) = ((request.measure_damage)(&reader)?, StateWriter::new(region));
         (request.repair)(range, &reader, &mut writer)?;
         storage.store.commit(writer.batch).map(|()| damage)

@@ -167,7 +167,7 @@ impl Cluster {
         let point = match job.queue {
             JobQueue::Wal => FaultPoint::DuringWalAppend,
             JobQueue::StoreWrite => FaultPoint::DuringStoreWrite,
-            JobQueue::StoreRead | JobQueue::BackgroundRead => FaultPoint::DuringStoreRead,
+            JobQueue::StoreRead | JobQueue::BackgroundRead | JobQueue::Merge => FaultPoint::DuringStoreRead,
         };
         self.prepare_disk_interruption(node_id, point, 5, scheduler);
         job.run()

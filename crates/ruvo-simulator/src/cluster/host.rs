@@ -348,7 +348,7 @@ impl Host {
             JobQueue::StoreWrite => {
                 (&mut process.queue_idle_times[1], self.disk_latency * scheduler.random.draw_size(1..=16) as u32)
             }
-            JobQueue::StoreRead | JobQueue::BackgroundRead => {
+            JobQueue::StoreRead | JobQueue::BackgroundRead | JobQueue::Merge => {
                 (&mut now, self.disk_latency * scheduler.random.draw_size(1..=8) as u32)
             }
         };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ruvo_storage::JobQueue::{self, BackgroundRead, StoreRead, StoreWrite, Wal};
+use ruvo_storage::JobQueue::{self, BackgroundRead, Merge, StoreRead, StoreWrite, Wal};
 
 use super::Repair;
 use crate::cluster::{CpuQuota, Host};
@@ -13,7 +13,7 @@ const CPU_PERIOD: Duration = Duration::from_millis(100);
 
 /// Reads may continue from the page cache, and the WAL may have a disk of its own.
 const BLOCKED_QUEUE_SETS: [&[JobQueue]; 4] =
-    [&[Wal, StoreWrite, StoreRead, BackgroundRead], &[Wal, StoreWrite], &[Wal], &[StoreWrite]];
+    [&[Wal, StoreWrite, StoreRead, BackgroundRead, Merge], &[Wal, StoreWrite], &[Wal], &[StoreWrite]];
 
 pub fn slow_disk(host: &mut Host, random: &mut Random) -> Repair {
     host.disk_latency = random.draw_millis(10..=400);

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::StoredFile;
 use crate::error::Result;
 
 /// The maximum length of a key.
@@ -34,6 +35,8 @@ pub enum Value {
         /// Appends the value to its argument.
         encode: Encoder,
     },
+    /// See [`WriteBatch::put_file`].
+    File(StoredFile),
 }
 
 type Encoder = Box<dyn FnOnce(&mut Vec<u8>) + Send>;
@@ -43,6 +46,7 @@ impl Value {
         match self {
             Self::Encoded(bytes) => bytes.len(),
             Self::Deferred { estimated_length, .. } => *estimated_length,
+            Self::File(file) => file.encode_reference().len(),
         }
     }
 
@@ -50,6 +54,7 @@ impl Value {
     pub(super) fn read_bytes<T>(self, scratch: &mut Vec<u8>, read: impl FnOnce(&[u8]) -> T) -> T {
         match self {
             Self::Encoded(bytes) => read(&bytes),
+            Self::File(file) => read(&file.encode_reference()),
             Self::Deferred { encode, .. } => {
                 scratch.clear();
                 encode(scratch);
@@ -74,6 +79,13 @@ impl WriteBatch {
     /// Sets `key` to `value`.
     pub fn put(&mut self, key: impl AsRef<[u8]>, value: impl Into<Bytes>) {
         self.write(&[key.as_ref()], Some(Value::Encoded(value.into())));
+    }
+
+    /// Gives `key` a `file` of the same store, until the next write of `key`. Several keys may share a file.
+    ///
+    /// [`super::StoreView::list_files`] returns the file. Other reads return an opaque reference as the key's value.
+    pub fn put_file(&mut self, key: impl AsRef<[u8]>, file: StoredFile) {
+        self.write(&[key.as_ref()], Some(Value::File(file)));
     }
 
     /// Removes `key` if it exists.
@@ -122,6 +134,14 @@ impl WriteBatch {
 
     pub(super) fn list_value_lengths(&self) -> impl Iterator<Item = usize> {
         self.writes.iter().filter_map(|(_, value)| value.as_ref().map(Value::estimate_length))
+    }
+
+    /// Lists the key of each write in order, with its file if it has one.
+    pub(super) fn list_file_writes(&self) -> impl Iterator<Item = (&[u8], Option<&StoredFile>)> {
+        self.writes.iter().map(|(range, value)| match value {
+            Some(Value::File(file)) => (&self.keys[range.clone()], Some(file)),
+            _ => (&self.keys[range.clone()], None),
+        })
     }
 
     pub(super) fn count_deletions(&self) -> usize {

@@ -7,18 +7,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::{ScanVisitor, Store, StoreView, WriteBatch};
+use super::files::FileMap;
+use super::{ScanVisitor, Store, StoreView, StoredFile, WriteBatch};
 use crate::error::Result;
 
 /// A [`Store`] in memory. A clone is an independent copy; clones and snapshots share entries until a commit.
 #[derive(Debug, Default)]
 pub struct MemoryStore {
     entries: Mutex<Arc<BTreeMap<Bytes, Bytes>>>,
+    /// Locked after `entries`.
+    files: Mutex<FileMap>,
 }
 
 impl Clone for MemoryStore {
     fn clone(&self) -> Self {
-        Self { entries: Mutex::new(Arc::clone(&self.entries.lock())) }
+        let entries = self.entries.lock();
+        Self { entries: Mutex::new(Arc::clone(&entries)), files: Mutex::new(self.files.lock().clone()) }
     }
 }
 
@@ -39,6 +43,10 @@ impl StoreView for MemoryStore {
         let _ = range.try_for_each(|(key, value)| visit(key, value.clone()));
         Ok(())
     }
+
+    fn list_files(&self, start: &[u8], end: &[u8]) -> Result<Vec<(Bytes, StoredFile)>> {
+        Ok(self.files.lock().list_files(start, end))
+    }
 }
 
 impl Store for MemoryStore {
@@ -48,7 +56,9 @@ impl Store for MemoryStore {
 
     fn commit(&self, batch: WriteBatch) -> Result<()> {
         let mut entries = self.entries.lock();
-        let entries = Arc::make_mut(&mut entries);
+        let (entries, mut files) = (Arc::make_mut(&mut entries), self.files.lock());
+        let changes = files.list_changes(&batch);
+        files.apply_changes(&changes);
         batch.apply_writes(|key, value| {
             match value {
                 Some(value) => entries.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)),

@@ -1,11 +1,12 @@
 //! An ordered key-value store with atomic, durable batches.
 //!
-//! A disk's store has three layers. [`ValueLogStore`] moves large values to files of their own, [`CountedStore`]
-//! numbers the commits, and the engine below them is [`FjallStore`] or its simulation.
+//! A disk's store has four layers. [`FileStore`] lets a key have a file, [`ValueLogStore`] moves large values out of the
+//! engine, [`CountedStore`] numbers the commits, and the engine below them is [`FjallStore`] or its simulation.
 
 mod batch;
 mod compaction;
 mod counted;
+mod files;
 mod fjall;
 mod fjall_copy;
 mod fjall_files;
@@ -23,17 +24,24 @@ use bytes::Bytes;
 
 pub use self::batch::{MAX_KEY_BYTES, RESERVED_KEY_PREFIX, Value, WriteBatch};
 pub(crate) use self::counted::CountedStore;
+pub(crate) use self::files::{FILE_LIST_PREFIX, FileList, FileStore, copy_damaged_file};
+pub use self::files::{FileWriter, FullDiskAction, StoredFile};
 pub(crate) use self::fjall::FjallStore;
 pub(crate) use self::fjall_copy::FjallCopy;
 pub use self::memory::MemoryStore;
 pub use self::value_header::{split_value_header, write_value_header};
-pub(crate) use self::value_log::{ValueLogStore, create_read_only_view, parse_value_file_name};
+pub(crate) use self::value_log::{ValueLogStore, create_read_only_view};
 use crate::error::Result;
 
 /// Receives each key and value of a scan, and ends the scan by returning `Break`.
 pub type ScanVisitor<'a> = dyn FnMut(&[u8], Bytes) -> ControlFlow<()> + 'a;
 /// Receives each key of a scan, and ends the scan by returning `Break`.
 pub type KeyVisitor<'a> = dyn FnMut(&[u8]) -> ControlFlow<()> + 'a;
+
+/// Whether the file `name` in the data directory belongs to the value log or to a key.
+pub(crate) fn is_store_file_name(name: &str) -> bool {
+    value_log::parse_value_file_name(name).or(files::parse_stored_file_name(name)).is_some()
+}
 
 /// Reads from a store or from a snapshot of it.
 pub trait StoreView: Send + Sync {
@@ -52,6 +60,11 @@ pub trait StoreView: Send + Sync {
     fn scan_headers(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
         self.scan(start, end, &mut |key, value| visit(key, split_value_header(value).0))
     }
+
+    /// Returns the keys in `start..end` that [have a file](WriteBatch::put_file), in ascending order. It reads no file.
+    fn list_files(&self, _start: &[u8], _end: &[u8]) -> Result<Vec<(Bytes, StoredFile)>> {
+        Ok(Vec::new())
+    }
 }
 
 /// A store that can be written.
@@ -63,6 +76,11 @@ pub trait Store: StoreView {
     /// caller must report it, and must not read reserved keys.
     fn create_unrecorded_snapshot(&self) -> Arc<dyn StoreView> {
         self.snapshot()
+    }
+
+    /// Starts a file for [`WriteBatch::put_file`]. A store without a directory keeps it in memory.
+    fn create_file(&self, full_disk_action: FullDiskAction) -> FileWriter {
+        FileWriter::new(None, full_disk_action)
     }
 
     /// Applies `batch` atomically, and returns when it is durable. A failed commit may still have been applied.

@@ -38,7 +38,7 @@ const OVERSIZED_MIN_VALUE_BYTES: usize = 512;
 /// Without a thread, a collection follows each commit whose number is a multiple of this.
 const INLINE_COLLECTION_INTERVAL: u64 = 4;
 
-/// The top layer of a disk's store.
+/// Moves the large values of each commit out of the engine.
 pub(crate) struct ValueLogStore {
     collection: Collection,
     log: Arc<ValueLog>,

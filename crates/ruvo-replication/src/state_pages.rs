@@ -1,0 +1,232 @@
+//! A state as a sequence of pages, for snapshots and backups. A key's file is sent in parts.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use bytes::Bytes;
+use prost::Message;
+use ruvo_storage::{FileWriter, FullDiskAction, StorageError, Store, StoreView, StoredFile, WriteBatch};
+
+use crate::state::{StateRegion, StateWriter, ValuePart};
+
+/// One key of a state, without its prefix.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct KeyValue {
+    #[prost(bytes = "bytes", tag = "1")]
+    pub key: Bytes,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub value: Bytes,
+    /// If the key has a file, its length. `value` is then the part of it from `file_offset` on.
+    #[prost(uint64, optional, tag = "3")]
+    pub file_length: Option<u64>,
+    #[prost(uint64, tag = "4")]
+    pub file_offset: u64,
+}
+
+/// Consecutive keys of a state.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct StatePage {
+    #[prost(message, repeated, tag = "1")]
+    pub pairs: Vec<KeyValue>,
+    /// The first key of the next page, or `None` after the last page. If that page starts within a file, the big-endian
+    /// offset follows the key.
+    #[prost(bytes = "bytes", optional, tag = "2")]
+    pub next_key: Option<Bytes>,
+}
+
+/// The key, the length and the next offset of the file within which the last page ended.
+#[derive(Default)]
+pub(crate) struct FileProgress(Option<(Bytes, u64, u64)>);
+
+/// Stores the pages of one state in order. Clones share the incomplete file.
+#[derive(Clone, Default)]
+pub(crate) struct PageWriter(Arc<Mutex<Option<FileWriter>>>);
+
+struct PageBuilder {
+    page: StatePage,
+    remaining_bytes: u64,
+}
+
+impl StateRegion {
+    /// Reads about `max_bytes` from `start_key` on, and at least one key or byte of a file if there is one.
+    pub fn read_page(self, view: &dyn StoreView, start_key: &[u8], max_bytes: u64) -> Result<StatePage, StorageError> {
+        let files = BTreeMap::from_iter(self.list_files(view, &[], None)?);
+        let (start_key, mut offset) = match start_key.split_last_chunk() {
+            Some((key, &offset)) if files.contains_key(key) => (key, u64::from_be_bytes(offset)),
+            _ => (start_key, 0),
+        };
+        let (mut builder, mut result) = (PageBuilder::new(max_bytes), Ok(()));
+        self.scan(view, start_key, None, ValuePart::Whole, &mut |key, value| {
+            let Some(file) = files.get(key) else { return builder.add_pair(key, value) };
+            builder.add_file_part(key, file, std::mem::take(&mut offset)).unwrap_or_else(|error| {
+                result = Err(error);
+                ControlFlow::Break(())
+            })
+        })?;
+        result.map(|()| builder.page)
+    }
+
+    /// Like [`Self::read_page`], with only `part` of each value, and without reading a file.
+    pub fn read_pairs(
+        self,
+        view: &dyn StoreView,
+        start_key: &[u8],
+        max_bytes: u64,
+        part: ValuePart,
+    ) -> Result<StatePage, StorageError> {
+        let mut builder = PageBuilder::new(max_bytes);
+        self.scan(view, start_key, None, part, &mut |key, value| builder.add_pair(key, value))?;
+        Ok(builder.page)
+    }
+}
+
+impl StatePage {
+    /// The number of keys that start in this page.
+    pub fn count_keys(&self) -> u64 {
+        self.pairs.iter().filter(|pair| pair.file_offset == 0).count() as u64
+    }
+}
+
+impl PageBuilder {
+    fn new(max_bytes: u64) -> Self {
+        Self { page: StatePage::default(), remaining_bytes: max_bytes }
+    }
+
+    fn add_pair(&mut self, key: &[u8], value: Bytes) -> ControlFlow<()> {
+        let pair_bytes = (size_of::<KeyValue>() + key.len() + value.len()) as u64;
+        let key = Bytes::copy_from_slice(key);
+        if pair_bytes > self.remaining_bytes && !self.page.pairs.is_empty() {
+            self.page.next_key = Some(key);
+            return ControlFlow::Break(());
+        }
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(pair_bytes);
+        self.page.pairs.push(KeyValue { key, value, ..KeyValue::default() });
+        ControlFlow::Continue(())
+    }
+
+    fn add_file_part(&mut self, key: &[u8], file: &StoredFile, offset: u64) -> Result<ControlFlow<()>, StorageError> {
+        if self.add_pair(key, Bytes::new()).is_break() {
+            return Ok(ControlFlow::Break(()));
+        }
+        let start = offset.min(file.length());
+        let end = file.length().min(start.saturating_add(self.remaining_bytes.max(1)));
+        let pair = self.page.pairs.last_mut().expect("the pair was just added");
+        // The disk reads the next part while this one is on its way.
+        file.prefetch(start..file.length().min(end + 2 * (end - start)))?;
+        (pair.value, pair.file_length, pair.file_offset) = (file.read(start..end)?.into(), Some(file.length()), start);
+        self.remaining_bytes = self.remaining_bytes.saturating_sub(end - start);
+        if end == file.length() {
+            return Ok(ControlFlow::Continue(()));
+        }
+        self.page.next_key = Some([key, &end.to_be_bytes()].concat().into());
+        Ok(ControlFlow::Break(()))
+    }
+}
+
+impl FileProgress {
+    /// Returns whether the parts of files in `page` continue those of the earlier pages. If not, nothing changes.
+    pub fn advance(&mut self, page: &StatePage) -> bool {
+        let mut position = self.0.clone();
+        for KeyValue { key, value, file_length, file_offset } in &page.pairs {
+            let start = file_length.filter(|_| *file_offset > 0).map(|length| (key.clone(), length, *file_offset));
+            let end = file_offset.saturating_add(value.len() as u64);
+            if position != start || file_length.is_some_and(|length| end > length || (end == 0 && length > 0)) {
+                return false;
+            }
+            position = file_length.filter(|&length| end < length).map(|length| (key.clone(), length, end));
+        }
+        let is_valid = position.is_none() || page.next_key.is_some();
+        if is_valid {
+            self.0 = position.map(|(key, length, offset)| (Bytes::copy_from_slice(&key), length, offset));
+        }
+        is_valid
+    }
+}
+
+impl PageWriter {
+    /// Writes the files in `pairs`, and returns a batch that stores the complete keys in `region`. [`FileProgress`] must
+    /// have accepted their page.
+    pub fn build_batch(
+        &self,
+        region: StateRegion,
+        pairs: Vec<KeyValue>,
+        store: &dyn Store,
+    ) -> Result<WriteBatch, StorageError> {
+        let mut incomplete_file = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut writer = StateWriter::new(region);
+        for KeyValue { key, value, file_length, .. } in pairs {
+            let Some(length) = file_length else {
+                writer.put(&key, value);
+                continue;
+            };
+            let mut file = incomplete_file.take().unwrap_or_else(|| store.create_file(FullDiskAction::Wait));
+            file.append(&value)?;
+            if file.length() == length {
+                writer.put_file(&key, file.finish()?);
+            } else {
+                *incomplete_file = Some(file);
+            }
+        }
+        Ok(writer.batch)
+    }
+
+    /// Like [`Self::build_batch`], and commits the batch unless it is empty.
+    pub fn commit_pairs(
+        &self,
+        region: StateRegion,
+        pairs: Vec<KeyValue>,
+        store: &dyn Store,
+    ) -> Result<(), StorageError> {
+        let batch = self.build_batch(region, pairs, store)?;
+        if batch.is_empty() { Ok(()) } else { store.commit(batch) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruvo_storage::MemoryStore;
+
+    use super::*;
+
+    fn create_state() -> MemoryStore {
+        let (store, mut writer) = (MemoryStore::default(), StateWriter::new(StateRegion::new_full(1)));
+        for (index, length) in [10, 0, 9_000, 1, 300, 5_000].into_iter().enumerate() {
+            let mut file = store.create_file(FullDiskAction::Fail);
+            file.append(&Vec::from_iter((0..length).map(|offset| (offset % 251 + index) as u8))).unwrap();
+            writer.put_file(&[index as u8, 0], file.finish().unwrap());
+            writer.put(&[index as u8 / 2, 1], vec![index as u8; 100]);
+        }
+        store.commit(writer.batch).map(|()| store).unwrap()
+    }
+
+    fn read_pages(store: &MemoryStore, max_bytes: u64) -> Vec<StatePage> {
+        let read_page = |key: &[u8]| StateRegion::new_full(1).read_page(store, key, max_bytes).unwrap();
+        std::iter::successors(Some(read_page(&[])), |page| page.next_key.as_deref().map(read_page)).collect()
+    }
+
+    #[test]
+    fn pages_of_any_size_copy_values_and_files() {
+        let source = create_state();
+        for max_bytes in [1, 100, 256, 4_092, 1 << 20] {
+            let (copy, writer, mut progress) = (MemoryStore::default(), PageWriter::default(), FileProgress::default());
+            let pages = read_pages(&source, max_bytes);
+            assert_eq!(pages.iter().map(StatePage::count_keys).sum::<u64>(), 9);
+            for page in pages {
+                assert!(progress.advance(&page));
+                writer.commit_pairs(StateRegion::new_full(1), page.pairs, &copy).unwrap();
+            }
+            assert!(read_pages(&copy, u64::MAX) == read_pages(&source, u64::MAX), "max_bytes {max_bytes}");
+        }
+    }
+
+    #[test]
+    fn skipped_repeated_or_final_part_of_a_file_is_refused() {
+        let pages = read_pages(&create_state(), 2_000);
+        let last_page = StatePage { next_key: None, ..pages[1].clone() };
+        let mut progress = FileProgress::default();
+        let results =
+            [&pages[1], &pages[0], &pages[0], &pages[2], &last_page, &pages[1]].map(|it| progress.advance(it));
+        assert_eq!(results, [false, true, false, false, false, true]);
+    }
+}

@@ -1,0 +1,91 @@
+//! The names, descriptors and removal of a store's files.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+
+use crate::disk_state::DiskState;
+use crate::error::{Result, StorageError};
+use crate::file_system::{Directory, File, limit_open_file_count};
+
+const FILE_PREFIX: &str = "run-";
+const MAX_OPEN_FILE_COUNT: usize = 4_096;
+
+/// Each start continues from a random one, so a file from another copy of the disk never passes as one of this copy.
+pub(super) type FileId = u64;
+
+/// What the files of one store share.
+pub(crate) struct FileDirectory {
+    pub(super) directory: Arc<dyn Directory>,
+    /// `None` if the disk must not be changed.
+    state: Option<Arc<DiskState>>,
+    next_id: AtomicU64,
+    open_files: Mutex<BTreeMap<FileId, Arc<dyn File>>>,
+    /// The files that nothing refers to. The last reference may end on the event loop, which must not remove them.
+    released_ids: Mutex<Vec<FileId>>,
+}
+
+/// Returns the ID of the file `name`, if it is a [`super::StoredFile`].
+pub(crate) fn parse_stored_file_name(name: &str) -> Option<FileId> {
+    let id = FileId::from_str_radix(name.strip_prefix(FILE_PREFIX)?, 16).ok()?;
+    (format_file_name(id) == name).then_some(id)
+}
+
+pub(super) fn format_file_name(id: FileId) -> String {
+    format!("{FILE_PREFIX}{id:016x}")
+}
+
+pub(super) fn list_file_ids(directory: &dyn Directory) -> Result<BTreeSet<FileId>> {
+    Ok(directory.list_names()?.iter().filter_map(|name| parse_stored_file_name(name)).collect())
+}
+
+impl FileDirectory {
+    pub fn new(directory: Arc<dyn Directory>, state: Option<Arc<DiskState>>, first_id: FileId) -> Self {
+        Self {
+            directory,
+            state,
+            next_id: first_id.into(),
+            open_files: Mutex::default(),
+            released_ids: Mutex::default(),
+        }
+    }
+
+    pub(super) fn allocate_id(&self) -> FileId {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub(super) fn open_file(&self, id: FileId) -> Result<Option<Arc<dyn File>>> {
+        if let Some(file) = self.open_files.lock().get(&id) {
+            return Ok(Some(Arc::clone(file)));
+        }
+        Ok(self.directory.open_file_for_reading(&format_file_name(id))?.inspect(|file| {
+            // The WAL's syncs would wait behind the kernel's much larger requests.
+            file.disable_readahead();
+            let mut open_files = self.open_files.lock();
+            if open_files.len() >= limit_open_file_count(MAX_OPEN_FILE_COUNT) {
+                open_files.pop_first();
+            }
+            open_files.insert(id, Arc::clone(file));
+        }))
+    }
+
+    pub(super) fn record_failure(&self, error: &StorageError) {
+        self.state.iter().for_each(|state| state.record_failure(error));
+    }
+
+    pub(super) fn release_file(&self, id: FileId) {
+        self.released_ids.lock().push(id);
+    }
+
+    pub(super) fn remove_released_files(&self) -> Result<()> {
+        let ids = std::mem::take(&mut *self.released_ids.lock());
+        for id in ids {
+            let file = self.open_files.lock().remove(&id);
+            drop(file);
+            self.directory.remove_file(&format_file_name(id))?;
+        }
+        Ok(())
+    }
+}
