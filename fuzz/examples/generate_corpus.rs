@@ -54,6 +54,7 @@ fn main() {
     recorder.cluster.advance_time(10, 100);
     write_backup_input(&recorder.cluster.storages[0]);
     write_device_list_input();
+    write_input("group_logs", 0, ruvo_fuzz::group::build_group_steps());
     // A record, a requested key update, a delivery and an answer. `parse_action` of the target defines the channels.
     let tls_steps = [(0, &b"data\x17"[..]), (1, &[1]), (5, &[]), (6, b"answer")];
     write_input("tls_records", 0, tls_steps.map(|(channel, data)| Step::new(channel, data)).into());

@@ -3,6 +3,7 @@
 pub mod cluster;
 pub mod device;
 pub mod disk;
+pub mod group;
 pub mod mutator;
 pub mod node;
 pub mod shard;

@@ -94,6 +94,7 @@ impl TestSender {
             sender_device_index: 1,
             body: Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind }.encode_to_vec().into(),
             header: std::mem::take(&mut self.key_header),
+            ..Envelope::default()
         }
     }
 

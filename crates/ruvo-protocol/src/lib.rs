@@ -6,6 +6,7 @@ mod device_list;
 mod error;
 mod frame;
 mod generation;
+mod group;
 mod ids;
 pub mod limits;
 mod schema;
@@ -18,6 +19,10 @@ pub use client_config::ClientConfig;
 pub use device_list::{Device, DeviceList, DeviceListError};
 pub use frame::{copy_message, decode_client_frame};
 pub use generation::{GENERATION_SHIFT, extract_generation};
+pub use group::{
+    GROUP_LOG_FEATURE_VERSION, GroupAuthor, GroupAuthorization, GroupEffect, GroupError, GroupId, GroupMember,
+    GroupState, decode_account_ids, encode_account_ids,
+};
 pub use ids::{
     AccountId, ClusterId, DeviceAddress, DeviceId, DeviceIndex, HashRange, IdError, NodeId, ShardId, derive_trace_id,
 };

@@ -40,6 +40,12 @@ pub const MAX_RECOVERY_RECORD_BYTES: usize = 512 << 10;
 pub const MAX_PUSH_TOKEN_BYTES: usize = 2 << 10;
 /// The accounts that one account blocks.
 pub const MAX_BLOCKED_ACCOUNT_COUNT: usize = 1_000;
+/// The members of one group, so that one send reaches all of them.
+pub const MAX_GROUP_MEMBER_COUNT: usize = MAX_RECIPIENT_COUNT;
+/// The encoded size of one change of a group.
+pub const MAX_GROUP_CHANGE_BYTES: usize = 256 << 10;
+/// The device list entries in one change of a group. Every replica and device verifies their signatures.
+pub const MAX_KEY_PROOF_LENGTH: usize = 64;
 /// The credit that an envelope costs in addition to its body and header.
 pub const ENVELOPE_OVERHEAD_BYTES: u64 = 32;
 

@@ -77,6 +77,8 @@ pub enum Event {
         /// The new version.
         version: u32,
     },
+    /// The relay's record of one of the account's groups has changed.
+    GroupHeadChanged(Box<wire::GroupHeadChanged>),
 }
 
 /// Why a connection ended.

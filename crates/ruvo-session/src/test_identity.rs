@@ -7,9 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ed25519_dalek::{Signer, SigningKey};
 use ruvo_protocol::wire::{
-    AppendDeviceList, DeviceKeys, DeviceListChange, DeviceListEntry, Prekey, SignUp, SignUpToken, request,
+    AppendDeviceList, DeviceKeys, DeviceListChange, DeviceListEntry, GroupChange, GroupEntry, Prekey, SignUp,
+    SignUpToken, group_change, request,
 };
-use ruvo_protocol::{AccountId, DeviceIndex, DeviceList, DeviceListError};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, DeviceListError, GroupAuthor, GroupState};
 
 use crate::Identity;
 
@@ -22,7 +23,7 @@ const RECOVERY_KEY_INDEX: DeviceIndex = DeviceIndex(0);
 #[derive(Clone, Debug)]
 pub struct TestAccount {
     seed: u128,
-    first_entry: DeviceListEntry,
+    entries: Vec<DeviceListEntry>,
     device_list: DeviceList,
 }
 
@@ -33,7 +34,7 @@ impl TestAccount {
         let first_entry = build_first_change(seed, &key).sign(|text| key.sign(text).to_bytes());
         let device_list = DeviceList::from_verified_entries(first_entry.derive_account_id(), [&first_entry])
             .expect("create_account builds a valid first entry");
-        Self { seed, first_entry, device_list }
+        Self { seed, entries: vec![first_entry], device_list }
     }
 
     /// Returns the ID of the account with `seed`. The ID does not depend on a signature, so this computes none.
@@ -53,7 +54,7 @@ impl TestAccount {
 
     /// Returns the value of [`crate::Credentials::sign_up`] for the first device.
     pub fn build_sign_up(&self, token: SignUpToken) -> Box<SignUp> {
-        let first_entry = Some(self.first_entry.clone());
+        let first_entry = self.entries.first().cloned();
         Box::new(SignUp {
             token: Some(token),
             first_entry,
@@ -94,6 +95,22 @@ impl TestAccount {
         self.append_change(&change, None)
     }
 
+    /// Signs the entry of a device that follows `state`. For a first entry, `change_id` is that of the group's ID.
+    pub fn sign_group_action(
+        &self,
+        device_index: DeviceIndex,
+        state: &GroupState,
+        action: group_change::Action,
+        change_id: &[u8],
+    ) -> GroupEntry {
+        let key = derive_key(self.seed, device_index);
+        let device = DeviceAddress { account_id: self.account_id(), device_index };
+        let author =
+            GroupAuthor { device, signing_key: key.verifying_key().to_bytes(), device_list_entries: &self.entries };
+        GroupChange { change_id: Bytes::copy_from_slice(change_id), ..state.prepare_change(author, action) }
+            .sign(|text| key.sign(text).to_bytes())
+    }
+
     fn append_change(
         &mut self,
         change: &DeviceListChange,
@@ -102,6 +119,7 @@ impl TestAccount {
         let key = derive_key(self.seed, DeviceIndex(change.signer_device_index));
         let entry = change.sign(|text| key.sign(text).to_bytes());
         self.device_list.append(&entry)?;
+        self.entries.push(entry.clone());
         Ok(request::Kind::AppendDeviceList(AppendDeviceList { entry: Some(entry), fallback_key }))
     }
 }

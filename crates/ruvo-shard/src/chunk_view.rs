@@ -49,13 +49,14 @@ impl ChunkView {
 }
 
 fn parse_envelope(mut input: &[u8]) -> Option<EnvelopeView<'_>> {
-    let mut envelope = EnvelopeView { sender_account_id: &[], sender_device_index: 0, body: &[], header: &[] };
+    let mut envelope = EnvelopeView::default();
     while !input.is_empty() {
         match parse_field(&mut input)? {
             (1, FieldValue::Slice(account_id)) => envelope.sender_account_id = account_id,
             (2, FieldValue::Varint(index)) => envelope.sender_device_index = index.try_into().ok()?,
             (3, FieldValue::Slice(body)) => envelope.body = body,
             (4, FieldValue::Slice(header)) => envelope.header = header,
+            (5, FieldValue::Slice(authorization)) => envelope.group_authorization = authorization,
             _ => return None,
         }
     }
@@ -90,6 +91,7 @@ mod tests {
             sender_device_index: 300,
             body: vec![7; 1_000].into(),
             header: "header".into(),
+            group_authorization: vec![2; 17].into(),
         };
         let chunk = Chunk { envelopes: vec![envelope, Envelope::default()] };
         let header = ChunkHeader { periods: vec![5, 6], ..ChunkHeader::default() };
@@ -97,12 +99,7 @@ mod tests {
         ruvo_storage::write_value_header(&mut value, |output| header.encode_raw(output));
         chunk.encode_raw(&mut value);
         let view = ChunkView::decode(value.into()).unwrap();
-        let envelopes = view.iterate_envelopes().map(|view| Envelope {
-            sender_account_id: Bytes::copy_from_slice(view.sender_account_id),
-            sender_device_index: view.sender_device_index,
-            body: Bytes::copy_from_slice(view.body),
-            header: Bytes::copy_from_slice(view.header),
-        });
+        let envelopes = view.iterate_envelopes().map(Envelope::from);
         assert_eq!((envelopes.collect(), &view.header), (chunk.envelopes, &header));
     }
 }

@@ -15,7 +15,7 @@ use ruvo_storage::prefetch;
 /// The capacity of a block, unless one record needs more.
 const BLOCK_BYTES: usize = 256 << 10;
 /// The fixed fields of each kind of record.
-const OPERATION_PREFIX_BYTES: usize = 8 + 3 * 4;
+const OPERATION_PREFIX_BYTES: usize = 8 + 4 * 4;
 const ENVELOPE_PREFIX_BYTES: usize = 2 * 8 + 4;
 
 /// Blocks of two kinds of records: operations, and envelopes that each link to their operation and to their predecessor
@@ -42,23 +42,24 @@ pub struct UnstoredBytes {
 pub struct LogAddress(u64);
 
 /// A borrowed [`Envelope`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 #[allow(missing_docs)]
 pub struct EnvelopeView<'a> {
     pub sender_account_id: &'a [u8],
     pub sender_device_index: u32,
     pub body: &'a [u8],
     pub header: &'a [u8],
+    pub group_authorization: &'a [u8],
 }
 
 impl EnvelopeLog {
     /// Appends what the envelopes of one operation share. Its `header` is ignored.
     pub fn append_operation(&mut self, operation: EnvelopeView<'_>, period: u64) -> LogAddress {
-        let address = self.reserve(OPERATION_PREFIX_BYTES + operation.sender_account_id.len() + operation.body.len());
+        let slices = [operation.sender_account_id, operation.group_authorization, operation.body];
+        let address = self.reserve(OPERATION_PREFIX_BYTES + slices.iter().map(|slice| slice.len()).sum::<usize>());
         self.open_block.put_u64_le(period);
         self.open_block.put_u32_le(operation.sender_device_index);
-        self.put_slice(operation.sender_account_id);
-        self.put_slice(operation.body);
+        slices.into_iter().for_each(|slice| self.put_slice(slice));
         address
     }
 
@@ -75,8 +76,9 @@ impl EnvelopeLog {
         let mut envelope = &self.locate(address)[8..];
         let mut operation = self.locate(LogAddress(envelope.get_u64_le()));
         let (period, sender_device_index) = (operation.get_u64_le(), operation.get_u32_le());
-        let (sender_account_id, body) = (get_slice(&mut operation), get_slice(&mut operation));
-        (EnvelopeView { sender_account_id, sender_device_index, body, header: get_slice(&mut envelope) }, period)
+        let [sender_account_id, group_authorization, body] = std::array::from_fn(|_| get_slice(&mut operation));
+        let header = get_slice(&mut envelope);
+        (EnvelopeView { sender_account_id, sender_device_index, body, header, group_authorization }, period)
     }
 
     /// Returns the address of the operation of the envelope at `address`.
@@ -206,7 +208,7 @@ impl EnvelopeView<'_> {
 
     /// Appends the envelope as the field `tag` of a Protobuf message, without building an [`Envelope`].
     pub fn encode_field(&self, tag: u32, buffer: &mut Vec<u8>) {
-        let slices = [(1, self.sender_account_id), (3, self.body), (4, self.header)];
+        let slices = [(1, self.sender_account_id), (3, self.body), (4, self.header), (5, self.group_authorization)];
         let slices = slices.into_iter().filter(|(_, bytes)| !bytes.is_empty());
         let count_field_bytes =
             |(tag, bytes): (u32, &[u8])| key_len(tag) + encoded_len_varint(bytes.len() as u64) + bytes.len();
@@ -231,12 +233,14 @@ impl From<EnvelopeView<'_>> for Envelope {
             sender_device_index: envelope.sender_device_index,
             body: Bytes::copy_from_slice(envelope.body),
             header: Bytes::copy_from_slice(envelope.header),
+            group_authorization: Bytes::copy_from_slice(envelope.group_authorization),
         }
     }
 }
 
 impl<'a> From<&'a Envelope> for EnvelopeView<'a> {
-    fn from(Envelope { sender_account_id, sender_device_index, body, header }: &'a Envelope) -> Self {
-        Self { sender_account_id, sender_device_index: *sender_device_index, body, header }
+    fn from(envelope: &'a Envelope) -> Self {
+        let Envelope { sender_account_id, sender_device_index, body, header, group_authorization } = envelope;
+        Self { sender_account_id, sender_device_index: *sender_device_index, body, header, group_authorization }
     }
 }

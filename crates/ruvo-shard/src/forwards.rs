@@ -197,7 +197,7 @@ impl Shard {
                 sender_account_id: &item.sender_account_id,
                 sender_device_index: item.sender_device_index,
                 body: &item.body,
-                header: &[],
+                ..EnvelopeView::default()
             };
             return self.append_operation(operation, item.trace_id, recipients);
         }

@@ -35,7 +35,7 @@ const MIN_BULK_RECIPIENT_COUNT: usize = 48;
 /// Builds the command for `send`. A send that breaks a limit becomes a permanent refusal without content.
 pub fn prepare_send(origin: Origin, mut send: Send) -> AcceptSend {
     let refusal = normalize_send(&mut send).err();
-    let Send { send_sequence, send_id, previous_send_id, confirmed_sequence, recipients, body, trace_id } = send;
+    let Send { send_sequence, send_id, previous_send_id, confirmed_sequence, recipients, body, trace_id, .. } = send;
     let (recipients, body) =
         if refusal.is_none() { (encode_recipients(&recipients), body) } else { Default::default() };
     let origin = Some(origin);
@@ -138,7 +138,7 @@ impl Shard {
             sender_account_id: &origin.account_id,
             sender_device_index: origin.device_index,
             body: &send.body,
-            header: &[],
+            ..EnvelopeView::default()
         };
         let results =
             self.append_operation(operation, send.trace_id, Recipients::new(&send.recipients[local_span.clone()]))?;

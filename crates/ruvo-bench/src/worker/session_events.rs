@@ -67,7 +67,7 @@ impl Worker<'_> {
                     device.shard_index
                 )
             }
-            Event::DeviceListChanged { .. } => {}
+            Event::DeviceListChanged { .. } | Event::GroupHeadChanged(_) => {}
         }
         Ok(())
     }

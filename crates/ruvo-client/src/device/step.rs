@@ -263,6 +263,7 @@ impl Device {
             SessionEvent::Response { request_id, result } => {
                 outcome.require(self.handle_response(session, request_id, result)?)
             }
+            SessionEvent::GroupHeadChanged(_) => {}
             SessionEvent::DeviceListChanged { version } => {
                 self.sync.invalidate_blocked_accounts();
                 self.handle_own_list_version(version)?;

@@ -608,6 +608,7 @@ fn mutated_envelopes_do_not_stop_the_mailbox() {
             sender_device_index: 1,
             body: mutate_sample(&bodies, &mut rng),
             header: mutate_sample(&headers, &mut rng),
+            ..Envelope::default()
         };
         device.receive(server_message::Kind::Deliver(Deliver {
             first_sequence: sequence,

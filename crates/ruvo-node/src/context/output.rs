@@ -171,6 +171,7 @@ mod tests {
             sender_device_index: 2,
             sender_account_id: vec![1; 16].into(),
             header: "header".into(),
+            ..Envelope::default()
         };
         let mut output = Output::new(NodeId(0));
         output.write_envelope((&envelope).into());

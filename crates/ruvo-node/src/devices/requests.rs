@@ -336,6 +336,12 @@ impl DevicesView<'_> {
             request::Kind::ListMailboxSenders(list) => Kind::ListMailboxSenders(list),
             request::Kind::ListIncarnations(list) => Kind::ListIncarnations(list),
             request::Kind::DeleteAccount(delete) => Kind::DeleteAccount(delete),
+            request::Kind::AppendGroupLog(_)
+            | request::Kind::GetGroupLog(_)
+            | request::Kind::ListGroupHeads(_)
+            | request::Kind::ResendGroupHead(_) => {
+                return Err(Error::new(ErrorCode::UnsupportedVersion, "the relay has no group logs"));
+            }
         })
     }
 }

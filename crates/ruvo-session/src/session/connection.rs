@@ -386,6 +386,7 @@ impl Session {
             }
             Kind::Response(response) => self.requests.handle_response(response, &mut self.backoff, now),
             Kind::DeviceListChanged(change) => Some(Event::DeviceListChanged { version: change.version }),
+            Kind::GroupHeadChanged(change) => Some(Event::GroupHeadChanged(Box::new(change))),
             Kind::Pong(pong) => {
                 self.relay_time = Some((pong.relay_time_ms, now));
                 None

@@ -262,7 +262,10 @@ impl Device {
                     result => expectation.check_response(result, process.connect_time, ledger, scheduler)?,
                 }
             }
-            Event::Disconnected(_) | Event::DeviceListChanged { .. } | Event::Stopped(_) => {}
+            Event::Disconnected(_)
+            | Event::DeviceListChanged { .. }
+            | Event::GroupHeadChanged(_)
+            | Event::Stopped(_) => {}
         }
         Ok(())
     }

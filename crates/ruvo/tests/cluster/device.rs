@@ -214,7 +214,7 @@ impl Device {
             Event::Stopped(StopReason::EpochChanged { .. }) if self.allows_epoch_change => self.start_incarnation(),
             Event::Stopped(_) | Event::Disconnected(DisconnectReason::Violation(_)) => panic!("{event:?}"),
             Event::Disconnected(reason) => println!("device {} was disconnected: {reason:?}", self.account_id()),
-            Event::DeviceListChanged { .. } => {}
+            Event::DeviceListChanged { .. } | Event::GroupHeadChanged(_) => {}
         }
     }
 

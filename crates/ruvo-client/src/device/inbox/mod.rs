@@ -188,7 +188,7 @@ impl Inbox {
         cursor: &Cursor,
     ) -> Result<()> {
         let first_sequence = cursor.sequence + 1 - envelopes.len() as u64;
-        for (sequence, Envelope { sender_account_id, sender_device_index, body, header }) in
+        for (sequence, Envelope { sender_account_id, sender_device_index, body, header, .. }) in
             (first_sequence..).zip(envelopes)
         {
             // No device list contains an invalid address, so its envelope is reported like any unknown sender's.
