@@ -2,6 +2,7 @@
 
 mod capacity;
 mod check;
+mod cold_disks;
 mod cpu_throttle;
 mod fault_plan;
 mod faults;
@@ -77,6 +78,7 @@ pub fn run_benchmark(options: &BenchOptions) -> anyhow::Result<Report> {
         !options.find_capacity || workload.peak_rate() >= 1.0,
         "a capacity search needs a first rate of at least 1"
     );
+    ensure!(!options.find_capacity || workload.aging.is_none(), "a capacity search cannot have [aging]");
     let is_interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM, SIGHUP] {
         signal_hook::flag::register(signal, is_interrupted.clone())?;
@@ -136,7 +138,14 @@ fn run_in_directory(
             (Some(relay), client_config, Some(cluster_map))
         }
         RelayTarget::Existing { client_config, cluster_map, faults, .. } => {
-            ensure!(workload.push.is_none(), "a workload with [push] needs a local cluster");
+            for (table, is_present) in [
+                ("push", workload.push.is_some()),
+                ("network", workload.network.is_some()),
+                ("disk", workload.disk.is_some()),
+                ("aging", workload.aging.is_some()),
+            ] {
+                ensure!(!is_present, "a workload with [{table}] needs a local cluster");
+            }
             validate_external_faults(faults, &workload, cluster_map.as_deref())?;
             external_faults = Some(faults).zip(cluster_map.as_deref());
             if let Some(cluster_map) = cluster_map {
@@ -249,6 +258,9 @@ impl Coordinator<'_> {
         let started_at = Instant::now();
         self.broadcast_command(Command::CreateAccounts, |_| Ok(()))?;
         let sign_up_s = started_at.elapsed().as_secs_f64();
+        if let Some(relay) = self.relay.filter(|_| self.workload.aging.is_some()) {
+            self.age_backlogs(relay)?;
+        }
 
         let online_count = population.online_count();
         self.log_progress(&format!("logging in {online_count} devices"));

@@ -144,6 +144,12 @@ impl std::str::FromStr for CpuList {
     }
 }
 
+impl From<usize> for CpuList {
+    fn from(cpu: usize) -> Self {
+        Self(vec![cpu])
+    }
+}
+
 impl CpuList {
     /// Returns the CPUs on which the calling thread may run.
     pub(crate) fn read_affinity() -> Self {

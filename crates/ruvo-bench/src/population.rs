@@ -11,13 +11,16 @@ use ruvo_checker::DeviceNumber;
 use serde::{Deserialize, Serialize};
 
 use crate::distribution::Distribution;
-use crate::permutation::{Permutation, hash_value};
+use crate::permutation::{Permutation, hash_to_fraction, hash_value};
 use crate::workload::{Workload, WorkloadError, check_value};
 
 /// The layers of a size class are filled to one part in this many, so that the number of memberships varies by account.
 const LAYER_SPARSITY: u32 = 4;
 /// The sum of the Zipf weights is an integral from this rank on, with a relative error below 10^-7.
 const EXACT_ZIPF_RANK_COUNT: u32 = 1_000;
+
+/// The sender of aged backlogs. It is on the first shard, so that backlogs there need no forwarding.
+pub const AGING_ACCOUNT: AccountNumber = 0;
 
 /// An account's number in the population.
 pub type AccountNumber = u32;
@@ -69,6 +72,9 @@ pub struct Population {
     pub ordinary_online_count: u32,
     /// Empty unless the caller stores the result of [`Self::select_slow_readers`].
     pub slow_readers: SlowReaders,
+    first_shard_fraction: Option<f64>,
+    /// Accounts that are on the first shard in any case.
+    first_shard_accounts: Vec<Range<AccountNumber>>,
 }
 
 /// Consecutive accounts with equal device counts.
@@ -164,6 +170,8 @@ impl Population {
             churn_order: Permutation { key: workload.seed, size: 0 },
             ordinary_online_count: 0,
             slow_readers: SlowReaders::new(),
+            first_shard_fraction: spec.first_shard_fraction,
+            first_shard_accounts: Vec::from_iter(workload.aging.as_ref().map(|_| AGING_ACCOUNT..AGING_ACCOUNT + 1)),
         };
         population.add_accounts(spec.account_count, &spec.devices_per_account);
         let device_count = population.device_count();
@@ -179,6 +187,7 @@ impl Population {
         population.idle_accounts = population.account_count() - idle_count..population.account_count();
         for spec in &workload.backlogs {
             let accounts = population.add_accounts(spec.device_count, &Distribution::new_constant(1));
+            population.first_shard_accounts.extend(spec.first_shard.then_some(accounts.clone()));
             population.backlog_accounts.push(accounts);
         }
         population
@@ -210,6 +219,15 @@ impl Population {
             true => self.churn_order.map_forward(device) < self.ordinary_online_count,
             false => self.find_backlog_index(device).is_none(),
         }
+    }
+
+    /// Whether `account` must be on the first shard or on another, if the workload determines that.
+    pub fn is_on_first_shard(&self, account: AccountNumber) -> Option<bool> {
+        if self.first_shard_accounts.iter().any(|accounts| accounts.contains(&account)) {
+            return Some(true);
+        }
+        let fraction = self.first_shard_fraction.filter(|_| self.ordinary_accounts.contains(&account))?;
+        Some(hash_to_fraction(self.churn_order.key, account.into()) < fraction)
     }
 
     /// Returns the devices of `account`.

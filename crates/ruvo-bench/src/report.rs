@@ -59,6 +59,8 @@ pub(crate) struct TrafficOutcome {
     pub stalls: Stalls,
     pub interrupted_generator_count: usize,
     pub relay_counters: Option<Counters>,
+    /// By the name of the nodes' thread.
+    pub delayed_read_counts: Counters,
     pub faults: Vec<FaultOutcome>,
     /// The time of second 0.
     pub start_unix_s: f64,
@@ -104,6 +106,7 @@ struct TrafficReport {
     relay_bytes_per_device: Option<f64>,
     relay_memory: Option<RelayMemory>,
     relay_counters: Option<Counters>,
+    delayed_read_counts: Counters,
     steps: Vec<StepReport>,
     backlogs: Vec<BacklogReport>,
     faults: Vec<FaultReport>,
@@ -203,7 +206,8 @@ impl TrafficReport {
         let divide_by_devices = |amount: f64| amount / measurements.connection_count.max(1) as f64;
         let (total, operation_count) = (measurements.merge_steps(), measurements.count_acknowledged_operations());
         let write_count = relay_counters.as_ref().and_then(|counters| counters.get("transport.device_write_count"));
-        let backlogs = outcome.backlogs.iter().enumerate().map(|(index, spec)| BacklogReport {
+        let backlogs = outcome.backlogs.iter().enumerate().filter(|(_, spec)| spec.return_at_s.is_some());
+        let backlogs = backlogs.map(|(index, spec)| BacklogReport {
             device_count: spec.device_count,
             operation_count: spec.operation_count,
             max_drain_s: measurements.max_drain_us.get(index).map_or(0.0, |&drain_us| drain_us as f64 / 1e6),
@@ -239,6 +243,7 @@ impl TrafficReport {
                 .map(|memory| divide_by_devices(memory.final_bytes as f64 - memory.initial_bytes as f64)),
             relay_memory: outcome.relay_memory,
             relay_counters,
+            delayed_read_counts: outcome.delayed_read_counts,
             steps,
             backlogs: backlogs.collect(),
             faults,
@@ -372,6 +377,9 @@ impl fmt::Display for Report {
         }
         for BacklogReport { device_count, operation_count, max_drain_s } in &traffic.backlogs {
             writeln!(formatter, "backlog of {device_count} x {operation_count}: drained in {max_drain_s:.2} s")?;
+        }
+        if !traffic.delayed_read_counts.is_empty() {
+            writeln!(formatter, "delayed reads by thread: {:?}", traffic.delayed_read_counts)?;
         }
         traffic.faults.iter().try_for_each(|fault| write!(formatter, "{fault}"))?;
         if self.violation_examples.is_empty() {

@@ -21,7 +21,7 @@ use self::presence::{AFTER_PHASE, BEFORE_PHASE, Presence};
 use self::sources::{Draw, Sources};
 use crate::clock::convert_to_us;
 use crate::permutation::hash_value;
-use crate::population::{AccountNumber, Partition, Population};
+use crate::population::{AGING_ACCOUNT, AccountNumber, Partition, Population};
 use crate::workload::Workload;
 
 /// How many backlog devices one preloaded operation addresses.
@@ -66,7 +66,8 @@ impl TrafficPlan {
 /// Something that a device does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Event {
-    /// From the start of the phase, including its warm-up.
+    /// From the start of the phase, including its warm-up. In a phase without timing it is the index of a batch, which
+    /// starts when all earlier ones are acknowledged.
     pub time_us: u64,
     /// The acting device.
     pub device: DeviceNumber,
@@ -238,7 +239,8 @@ impl<'a> Schedule<'a> {
 
     /// Divides the operations of each group of backlog devices into streams, at least one per group and about one per
     /// generator. A stream has one sender, so that the relay can batch it. All advance at equal relative speed, so that
-    /// their envelopes are interleaved in the relay's store.
+    /// their envelopes are interleaved in the relay's store. Aged backlogs have one sender in all, and one batch per
+    /// checkpoint.
     fn generate_preload(&mut self) -> anyhow::Result<()> {
         let mut groups = Vec::new();
         for (spec, accounts) in self.workload.backlogs.iter().zip(&self.population.backlog_accounts) {
@@ -250,22 +252,31 @@ impl<'a> Schedule<'a> {
             }
         }
         let group_count = groups.len() as u32;
-        let streams_per_group = (self.partition.count / group_count.max(1)).max(1);
-        let own_devices = self.population.list_partition_devices(self.partition);
-        let mut senders =
-            own_devices.filter(|device| self.senders.contains(device)).collect::<Vec<_>>().into_iter().cycle();
         let mut streams = Vec::new();
-        for stream_index in self.partition.select_numbers(0..group_count * streams_per_group) {
-            let (audience, operation_count) = groups[(stream_index % group_count) as usize];
-            let own_count = (operation_count + stream_index / group_count) / streams_per_group;
-            let sender = senders.next().context("the generator has no online device that can preload a backlog")?;
-            streams.push((sender, audience, u64::from(own_count)));
+        if self.workload.aging.is_none() {
+            let streams_per_group = (self.partition.count / group_count.max(1)).max(1);
+            let own_devices = self.population.list_partition_devices(self.partition);
+            let mut senders =
+                own_devices.filter(|device| self.senders.contains(device)).collect::<Vec<_>>().into_iter().cycle();
+            for stream_index in self.partition.select_numbers(0..group_count * streams_per_group) {
+                let (audience, operation_count) = groups[(stream_index % group_count) as usize];
+                let own_count = (operation_count + stream_index / group_count) / streams_per_group;
+                let sender = senders.next().context("the generator has no online device that can preload a backlog")?;
+                streams.push((sender, audience, u64::from(own_count)));
+            }
+        } else if self.partition.find_owner(AGING_ACCOUNT) == self.partition.index {
+            let sender = self.population.list_devices(AGING_ACCOUNT).start;
+            streams.extend(groups.into_iter().map(|(audience, count)| (sender, audience, u64::from(count))));
         }
         let round_count = streams.iter().map(|stream| stream.2).max().unwrap_or(0);
+        let batch_size = self.workload.aging.as_ref().map_or(u64::MAX, |aging| aging.operations_per_checkpoint.into());
         for round in 0..round_count {
-            for &(sender, audience, operation_count) in &streams {
-                if (round + 1) * operation_count / round_count > round * operation_count / round_count {
-                    self.emit_send(0, sender, audience, false);
+            for (stream_index, &(sender, audience, operation_count)) in (0..).zip(&streams) {
+                // The offset keeps the short streams from all sending in the same rounds.
+                let offset = stream_index * round_count / streams.len() as u64;
+                let count_sends = |round| (round * operation_count + offset) / round_count;
+                if count_sends(round + 1) > count_sends(round) {
+                    self.emit_send(round / batch_size, sender, audience, false);
                 }
             }
         }

@@ -1,5 +1,6 @@
 //! A generator: one thread that runs the simulated devices of a partition of the accounts.
 
+mod account_keys;
 mod check;
 mod device;
 mod event_loop;

@@ -1,6 +1,7 @@
 //! The workload file. `docs/benchmark.md` describes each key.
 
 mod fault;
+mod hardware;
 mod liveness;
 
 use std::fmt::Display;
@@ -13,6 +14,7 @@ use ruvo_protocol::limits::{MAX_BODY_BYTES, MAX_DEVICE_COUNT, MAX_HEADER_BYTES, 
 use serde::Deserialize;
 
 pub(crate) use self::fault::{FaultAction, FaultSpec, FaultTarget};
+pub(crate) use self::hardware::{DiskSpec, NetworkSpec};
 pub(crate) use self::liveness::PushSpec;
 use crate::distribution::{Distribution, WeightError};
 
@@ -64,6 +66,8 @@ pub(crate) struct Workload {
     pub min_idle_s: f64,
     #[serde(default)]
     pub private_network: bool,
+    pub network: Option<NetworkSpec>,
+    pub disk: Option<DiskSpec>,
     #[serde(default = "get_default_standby_connections")]
     pub standby_connections: bool,
     keepalive_interval_s: Option<f64>,
@@ -76,6 +80,7 @@ pub(crate) struct Workload {
     pub churn: ChurnSpec,
     #[serde(default, rename = "backlog")]
     pub backlogs: Vec<BacklogSpec>,
+    pub aging: Option<AgingSpec>,
     #[serde(default, rename = "disconnect")]
     pub disconnects: Vec<DisconnectSpec>,
     /// After parsing, it includes the `[[idle_account]]` entries, whose traffic is drawn in the same way.
@@ -85,6 +90,7 @@ pub(crate) struct Workload {
     idle_accounts: Vec<IdleAccountSpec>,
     #[serde(default, rename = "slow_reader")]
     pub slow_readers: Vec<SlowReaderSpec>,
+    /// After parsing, it has each repetition.
     #[serde(default, rename = "fault")]
     pub faults: Vec<FaultSpec>,
     pub ramp: Option<RampSpec>,
@@ -122,6 +128,8 @@ pub(crate) struct PopulationSpec {
     pub devices_per_account: Distribution<u32>,
     #[serde(default)]
     pub offline_fraction: f64,
+    /// The share of the accounts that are on the first shard. Without it, they are spread evenly.
+    pub first_shard_fraction: Option<f64>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -223,7 +231,18 @@ pub(crate) struct ChurnSpec {
 pub(crate) struct BacklogSpec {
     pub device_count: u32,
     pub operation_count: u32,
-    pub return_at_s: f64,
+    /// Without it, the devices connect only for the final check.
+    pub return_at_s: Option<f64>,
+    #[serde(default)]
+    pub first_shard: bool,
+}
+
+/// Spreads the backlogs over many checkpoints, as if they had arrived over weeks.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct AgingSpec {
+    /// Of the longest backlog. The others advance in proportion.
+    pub operations_per_checkpoint: u32,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -319,6 +338,10 @@ impl Workload {
         workload.validate_population()?;
         workload.validate_traffic()?;
         workload.validate_liveness()?;
+        workload.network.iter().try_for_each(NetworkSpec::validate)?;
+        workload.disk.iter().try_for_each(DiskSpec::validate)?;
+        workload.faults.iter().try_for_each(FaultSpec::validate)?;
+        workload.faults = workload.faults.iter().flat_map(FaultSpec::expand_repetitions).collect();
         workload.validate_events()?;
         Ok(workload)
     }
@@ -349,7 +372,9 @@ impl Workload {
     }
 
     fn validate_population(&self) -> Result<(), WorkloadError> {
-        let PopulationSpec { account_count, ref devices_per_account, offline_fraction } = self.population;
+        let PopulationSpec { account_count, ref devices_per_account, offline_fraction, first_shard_fraction } =
+            self.population;
+        check_range("population.first_shard_fraction", first_shard_fraction.unwrap_or(0.0), 0.0..=1.0)?;
         let device_counts = 1..=MAX_DEVICE_COUNT as u32;
         check_range("population.account_count", account_count, 2..=MAX_ACCOUNT_COUNT)?;
         check_values("population.devices_per_account", devices_per_account, device_counts.clone())?;
@@ -433,7 +458,10 @@ impl Workload {
             check_range("backlog.device_count", backlog.device_count, 1..=MAX_ACCOUNT_COUNT)?;
             let max_operation_count = (MAX_OPERATION_COUNT * 10.0 / f64::from(backlog.device_count)).min(1e8) as u32;
             check_range("backlog.operation_count", backlog.operation_count, 0..=max_operation_count)?;
-            check_start("backlog.return_at_s", backlog.return_at_s)?;
+            check_start("backlog.return_at_s", backlog.return_at_s.unwrap_or(0.0))?;
+        }
+        if let Some(aging) = &self.aging {
+            check_range("aging.operations_per_checkpoint", aging.operations_per_checkpoint, 1..=1_000)?;
         }
         for disconnect in &self.disconnects {
             check_start("disconnect.at_s", disconnect.at_s)?;
@@ -443,7 +471,9 @@ impl Workload {
         }
         for fault in &self.faults {
             check_start("fault.at_s", fault.at_s)?;
-            fault.validate()?;
+            let has_sites = self.network.as_ref().is_some_and(|network| !network.sites.is_empty());
+            let is_valid = fault.target != FaultTarget::Site || has_sites;
+            check_value("fault.target", "site", is_valid, "another target without network.sites")?;
         }
         // These actions create a data directory, which would not be on a file system of its own.
         let creates_directory = [FaultAction::WipeDisk, FaultAction::OldDisk, FaultAction::AddNode]
@@ -520,6 +550,16 @@ pub(crate) mod tests {
             ("\"kill\"", "'kill'\ncpu_fraction = 0.5", "fault.cpu_fraction is 0.5, but must be given for the action"),
             ("\"kill\"", "'throttle_cpu'\ncpu_fraction = 20", "fault.cpu_fraction is 20, but must be between"),
             ("\"kill\"", "'fill_disk'\n[[fault]]\nat_s = 1\naction = 'wipe_disk'", "fault.action is fill_disk"),
+            (
+                "\"kill\"",
+                "'contend_cpu'",
+                "fault.competitor_count is missing, but must be given for the action contend",
+            ),
+            ("\"kill\"", "'kill'\nrepeat_count = 9", "but must be between 0 and duration_s"),
+            ("\"kill\"", "'kill'\nnodes = [1]", "fault.nodes is [1], but must be nonempty, and without a target"),
+            ("\"busiest\"", "'zone'\nnode_count = 2", "fault.node_count is 2, but must be absent"),
+            ("\"busiest\"", "'site'", "fault.target is site, but must be another target without network.sites"),
+            ("seed = 2", "network = { round_trip_ms = [['a', 'b', 5]] }", "is \"a\", but must be in network.sites"),
             ("duration_s = 15", "duration_s = nan", "duration_s is NaN"),
             ("[4, 0.15]", "[17, 0.15]", "population.devices_per_account is 17, but must be between 1 and 16"),
             ("[4, 0.15]", "[4, -0.15]", "must be finite and not negative"),

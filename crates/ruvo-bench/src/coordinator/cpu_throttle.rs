@@ -5,13 +5,12 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use ruvo_cluster::LocalNode;
 
-/// A node gets its quota once per period. This is the default of cgroups.
-const QUOTA_PERIOD: Duration = Duration::from_millis(100);
 /// How often the CPU time of a running node is read.
 const SAMPLE_INTERVAL: Duration = Duration::from_micros(500);
 
 /// The quota of one node. What the node uses beyond it is deducted from the next periods.
 pub struct CpuThrottle {
+    period: Duration,
     quota_s: f64,
     remaining_quota_s: f64,
     period_end: Instant,
@@ -23,14 +22,15 @@ pub struct CpuThrottle {
 }
 
 impl CpuThrottle {
-    /// Starts to limit `node` to `cpu_fraction` of one core.
-    pub fn start(node: &LocalNode, cpu_fraction: f64) -> anyhow::Result<Self> {
+    /// Starts to limit `node` to `cpu_fraction` of one core in each `period`.
+    pub fn start(node: &LocalNode, cpu_fraction: f64, period: Duration) -> anyhow::Result<Self> {
         let pid = node.find_pid()?.with_context(|| format!("node {} is not running", node.index()))?;
-        let (quota_s, cpu_s, now) = (cpu_fraction * QUOTA_PERIOD.as_secs_f64(), read_cpu_s(pid)?, Instant::now());
+        let (quota_s, cpu_s, now) = (cpu_fraction * period.as_secs_f64(), read_cpu_s(pid)?, Instant::now());
         Ok(Self {
+            period,
             quota_s,
             remaining_quota_s: quota_s,
-            period_end: now + QUOTA_PERIOD,
+            period_end: now + period,
             pid,
             started_at: now,
             initial_cpu_s: cpu_s,
@@ -45,7 +45,7 @@ impl CpuThrottle {
         let (cpu_s, now) = (read_cpu_s(self.pid).unwrap_or(self.last_cpu_s), Instant::now());
         self.remaining_quota_s -= cpu_s - std::mem::replace(&mut self.last_cpu_s, cpu_s);
         while now >= self.period_end {
-            self.period_end += QUOTA_PERIOD;
+            self.period_end += self.period;
             self.remaining_quota_s = self.remaining_quota_s.min(0.0) + self.quota_s;
         }
         let must_pause = self.remaining_quota_s <= 0.0;

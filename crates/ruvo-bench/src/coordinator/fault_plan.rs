@@ -27,13 +27,14 @@ pub fn plan_faults(
     cluster_map: &ClusterMap,
     external: Option<&ExternalFaults>,
 ) -> Vec<PlannedFault> {
-    let plan_fault = |(index, &spec): (usize, &FaultSpec)| {
+    let plan_fault = |(index, spec): (usize, &FaultSpec)| {
         let nodes = match external {
             Some(external) => Some(external.nodes[index].0.clone()),
-            None => (spec.target == FaultTarget::Majority).then(|| select_majority(cluster_map)),
+            None if spec.target == FaultTarget::Majority => Some(select_majority(cluster_map)),
+            None => spec.nodes.clone(),
         };
         let unavailable_ranges = list_unavailable_ranges(cluster_map, nodes.as_deref().unwrap_or_default());
-        PlannedFault { spec, nodes, unavailable_ranges }
+        PlannedFault { spec: spec.clone(), nodes, unavailable_ranges }
     };
     workload.faults.iter().enumerate().map(plan_fault).collect()
 }
@@ -60,14 +61,16 @@ fn loses_majority(cluster_map: &ClusterMap, group: &ShardInfo, node_indexes: &[u
     2 * nodes.filter(|node| group.replicas.contains(&node.node_id)).count() >= group.replicas.len()
 }
 
-/// Returns the two nodes of a local cluster whose failure stops the fewest shards, but at least one, and if possible
+/// Returns a majority of one shard's voters in a local cluster, whose failure stops the fewest shards and if possible
 /// not the controller.
 fn select_majority(cluster_map: &ClusterMap) -> Vec<usize> {
-    let list_pairs = |shard: &ShardInfo| shard.replicas.iter().map(|id| id.0 as usize).sorted().combinations(2);
-    let rank_pair = |pair: &Vec<usize>| {
-        (loses_majority(cluster_map, &cluster_map.controller, pair), list_unavailable_ranges(cluster_map, pair).len())
+    let list_majorities = |shard: &ShardInfo| {
+        shard.replicas.iter().map(|id| id.0 as usize).sorted().combinations(shard.replicas.len().div_ceil(2))
     };
-    cluster_map.shards.iter().flat_map(list_pairs).min_by_key(rank_pair).expect("a map has a shard with three replicas")
+    let rank_nodes = |nodes: &Vec<usize>| {
+        (loses_majority(cluster_map, &cluster_map.controller, nodes), list_unavailable_ranges(cluster_map, nodes).len())
+    };
+    cluster_map.shards.iter().flat_map(list_majorities).min_by_key(rank_nodes).expect("a map has a shard")
 }
 
 /// Checks that `external` names nodes of `cluster_map` for each fault of `workload`.

@@ -1,17 +1,15 @@
 //! Injects the workload's faults and changes to the cluster, each from a thread of its own.
 
 mod failures;
+mod targets;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::ScopedJoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use rand::SeedableRng;
-use rand::rngs::Xoshiro256PlusPlus;
-use rand::seq::IndexedRandom;
 use ruvo_cluster::{ClusterError, LocalNode};
 use ruvo_controller::{ClusterMap, ShardInfo};
 use ruvo_protocol::NodeId;
@@ -21,9 +19,13 @@ use super::fault_plan::{PlannedFault, list_unavailable_ranges};
 use super::local_relay::LocalRelay;
 use crate::print_message;
 use crate::report::{FaultOutcome, MidpointStatus};
-use crate::workload::{FaultAction, FaultTarget, Workload};
+use crate::workload::{FaultAction, NetworkSpec, Workload};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The period of `throttle_cpu`, which is the default of cgroups.
+const QUOTA_PERIOD: Duration = Duration::from_millis(100);
+/// The period of `slow_cpu`, which is about the time slice of a hypervisor.
+const SLOW_CPU_PERIOD: Duration = Duration::from_millis(10);
 /// A node that is not ready this long after the end of its fault has not recovered.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -35,8 +37,9 @@ pub struct FaultInjector<'a> {
     relay: &'a LocalRelay,
     faults: &'a [PlannedFault],
     seed: u64,
-    /// Held while a fault selects its nodes, so that simultaneous faults select different ones.
-    selection_lock: Mutex<()>,
+    network: NetworkSpec,
+    /// The nodes of each fault that has selected them, by its index.
+    selections: Mutex<BTreeMap<usize, Vec<usize>>>,
     /// The nodes of each partition in progress.
     partitions: Mutex<BTreeSet<Vec<usize>>>,
     is_cancelled: AtomicBool,
@@ -55,7 +58,8 @@ impl<'a> FaultInjector<'a> {
             relay,
             faults,
             seed: workload.seed,
-            selection_lock: Mutex::default(),
+            network: workload.network.clone().unwrap_or_default(),
+            selections: Mutex::default(),
             partitions: Mutex::default(),
             is_cancelled: AtomicBool::new(false),
         })
@@ -86,17 +90,18 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn run_fault(&self, index: usize, origin: Instant) -> anyhow::Result<FaultOutcome> {
-        let spec = self.faults[index].spec;
+        let spec = &self.faults[index].spec;
         let start = origin + Duration::from_secs_f64(spec.at_s);
         self.sleep_until(start)?;
         let end = start + Duration::from_secs_f64(spec.duration_s);
         let fail_nodes =
             |fail: &dyn Fn(&[usize]) -> FailureResult| self.fail_nodes(index, start + (end - start) / 2, fail);
         let stop_nodes = |stop| fail_nodes(&|nodes| self.stop_nodes(nodes, end, stop));
-        let describe_change = |(nodes, recovery)| FaultOutcome::new(spec, nodes, recovery);
+        let describe_change = |(nodes, recovery)| FaultOutcome::new(spec.clone(), nodes, recovery);
         let result = match spec.action {
             FaultAction::Kill => stop_nodes(LocalNode::kill),
             FaultAction::Reboot => stop_nodes(LocalNode::simulate_reboot),
+            FaultAction::Shutdown => stop_nodes(|node| node.stop().and_then(|()| node.simulate_reboot())),
             FaultAction::WipeDisk => stop_nodes(LocalNode::wipe_disk),
             FaultAction::OldDisk => stop_nodes(LocalNode::restore_disk_copy),
             FaultAction::CorruptDisk => stop_nodes(LocalNode::corrupt_disk),
@@ -110,17 +115,28 @@ impl<'a> FaultInjector<'a> {
             }
             FaultAction::ThrottleCpu => {
                 let cpu_fraction = spec.cpu_fraction.expect("the workload is validated");
-                fail_nodes(&|nodes| self.throttle_cpus(nodes, end, cpu_fraction))
+                fail_nodes(&|nodes| self.throttle_cpus(nodes, end, cpu_fraction, QUOTA_PERIOD))
             }
-            FaultAction::AddNode => self.add_node().map(describe_change),
+            FaultAction::SlowCpu => {
+                let cpu_fraction = spec.cpu_fraction.expect("the workload is validated") * self.relay.cpus_per_node;
+                fail_nodes(&|nodes| self.throttle_cpus(nodes, end, cpu_fraction, SLOW_CPU_PERIOD))
+            }
+            FaultAction::ContendCpu => {
+                let competitor_count = spec.competitor_count.expect("the workload is validated");
+                fail_nodes(&|nodes| self.contend_cpus(nodes, end, competitor_count))
+            }
+            FaultAction::AddNode => self.add_node(index).map(describe_change),
             FaultAction::DrainNode => self.drain_nodes(index, end).map(describe_change),
             FaultAction::SplitShard => self.split_shard(index).map(describe_change),
         };
+        // A fault that has selected no nodes must not block the later ones.
+        self.lock_selections().entry(index).or_default();
         result.with_context(|| format!("cannot inject the fault at {} s", spec.at_s))
     }
 
     /// Recovery lasts until the node is ready and has a replica.
-    fn add_node(&self) -> FaultResult {
+    fn add_node(&self, fault_index: usize) -> FaultResult {
+        self.lock_selections().insert(fault_index, Vec::new());
         let index = self.relay.add_node()?;
         let node_id = NodeId(index as u32);
         let has_replica = |map: ClusterMap| map.shards.iter().any(|shard| shard.replicas.contains(&node_id));
@@ -132,7 +148,7 @@ impl<'a> FaultInjector<'a> {
 
     /// Recovery lasts until the nodes are empty. They resume then, or at `end` if that is later.
     fn drain_nodes(&self, fault_index: usize, end: Instant) -> FaultResult {
-        let nodes = self.select_nodes(fault_index)?;
+        let nodes = self.select_nodes(fault_index, |_| ())?;
         let node_ids: Vec<_> = nodes.iter().map(|&index| NodeId(index as u32)).collect();
         self.relay.read_cluster().administrator().set_draining(&node_ids, true)?;
         let is_empty = |map: ClusterMap| node_ids.iter().all(|&node_id| map.list_node_groups(node_id).next().is_none());
@@ -144,7 +160,7 @@ impl<'a> FaultInjector<'a> {
 
     /// Splits a shard of the target, or any if it has none. Recovery lasts until the split is complete.
     fn split_shard(&self, fault_index: usize) -> FaultResult {
-        let node_id = NodeId(self.select_nodes(fault_index)?[0] as u32);
+        let node_id = NodeId(self.select_nodes(fault_index, |_| ())?[0] as u32);
         let cluster_map = self.fetch_cluster_map();
         let rank_shard =
             |shard: &&ShardInfo| (shard.is_settled(), shard.replicas[0] == node_id, shard.has_node(node_id));
@@ -167,15 +183,14 @@ impl<'a> FaultInjector<'a> {
         midpoint: Instant,
         fail: &dyn Fn(&[usize]) -> FailureResult,
     ) -> anyhow::Result<FaultOutcome> {
-        let nodes = {
-            let _selection = self.selection_lock.lock().expect("the lock's holders do not panic");
-            self.select_nodes(fault_index).inspect(|nodes| self.relay.begin_fault(nodes))?
-        };
+        let nodes = self.select_nodes(fault_index, |nodes| self.relay.begin_fault(nodes))?;
+        let spec = &self.faults[fault_index].spec;
+        let is_slowdown = matches!(spec.action, FaultAction::SlowCpu | FaultAction::ContendCpu);
         std::thread::scope(|scope| {
             // A failed node may not answer, and the timeouts must not extend the fault.
             let status_threads: Vec<_> =
                 nodes.iter().map(|&index| scope.spawn(move || self.fetch_status_at(index, midpoint))).collect();
-            let shard_thread = scope.spawn(move || self.count_unavailable_shards_at(midpoint));
+            let shard_thread = (!is_slowdown).then(|| scope.spawn(move || self.count_unavailable_shards_at(midpoint)));
             let effect = fail(&nodes)?;
             self.relay.end_fault(&nodes);
             let are_ready = || nodes.iter().try_fold(true, |are_ready, &index| Ok(are_ready && self.is_ready(index)?));
@@ -183,8 +198,8 @@ impl<'a> FaultInjector<'a> {
             Ok(FaultOutcome {
                 effect,
                 midpoint_status: status_threads.into_iter().map(join_thread).collect::<anyhow::Result<_>>()?,
-                unavailable_shard_count: join_thread(shard_thread)?,
-                ..FaultOutcome::new(self.faults[fault_index].spec, nodes.clone(), recovery)
+                unavailable_shard_count: shard_thread.map_or(Ok(0), join_thread)?,
+                ..FaultOutcome::new(spec.clone(), nodes.clone(), recovery)
             })
         })
     }
@@ -207,29 +222,6 @@ impl<'a> FaultInjector<'a> {
             print_message("warning: available_shard_delivery includes a shard that lost its majority unexpectedly");
         }
         Ok(ranges.len())
-    }
-
-    /// Selects among the nodes that have not failed.
-    fn select_nodes(&self, fault_index: usize) -> anyhow::Result<Vec<usize>> {
-        let candidates = self.relay.list_healthy_nodes();
-        let mut random = Xoshiro256PlusPlus::seed_from_u64(self.seed.rotate_left(32) ^ fault_index as u64);
-        let random_index = candidates.choose(&mut random).context("it has no healthy node to target")?.0;
-        let cluster = self.relay.read_cluster();
-        let get_zone = |index: usize| &cluster.cluster_map().nodes[index].zone;
-        let indexes = candidates.iter().map(|candidate| candidate.0);
-        Ok(match self.faults[fault_index].spec.target {
-            FaultTarget::Busiest => Vec::from_iter(
-                candidates.iter().max_by(|left, right| left.1.total_cmp(&right.1)).map(|busiest| busiest.0),
-            ),
-            FaultTarget::Random => vec![random_index],
-            FaultTarget::Zone => indexes.filter(|&index| get_zone(index) == get_zone(random_index)).collect(),
-            FaultTarget::Majority => {
-                let planned_nodes = self.faults[fault_index].nodes.as_deref().unwrap_or_default();
-                let nodes: Vec<_> = indexes.filter(|index| planned_nodes.contains(index)).collect();
-                ensure!(!nodes.is_empty(), "nodes {planned_nodes:?} already have a fault in progress");
-                nodes
-            }
-        })
     }
 
     fn fetch_cluster_map(&self) -> ClusterMap {

@@ -8,11 +8,11 @@ use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use itertools::Itertools;
 use parking_lot::{RwLock, RwLockReadGuard};
 use rustix::fs::{Advice, FsWord, fadvise};
-use ruvo_cluster::{ClusterOptions, ClusterSpec, LocalCluster};
+use ruvo_cluster::{ClusterOptions, ClusterSpec, LocalCluster, LocalNode};
 use serde_json::json;
 use walkdir::WalkDir;
 
@@ -40,6 +40,10 @@ pub struct LocalRelay {
     pub disks: Vec<TmpfsDisk>,
     pub machines: Machines,
     pub push_service: Option<PushService>,
+    /// The CPUs on which each node may run.
+    pub node_cpus: Vec<Vec<usize>>,
+    /// The relay's CPUs divided by its initial nodes.
+    pub cpus_per_node: f64,
     /// Only [`Self::add_node`] writes.
     cluster: RwLock<LocalCluster>,
     initial_free_bytes: u64,
@@ -79,6 +83,10 @@ impl LocalRelay {
         };
         let added_count = workload.faults.iter().filter(|fault| fault.action == FaultAction::AddNode).count();
         cluster_options.node_cpus.resize(node_count + added_count, cpus.cpus().to_vec());
+        let node_cpus = cluster_options.node_cpus.clone();
+        if let Some(index) = workload.faults.iter().flat_map(|fault| fault.nodes.iter().flatten()).max() {
+            ensure!(*index < node_cpus.len(), "fault.nodes has node {index}, but there are {} nodes", node_cpus.len());
+        }
         let reusable_token_lifetime = cluster_options.spec.reusable_token_lifetime;
         cluster_options.spec = ClusterSpec { retention: workload.retention(), reusable_token_lifetime, ..spec.clone() };
         cluster_options.spec.rate_limits.is_enabled = false;
@@ -108,6 +116,8 @@ impl LocalRelay {
             disks,
             machines,
             push_service,
+            node_cpus,
+            cpus_per_node: cpus.cpus().len() as f64 / node_count as f64,
             cluster: RwLock::new(cluster),
             initial_free_bytes: read_free_bytes(directory)?,
             state: Mutex::new(state),
@@ -134,6 +144,18 @@ impl LocalRelay {
     pub fn start_node(&self, index: usize) -> anyhow::Result<()> {
         let cluster = &*self.read_cluster();
         self.machines.start_node(index, || Ok(cluster.nodes()[index].start()?))
+    }
+
+    /// Stops all nodes, calls `change_node` for each, and waits until they serve again.
+    pub fn restart_nodes(&self, change_node: impl FnMut(&LocalNode) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let cluster = self.read_cluster();
+        let indexes = Vec::from_iter(0..cluster.nodes().len());
+        self.begin_fault(&indexes);
+        cluster.apply_to_nodes(LocalNode::stop)?;
+        cluster.nodes().iter().try_for_each(change_node)?;
+        indexes.iter().try_for_each(|&index| self.start_node(index))?;
+        self.end_fault(&indexes);
+        self.wait_until_ready()
     }
 
     /// Waits until every node is ready and every shard has a leader.
@@ -234,14 +256,17 @@ impl LocalRelay {
         indexes.iter().for_each(|&index| state.is_faulted[index] = false);
     }
 
-    /// Drops the nodes' files from the page cache.
-    pub fn evict_page_cache(&self) -> anyhow::Result<()> {
+    /// Drops the nodes' files from the page cache. Dirty pages stay, unless `syncs_files` writes them first.
+    pub fn evict_page_cache(&self, syncs_files: bool) -> anyhow::Result<()> {
         let cluster = self.read_cluster();
         let entries = cluster.nodes().iter().flat_map(|node| WalkDir::new(node.data_directory())).flatten();
         for entry in entries.filter(|entry| entry.file_type().is_file()) {
-            // Dirty pages cannot be dropped.
-            let evict_file =
-                |file: File| file.sync_data().and_then(|()| Ok(fadvise(&file, 0, None, Advice::DontNeed)?));
+            let evict_file = |file: File| {
+                if syncs_files {
+                    file.sync_data()?;
+                }
+                Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
+            };
             match File::open(entry.path()).and_then(evict_file) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 result => result.with_context(|| format!("cannot evict {}", entry.path().display()))?,

@@ -6,6 +6,7 @@ use std::time::{Instant, SystemTime};
 use anyhow::{bail, ensure};
 
 use super::capacity::{CONFIRMATION_FRACTIONS, PROBE_DURATION_S, PROBE_WARMUP_S, is_within_capacity, search_rate};
+use super::cold_disks::run_with_disk_model;
 use super::fault_plan::{PlannedFault, build_worker_plan, describe_external_faults, plan_faults};
 use super::faults::FaultInjector;
 use super::local_relay::LocalRelay;
@@ -14,7 +15,9 @@ use super::{Coordinator, supervise_run};
 use crate::control::{Command, Reply};
 use crate::latency_groups::FaultPlan;
 use crate::measurements::Measurements;
-use crate::report::{CapacityReport, CapacityStep, RampReport, RelayMemory, TrafficOutcome, build_step_reports};
+use crate::report::{
+    CapacityReport, CapacityStep, Counters, RampReport, RelayMemory, TrafficOutcome, build_step_reports,
+};
 use crate::schedule::{Phase, TrafficPlan};
 use crate::usage::{ProcessMonitor, Usage};
 
@@ -28,9 +31,11 @@ impl Coordinator<'_> {
     /// Runs the whole workload once.
     pub fn run_workload(&mut self) -> anyhow::Result<TrafficOutcome> {
         if !self.workload.backlogs.is_empty() {
-            self.log_progress("preloading the backlogs");
-            self.run_untimed_phase(Phase::Preload)?;
-            self.relay.map_or(Ok(()), LocalRelay::evict_page_cache)?;
+            if self.workload.aging.is_none() {
+                self.log_progress("preloading the backlogs");
+                self.run_untimed_phase(Phase::Preload)?;
+            }
+            self.relay.map_or(Ok(()), |relay| relay.evict_page_cache(true))?;
         }
         let (warmup_s, duration_s) = (self.workload.warmup_s, self.workload.duration_s);
         let plan = TrafficPlan { rate: self.workload.traffic.rate.clone(), warmup_s, duration_s, has_events: true };
@@ -159,7 +164,7 @@ impl Coordinator<'_> {
         Ok((measurements, interrupted_count))
     }
 
-    fn run_untimed_phase(&mut self, phase: Phase) -> anyhow::Result<()> {
+    pub fn run_untimed_phase(&mut self, phase: Phase) -> anyhow::Result<()> {
         let awaited_counts = self.prepare_phase(phase)?;
         self.execute_phase(self.clock.read_us(), &awaited_counts, &FaultPlan::default(), || ()).map(drop)
     }
@@ -212,12 +217,19 @@ impl Coordinator<'_> {
             }
         };
         let is_interrupted = self.is_interrupted;
+        let disk_spec = self.workload.disk.clone();
         let execute = || self.execute_phase(start_us, &awaited_counts, &worker_plan, sample_boundaries);
-        let ((mut measurements, interrupted_generator_count), mut faults) = match injector {
-            Some(injector) => injector
-                .run_with(clock.to_instant(boundaries_us[0]), execute, || supervise_run(relay, is_interrupted))?,
-            None => (execute()?, Vec::new()),
+        let execute_with_faults = || match injector {
+            Some(injector) => {
+                injector.run_with(clock.to_instant(boundaries_us[0]), execute, || supervise_run(relay, is_interrupted))
+            }
+            None => Ok((execute()?, Vec::new())),
         };
+        let (((mut measurements, interrupted_generator_count), mut faults), delayed_read_counts) =
+            match relay.zip(disk_spec) {
+                Some((relay, spec)) => run_with_disk_model(relay, &spec, execute_with_faults)?,
+                None => (execute_with_faults()?, Counters::new()),
+            };
         if let Some((external, _)) = self.external_faults {
             faults = describe_external_faults(external, planned_faults, start_unix_s, plan.duration_s);
         }
@@ -247,6 +259,7 @@ impl Coordinator<'_> {
             stalls,
             interrupted_generator_count,
             relay_counters,
+            delayed_read_counts,
             faults,
             start_unix_s,
             device_packet_count: packet_counts.last().zip(packet_counts.first()).map(|(last, first)| last - first),

@@ -35,10 +35,10 @@ impl FaultOutcome {
     /// Describes a fault without a measured effect, which started as planned.
     pub fn new(spec: FaultSpec, nodes: Vec<usize>, recovery: Option<Duration>) -> Self {
         Self {
+            started_at_s: spec.at_s,
             spec,
             nodes,
             is_external: false,
-            started_at_s: spec.at_s,
             recovery_s: recovery.map(|duration| duration.as_secs_f64()),
             effect: None,
             midpoint_status: Vec::new(),
@@ -55,6 +55,7 @@ pub(crate) enum FaultEffect {
     DelayedSyncCount(u64),
     MinFreeBytes(u64),
     UsedCpuFraction(f64),
+    CompetitorCpuFraction(f64),
 }
 
 #[derive(Debug, Serialize)]

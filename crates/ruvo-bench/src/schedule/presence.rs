@@ -57,9 +57,8 @@ impl<'a> Presence<'a> {
         if device >= self.population.churn_order.size {
             let build_absence = |entry_index: usize| Absence {
                 leave_us: if matches!(self.phase, Phase::Upload) { 0 } else { BEFORE_PHASE },
-                return_us: plan.map_or(AFTER_PHASE, |plan| {
-                    plan.convert_second(self.workload.backlogs[entry_index].return_at_s) as i64
-                }),
+                return_us: (plan.zip(self.workload.backlogs[entry_index].return_at_s))
+                    .map_or(AFTER_PHASE, |(plan, return_at_s)| plan.convert_second(return_at_s) as i64),
             };
             return self.population.find_backlog_index(device).map(build_absence).into_iter().collect();
         }

@@ -9,7 +9,8 @@ use std::time::Duration;
 use ruvo_checker::{Checker, DeviceNumber, Obligation, Operation, OperationId, Outcome, Report};
 use ruvo_session::test_identity::TestAccount;
 
-use super::event_loop::{Worker, compute_account_seed};
+use super::account_keys::AccountSeeds;
+use super::event_loop::Worker;
 use super::ledger::{Ledger, NO_SENDER};
 use crate::control::{Digest, Digests, SentOperation};
 use crate::permutation::hash_value;
@@ -20,7 +21,7 @@ use crate::schedule::{Audience, Event, list_sends};
 pub struct Check<'a> {
     population: &'a Population,
     partition: Partition,
-    key_seed: u64,
+    seeds: AccountSeeds,
     retention: Duration,
     ledger: &'a Ledger,
     /// The events of each phase in `ledger`.
@@ -33,7 +34,7 @@ impl Worker<'_> {
         Check {
             population: self.population,
             partition: self.setup.partition,
-            key_seed: self.setup.key_seed,
+            seeds: self.account_keys.seeds,
             retention: self.workload.retention(),
             ledger: &self.ledger,
             phase_events: &self.phase_events,
@@ -82,8 +83,9 @@ impl Check<'_> {
     pub fn check_mailboxes(&self, sources: Vec<(u32, Vec<SentOperation>)>) -> Report {
         let account_ids = std::cell::RefCell::new(BTreeMap::new());
         let mut checker = Checker::new(self.retention, |sender| {
-            let seed = compute_account_seed(self.key_seed, self.population.find_account(sender));
-            *account_ids.borrow_mut().entry(seed).or_insert_with(|| TestAccount::derive_account_id(seed))
+            let account = self.population.find_account(sender);
+            let derive_id = || TestAccount::derive_account_id(self.seeds.find_seed(self.population, account));
+            *account_ids.borrow_mut().entry(account).or_insert_with(derive_id)
         });
         let listed_sources: BTreeSet<_> = sources.iter().map(|source| source.0).collect();
         for SentOperation { id, operation, recipients } in sources.into_iter().flat_map(|source| source.1) {

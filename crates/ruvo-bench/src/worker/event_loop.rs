@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use foldhash::HashMap;
 use ruvo_checker::DeviceNumber;
-use ruvo_protocol::{AccountId, ClientConfig};
+use ruvo_protocol::ClientConfig;
 use ruvo_session::transport::Connector;
 use ruvo_session::{Action, SessionConfig};
 
 use super::Environment;
+use super::account_keys::AccountKeys;
 use super::device::Device;
 use super::journal::Journal;
 use super::ledger::{Ledger, Record};
@@ -23,7 +23,7 @@ use super::push::PushReceiver;
 use super::storage::Storage;
 use crate::clock::Clock;
 use crate::control::WorkerSetup;
-use crate::population::{AccountNumber, Population};
+use crate::population::Population;
 use crate::schedule::{Event, Schedule};
 use crate::usage::MachineMonitor;
 use crate::workload::Workload;
@@ -67,8 +67,7 @@ pub struct Worker<'a> {
     pub push_receiver: Option<PushReceiver>,
     pub client_config: ClientConfig,
     pub session_config: Arc<SessionConfig>,
-    /// The accounts that the worker owns or addresses.
-    pub account_ids: HashMap<AccountNumber, AccountId>,
+    pub account_keys: AccountKeys<'a>,
     /// The worker's own devices, in ascending order of number.
     pub devices: Vec<Device>,
     /// For each own account, the index in `devices` of its first device.
@@ -92,11 +91,6 @@ pub struct Worker<'a> {
     timers: BinaryHeap<Reverse<(Instant, usize)>>,
     connectors: Vec<Connector>,
     connect_count: usize,
-}
-
-/// Returns the seed of the keys of `account`.
-pub fn compute_account_seed(key_seed: u64, account: AccountNumber) -> u128 {
-    u128::from(key_seed) << 64 | u128::from(account)
 }
 
 impl<'a> Worker<'a> {
@@ -147,7 +141,7 @@ impl<'a> Worker<'a> {
             push_receiver: (setup.push_service_address.map(PushReceiver::connect).transpose())
                 .context("cannot connect to the mock push service")?,
             session_config: Arc::new(SessionConfig::new(&client_config, workload.build_session_options())),
-            account_ids: HashMap::default(),
+            account_keys: AccountKeys::new(setup, population),
             devices: Vec::with_capacity(device_count),
             first_device_indexes,
             unconfirmed_send_count: 0,

@@ -7,12 +7,10 @@ use anyhow::Context;
 use bytes::Bytes;
 use ruvo_checker::payload::Stamp;
 use ruvo_checker::{DeviceNumber, OperationId, Outcome};
-use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{DeviceHeader, Recipient, Send};
-use ruvo_session::test_identity::TestAccount;
 
 use super::device::{Device, PendingSend};
-use super::event_loop::{Worker, compute_account_seed};
+use super::event_loop::Worker;
 use super::grouping::FaultState;
 use super::ledger::Record;
 use super::push::select_push_priority;
@@ -21,7 +19,6 @@ use crate::measurements::{
     DISCONNECTED_SENDER_FLAG, Measurements, UNAVAILABLE_SHARD_FLAG, UNSIZED_CLASS, find_latency_class,
 };
 use crate::permutation::hash_value;
-use crate::population::AccountNumber;
 use crate::schedule::{Action, Event, Operation, Phase, list_sends};
 
 /// The unconfirmed sends in a phase without timing: of all local workers together, and of each remote one.
@@ -80,7 +77,7 @@ impl Worker<'_> {
         let list_accounts =
             |(event, operation): (&Event, Operation)| operation.audience.list_accounts(self.population, event.device);
         for account in list_sends(events).flat_map(list_accounts) {
-            find_account_id(&mut self.account_ids, self.setup.key_seed, account);
+            self.account_keys.find_id(account);
         }
         Ok(counts)
     }
@@ -166,10 +163,13 @@ impl Worker<'_> {
         let deadline =
             (self.environment.is_remote() && self.phase.is_timed()).then(|| Instant::now() + REMOTE_SETTLE_TIMEOUT);
         // The window counts durable outcomes, so after a restart it covers every send that the relay may have accepted.
+        let mut batch_index = 0;
         let poll_settlement = |worker: &mut Self| {
             while worker.unconfirmed_send_count < send_window
                 && let Some(event) = worker.peek_event()
+                && (event.time_us == batch_index || worker.unconfirmed_send_count == 0)
             {
+                batch_index = event.time_us;
                 worker.phase.next_event_index += 1;
                 worker.dispatch_event(event, start_us, Instant::now())?;
             }
@@ -288,11 +288,10 @@ impl Worker<'_> {
         let (population, device) = (self.population, &mut self.devices[index]);
         let sender = device.number;
         let (mut recipients, mut envelope_count) = (Vec::new(), 0);
-        let sender_account_id =
-            find_account_id(&mut self.account_ids, self.setup.key_seed, population.find_account(sender));
+        let sender_account_id = self.account_keys.find_id(population.find_account(sender));
         let mut has_unavailable_shard = self.phase.faults.is_unavailable(sender_account_id);
         for account in operation.audience.list_accounts(population, sender) {
-            let account_id = find_account_id(&mut self.account_ids, self.setup.key_seed, account);
+            let account_id = self.account_keys.find_id(account);
             has_unavailable_shard |= self.phase.faults.is_unavailable(account_id);
             let devices = population.list_devices(account);
             let mut headers = Vec::new();
@@ -331,14 +330,4 @@ impl Worker<'_> {
         self.unconfirmed_send_count += 1;
         Ok(())
     }
-}
-
-fn find_account_id(
-    account_ids: &mut foldhash::HashMap<AccountNumber, AccountId>,
-    key_seed: u64,
-    account: AccountNumber,
-) -> AccountId {
-    *account_ids
-        .entry(account)
-        .or_insert_with(|| TestAccount::derive_account_id(compute_account_seed(key_seed, account)))
 }

@@ -6,11 +6,11 @@ use anyhow::Context;
 use ruvo_checker::DeviceNumber;
 use ruvo_protocol::DeviceIndex;
 use ruvo_protocol::wire::{Cursor, SignUpToken};
-use ruvo_session::test_identity::{FIRST_DEVICE_INDEX, TestAccount};
+use ruvo_session::test_identity::FIRST_DEVICE_INDEX;
 use ruvo_session::{Credentials, Session};
 
 use super::device::{Device, SlowReader, Task};
-use super::event_loop::{Worker, compute_account_seed};
+use super::event_loop::Worker;
 use super::ledger::{Record, Stage};
 use super::phase::compute_send_id;
 use crate::population::AccountNumber;
@@ -27,8 +27,7 @@ impl Worker<'_> {
     pub fn create_devices(&mut self) -> anyhow::Result<()> {
         let confirmed_sends = self.find_confirmed_sends();
         for account in self.setup.partition.select_numbers(0..self.population.account_count()) {
-            let test_account = TestAccount::new(compute_account_seed(self.setup.key_seed, account));
-            self.account_ids.insert(account, test_account.account_id());
+            let test_account = self.account_keys.build_account(account);
             for (number, device_index) in self.population.list_devices(account).zip(1..) {
                 let index = self.devices.len();
                 let (confirmed_sequence, restored_operation_id) = confirmed_sends[index];
@@ -89,7 +88,7 @@ impl Worker<'_> {
 
     /// Returns the index of the first device of `account`, and the task with which it registers all of them.
     fn start_sign_up(&mut self, account: AccountNumber, token: &SignUpToken) -> anyhow::Result<(usize, Task)> {
-        let mut test_account = TestAccount::new(compute_account_seed(self.setup.key_seed, account));
+        let mut test_account = self.account_keys.build_account(account);
         let devices = self.population.list_devices(account);
         let mut credentials = Credentials::new(test_account.build_identity(FIRST_DEVICE_INDEX), 1);
         credentials.sign_up = Some(test_account.build_sign_up(token.clone()));

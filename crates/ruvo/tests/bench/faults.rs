@@ -158,3 +158,54 @@ fn external_fault_is_measured_from_its_recorded_time_on_separate_generator_hosts
     assert_positive(fault, &["/unavailable_shard_count", "/failed_node_device_count"]);
     assert_at_least(fault, "/failed_node_delivery/max_ms", 1_500.0);
 }
+
+#[test]
+fn cpu_faults_move_to_other_nodes_at_each_repetition() {
+    let keys = "action = 'contend_cpu', nodes = [2], competitor_count = 1, duration_s = 0.5, at_s = 0 },
+        { action = 'slow_cpu', cpu_fraction = 0.01, node_fraction = 0.5, repeat_count = 3, duration_s = 2, at_s = 1";
+    let workload = build_workload(keys).replace("at_s = 1, duration_s = 6,", "");
+    let cpu = rustix::thread::sched_getcpu().to_string();
+    let report = run_without_violations(&workload, &["--nodes", "4", "--relay-cpus", &cpu]);
+    assert_positive(&report, &["/faults/0/effect/competitor_cpu_fraction"]);
+    let list_nodes = |index: usize| report["faults"][index]["nodes"].as_array().unwrap();
+    assert_eq!(list_nodes(0), &[json!(2)]);
+    for index in [2, 3] {
+        assert_eq!(list_nodes(index).len(), 2);
+        assert!(list_nodes(index).iter().all(|node| !list_nodes(index - 1).contains(node)), "{}", report["faults"]);
+        let used_fraction = get_number(&report, &format!("/faults/{index}/effect/used_cpu_fraction"));
+        assert!(used_fraction < 0.02, "used_cpu_fraction is {used_fraction}");
+    }
+}
+
+#[test]
+fn simultaneous_faults_select_their_nodes_in_order() {
+    let keys = "action = 'kill', target = 'controller' }, { at_s = 1, action = 'shutdown', target = 'all'";
+    let report = run_without_violations(&build_workload(keys), &["--nodes", "4"]);
+    let [dead_nodes, other_nodes] = [0, 1].map(|index| report["faults"][index]["nodes"].as_array().unwrap());
+    assert_eq!((dead_nodes.len(), other_nodes.len()), (1, 3));
+    assert!(!other_nodes.contains(&dead_nodes[0]), "{other_nodes:?} has {dead_nodes:?}");
+}
+
+#[test]
+fn round_trips_delay_commits_and_devices() {
+    let network = "network = { sites = ['a', 'b', 'c'], device_round_trip_ms = 40, round_trip_ms = [
+        ['a', 'b', 30], ['c', 'a', 30], ['b', 'c', 30]] }";
+    let report = run_without_violations(&format!("{SMALL_WORKLOAD}{network}"), &[]);
+    assert_at_least(&report, "/delivery_ms/p50", 70.0);
+}
+
+#[test]
+fn aged_backlog_is_read_from_a_slow_disk() {
+    let tables = "aging = { operations_per_checkpoint = 4 }
+        disk = { read_delay_ms = 5, sync_delay_ms = 20, eviction_interval_s = 0.2 }
+        backlog = [
+            { device_count = 2, operation_count = 400, return_at_s = 1, first_shard = true },
+            { device_count = 64, operation_count = 10 },
+        ]";
+    let workload = SMALL_WORKLOAD.replace("offline_fraction", "first_shard_fraction = 0.8, offline_fraction");
+    let report = run_without_violations(&format!("{workload}{tables}"), &[]);
+    assert_eq!(report["backlogs"].as_array().unwrap().len(), 1);
+    assert_at_least(&report, "/backlogs/0/max_drain_s", 0.005);
+    assert_at_least(&report, "/ack_ms/p50", 20.0);
+    assert_ne!(report["delayed_read_counts"], json!({}));
+}

@@ -1,14 +1,17 @@
 //! The failures that nodes can have. Each method causes one, and ends it at `end`.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use ruvo_cluster::{ClusterError, LocalNode};
 
-use super::{FaultInjector, POLL_INTERVAL};
+use super::{FaultInjector, POLL_INTERVAL, join_thread};
 use crate::coordinator::cpu_throttle::CpuThrottle;
 use crate::coordinator::local_relay::read_free_bytes;
 use crate::coordinator::machines::find_node_host_index;
+use crate::options::CpuList;
 use crate::report::FaultEffect;
 
 /// The measured effect, for a failure that has one.
@@ -55,11 +58,12 @@ impl FaultInjector<'_> {
     }
 
     pub(super) fn delay_syncs(&self, nodes: &[usize], end: Instant, delay: Duration) -> FailureResult {
-        let sync_delays = nodes.iter().map(|&index| &self.relay.machines.sync_delays[index]);
-        sync_delays.clone().for_each(|sync_delay| sync_delay.set_delay(delay));
+        let models = nodes.iter().map(|&index| &self.relay.machines.disk_models[index]);
+        models.clone().for_each(|model| model.state.lock().fault_delay = delay);
         self.sleep_until(end)?;
-        sync_delays.clone().for_each(|sync_delay| sync_delay.set_delay(Duration::ZERO));
-        Ok(Some(FaultEffect::DelayedSyncCount(sync_delays.map(|sync_delay| sync_delay.take_delayed_count()).sum())))
+        models.clone().for_each(|model| model.state.lock().fault_delay = Duration::ZERO);
+        let counts = models.map(|model| std::mem::take(&mut model.state.lock().delayed_sync_count));
+        Ok(Some(FaultEffect::DelayedSyncCount(counts.sum())))
     }
 
     /// Also takes the space that the nodes free meanwhile, as a program that keeps writing would.
@@ -79,9 +83,15 @@ impl FaultInjector<'_> {
         Ok(Some(FaultEffect::MinFreeBytes(min_free_bytes)))
     }
 
-    pub(super) fn throttle_cpus(&self, nodes: &[usize], end: Instant, cpu_fraction: f64) -> FailureResult {
+    pub(super) fn throttle_cpus(
+        &self,
+        nodes: &[usize],
+        end: Instant,
+        cpu_fraction: f64,
+        period: Duration,
+    ) -> FailureResult {
         let start_throttle =
-            |&index: &usize| CpuThrottle::start(&self.relay.read_cluster().nodes()[index], cpu_fraction);
+            |&index: &usize| CpuThrottle::start(&self.relay.read_cluster().nodes()[index], cpu_fraction, period);
         let mut throttles = nodes.iter().map(start_throttle).collect::<anyhow::Result<Vec<_>>>()?;
         while Instant::now() < end {
             let mut deadline = end;
@@ -94,6 +104,26 @@ impl FaultInjector<'_> {
         Ok(Some(FaultEffect::UsedCpuFraction(
             throttles.iter().map(CpuThrottle::compute_used_fraction).fold(0.0, f64::max),
         )))
+    }
+
+    /// Runs `competitor_count` busy threads on each CPU of the nodes.
+    pub(super) fn contend_cpus(&self, nodes: &[usize], end: Instant, competitor_count: u32) -> FailureResult {
+        let cpus = BTreeSet::from_iter(nodes.iter().flat_map(|&index| &self.relay.node_cpus[index]).copied());
+        let run_competitor = |cpu| {
+            CpuList::from(cpu).apply_affinity()?;
+            let started_at = Instant::now();
+            while Instant::now() < end && !self.is_cancelled.load(Ordering::Relaxed) {
+                std::hint::spin_loop();
+            }
+            let cpu_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime))?;
+            anyhow::Ok(cpu_time.div_duration_f64(started_at.elapsed()))
+        };
+        std::thread::scope(|scope| {
+            let thread_cpus = cpus.iter().flat_map(|&cpu| std::iter::repeat_n(cpu, competitor_count as usize));
+            let threads: Vec<_> = thread_cpus.map(|cpu| scope.spawn(move || run_competitor(cpu))).collect();
+            let used_cpu_count: f64 = threads.into_iter().map(join_thread).sum::<anyhow::Result<_>>()?;
+            Ok(Some(FaultEffect::CompetitorCpuFraction(used_cpu_count / cpus.len() as f64)))
+        })
     }
 
     fn apply_to_nodes(

@@ -3,6 +3,7 @@
 //! A link is a veth pair without ARP, whose ends have the same MAC address. If one end gets another address, each end
 //! discards what the other sends. No socket gets an error, as when a machine loses power.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{Seek, Write};
 use std::net::Ipv4Addr;
@@ -13,6 +14,8 @@ use anyhow::{Context, ensure};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::namespaces::{enter_network_namespace, run_in_thread};
+use super::packet_delay::create_delay_device;
+use crate::workload::NetworkSpec;
 
 /// The host of all generators. The nodes' hosts follow.
 pub const DEVICE_HOST_INDEX: usize = 0;
@@ -20,6 +23,12 @@ pub const DEVICE_HOST_INDEX: usize = 0;
 pub const ROUTER_ADDRESS: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 const LINK_MAC_ADDRESS: &str = "02:00:00:00:00:01";
 const MISMATCHED_MAC_ADDRESS: &str = "02:00:00:00:00:02";
+/// The rules of partitions have lower numbers, and so precede those of delays.
+const DELAY_RULE_PRIORITY: usize = 30_000;
+/// Host N has the routing table with this number plus N. Lower numbers include the kernel's own.
+const FIRST_DELAY_TABLE: usize = 1_000;
+/// The packets that may wait for the thread of a delay device.
+const DELAY_QUEUE_LENGTH: usize = 100_000;
 
 /// The network of one run.
 pub struct Network {
@@ -34,11 +43,12 @@ pub fn find_node_host_index(node_index: usize) -> usize {
 
 impl Network {
     /// Creates the network, and moves the calling thread, which must be the main one, into the router's namespace.
-    pub(super) fn create(node_count: usize) -> anyhow::Result<Self> {
+    pub(super) fn create(node_count: usize, spec: Option<&NetworkSpec>) -> anyhow::Result<Self> {
         enter_network_namespace()?;
         write_setting("ip_forward", "1")?;
         run_ip_commands(&format!("link set lo up\naddress add {ROUTER_ADDRESS} dev lo\n"))?;
         let namespaces = (0..find_node_host_index(node_count)).map(create_host).collect::<anyhow::Result<_>>()?;
+        spec.into_iter().try_for_each(|spec| add_delays(find_node_host_index(node_count), spec))?;
         Ok(Self { namespaces })
     }
 
@@ -104,6 +114,31 @@ fn create_host(host_index: usize) -> anyhow::Result<File> {
     })?;
     run_ip_commands(&format!("link set {link} {link_settings}\nroute add {address} dev {link}\n"))?;
     Ok(namespace)
+}
+
+/// Routes the packets between distant hosts through one device per distinct delay.
+fn add_delays(host_count: usize, spec: &NetworkSpec) -> anyhow::Result<()> {
+    // A delayed packet arrives on another link than its source's.
+    write_setting("conf/all/rp_filter", "0")?;
+    write_setting("conf/default/rp_filter", "0")?;
+    let (mut device_names, mut commands) = (BTreeMap::new(), String::new());
+    for source in 0..host_count {
+        let (link, table) = (format_link_name(source), FIRST_DELAY_TABLE + source);
+        commands += &format!("rule add priority {DELAY_RULE_PRIORITY} iif {link} lookup {table}\n");
+        for target in (0..host_count).filter(|&target| target != source) {
+            let delay = spec.find_delay([source, target].map(|index| index.checked_sub(find_node_host_index(0))));
+            if !delay.is_zero() {
+                let new_name = format!("delay-{}", device_names.len());
+                let name = device_names.entry(delay).or_insert(new_name);
+                commands += &format!("route add {} dev {name} table {table}\n", compute_address(target));
+            }
+        }
+    }
+    for (&delay, name) in &device_names {
+        create_delay_device(name, delay).context("cannot create a device with /dev/net/tun")?;
+        commands.insert_str(0, &format!("link set {name} txqueuelen {DELAY_QUEUE_LENGTH} up\n"));
+    }
+    run_ip_commands(&commands)
 }
 
 fn compute_address(host_index: usize) -> Ipv4Addr {

@@ -69,7 +69,7 @@ fn check_run(alter: impl FnOnce(&mut Vec<Delivery>) -> Option<OperationId>) -> (
     let build_check = |index: usize| Check {
         population,
         partition: partitions[index],
-        key_seed: 0,
+        seeds: AccountSeeds::default(),
         retention: workload.retention(),
         ledger: &ledgers[index],
         phase_events: &events[index],
