@@ -38,8 +38,10 @@ pub struct NodeOptions {
     pub max_checkpoint_interval: Duration,
     /// The bytes that one connection reads from its mailbox at a time.
     pub page_bytes: usize,
-    /// The operations that an idle shard admits at once. Under load, its limit follows its completion rate.
+    /// The typical operations that an idle shard admits at once. Under load, its limit follows its completion rate.
     pub send_burst_count: usize,
+    /// The memory of the sends that wait for admission. Above half of it, new sends are refused and keep their turn.
+    pub max_queued_send_bytes: usize,
     /// The free disk space below which the node withdraws, or a fifth of the disk if that is less. Shards whose quorum needs
     /// the node refuse sends. Below half of it, those also refuse forwards, and its other replicas are suspended.
     pub min_free_disk_bytes: u64,
@@ -99,6 +101,7 @@ impl Default for NodeOptions {
             max_checkpoint_interval: Duration::from_secs(30),
             page_bytes: 128 << 10,
             send_burst_count: 4_096,
+            max_queued_send_bytes: 128 << 20,
             min_free_disk_bytes: 2 << 30,
             backlog_start_bytes: 4 << 20,
             backlog_page_bytes: 64 << 10,

@@ -33,8 +33,7 @@ pub const MIN_STREAM_RETRY_TIMEOUT: Duration = convert_raft_ticks(10);
 pub const MAX_STREAM_RETRY_TIMEOUT: Duration = MIN_STREAM_RETRY_TIMEOUT.saturating_mul(4);
 /// The least timeout of a stream and of submitted sends while a peer link is congested. Their data is then probably queued.
 pub const CONGESTED_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
-/// A queue of the outbox without progress for this many ticks has stalled. It stops counting for admission, and may move
-/// to a backlog.
+/// A queue of the outbox without progress for this many ticks has stalled. It may move to a backlog.
 pub const QUEUE_STALL_TICK_COUNT: u32 = (MIN_STREAM_RETRY_TIMEOUT.as_millis() / TICK_INTERVAL.as_millis()) as u32;
 /// After a change of a pair's hop, messages that were already in flight on the old one do not change it back.
 pub const FALLBACK_ROUTE_HOLD_TIME: Duration = convert_raft_ticks(5);
@@ -61,9 +60,11 @@ pub const MIGRATION_START_DELAY: Duration = UNAVAILABLE_TIMEOUT.saturating_mul(2
 /// A leader requests no takeovers while half of its voters have been silent for this long. It exceeds the interval of
 /// heartbeats, by which the silences of an isolated leader's followers differ.
 pub const OVERDUE_FOLLOWER_SILENCE: Duration = convert_raft_ticks(LEASE_TICKS / 2);
-/// The mean time from a send's submission to its acknowledgement that admission permits. It is below the devices' ping
-/// delay, and a small part of `checkpoint_delay`.
+/// The mean queueing delay between a send's submission and its acknowledgement that admission permits. It is below the
+/// devices' ping delay, and a small part of `checkpoint_delay`.
 pub const TARGET_SEND_DELAY: Duration = Duration::from_millis(200);
+/// A send that has waited this long for admission is refused, before its device takes the node for stalled.
+pub const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(10);
 /// Submitted sends without progress for this long are presumed lost, although the leader is unchanged.
 pub const RETRANSMIT_TIMEOUT: Duration = UNAVAILABLE_TIMEOUT;
 /// A request without a response fails with `UNAVAILABLE` after this long.

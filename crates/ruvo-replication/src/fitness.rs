@@ -2,11 +2,14 @@
 //!
 //! `journal/withdrawal.md` has the reasons for the signals and the thresholds.
 
+mod loop_delay;
+
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::{ShardId, WithdrawalReason};
 
+use self::loop_delay::LoopDelay;
 use crate::message::FitnessReport;
 use crate::wal_latency::LatencyBounds;
 
@@ -53,6 +56,8 @@ pub(crate) struct Fitness {
     /// When the node last returned, and after which delay.
     last_return: Option<(Instant, Duration)>,
     last_tick: Option<Instant>,
+    loop_delay: LoopDelay,
+    pub last_loop_delay: Duration,
     cpu: Signal,
     disk: Signal,
     /// The sums since the last tick.
@@ -106,6 +111,10 @@ impl Fitness {
         }
     }
 
+    pub fn record_round(&mut self, round_time: Duration, end: Instant) {
+        self.loop_delay.record_round(round_time, end);
+    }
+
     pub fn record_timer_delay(&mut self, timer_delay: Duration, cpu_time: Duration) {
         let stall = timer_delay.saturating_sub(cpu_time);
         self.stall_time += if stall >= MIN_STALL { stall } else { Duration::ZERO };
@@ -115,6 +124,7 @@ impl Fitness {
     /// Judges the time since the last tick. `disk_delay` is `None` if the disk was idle.
     pub fn tick(&mut self, disk_delay: Option<LatencyBounds>, peer_reports: &[FitnessReport], now: Instant) {
         let elapsed = self.last_tick.replace(now).map_or(Duration::ZERO, |last_tick| now - last_tick);
+        self.last_loop_delay = self.loop_delay.take_sample(elapsed);
         let weight = elapsed.min(MAX_TICK_WEIGHT);
         let factor = if self.withdrawal.is_some() { HYSTERESIS_FACTOR } else { 1 };
         // A node that is too slow to keep its connections open must not return for the lack of a comparison.

@@ -1,6 +1,6 @@
 //! Accepted operations that other shards have yet to commit.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -164,17 +164,6 @@ impl Outbox {
     /// The position of the operation that has waited longest, or a lower bound if that is in a backlog.
     pub fn oldest_position(&self) -> Option<u64> {
         self.operations.keys().next().copied().into_iter().chain(self.backlogs.find_oldest_position()).min()
-    }
-
-    /// Returns the number of operations in the queues that are at or below `position`, or in a queue that
-    /// [`Self::list_stalled_queues`] selects with `min_tick_count`.
-    pub fn count_delayed_operations(&self, position: u64, min_tick_count: u32) -> usize {
-        let list_later_positions = |stalled: StalledQueue| {
-            let positions = self.queues[&stalled.range.first].items.iter().map(|item| item.position);
-            positions.rev().take_while(move |&later| later > position)
-        };
-        let later_positions = self.list_stalled_queues(min_tick_count).flat_map(list_later_positions);
-        self.operations.range(..=position).count() + BTreeSet::from_iter(later_positions).len()
     }
 
     /// Advances the time by which [`Self::list_stalled_queues`] judges.

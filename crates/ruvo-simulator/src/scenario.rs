@@ -326,6 +326,7 @@ impl Scenario {
             backlog_bytes_per_second: random.draw_size(256 << 10..=32 << 20).try_into().expect("the rate is not 0"),
             ..default_options
         };
+        options.max_queued_send_bytes = options.send_burst_count << 10;
         let replication = &mut options.replication;
         replication.max_cached_bytes = random.draw_size(256..=1 << 20);
         replication.max_uncommitted_bytes = random.draw_size(256..=1 << 20);

@@ -22,6 +22,9 @@ pub struct Counters {
     pub backlog_page_count: u64,
     /// Sends that consumed their sequence.
     pub accepted_send_count: u64,
+    /// Sends that had to wait for admission.
+    #[serde(default)]
+    pub queued_send_count: u64,
     /// Retryable refusals of sends.
     pub refused_send_count: u64,
     /// Timeouts after which a device was asked for its unaccepted sends again.

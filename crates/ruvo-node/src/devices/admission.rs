@@ -1,181 +1,319 @@
-//! Admission control: how many operations a shard keeps in flight, from their submission to their acknowledgement.
+//! Admission control: how much work a node keeps in flight, from the submission of a send to its acknowledgement.
 //!
-//! By Little's law, the mean delay is the number in flight divided by the completion rate. The window is the number at
-//! which that delay is [`TARGET_SEND_DELAY`], plus an allowance for bursts and short stalls that sustained overload
-//! uses up. Overload thus waits on the devices, and no timeout of the relay fires because of it.
-//! See `journal/overload.md`.
+//! Each local shard has a lane for its small sends, and the node has one for all large ones. By Little's law, a lane's
+//! mean delay is its work in flight divided by its completion rate. A shard's window is the work at which that delay
+//! equals a budget, plus an allowance for bursts and short stalls. The budget is [`TARGET_SEND_DELAY`] above the
+//! delay that the node measures while it is not saturated, so distance never leaves it idle. See `journal/overload.md`.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use ruvo_shard::Outbox;
+use ruvo_protocol::ShardId;
 
-use crate::timing::{QUEUE_STALL_TICK_COUNT, TARGET_SEND_DELAY};
+use crate::timing::{QUEUE_STALL_TICK_COUNT, TARGET_SEND_DELAY, TICK_INTERVAL};
 
-/// An older operation waits for an unavailable shard. It stops counting, so that it does not delay sends to others.
-const MAX_COUNTED_AGE: Duration = Duration::from_millis(600);
+/// Work is counted in recipient accounts, each of which takes about 25 µs of the cluster's CPU time. A send's log entries
+/// and acknowledgement add this much.
+const BASE_WORK: usize = 2;
+/// These bytes, of the send or of its copies, cost as much as one recipient.
+const BYTES_PER_WORK: usize = 4 << 10;
+/// The work of a typical operation, which converts `send_burst_count`.
+const MEAN_SEND_WORK: usize = 6;
+/// A send with this much work is large.
+const MIN_LARGE_WORK: u32 = 256;
+/// The large sends that a node has in flight, except for the last one. Small sends wait behind them in every log.
+const LARGE_WINDOW: u64 = 4_096;
+/// A node that is not saturated counts a large send for only this many ticks, since the rest of its delay is distance.
+const LARGE_SEND_TICK_COUNT: usize = 2;
+/// An accepted send that is older waits for an unavailable shard. It stops counting, so that it does not delay others.
+const MAX_COUNTED_TICK_COUNT: usize = QUEUE_STALL_TICK_COUNT as usize;
+/// The submitted sends of one lane that no log has accepted.
+const MAX_UNACCEPTED_BYTES: u64 = 16 << 20;
 /// The time constant of the completion rate's moving average.
 const RATE_TIME_CONSTANT: Duration = Duration::from_millis(500);
-/// The time constant with which the allowance decays while the delay exceeds its target.
+/// The delay of a saturated event loop. A send passes about eight rounds.
+const MIN_SATURATED_LOOP_DELAY: Duration = Duration::from_millis(8);
+/// Above this delay of the event loop, the rounds take more than the budget allows. The base delay then includes a queue,
+/// and decays with the time constant below.
+const MAX_LOOP_DELAY: Duration = TARGET_SEND_DELAY.checked_div(8).expect("the divisor is not 0");
+const BASE_DELAY_DECAY_TIME: Duration = Duration::from_secs(1);
+/// The time constant with which the allowance decays while the delay exceeds the budget.
 const ALLOWANCE_DECAY_TIME: Duration = Duration::from_millis(250);
 /// The time in which an empty allowance is replenished.
 const ALLOWANCE_RECOVERY_TIME: Duration = Duration::from_secs(8);
-/// The window is at least this fraction of the full allowance, so that a shard without completions can start again.
+/// A window is at least this fraction of the full allowance, so that a shard without completions can start again.
 const MIN_WINDOW_FRACTION: f64 = 1.0 / 32.0;
-/// The bounds of the delay that a refusal asks for. A device adds up to as much again.
-pub const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
-/// Refused devices are scheduled to return at the completion rate divided by this. A refusal costs a read and a write,
-/// and a returning device brings all of its waiting sends.
-const COMPLETIONS_PER_RETRY: f64 = 2.0;
 
-/// One replica's view of the operations that its shard has in flight.
-pub struct SendLoad {
-    /// The sends that this node has submitted and that are not yet accepted.
-    pub unaccepted_count: usize,
-    pub unaccepted_bytes: usize,
-    /// The sends, from any node, that the shard has accepted since the last update.
-    pub accepted_count: usize,
-    /// At the last update: the outbox's operations, and those of them beyond [`MAX_COUNTED_AGE`] or in a stalled queue.
-    outbox_count: usize,
-    overdue_count: usize,
-    /// The outbox's last position at each update within [`MAX_COUNTED_AGE`], and at the one before.
-    positions: VecDeque<(Instant, u64)>,
-    completions_per_s: f64,
-    allowance: f64,
-    max_allowance: f64,
-    updated_at: Instant,
-    /// When the last refused device is scheduled to return.
-    last_retry_at: Instant,
+/// The sends that share a window and a queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    Small(ShardId),
+    Large,
 }
 
-impl SendLoad {
-    /// Creates the load of an idle shard, whose window is `burst_count`.
+/// The estimated cost of a send for the whole cluster.
+#[derive(Clone, Copy)]
+pub struct Work(u32);
+
+impl Work {
+    /// `size` is that of the whole send, including its body of `body_size`.
+    pub fn new(recipient_count: usize, size: usize, body_size: usize) -> Self {
+        let work = BASE_WORK + recipient_count + (size + body_size * recipient_count) / BYTES_PER_WORK;
+        Self(work.try_into().unwrap_or(u32::MAX))
+    }
+
+    pub fn select_lane(self, shard_id: ShardId) -> Lane {
+        if self.0 >= MIN_LARGE_WORK { Lane::Large } else { Lane::Small(shard_id) }
+    }
+}
+
+/// What an admitted send holds of its lane's window.
+#[derive(Clone, Copy)]
+pub struct Reservation {
+    lane: Lane,
+    work: u32,
+    size: u32,
+    tick: u32,
+}
+
+/// The windows of a node's lanes.
+pub struct Admission {
+    windows: BTreeMap<Lane, Window>,
+    /// The number of updates. It wraps.
+    tick: u32,
+    updated_at: Instant,
+    is_saturated: bool,
+    max_allowance: f64,
+}
+
+struct Window {
+    /// The work in flight that was admitted in each of the last ticks, from the latest to the earliest, and its sum.
+    recent_work: VecDeque<u64>,
+    total_recent_work: u64,
+    /// These count at any age.
+    unaccepted_work: u64,
+    unaccepted_bytes: u64,
+    /// Since the last update: the completed work, and the sum of its ages in ticks.
+    completed_work: u64,
+    completed_work_ticks: u64,
+    work_per_s: f64,
+    /// The mean delay without saturation.
+    base_delay: Duration,
+    /// The work at which the mean delay equals the budget.
+    target: f64,
+    allowance: f64,
+}
+
+impl Admission {
+    /// An idle shard admits `burst_count` typical operations at once.
     pub fn new(burst_count: usize, now: Instant) -> Self {
         Self {
-            unaccepted_count: 0,
-            unaccepted_bytes: 0,
-            accepted_count: 0,
-            outbox_count: 0,
-            overdue_count: 0,
-            positions: VecDeque::new(),
-            completions_per_s: 0.0,
-            allowance: burst_count as f64,
-            max_allowance: burst_count as f64,
+            windows: BTreeMap::new(),
+            tick: 0,
             updated_at: now,
-            last_retry_at: now,
+            is_saturated: false,
+            max_allowance: (burst_count * MEAN_SEND_WORK) as f64,
         }
     }
 
-    /// Whether a connection with `unaccepted_count` sends may submit another. It may not have more than the window has
-    /// free, so a busy device is refused before the others are.
-    pub fn has_capacity(&self, unaccepted_count: usize, outbox_count: usize) -> bool {
-        ((self.count_in_flight(outbox_count) + unaccepted_count) as f64) < self.compute_target_count() + self.allowance
+    /// Whether `lane` admits another send, of any size.
+    pub fn has_capacity(&self, lane: Lane) -> bool {
+        let Some(window) = self.windows.get(&lane) else { return true };
+        let is_below_window = match lane {
+            Lane::Small(_) => window.count_work() < window.target + window.allowance,
+            Lane::Large if self.is_saturated => window.total_recent_work < LARGE_WINDOW,
+            Lane::Large => window.recent_work.iter().take(LARGE_SEND_TICK_COUNT).sum::<u64>() < LARGE_WINDOW,
+        };
+        is_below_window && window.unaccepted_bytes < MAX_UNACCEPTED_BYTES
     }
 
-    /// Returns the retry delay of a refusal, which grows with the number of devices that are waiting to return.
-    pub fn schedule_retry(&mut self, now: Instant) -> Duration {
-        let interval = TARGET_SEND_DELAY.mul_f64(COMPLETIONS_PER_RETRY / self.compute_target_count());
-        let delay = MAX_RETRY_DELAY.min(self.last_retry_at.saturating_duration_since(now) + interval);
-        self.last_retry_at = now + delay;
-        delay.max(MIN_RETRY_DELAY)
+    /// Counts a submitted send. Pass the result to [`Self::record_acceptance`], and then to [`Self::record_completion`].
+    pub fn reserve(&mut self, lane: Lane, Work(work): Work, size: usize) -> Reservation {
+        let window = self.windows.entry(lane).or_insert_with(|| Window::new(self.max_allowance));
+        window.recent_work[0] += u64::from(work);
+        window.total_recent_work += u64::from(work);
+        window.unaccepted_work += u64::from(work);
+        window.unaccepted_bytes += size as u64;
+        Reservation { lane, work, size: size as u32, tick: self.tick }
     }
 
-    /// Adapts the window. Call it at every tick.
-    pub fn update_window(&mut self, outbox: &Outbox, now: Instant) {
-        self.positions.push_back((now, outbox.last_position()));
-        let is_overdue = |&(sampled_at, _): &(Instant, u64)| now >= sampled_at + MAX_COUNTED_AGE;
-        while self.positions.get(1).is_some_and(is_overdue) {
-            self.positions.pop_front();
+    pub fn record_acceptance(&mut self, reservation: Reservation) {
+        let window = self.windows.get_mut(&reservation.lane).expect("a window with an unaccepted send is kept");
+        window.unaccepted_work -= u64::from(reservation.work);
+        window.unaccepted_bytes -= u64::from(reservation.size);
+    }
+
+    /// Also call it for an accepted send whose completion the caller will not learn. It is optional once the send has expired.
+    pub fn record_completion(&mut self, reservation: Reservation) {
+        let (age, work) = (self.tick.wrapping_sub(reservation.tick) as usize, u64::from(reservation.work));
+        if let Some(window) = self.windows.get_mut(&reservation.lane)
+            && let Some(recent_work) = window.recent_work.get_mut(age)
+        {
+            *recent_work -= work;
+            window.total_recent_work -= work;
+            window.completed_work += work;
+            window.completed_work_ticks += work * age as u64;
         }
-        let overdue_position = self.positions.front().filter(|sample| is_overdue(sample)).map_or(0, |sample| sample.1);
-        let overdue_count = outbox.count_delayed_operations(overdue_position, QUEUE_STALL_TICK_COUNT);
-        self.record_counts(outbox.operation_count(), overdue_count, now);
     }
 
-    fn record_counts(&mut self, outbox_count: usize, overdue_count: usize, now: Instant) {
+    /// Whether an accepted send no longer counts.
+    pub fn has_expired(&self, reservation: Reservation) -> bool {
+        self.tick.wrapping_sub(reservation.tick) as usize >= MAX_COUNTED_TICK_COUNT
+    }
+
+    /// Adapts the windows. Call it at every tick.
+    pub fn update_windows(&mut self, loop_delay: Duration, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        let completed_count =
-            (std::mem::take(&mut self.accepted_count) + self.outbox_count).saturating_sub(outbox_count);
-        (self.outbox_count, self.overdue_count) = (outbox_count, overdue_count);
-        let rate_weight_s = (RATE_TIME_CONSTANT + elapsed).as_secs_f64();
-        self.completions_per_s +=
-            (completed_count as f64 - self.completions_per_s * elapsed.as_secs_f64()) / rate_weight_s;
+        (self.tick, self.is_saturated) = (self.tick.wrapping_add(1), loop_delay >= MIN_SATURATED_LOOP_DELAY);
+        self.windows.retain(|_, window| {
+            window.update_target(loop_delay, self.max_allowance * MIN_WINDOW_FRACTION, elapsed);
+            // Accepted sends of a node that is not saturated wait for another shard, which may have just failed.
+            let work = if self.is_saturated { window.count_work() } else { window.unaccepted_work as f64 };
+            if work > window.target {
+                window.allowance /= 1.0 + elapsed.div_duration_f64(ALLOWANCE_DECAY_TIME);
+            } else {
+                let increase = self.max_allowance * elapsed.div_duration_f64(ALLOWANCE_RECOVERY_TIME);
+                window.allowance = self.max_allowance.min(window.allowance + increase);
+            }
+            window.count_work() > 0.0 || window.work_per_s >= 1.0 || window.allowance < self.max_allowance
+        });
+    }
+}
 
-        if self.count_in_flight(outbox_count) as f64 > self.compute_target_count() {
-            self.allowance /= 1.0 + elapsed.div_duration_f64(ALLOWANCE_DECAY_TIME);
-        } else {
-            let increase = self.max_allowance * elapsed.div_duration_f64(ALLOWANCE_RECOVERY_TIME);
-            self.allowance = self.max_allowance.min(self.allowance + increase);
+impl Window {
+    fn new(allowance: f64) -> Self {
+        Self {
+            recent_work: VecDeque::from([0]),
+            total_recent_work: 0,
+            unaccepted_work: 0,
+            unaccepted_bytes: 0,
+            completed_work: 0,
+            completed_work_ticks: 0,
+            work_per_s: 0.0,
+            base_delay: Duration::ZERO,
+            target: 0.0,
+            allowance,
         }
     }
 
-    fn count_in_flight(&self, outbox_count: usize) -> usize {
-        self.unaccepted_count + outbox_count.saturating_sub(self.overdue_count)
+    fn update_target(&mut self, loop_delay: Duration, min_target: f64, elapsed: Duration) {
+        self.recent_work.push_front(0);
+        let expired_work: u64 = self.recent_work.drain(MAX_COUNTED_TICK_COUNT.min(self.recent_work.len())..).sum();
+        self.total_recent_work -= expired_work;
+        // On a saturated node, it probably waits for that and not for an unavailable shard.
+        let expired_work = if loop_delay > MAX_LOOP_DELAY { 0 } else { expired_work };
+        let completed_work = std::mem::take(&mut self.completed_work) + expired_work;
+        self.work_per_s += (completed_work as f64 - self.work_per_s * elapsed.as_secs_f64())
+            / (RATE_TIME_CONSTANT + elapsed).as_secs_f64();
+
+        let work_ticks = std::mem::take(&mut self.completed_work_ticks) + expired_work * MAX_COUNTED_TICK_COUNT as u64;
+        if loop_delay > MAX_LOOP_DELAY {
+            self.base_delay = self.base_delay.div_f64(1.0 + elapsed.div_duration_f64(BASE_DELAY_DECAY_TIME));
+        } else if loop_delay < MIN_SATURATED_LOOP_DELAY && completed_work > 0 {
+            let delay = TICK_INTERVAL.mul_f64(work_ticks as f64 / completed_work as f64);
+            self.base_delay = (self.base_delay * 3 + delay) / 4;
+        }
+        self.target = min_target.max(self.work_per_s * (TARGET_SEND_DELAY + self.base_delay).as_secs_f64());
     }
 
-    fn compute_target_count(&self) -> f64 {
-        let min_count = (self.max_allowance * MIN_WINDOW_FRACTION).max(1.0);
-        min_count.max(self.completions_per_s * TARGET_SEND_DELAY.as_secs_f64())
+    fn count_work(&self) -> f64 {
+        self.total_recent_work.max(self.unaccepted_work) as f64
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timing::TICK_INTERVAL;
 
-    /// Offers unlimited sends for 5 s to a shard that completes `completions_per_s`, and returns the number in flight.
-    fn saturate_shard(load: &mut SendLoad, completions_per_s: usize) -> usize {
-        let mut outbox_count = load.outbox_count;
-        for _ in 0..100 {
-            outbox_count = outbox_count.saturating_sub(completions_per_s / 20);
-            while load.has_capacity(0, outbox_count) {
-                outbox_count += 1;
-                load.accepted_count += 1;
+    const LANE: Lane = Lane::Small(ShardId(0));
+
+    /// A cluster that serves `work_per_s` in order, and acknowledges each send at least `distance` after its submission.
+    struct Cluster {
+        admission: Admission,
+        in_flight: VecDeque<(Instant, Reservation)>,
+        work_per_s: u32,
+        distance: Duration,
+    }
+
+    impl Cluster {
+        fn new(work_per_s: u32, distance: Duration) -> Self {
+            Self { admission: Admission::new(4_096, Instant::now()), in_flight: VecDeque::new(), work_per_s, distance }
+        }
+
+        /// Offers unlimited sends of `work` for 30 s. Returns the work per second and the mean delay of the last 20 s.
+        fn saturate(&mut self, lane: Lane, work: Work) -> (u32, Duration) {
+            let (mut delays, mut credit) = (Vec::new(), 0);
+            for tick in 0..600 {
+                let now = self.admission.updated_at + TICK_INTERVAL;
+                credit += self.work_per_s / 20;
+                let is_due = |&(submitted_at, _): &(Instant, Reservation)| submitted_at + self.distance <= now;
+                while let Some((submitted_at, reservation)) =
+                    self.in_flight.pop_front_if(|send| is_due(send) && send.1.work <= credit)
+                {
+                    credit -= reservation.work;
+                    self.admission.record_completion(reservation);
+                    delays.extend((tick >= 200).then(|| now - submitted_at));
+                }
+                let queued_work: u32 = self.in_flight.iter().take_while(|it| is_due(it)).map(|it| it.1.work).sum();
+                credit = credit.min(queued_work);
+                let queueing_delay = Duration::from_secs(queued_work.into()) / self.work_per_s;
+                self.admission.update_windows(queueing_delay / 8, now);
+                while self.admission.has_capacity(lane) {
+                    let reservation = self.admission.reserve(lane, work, 100);
+                    self.admission.record_acceptance(reservation);
+                    self.in_flight.push_back((now, reservation));
+                }
             }
-            load.record_counts(outbox_count, 0, load.updated_at + TICK_INTERVAL);
-        }
-        outbox_count
-    }
-
-    #[test]
-    fn window_follows_the_completion_rate() {
-        let mut load = SendLoad::new(4_096, Instant::now());
-        for (completions_per_s, expected_count) in [(3_000, 600), (1_000, 200), (50_000, 10_000)] {
-            let count = saturate_shard(&mut load, completions_per_s);
-            assert!(
-                count.abs_diff(expected_count) <= expected_count / 10,
-                "{count} in flight at {completions_per_s}/s"
-            );
+            (delays.len() as u32 * work.0 / 20, delays.iter().sum::<Duration>() / delays.len().max(1) as u32)
         }
     }
 
     #[test]
-    fn retry_delay_grows_with_the_waiting_devices() {
-        let mut load = SendLoad::new(4_096, Instant::now());
-        saturate_shard(&mut load, 2_000);
-        let now = load.updated_at;
-        let delays: Vec<_> = (0..5_000).map(|_| load.schedule_retry(now)).collect();
-        assert_eq!((delays[0], delays[4_999]), (MIN_RETRY_DELAY, MAX_RETRY_DELAY));
-        assert!(delays[1_000].as_millis().abs_diff(1_000) < 50, "{:?}", delays[1_000]);
-        assert_eq!(load.schedule_retry(now + MAX_RETRY_DELAY), MIN_RETRY_DELAY);
+    fn saturated_shard_has_the_target_delay_at_any_rate_and_size() {
+        let mut cluster = Cluster::new(0, Duration::ZERO);
+        for (work_per_s, work) in [(18_000, 6), (6_000, 3), (300_000, 6), (18_000, 200)] {
+            cluster.work_per_s = work_per_s;
+            let (rate, delay) = cluster.saturate(LANE, Work(work));
+            assert!(rate.abs_diff(work_per_s) <= work_per_s / 50, "{rate}/s of {work_per_s}/s");
+            assert!((TARGET_SEND_DELAY..TARGET_SEND_DELAY * 3 / 2).contains(&delay), "{delay:?} at {work_per_s}/s");
+        }
     }
 
     #[test]
-    fn busy_connection_is_refused_first() {
-        let mut load = SendLoad::new(4_096, Instant::now());
-        assert!(load.has_capacity(1_024, 1_024));
-        let outbox_count = saturate_shard(&mut load, 3_000) - 10;
-        assert!(load.has_capacity(0, outbox_count) && !load.has_capacity(20, outbox_count));
+    fn distance_does_not_lower_the_goodput() {
+        let mut cluster = Cluster::new(30_000, Duration::ZERO);
+        for distance_ms in [0, 250, 550, 750] {
+            cluster.distance = Duration::from_millis(distance_ms);
+            let (rate, _) = cluster.saturate(LANE, Work(6));
+            assert!(rate >= cluster.work_per_s * 9 / 10, "{rate}/s at {distance_ms} ms");
+        }
     }
 
     #[test]
-    fn operations_for_an_unavailable_shard_leave_capacity_for_others() {
-        let mut load = SendLoad::new(4_096, Instant::now());
-        let outbox_count = saturate_shard(&mut load, 0);
-        assert!(!load.has_capacity(0, outbox_count));
-        load.record_counts(outbox_count, outbox_count, load.updated_at + TICK_INTERVAL);
-        assert!(load.has_capacity(0, outbox_count));
+    fn large_sends_have_their_own_small_window() {
+        let work = Work::new(5_000, 800_000, 160);
+        assert_eq!(
+            (work.select_lane(ShardId(0)), Work::new(64, 9_000, 1_024).select_lane(ShardId(0))),
+            (Lane::Large, LANE)
+        );
+        let mut cluster = Cluster::new(40_000, Duration::ZERO);
+        let (rate, _) = cluster.saturate(Lane::Large, work);
+        assert!(rate >= 30_000 && cluster.in_flight.len() <= 2, "{rate}/s, {} in flight", cluster.in_flight.len());
+        assert!(cluster.admission.has_capacity(LANE));
+    }
+
+    #[test]
+    fn only_accepted_sends_expire() {
+        for is_accepted in [false, true] {
+            let mut admission = Admission::new(4_096, Instant::now());
+            while admission.has_capacity(LANE) {
+                let reservation = admission.reserve(LANE, Work(6), 100);
+                is_accepted.then(|| admission.record_acceptance(reservation));
+            }
+            for _ in 0..2 * MAX_COUNTED_TICK_COUNT {
+                admission.update_windows(Duration::ZERO, admission.updated_at + TICK_INTERVAL);
+            }
+            assert_eq!(admission.has_capacity(LANE), is_accepted);
+        }
     }
 }

@@ -362,7 +362,7 @@ impl DevicesView<'_> {
         }
         if let ConnectionState::LoggedIn(session) = &mut connection.state {
             let devices = self.state.registry.get_mut(session.shard_id);
-            session.sends.release_through(u64::MAX, &mut devices.send_load);
+            session.sends.release_sends(connection_id, &mut self.state.admission, &mut self.state.send_queue);
             devices.remove_connection(session.device.account_id, connection_id);
             if devices.by_account.is_empty() {
                 self.context.replication.set_commit_notification(session.shard_id, false);

@@ -75,7 +75,6 @@ impl DevicesView<'_> {
                 ConnectionState::LoggedIn(session) => {
                     session.shard_id = shard_id;
                     session.delivery.forget_log_addresses();
-                    session.sends.add_to_load(&mut self.state.registry.get_mut(shard_id).send_load);
                     if !session.is_requests_only() {
                         let device = session.device;
                         self.register_device(shard_id, device, connection_id);
@@ -90,6 +89,9 @@ impl DevicesView<'_> {
     /// Makes a connection independent of any replica, so that it can be closed although its replica has forgotten it.
     fn detach_connection(&mut self, connection_id: ConnectionId) {
         if let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) {
+            if let ConnectionState::LoggedIn(session) = &mut connection.state {
+                session.sends.release_sends(connection_id, &mut self.state.admission, &mut self.state.send_queue);
+            }
             connection.state = ConnectionState::Challenged { nonce: [0; 32] };
         }
     }

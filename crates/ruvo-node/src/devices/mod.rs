@@ -17,6 +17,7 @@ mod redirects;
 mod registry;
 mod request_logins;
 mod requests;
+mod send_queue;
 mod sends;
 mod shutdown;
 mod standby_offers;
@@ -32,6 +33,7 @@ use std::time::Instant;
 use rand::RngExt;
 use ruvo_storage::StorageError;
 
+use self::admission::Admission;
 use self::catch_up::CatchUpQueue;
 use self::connection::Connections;
 use self::handovers::Handover;
@@ -42,6 +44,7 @@ use self::rate_limits::RateLimiter;
 use self::registry::Registry;
 use self::request_logins::RequestLogins;
 use self::requests::Requests;
+use self::send_queue::SendQueue;
 use self::shutdown::Drain;
 use self::standbys::Standbys;
 use self::traces::Traces;
@@ -70,6 +73,8 @@ pub struct Devices {
     /// The connections whose logins wait for a leader.
     held_logins: HeldLogins,
     takeover_checks: held_logins::TakeoverChecks,
+    admission: Admission,
+    send_queue: SendQueue,
     /// Connections that have had unaccepted sends since the last tick.
     sending_connections: Vec<ConnectionId>,
     /// Connections whose last `SendAck` could not hold all results.
@@ -109,6 +114,8 @@ impl Devices {
             checked_logins: VecDeque::new(),
             held_logins: HeldLogins::new(),
             takeover_checks: held_logins::TakeoverChecks::new(),
+            admission: Admission::new(context.options.send_burst_count, now),
+            send_queue: SendQueue::new(context.options.max_queued_send_bytes),
             sending_connections: Vec::new(),
             deferred_result_ids: BTreeSet::new(),
             requests: Requests::new(context.rng.random()),

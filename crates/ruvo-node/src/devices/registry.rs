@@ -7,7 +7,6 @@ use ruvo_protocol::wire::{Error, ErrorCode};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, ShardId};
 use smallvec::SmallVec;
 
-use super::admission::SendLoad;
 use super::migration::Migration;
 use super::{Devices, DevicesView};
 use crate::effect::ConnectionId;
@@ -20,7 +19,6 @@ pub struct Registry(BTreeMap<ShardId, ShardDevices>);
 pub struct ShardDevices {
     /// The logged-in devices, without the logins that only make requests.
     pub by_account: HashMap<AccountId, SmallVec<[(DeviceIndex, ConnectionId); 2]>>,
-    pub send_load: SendLoad,
     pub migration: Option<Migration>,
 }
 
@@ -71,11 +69,7 @@ impl DevicesView<'_> {
     /// Starts to serve a replica that was just loaded. If it is one half of a split, it gets that half's connections.
     /// `split` is given for the parent.
     pub fn attach_replica(&mut self, shard_id: ShardId, split: Option<CompletedSplit>) {
-        let send_load = SendLoad::new(self.context.options.send_burst_count, self.context.now.instant);
-        self.state
-            .registry
-            .0
-            .insert(shard_id, ShardDevices { by_account: HashMap::default(), send_load, migration: None });
+        self.state.registry.0.insert(shard_id, ShardDevices { by_account: HashMap::default(), migration: None });
         match split {
             Some(split) => self.divide_connections(shard_id, split),
             None => self.complete_handover(shard_id),

@@ -12,16 +12,15 @@ use ruvo_shard::{AnsweredSend, Outbox, Recipients, prepare_send};
 use ruvo_storage::StorageError;
 
 use super::DevicesView;
-use super::admission::{MIN_RETRY_DELAY, SendLoad};
+use super::admission::{Admission, Reservation, Work};
 use super::connection::MessageError;
 use super::rate_limits::Usage;
+use super::send_queue::{MIN_RETRY_DELAY, SendQueue};
 use crate::effect::ConnectionId;
 use crate::peer_wire::DiskLevel;
 use crate::shards::build_disk_error;
-use crate::timing::{CONGESTED_RETRY_TIMEOUT, ELECTION_TIMEOUT, RETRANSMIT_TIMEOUT, STALL_TIMEOUT};
+use crate::timing::{CONGESTED_RETRY_TIMEOUT, ELECTION_TIMEOUT, MAX_ADMISSION_WAIT, RETRANSMIT_TIMEOUT, STALL_TIMEOUT};
 
-/// The submitted sends of one shard that this node waits for.
-const MAX_UNACCEPTED_BYTES: usize = 16 << 20;
 /// A send is refused while this much waits in memory for one of its destinations.
 const MAX_DESTINATION_BYTES: u64 = 8 << 20;
 /// This many accepted sends cause a `SendAck` although none has completed, which frees the device's window.
@@ -32,9 +31,16 @@ const RESULT_PAGE_BYTES: usize = 256 << 10;
 /// One connection's sends.
 pub struct SendTracker {
     accepted_sequence: u64,
-    /// The submitted sends after `accepted_sequence`: the size of each, and what its copies were charged.
-    unaccepted_sends: VecDeque<(u32, Usage)>,
-    /// When the oldest of them was submitted or its predecessor was accepted; `None` unless the timer knows of them.
+    /// The submitted sends after `accepted_sequence`: the reservation of each, and what its copies were charged.
+    unaccepted_sends: VecDeque<(Reservation, Usage)>,
+    /// The accepted sends that may still count for admission, by ascending sequence.
+    pending_sends: VecDeque<(u64, Reservation)>,
+    /// The sends after the submitted ones, which are in the node's [`SendQueue`].
+    waiting_count: u32,
+    /// The first send that was refused or dropped for overload, and the turn that it and its successors keep.
+    kept_turn: Option<(u64, Instant)>,
+    /// When the first unaccepted send arrived or was submitted, or its predecessor was accepted; `None` unless the timer
+    /// knows of them.
     progressed_at: Option<Instant>,
     /// Sends beyond the next one were in flight when `Retransmit` went out, and are dropped silently.
     awaits_retransmission: bool,
@@ -57,6 +63,9 @@ impl SendTracker {
         Self {
             accepted_sequence,
             unaccepted_sends: VecDeque::new(),
+            pending_sends: VecDeque::new(),
+            waiting_count: 0,
+            kept_turn: None,
             progressed_at: None,
             awaits_retransmission: false,
             needs_ack: false,
@@ -68,17 +77,38 @@ impl SendTracker {
         }
     }
 
-    /// Counts the submitted sends in the load of a replica that takes over the connection.
-    pub fn add_to_load(&self, load: &mut SendLoad) {
-        load.unaccepted_bytes += self.unaccepted_sends.iter().map(|&(size, _)| size as usize).sum::<usize>();
-        load.unaccepted_count += self.unaccepted_sends.len();
+    /// Forgets the unaccepted sends, and frees what they hold. The accepted ones count until they complete or expire.
+    pub fn release_sends(&mut self, connection_id: ConnectionId, admission: &mut Admission, queue: &mut SendQueue) {
+        for (reservation, _) in self.unaccepted_sends.drain(..) {
+            admission.record_acceptance(reservation);
+            admission.record_completion(reservation);
+        }
+        if std::mem::take(&mut self.waiting_count) > 0 {
+            let turn = queue.remove_connection(connection_id);
+            self.kept_turn = turn.map(|turn| (self.accepted_sequence + 1, turn));
+        }
     }
 
-    /// Stops waiting for the submitted sends through `sequence`.
-    pub fn release_through(&mut self, sequence: u64, load: &mut SendLoad) {
-        let count = sequence.saturating_sub(self.accepted_sequence).min(self.unaccepted_sends.len() as u64) as usize;
-        load.unaccepted_bytes -= self.unaccepted_sends.drain(..count).map(|(size, _)| size as usize).sum::<usize>();
-        load.unaccepted_count -= count;
+    fn record_acceptance(&mut self, sequence: u64, admission: &mut Admission) {
+        while self.pending_sends.pop_front_if(|(_, reservation)| admission.has_expired(*reservation)).is_some() {}
+        for accepted_sequence in self.accepted_sequence + 1..=sequence {
+            let Some((reservation, _)) = self.unaccepted_sends.pop_front() else { break };
+            admission.record_acceptance(reservation);
+            self.pending_sends.push_back((accepted_sequence, reservation));
+        }
+        self.accepted_sequence = sequence;
+    }
+
+    fn record_completion(&mut self, sequence: u64, admission: &mut Admission) {
+        if let Ok(index) = self.pending_sends.binary_search_by_key(&sequence, |&(sequence, _)| sequence)
+            && let Some((_, reservation)) = self.pending_sends.remove(index)
+        {
+            admission.record_completion(reservation);
+        }
+    }
+
+    fn has_unaccepted_sends(&self) -> bool {
+        !self.unaccepted_sends.is_empty() || self.waiting_count > 0
     }
 
     fn schedule_ack(&mut self, completed_sequence: Option<u64>) {
@@ -120,8 +150,12 @@ impl SendTracker {
         if is_partial { SendAck { completed_sequences, ..ack } } else { ack }
     }
 
-    fn next_sequence(&self) -> u64 {
+    fn next_submitted_sequence(&self) -> u64 {
         self.accepted_sequence + self.unaccepted_sends.len() as u64 + 1
+    }
+
+    fn next_sequence(&self) -> u64 {
+        self.next_submitted_sequence() + u64::from(self.waiting_count)
     }
 
     fn request_retransmission(&mut self, refusal: Option<Error>) -> server_message::Kind {
@@ -131,14 +165,14 @@ impl SendTracker {
 }
 
 impl DevicesView<'_> {
-    pub(super) fn handle_send(&mut self, connection_id: ConnectionId, mut send: Send) -> Result<(), MessageError> {
+    pub(super) fn handle_send(&mut self, connection_id: ConnectionId, send: Send) -> Result<(), MessageError> {
         let Some(session) = self.state.connections.get_session(connection_id) else { return Ok(()) };
         let window = select_send_window(session.sends.uses_partial_acks);
         if send.send_sequence.saturating_sub(send.confirmed_sequence) > window {
             let message = format!("send_sequence {} is over {window} above confirmed_sequence", send.send_sequence);
             return Err(Error::new(ErrorCode::LimitExceeded, message).into());
         }
-        let (shard_id, device, origin) = (session.shard_id, session.device, session.build_origin());
+        let (shard_id, device, now) = (session.shard_id, session.device, self.context.now.instant);
         let tracker = &mut session.sends;
         if send.send_sequence <= tracker.accepted_sequence {
             self.schedule_send_ack(shard_id, device, None);
@@ -152,8 +186,50 @@ impl DevicesView<'_> {
             return Ok(());
         }
 
-        let unaccepted_count = tracker.unaccepted_sends.len();
-        let recipient_count = send.recipients.len();
+        tracker.awaits_retransmission = false;
+        if !tracker.has_unaccepted_sends() && tracker.progressed_at.replace(now).is_none() {
+            self.state.sending_connections.push(connection_id);
+        }
+        let work = Work::new(send.recipients.len(), send.encoded_len(), send.body.len());
+        let (lane, queue) = (work.select_lane(shard_id), &mut self.state.send_queue);
+        if tracker.waiting_count == 0 && !queue.has_waiting_sends(lane) && self.state.admission.has_capacity(lane) {
+            return Ok(self.submit_send(connection_id, send, work)?);
+        }
+        let kept_turn = tracker.kept_turn.filter(|&(sequence, _)| sequence <= send.send_sequence);
+        match queue.push(connection_id, shard_id, &send, work, kept_turn.map_or(now, |(_, turn)| turn)) {
+            Ok(()) => {
+                tracker.waiting_count += 1;
+                self.context.counters.queued_send_count += 1;
+            }
+            Err(retry_delay) => {
+                tracker.kept_turn.get_or_insert((send.send_sequence, now));
+                let refusal = build_overload_error("too many sends wait for admission");
+                self.refuse_next_send(connection_id, refusal.with_retry_delay(retry_delay));
+            }
+        }
+        Ok(())
+    }
+
+    /// Submits the waiting sends for which the windows have room. Call it in every round.
+    pub fn admit_waiting_sends(&mut self) -> Result<(), StorageError> {
+        for lane in self.state.send_queue.list_lanes() {
+            while self.state.admission.has_capacity(lane)
+                && let Some((_, connection_id)) = self.state.send_queue.find_first_turn(lane)
+            {
+                let session = self.state.connections.get_session(connection_id).expect("closing drops waiting sends");
+                let (send, work) = self.state.send_queue.pop(connection_id, session.shard_id, self.context.now.instant);
+                session.sends.waiting_count -= 1;
+                self.submit_send(connection_id, send, work)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Submits the connection's next send, which admission has passed, unless another limit refuses it.
+    fn submit_send(&mut self, connection_id: ConnectionId, mut send: Send, work: Work) -> Result<(), StorageError> {
+        let session = self.state.connections.get_session(connection_id).expect("only a session sends");
+        let (shard_id, device, origin) = (session.shard_id, session.device, session.build_origin());
+        let (tracker, recipient_count) = (&mut session.sends, send.recipients.len());
         if self.context.cluster_map.feature_version < ruvo_shard::ACCOUNT_LOG_FEATURE_VERSION {
             // A replica of version 0.1.0 would read the flags as an unknown push priority.
             send.recipients
@@ -172,13 +248,12 @@ impl DevicesView<'_> {
             Recipients::new(&command.recipients),
             self.context.options.max_backlog_bytes,
         )?;
-        let load = &mut self.state.registry.get_mut(shard_id).send_load;
         let admission = if let Some(refusal) = budget_refusal {
             Err(refusal)
         } else if self.shards.get_shard_disk_level(shard_id, self.context) == DiskLevel::Normal {
             let recipients = Recipients::new(&command.recipients);
             let (outbox, body_bytes) = (self.shards.get_replica(shard_id).shard().outbox(), command.body.len());
-            admit_send(load, outbox, recipients, unaccepted_count, self.context.now.instant)
+            check_destinations(outbox, recipients)
                 .and_then(|()| self.shards.check_fan_out(body_bytes, recipient_count, self.context))
                 .and_then(|()| {
                     let usage = Usage::build_send(recipient_count, size, body_bytes);
@@ -189,19 +264,17 @@ impl DevicesView<'_> {
             Err(build_disk_error(shard_id))
         };
         if let Err(refusal) = admission {
-            // One account above its limit is no fault of the cluster, and has its own counter.
-            self.context.counters.refused_send_count += u64::from(refusal.code() != ErrorCode::RateLimited);
-            let message = tracker.request_retransmission(Some(refusal));
-            self.state.connections.queue_message(connection_id, message);
+            tracker.waiting_count = 0;
+            self.state.send_queue.remove_connection(connection_id);
+            self.refuse_next_send(connection_id, refusal);
             return Ok(());
         }
-        load.unaccepted_count += 1;
-        load.unaccepted_bytes += size;
-        tracker.unaccepted_sends.push_back((size as u32, Usage::build_fan_out(recipient_count, command.body.len())));
-        tracker.awaits_retransmission = false;
-        if unaccepted_count == 0 && tracker.progressed_at.replace(self.context.now.instant).is_none() {
-            self.state.sending_connections.push(connection_id);
+        tracker.kept_turn.take_if(|&mut (sequence, _)| sequence <= command.send_sequence);
+        if tracker.unaccepted_sends.is_empty() {
+            tracker.progressed_at = Some(self.context.now.instant);
         }
+        let reservation = self.state.admission.reserve(work.select_lane(shard_id), work, size);
+        tracker.unaccepted_sends.push_back((reservation, Usage::build_fan_out(recipient_count, command.body.len())));
         self.shards.submit_command(
             self.shards.get_replica(shard_id).get_route_key(),
             command::Kind::AcceptSend(command),
@@ -210,19 +283,28 @@ impl DevicesView<'_> {
         Ok(())
     }
 
+    fn refuse_next_send(&mut self, connection_id: ConnectionId, refusal: Error) {
+        // One account above its limit is no fault of the cluster, and has its own counter.
+        self.context.counters.refused_send_count += u64::from(refusal.code() != ErrorCode::RateLimited);
+        let session = self.state.connections.get_session(connection_id).expect("only a session sends");
+        let message = session.sends.request_retransmission(Some(refusal));
+        self.state.connections.queue_message(connection_id, message);
+    }
+
     pub fn handle_send_accepted(&mut self, shard_id: ShardId, device: DeviceAddress, send_sequence: u64) {
-        let devices = self.state.registry.get_mut(shard_id);
-        devices.send_load.accepted_count += 1;
-        let Some(session) = devices.find_connection(device).and_then(|id| self.state.connections.get_session(id))
-        else {
-            return;
-        };
+        let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) else { return };
+        let Some(session) = self.state.connections.get_session(connection_id) else { return };
         let tracker = &mut session.sends;
-        if let Some(progressed_at) = tracker.progressed_at {
+        if let Some(progressed_at) = tracker.progressed_at.filter(|_| !tracker.unaccepted_sends.is_empty()) {
             self.state.catch_up.record_commit_time(self.context.now.instant - progressed_at, self.context.now.instant);
         }
-        tracker.release_through(send_sequence, &mut devices.send_load);
-        tracker.accepted_sequence = send_sequence;
+        // The waiting sends that an earlier submission has overtaken, such as that of the device's previous connection.
+        let overtaken_count = (send_sequence + 1).saturating_sub(tracker.next_submitted_sequence());
+        for _ in 0..overtaken_count.min(tracker.waiting_count.into()) {
+            self.state.send_queue.pop(connection_id, shard_id, self.context.now.instant);
+            tracker.waiting_count -= 1;
+        }
+        tracker.record_acceptance(send_sequence, &mut self.state.admission);
         tracker.progressed_at = tracker.progressed_at.map(|_| self.context.now.instant);
         self.context.counters.accepted_send_count += 1;
         if tracker.uses_partial_acks && send_sequence >= tracker.reported_sequence + MAX_UNREPORTED_SEND_COUNT {
@@ -276,6 +358,9 @@ impl DevicesView<'_> {
         self.state.connections.schedule_write(connection_id);
         if let Some(session) = self.state.connections.get_session(connection_id) {
             session.sends.schedule_ack(completed_sequence);
+            completed_sequence
+                .into_iter()
+                .for_each(|it| session.sends.record_completion(it, &mut self.state.admission));
         }
     }
 
@@ -323,9 +408,8 @@ impl DevicesView<'_> {
     /// Asks the device for its unaccepted sends again, if it has any. The shard drops those that were not lost.
     pub(super) fn abandon_unaccepted_sends(&mut self, connection_id: ConnectionId, refusal: Option<Error>) {
         let Some(session) = self.state.connections.get_session(connection_id) else { return };
-        if !session.sends.unaccepted_sends.is_empty() {
-            let devices = self.state.registry.get_mut(session.shard_id);
-            session.sends.release_through(u64::MAX, &mut devices.send_load);
+        if !session.sends.unaccepted_sends.is_empty() || (session.sends.waiting_count > 0 && refusal.is_some()) {
+            session.sends.release_sends(connection_id, &mut self.state.admission, &mut self.state.send_queue);
             let message = session.sends.request_retransmission(refusal);
             self.state.connections.queue_message(connection_id, message);
         }
@@ -340,13 +424,19 @@ impl DevicesView<'_> {
         let mut connection_ids = std::mem::take(&mut self.state.sending_connections);
         connection_ids.retain(|&connection_id| {
             let Some(session) = self.state.connections.get_session(connection_id) else { return false };
-            if session.sends.unaccepted_sends.is_empty() {
+            if !session.sends.has_unaccepted_sends() {
                 session.sends.progressed_at = None;
                 return false;
             }
             let (shard_id, stall) = (session.shard_id, now - session.sends.progressed_at.unwrap_or(now));
             if self.shards.get_replica(shard_id).is_unavailable_for(ELECTION_TIMEOUT, now) {
                 self.redirect_connection(connection_id, shard_id, true);
+            } else if session.sends.unaccepted_sends.is_empty() {
+                if stall >= MAX_ADMISSION_WAIT {
+                    self.context.counters.refused_send_count += 1;
+                    let refusal = build_overload_error("the send has waited too long for admission");
+                    self.abandon_unaccepted_sends(connection_id, Some(refusal));
+                }
             } else if stall >= timeout {
                 self.context.counters.send_timeout_count += 1;
                 self.abandon_unaccepted_sends(connection_id, None);
@@ -359,13 +449,9 @@ impl DevicesView<'_> {
         self.state.sending_connections = connection_ids;
     }
 
-    /// Adapts the admission window of each replica. Call it at every tick.
+    /// Adapts the admission windows. Call it at every tick.
     pub fn update_send_windows(&mut self) {
-        for (shard_id, devices) in self.state.registry.iter_mut() {
-            devices
-                .send_load
-                .update_window(self.shards.get_replica(shard_id).shard().outbox(), self.context.now.instant);
-        }
+        self.state.admission.update_windows(self.context.replication.loop_delay(), self.context.now.instant);
     }
 }
 
@@ -374,22 +460,9 @@ pub fn select_send_window(uses_partial_acks: bool) -> u64 {
     if uses_partial_acks { EXTENDED_SEND_WINDOW } else { SEND_WINDOW }
 }
 
-/// Refuses a send for now, before it costs a log entry. Its connection already has `unaccepted_count` sends.
-fn admit_send(
-    load: &mut SendLoad,
-    outbox: &Outbox,
-    mut recipients: Recipients<'_>,
-    unaccepted_count: usize,
-    now: Instant,
-) -> Result<(), Error> {
-    if !load.has_capacity(unaccepted_count, outbox.operation_count()) {
-        let error = build_overload_error("too many sends of the shard are in flight");
-        Err(error.with_retry_delay(load.schedule_retry(now)))
-    } else if load.unaccepted_bytes
-        >= if unaccepted_count > 0 { MAX_UNACCEPTED_BYTES / 2 } else { MAX_UNACCEPTED_BYTES }
-    {
-        Err(build_overload_error("too many sends wait for the shard's log"))
-    } else if outbox.total_bytes() >= MAX_DESTINATION_BYTES
+/// Refuses a send for now, before it costs a log entry, if the outbox has too much for one of its `recipients`.
+fn check_destinations(outbox: &Outbox, mut recipients: Recipients<'_>) -> Result<(), Error> {
+    if outbox.total_bytes() >= MAX_DESTINATION_BYTES
         && recipients.any(|recipient| outbox.get_queued_bytes(recipient.account_id) >= MAX_DESTINATION_BYTES)
     {
         Err(build_overload_error("too many sends wait for a recipient's shard"))

@@ -46,6 +46,7 @@ impl Node {
     /// Reports how long the last round took, including its socket calls. Backlogs yield while rounds are long.
     pub fn record_round_time(&mut self, round_time: Duration) {
         self.devices.record_round_time(round_time);
+        self.context.replication.record_round(round_time, self.context.now.instant + round_time);
     }
 
     /// Removes a token that the push gateway reported as invalid. If the command is lost, the next wake-up repeats it.

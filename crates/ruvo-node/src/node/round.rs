@@ -198,6 +198,7 @@ impl Node {
         self.control().send_control_messages();
         self.control().advance_controller();
         self.repeat_lost_messages()?;
+        self.devices().admit_waiting_sends()?;
         self.shards().flush_submissions();
         self.shards().start_read_checks();
         Ok(())

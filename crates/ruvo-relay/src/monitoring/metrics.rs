@@ -115,6 +115,7 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
         ("takeovers", "Logins that made a standby connection the primary one", node.takeover_count),
         ("evicted_connections", "Standby and silent connections closed at the limit", node.evicted_connection_count),
         ("accepted_sends", "Sends that consumed their sequence", node.accepted_send_count),
+        ("queued_sends", "Sends that had to wait for admission", node.queued_send_count),
         ("refused_sends", "Retryable refusals of sends, except for a rate limit", node.refused_send_count),
         ("backlog_pages", "Pages of backlogs that were read to be forwarded", node.backlog_page_count),
         ("send_timeouts", "Timeouts of submitted sends", node.send_timeout_count),

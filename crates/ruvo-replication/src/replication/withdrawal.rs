@@ -79,6 +79,16 @@ impl Replication {
         self.context.fitness.record_timer_delay(timer_delay, cpu_time);
     }
 
+    /// Records that the event loop's last round took `round_time` until `end`, including its waits for a processor.
+    pub fn record_round(&mut self, round_time: Duration, end: Instant) {
+        self.context.fitness.record_round(round_time, end);
+    }
+
+    /// How long input waited for the event loop in the last tick.
+    pub fn loop_delay(&self) -> Duration {
+        self.context.fitness.last_loop_delay
+    }
+
     /// Whether the event loop must stay busy, to show that it would not stall under load.
     pub fn is_probing_cpu(&self) -> bool {
         self.context.fitness.is_probing_cpu()
