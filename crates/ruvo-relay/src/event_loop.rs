@@ -43,6 +43,8 @@ pub(crate) struct EventLoop {
     pub runtime: RelayRuntime,
     pub control_receiver: mpsc::Receiver<ControlMessage>,
     pub shutdown_deadline: Option<Instant>,
+    /// Whether the shutdown waits only for [`Node::finish_shutdown`].
+    pub is_exiting: bool,
     pub is_load_required: bool,
     pub max_drain_duration: Duration,
     pub max_connection_count: usize,
@@ -70,9 +72,11 @@ impl EventLoop {
             let round_time = now.instant.elapsed();
             self.node.record_round_time(round_time.max(self.runtime.transport.devices.measure_write_lag()));
             self.round_durations.observe(round_time.as_secs_f64());
-            let handover_deadline = self.shutdown_deadline.filter(|_| !self.node.is_draining());
+            let mut handover_deadline = self.shutdown_deadline.filter(|_| !self.node.is_draining());
             let is_drained = self.node.is_drained() && self.count_proxied_connections() == 0;
-            if is_drained || handover_deadline.is_some_and(|deadline| deadline <= now.instant) {
+            let is_overdue = handover_deadline.take_if(|deadline| *deadline <= now.instant).is_some();
+            self.is_exiting |= is_drained || is_overdue;
+            if self.is_exiting && self.node.finish_shutdown() {
                 self.runtime.transport.devices.wait_for_writes();
                 return Ok(());
             }

@@ -200,6 +200,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         runtime,
         control_receiver,
         shutdown_deadline: None,
+        is_exiting: false,
         is_load_required: false,
         max_drain_duration: config.node.max_drain_duration,
         max_connection_count,

@@ -226,6 +226,16 @@ impl Configuration {
         to_nodes(&self.next_voters)
     }
 
+    /// Whether a change of voters is under way.
+    pub(crate) fn has_next_voters(&self) -> bool {
+        !self.next_voters.is_empty()
+    }
+
+    /// Whether the voters are those of `previous`, in any order, and no change of them is under way.
+    pub(crate) fn keeps_voters(&self, previous: &Self) -> bool {
+        !self.has_next_voters() && BTreeSet::from_iter(&self.voters) == BTreeSet::from_iter(&previous.voters)
+    }
+
     /// Whether `node` is a voter, or becomes one in the change that is under way.
     pub(crate) fn has_present_or_next_voter(&self, node: NodeId) -> bool {
         self.voters.contains(&node.0) || self.next_voters.contains(&node.0)

@@ -50,7 +50,7 @@ pub(crate) struct ShardMessage {
     /// `None` if a later release added the kind of message.
     #[prost(
         oneof = "Body",
-        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30"
+        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33"
     )]
     pub body: Option<Body>,
 }
@@ -128,6 +128,27 @@ pub(crate) enum Body {
     /// Precedes a `RecoveryRequest` or `RecoveryResponse` of a replica that has one.
     #[prost(message, tag = "30")]
     Resumption(Resumption),
+    /// From a voter that is about to exit.
+    #[prost(message, tag = "31")]
+    TicketRequest(()),
+    /// Answers a `TicketRequest`. It is 0 if the sender is not intact, or is about to exit too.
+    #[prost(fixed64, tag = "32")]
+    Ticket(u64),
+    /// Replaces the `RecoveryRequest` to the holder of a ticket.
+    #[prost(message, tag = "33")]
+    Redemption(Redemption),
+}
+
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct Redemption {
+    /// As in a `RecoveryRequest`.
+    #[prost(fixed64, tag = "1")]
+    pub nonce: u64,
+    #[prost(fixed64, tag = "2")]
+    pub ticket: u64,
+    /// The sender's [`RecoveryResponse::recovery_id`].
+    #[prost(fixed64, tag = "3")]
+    pub recovery_id: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -272,6 +293,9 @@ pub(crate) struct RecoveryResponse {
     /// The requester's incarnation that the responder has stored. `None` from earlier releases.
     #[prost(fixed64, optional, tag = "8")]
     pub requester_incarnation: Option<u64>,
+    /// Whether it answers a [`Redemption`] of a ticket that the responder has held, and that no other recovery has used.
+    #[prost(bool, tag = "9")]
+    pub is_ticket_valid: bool,
 }
 
 /// An operator has ended the sender's survey, which had a report of the receiver.
@@ -380,6 +404,9 @@ impl Body {
         matches!(
             self,
             Self::RecoveryRequest(_)
+                | Self::Redemption(_)
+                | Self::TicketRequest(())
+                | Self::Ticket(_)
                 | Self::RecoveryResponse(_)
                 | Self::ConfigurationRequest(())
                 | Self::CommittedConfiguration(_)

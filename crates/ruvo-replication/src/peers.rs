@@ -55,6 +55,8 @@ struct Peer {
     remaining_suspicion_ticks: usize,
     /// When its connection closed, until that has been checked again.
     disconnection: Option<Instant>,
+    /// Whether its connection has closed, and has not opened again.
+    is_disconnected: bool,
 }
 
 impl Peer {
@@ -249,10 +251,21 @@ impl Peers {
         self.peers.get(&node).map_or(0, |peer| peer.sent_at_ms)
     }
 
+    /// Also makes the next flush send `node` a message.
+    pub fn record_connection(&mut self, node: NodeId) {
+        self.peers.entry(node).and_modify(|peer| peer.is_disconnected = false);
+        self.mark_due(node);
+    }
+
     pub fn record_disconnection(&mut self, node: NodeId, now: Now) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            (peer.last_contact, peer.disconnection) = (None, Some(now.instant));
+            (peer.last_contact, peer.disconnection, peer.is_disconnected) = (None, Some(now.instant), true);
         }
+    }
+
+    /// Whether the connection to `node` has closed, and no message of it has arrived since.
+    pub fn is_disconnected(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.is_disconnected && peer.last_contact.is_none())
     }
 
     /// Returns the peers whose last messages arrived just after their disconnection, and so made them seem alive.

@@ -1,5 +1,7 @@
 //! The payload of a WAL record: a length-delimited Protobuf header, then the data of its entries in order.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use prost::Message;
 use ruvo_storage::{StorageError, WalPosition};
@@ -52,6 +54,19 @@ pub(crate) struct ReplicaUpdate {
     /// A committed configuration that is newer than the log's. Without it, a restart could return to former voters.
     #[prost(message, optional, boxed, tag = "11")]
     pub observed_configuration: Option<Box<Configuration>>,
+    #[prost(message, optional, tag = "12")]
+    pub shutdown_proof: Option<ShutdownProof>,
+}
+
+/// The replica was intact when it left Raft for a clean shutdown, and has made no promise since.
+#[derive(Clone, PartialEq, Message)]
+pub(crate) struct ShutdownProof {
+    /// The ticket of each holder, by node ID.
+    #[prost(btree_map = "uint32, fixed64", tag = "1")]
+    pub tickets: BTreeMap<u32, u64>,
+    /// Whether a start has lacked the sync counter since, so that only the holders can tell that the disk is current.
+    #[prost(bool, tag = "2")]
+    pub has_rebooted: bool,
 }
 
 /// The latest fences of a replica. It may have applied the splits of earlier terms once before, and have forgotten what

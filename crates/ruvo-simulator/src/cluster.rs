@@ -71,7 +71,9 @@ pub enum ClusterTask {
 pub enum Interruption {
     /// The node has reached the armed fault point.
     PointReached(NodeId),
-    /// The node has exited, after an injected storage error or a shutdown.
+    /// The node has completed a clean shutdown.
+    ShutDown(NodeId),
+    /// The node has exited after an injected storage error.
     Exited(NodeId),
 }
 
@@ -348,13 +350,9 @@ impl Cluster {
             Ok(false) => return Ok(()),
             Err(error) => return self.handle_exit(node_id, &error),
         }
-        if self
-            .get_host(node_id)
-            .process
-            .as_ref()
-            .is_some_and(|process| process.is_shutting_down && process.node.status().leader_count == 0)
-        {
-            self.interruptions.push_back(Interruption::Exited(node_id));
+        let process = self.get_host(node_id).process.as_mut().filter(|process| process.is_shutting_down);
+        if process.is_some_and(|it| it.node.status().leader_count == 0 && it.node.finish_shutdown()) {
+            self.interruptions.push_back(Interruption::ShutDown(node_id));
         }
         // A status takes time in proportion to the map, and the large clusters have no faults.
         if self.scenario.has_default_limits { Ok(()) } else { self.monitor_replicas(node_id) }

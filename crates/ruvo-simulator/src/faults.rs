@@ -17,7 +17,7 @@ use crate::scenario::Scenario;
 use crate::scheduler::Scheduler;
 
 /// How long a node may take to shut down before it is killed, as in the relay.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// Once the faults stop, disks are at least this fast. With the smallest limits, a backlog takes thousands of writes.
 const FINAL_DISK_LATENCY: Duration = Duration::from_micros(300);
 
@@ -206,12 +206,17 @@ impl FaultInjector {
                     }
                     (fault, node_id)
                 }
+                Interruption::ShutDown(node_id) if !self.is_stopped && self.scenario.outage.is_none() => {
+                    // An operator takes an image of the stopped machine, and may return to it later.
+                    self.save_state(node_id, cluster);
+                    (scheduler.random.choose(&[Fault::Kill, Fault::Reboot, Fault::PowerLoss]), node_id)
+                }
                 Interruption::Exited(node_id)
                     if !self.is_stopped && self.scenario.outage.is_none() && scheduler.random.draw_bool(0.3) =>
                 {
                     (Fault::PowerLoss, node_id)
                 }
-                Interruption::Exited(node_id) => (Fault::Kill, node_id),
+                Interruption::Exited(node_id) | Interruption::ShutDown(node_id) => (Fault::Kill, node_id),
             };
             self.inject_fault(fault, node_id, cluster, scheduler);
         }

@@ -54,7 +54,7 @@ const ACTIVITY_WEIGHTS: [(Activity, u32); 14] = [
 const FAULT_WEIGHTS: [(Fault, u32); 29] = [
     (Fault::Kill, 6),
     (Fault::KillController, 1),
-    (Fault::Shutdown, 1),
+    (Fault::Shutdown, 4),
     (Fault::Reboot, 2),
     (Fault::PowerLoss, 5),
     (Fault::CorrelatedPowerLoss, 2),

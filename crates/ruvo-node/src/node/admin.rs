@@ -32,6 +32,13 @@ impl Node {
         self.context.replication.begin_shutdown();
     }
 
+    /// Returns whether the process may exit. Call it in each round once the node is drained, or has failed to hand over.
+    ///
+    /// It takes one round trip, or up to 1 s if replicas must leave proofs that the disk is current.
+    pub fn finish_shutdown(&mut self) -> bool {
+        self.context.replication.finish_shutdown()
+    }
+
     /// Whether the node has handed over its leaderships, and is redirecting its devices or has done so.
     pub fn is_draining(&self) -> bool {
         self.devices.is_draining()

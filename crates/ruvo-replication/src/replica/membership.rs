@@ -164,7 +164,11 @@ impl Replica {
         if Arc::ptr_eq(active, &self.membership.active) {
             return;
         }
-        self.membership.active = Arc::clone(active);
+        let active = Arc::clone(active);
+        let previous = std::mem::replace(&mut self.membership.active, active);
+        if !self.membership.active.keeps_voters(&previous) {
+            self.shutdown.revoke_all_tickets();
+        }
         context.have_members_changed = true;
         self.update_followers();
         self.run_transition(Transition::SetMembers(Arc::clone(&self.membership.active)), context);

@@ -16,6 +16,7 @@ mod read_index;
 mod recovery;
 mod removal;
 mod restart_check;
+mod shutdown_proof;
 mod slow_links;
 mod snapshot_receiver;
 mod snapshot_sender;
@@ -43,6 +44,7 @@ use self::raft_core::{RaftCore, Transition};
 use self::read_index::ReadQueue;
 use self::recovery::Recovery;
 use self::restart_check::RestartCheck;
+use self::shutdown_proof::Shutdown;
 use self::snapshot_receiver::SnapshotReceiver;
 use self::suspension::Suspension;
 use crate::configuration::Split;
@@ -109,6 +111,7 @@ pub(crate) struct Replica {
     /// Whether a local replica of an ancestor has recovered this one's hashes. It then stays out of Raft.
     is_range_recovered: bool,
     restart_check: Option<RestartCheck>,
+    shutdown: Shutdown,
     /// The term of the last entry when the node opened its disk, or 0 if the replica is newer.
     opened_term: u64,
     preservation: Preservation,
@@ -161,6 +164,7 @@ impl Replica {
             forced_recovery_notices: Vec::new(),
             is_range_recovered: false,
             restart_check: None,
+            shutdown: Shutdown::new(hard_state.shutdown_proof),
             opened_term: 0,
             preservation: Preservation::default(),
             snapshot_receiver: SnapshotReceiver::default(),
@@ -219,7 +223,10 @@ impl Replica {
     pub fn handle_message(&mut self, from: NodeId, term: u64, body: Body, context: &mut Context) {
         let (is_current_term, is_member) = (term == self.raft.term(), self.has_member(from));
         match body {
-            Body::RecoveryRequest(nonce) => self.handle_recovery_request(from, nonce, context),
+            Body::RecoveryRequest(nonce) => self.handle_recovery_request(from, nonce, None, context),
+            Body::Redemption(request) => self.handle_recovery_request(from, request.nonce, Some(request), context),
+            Body::TicketRequest(()) => self.handle_ticket_request(from, context),
+            Body::Ticket(ticket) => self.shutdown.record_ticket(from, ticket),
             Body::RecoveryResponse(response) => self.handle_recovery_response(from, term, *response, context),
             Body::ConfigurationRequest(()) => self.send_configuration(from, context),
             Body::Invitation(configuration) | Body::CommittedConfiguration(configuration) => {

@@ -97,6 +97,7 @@ impl Replica {
             fences: self.recovery.fences,
             observed_configuration: (!self.is_newest_configuration_logged())
                 .then(|| Box::new(Configuration::clone(self.newest_committed_configuration()))),
+            shutdown_proof: self.shutdown.proof.clone(),
         }
     }
 

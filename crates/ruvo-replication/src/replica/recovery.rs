@@ -16,7 +16,7 @@ use ruvo_protocol::NodeId;
 use super::Replica;
 use super::survey::{Decision, Report, Survey, SurveyResult};
 use crate::context::Context;
-use crate::message::{Body, RecoveryResponse};
+use crate::message::{Body, RecoveryResponse, Redemption};
 use crate::position::{BOOTSTRAP_POSITION, draw_first_term, start_generation};
 use crate::wal_record::{Fences, Resumption};
 use crate::{Configuration, Confirmation, ConfirmationRequest, LogPosition, RecoveryWaitReason, ReplicaCondition};
@@ -80,6 +80,10 @@ impl Recovery {
         self.survey.as_ref().map(|survey| survey.recovery_id)
     }
 
+    pub fn end_survey(&mut self) {
+        self.survey = None;
+    }
+
     pub fn remove_expired_reports(&mut self) {
         self.survey.iter_mut().for_each(Survey::remove_expired_reports);
     }
@@ -117,11 +121,17 @@ impl Replica {
 
     /// Makes a running replica leave Raft, and recover as if it had been opened in `condition`.
     pub fn start_recovery(&mut self, condition: ReplicaCondition, context: &mut Context) {
+        self.shutdown.proof = None;
+        self.leave_raft(condition, context);
+        self.start_recovery_if_needed(context);
+    }
+
+    /// Stores `condition`, and ignores Raft until a survey ends.
+    pub(super) fn leave_raft(&mut self, condition: ReplicaCondition, context: &mut Context) {
         (self.recovery.condition, self.recovery.target) = (self.recovery.condition.max(condition), None);
         self.reads.verify_state();
         self.step_down(self.raft.term(), context);
         self.require_write(context);
-        self.start_recovery_if_needed(context);
     }
 
     /// Keeps the replica out of Raft while `is_range_recovered`. Afterwards it recovers as after a reboot.
@@ -206,12 +216,21 @@ impl Replica {
             // The only log that is left may be older than the configuration, and must campaign in it.
             self.send_configuration(node, context);
             self.send_resumption(node, context);
-            self.send_now(node, Body::RecoveryRequest(survey.nonce), context);
+            self.send_now(node, self.shutdown.build_request(node, survey.nonce, survey.recovery_id), context);
         }
     }
 
-    pub(super) fn handle_recovery_request(&mut self, from: NodeId, nonce: u64, context: &mut Context) {
+    pub(super) fn handle_recovery_request(
+        &mut self,
+        from: NodeId,
+        nonce: u64,
+        redemption: Option<Redemption>,
+        context: &mut Context,
+    ) {
         let Report { condition, last_position, target, recovery_id, active_configuration, .. } = self.build_report();
+        // A replica that only waits to revoke its proof has forgotten nothing.
+        let is_disk_current = self.shutdown.proof.as_ref().is_some_and(|proof| !proof.has_rebooted);
+        let condition = if is_disk_current { ReplicaCondition::Intact } else { condition };
         let response = RecoveryResponse {
             nonce,
             condition: condition.into(),
@@ -221,6 +240,7 @@ impl Replica {
             active_configuration,
             recovery_id,
             requester_incarnation: Some(context.incarnations.get_peer_number(from)),
+            is_ticket_valid: self.shutdown.redeem_ticket(from, redemption),
         };
         if !context.incarnations.is_peer_number_durable(from) {
             self.require_write(context);
@@ -238,7 +258,7 @@ impl Replica {
     ) {
         let RecoveryResponse { nonce, condition, last_position, target, active_configuration, recovery_id, .. } =
             response;
-        let requester_incarnation = response.requester_incarnation;
+        let RecoveryResponse { requester_incarnation, is_ticket_valid, .. } = response;
         context.incarnations.record_reported_number(requester_incarnation.unwrap_or(0));
         self.observe_configuration(&response.committed_configuration, context);
         self.record_log_position(from, nonce, last_position, context);
@@ -254,6 +274,7 @@ impl Replica {
                     recovery_id,
                     active_configuration,
                     requester_incarnation,
+                    is_ticket_valid,
                 },
             );
             self.evaluate_survey(context);
@@ -311,6 +332,9 @@ impl Replica {
     }
 
     fn start_survey(&mut self, confirmation: Option<(ConfirmationRequest, Confirmation)>, context: &mut Context) {
+        if self.shutdown.has_written_proof {
+            return;
+        }
         let configuration = Configuration::clone(self.newest_committed_configuration());
         self.recovery.leaderless_ticks = 0;
         let nonce = context.random.random();
@@ -324,6 +348,13 @@ impl Replica {
     fn evaluate_survey(&mut self, context: &mut Context) {
         let is_member = self.find_removal().is_none() && !self.recovery.has_conflict() && !self.is_range_recovered;
         let Some(result) = self.collect_reports().filter(|_| is_member) else { return };
+        if let Some(proof) = self.shutdown.proof.as_ref().filter(|proof| result.accepts_shutdown_proof(proof)) {
+            let (highest_term, is_confirmed) = (result.find_highest_term(), result.confirms_shutdown_proof(proof));
+            if self.require_stored_claim(context).is_some() {
+                self.resume_after_shutdown(highest_term, is_confirmed, context);
+            }
+            return;
+        }
         match result.decide() {
             Decision::AwaitAnswers => self.set_wait_reason(None),
             Decision::AwaitData if self.recovery.leaderless_ticks == SURVEY_INTERVAL_TICKS => {
@@ -342,11 +373,7 @@ impl Replica {
             Decision::CatchUp { source, target, starts_generation } => {
                 let (highest_term, is_candidate) = (result.find_highest_term(), result.is_candidate(source));
                 let has_unverified_majority = result.has_unverified_majority();
-                // Until a node has stored the claim, another disk of this node can add to the log that it has reported.
-                let Some(claim) = context.incarnations.find_claim() else { return context.start_claim() };
-                if self.recovery.survey.as_mut().is_some_and(|survey| survey.remove_reports_without_claim(claim)) {
-                    return self.evaluate_survey(context);
-                }
+                let Some(claim) = self.require_stored_claim(context) else { return };
                 self.recovery.fences.has_unverified_majority |= has_unverified_majority;
                 self.adopt_fence(highest_term, target, starts_generation, context);
                 if has_unverified_majority {
@@ -357,6 +384,21 @@ impl Replica {
                 self.nominate_if_learner(source, is_candidate);
             }
         }
+    }
+
+    /// Returns the node's claim if every report has it. Otherwise it starts the claim, or evaluates the other reports.
+    ///
+    /// Until a node has stored the claim, another disk of this node can add to the log that it has reported.
+    fn require_stored_claim(&mut self, context: &mut Context) -> Option<u64> {
+        let Some(claim) = context.incarnations.find_claim() else {
+            context.start_claim();
+            return None;
+        };
+        if self.recovery.survey.as_mut()?.remove_reports_without_claim(claim) {
+            self.evaluate_survey(context);
+            return None;
+        }
+        Some(claim)
     }
 
     fn set_wait_reason(&mut self, reason: Option<RecoveryWaitReason>) {
@@ -403,6 +445,7 @@ impl Replica {
             ReplicaCondition::Intact | ReplicaCondition::Recovering => {}
         }
         self.recovery = Recovery { target: Some(target), ..Recovery::new(condition, fences) };
+        self.shutdown.proof = None;
         self.step_down(fence_term, context);
         if starts_empty && !self.snapshot_receiver.is_installing() {
             self.install_empty_state(target, context);
@@ -434,6 +477,7 @@ impl Replica {
             recovery_id: self.recovery.find_recovery_id(),
             active_configuration,
             requester_incarnation: None,
+            is_ticket_valid: false,
         }
     }
 }

@@ -20,13 +20,18 @@ pub(super) struct RestartCheck {
     elapsed_ticks: usize,
 }
 
+impl RestartCheck {
+    pub fn new(context: &mut Context) -> Self {
+        Self { nonce: context.random.random(), positions: BTreeMap::new(), elapsed_ticks: 0 }
+    }
+}
+
 impl Replica {
     /// Call it after the node has opened the replica from its disk.
     pub fn start_restart_check(&mut self, context: &mut Context) {
         self.opened_term = self.log().last_position().term;
         if self.recovery.is_intact() && self.is_voter() {
-            let (nonce, positions) = (context.random.random(), BTreeMap::new());
-            self.restart_check = Some(RestartCheck { nonce, positions, elapsed_ticks: 0 });
+            self.restart_check = Some(RestartCheck::new(context));
         }
         // An only voter has nobody to ask.
         self.campaign_if_first_candidate(None, context);
@@ -72,7 +77,7 @@ impl Replica {
         })
     }
 
-    fn list_other_voters(&self) -> impl Iterator<Item = NodeId> {
+    pub(super) fn list_other_voters(&self) -> impl Iterator<Item = NodeId> {
         self.membership.active.list_voters().filter(|&node| node != self.node_id())
     }
 }

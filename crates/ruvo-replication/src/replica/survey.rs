@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruvo_protocol::{NodeId, ShardId};
 
 use crate::position::{BOOTSTRAP_POSITION, extract_generation};
+use crate::wal_record::ShutdownProof;
 use crate::{Configuration, Confirmation, ConfirmationRequest, LogPosition, RecoveryWaitReason, ReplicaCondition};
 
 /// A confirmation authorizes a fence for this long. Afterwards the replica requests another one.
@@ -51,6 +52,8 @@ pub(super) struct Report {
     pub active_configuration: Configuration,
     /// The incarnation of the surveying node that the reporting one has stored, if its release has incarnations.
     pub requester_incarnation: Option<u64>,
+    /// Whether the reporting node has confirmed its ticket in the surveying replica's [`ShutdownProof`].
+    pub is_ticket_valid: bool,
 }
 
 /// The part of a survey that counts.
@@ -173,6 +176,7 @@ impl Report {
             active_configuration,
             recovery_id: None,
             requester_incarnation: None,
+            is_ticket_valid: false,
         }
     }
 
@@ -276,6 +280,19 @@ impl SurveyResult<'_> {
         } else {
             catch_up(starts_generation)
         }
+    }
+
+    /// Whether the replica may resume with its own log: its disk is current, and no copy of it can use `proof` later.
+    pub fn accepts_shutdown_proof(&self, proof: &ShutdownProof) -> bool {
+        let is_revoked = proof.tickets.keys().any(|&holder| self.reports.contains_key(&NodeId(holder)));
+        self.loss_term.is_none() && (self.confirms_shutdown_proof(proof) || (is_revoked && !proof.has_rebooted))
+    }
+
+    /// Whether every holder has confirmed `proof`, and every other survey of this node would have asked one of them.
+    pub fn confirms_shutdown_proof(&self, proof: &ShutdownProof) -> bool {
+        let is_included = |node: NodeId| node == self.node_id || proof.tickets.contains_key(&node.0);
+        proof.tickets.keys().all(|&holder| self.reports.get(&NodeId(holder)).is_some_and(|it| it.is_ticket_valid))
+            && self.configurations.iter().all(|it| !it.has_next_voters() && it.is_quorum(is_included))
     }
 
     /// Whether the log from which the shard would continue may lack a committed entry.

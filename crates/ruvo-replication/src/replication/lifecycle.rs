@@ -9,7 +9,7 @@ use ruvo_storage::WriteBatch;
 use super::Replication;
 use crate::configuration::Target;
 use crate::context::{Context, NewReplica, ShardClaim};
-use crate::message::{Body, ShardMessage};
+use crate::message::{Body, Redemption, ShardMessage};
 use crate::record::{Checkpoint, ReplicaRecord};
 use crate::replica::Replica;
 use crate::startup::StoredReplica;
@@ -161,7 +161,10 @@ impl Replication {
             }
             Body::Heartbeat(_) => [Some(Body::ReplicaMissing(())), None],
             // A recovering replica sends its configuration without being asked.
-            Body::RecoveryRequest(nonce) => [Some(Body::Vacancy(nonce)), removal],
+            Body::RecoveryRequest(nonce) | Body::Redemption(Redemption { nonce, .. }) => {
+                [Some(Body::Vacancy(nonce)), removal]
+            }
+            Body::TicketRequest(()) => [Some(Body::Ticket(0)), None],
             Body::VoteRequest(_) => [removal, expected_version.map(|_| Body::ConfigurationRequest(()))],
             Body::ConfigurationRequest(()) => [removal, None],
             _ => return,

@@ -3,6 +3,7 @@
 mod fence;
 mod lifecycle;
 mod recovery;
+mod shutdown;
 mod withdrawal;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -45,6 +46,8 @@ pub struct Replication {
     unfinished_flush: Option<Instant>,
     /// The first of the consecutive ticks at which a replica did not apply entries.
     apply_paused_since: Option<Instant>,
+    /// `Some` from the first call of [`Self::finish_shutdown`].
+    exit: Option<shutdown::Exit>,
 }
 
 impl Replication {
@@ -123,6 +126,7 @@ impl Replication {
             next_tick,
             unfinished_flush: Some(now.instant),
             apply_paused_since: None,
+            exit: None,
         };
         for (shard, replica) in stored.replicas {
             replication.open_replica(shard, replica, Replica::start_restart_check);
@@ -189,7 +193,7 @@ impl Replication {
 
     /// Repeats at once what `node` may have missed, instead of at the next timeout.
     pub fn handle_peer_connected(&mut self, node: NodeId, _now: Now) {
-        self.context.peers.mark_due(node);
+        self.context.peers.record_connection(node);
         self.update_shared_replicas(node, |replica, context| replica.handle_peer_connected(node, context));
     }
 
@@ -250,6 +254,7 @@ impl Replication {
         self.context.is_catching_up = self.replicas.values().any(Replica::is_catching_up);
         self.stop_superseded_children();
         self.update_all_replicas(Replica::tick);
+        self.tick_exit();
         for node in self.context.peers.take_late_disconnections(now, self.context.options.tick_interval) {
             self.update_shared_replicas(node, |replica, context| replica.handle_peer_disconnected(node, context));
         }
@@ -329,14 +334,9 @@ impl Replication {
         }
     }
 
-    /// Transfers every leadership to another replica, and accepts no more. The node otherwise continues to work.
-    pub fn begin_shutdown(&mut self) {
-        self.context.is_shutting_down = true;
-        self.update_all_replicas(Replica::transfer_leadership_if_needed);
-    }
-
     /// Applies committed entries, sends one message to each peer that has any, and starts at most one WAL append.
     pub fn flush(&mut self, now: Now) {
+        self.advance_exit();
         let Self { replicas, touched_shards, context, .. } = self;
         (context.wall_time_ms, context.instant) = (now.wall_time_ms, now.instant);
         context.budgets.apply_bytes = context.options.max_applied_bytes_per_flush;

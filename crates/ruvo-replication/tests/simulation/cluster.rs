@@ -217,6 +217,14 @@ impl Cluster {
         }
     }
 
+    /// Advances the last phase of a clean shutdown, ends the process if that is complete, and returns whether it has ended.
+    pub fn finish_shutdown(&mut self, node: usize) -> bool {
+        if self.update_node(node, |process, _| process.replication.finish_shutdown()) == Some(true) {
+            self.stop_node(node, true);
+        }
+        self.machines[node].process.is_none()
+    }
+
     /// Gives the address of `node` to `machine`. The previous machine is returned in it, and is paused until it is swapped back.
     pub fn swap_machine(&mut self, node: usize, machine: &mut Machine) {
         let is_job = |input: &Input| matches!(input, Input::Job { .. } | Input::JobResult { .. });

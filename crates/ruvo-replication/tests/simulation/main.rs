@@ -20,6 +20,7 @@ mod process;
 mod random_faults;
 mod restored_children;
 mod scenarios;
+mod shutdown_proofs;
 mod slow_links;
 mod slow_snapshots;
 mod splits;

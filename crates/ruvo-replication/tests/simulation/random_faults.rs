@@ -93,7 +93,8 @@ fn run_seed(seed: u64, changes_shards: bool) -> Vec<History> {
     let (maps, images) = (vec![cluster.map.clone()], vec![Vec::new(); node_count]);
     // A bootstrapped replica starts as after a reboot.
     let damages = (0..node_count).map(|node| (node, (Damage::Reboot, 0))).collect();
-    let mut run = Run { cluster, random, replica_count, changes_shards, maps, images, damages };
+    let shutdown_images = BTreeMap::new();
+    let mut run = Run { cluster, random, replica_count, changes_shards, maps, images, shutdown_images, damages };
     while run.cluster.time_ms < FAULT_PHASE_MS {
         run.generate_load();
         run.update_damages();
@@ -123,6 +124,8 @@ struct Run {
     /// Earlier maps, any of which a node may get.
     maps: Vec<ShardMap>,
     images: Vec<Vec<DiskImage>>,
+    /// Each node's disk after its last clean shutdown.
+    shutdown_images: BTreeMap<usize, DiskImage>,
     /// The nodes that have not recovered yet, and when that was last seen.
     damages: BTreeMap<usize, (Damage, u64)>,
 }
@@ -211,7 +214,7 @@ impl Run {
         let Self { cluster, random, .. } = self;
         let node_count = cluster.machines.len();
         let (node, peer) = (random.random_range(0..node_count), random.random_range(0..node_count));
-        match random.random_range(0..24) {
+        match random.random_range(0..27) {
             0 | 1 => cluster.stop_node(node, random.random()),
             2 | 3 => cluster.machines[node].fail_after(random.random_range(0..20)),
             4 => cluster.machines[node].paused_until_ms = cluster.time_ms + random.random_range(0..3000),
@@ -230,11 +233,33 @@ impl Run {
             17 => (0..node_count).for_each(|node| self.cut_power(node)),
             18..=21 => self.damage_disk(node),
             22 if cluster.checker.permits_epoch_change => self.force_recoveries(node),
+            24..=26 => self.shut_down_node(node, peer),
             _ if random.random_bool(0.3) => {
                 cluster.update_node(node, |process, _| process.replication.begin_shutdown());
                 cluster.machines[node].fail_after(30);
             }
             _ => {}
+        }
+    }
+
+    /// Shuts `node` down under load while `peer` is cut off, so that it may leave proofs, and may reboot it.
+    fn shut_down_node(&mut self, node: usize, peer: usize) {
+        if peer != node {
+            self.cluster.isolate_node(peer);
+        }
+        self.cluster.update_node(node, |process, _| process.replication.begin_shutdown());
+        while !self.cluster.finish_shutdown(node) {
+            self.generate_load();
+            self.cluster.run_for(10);
+        }
+        // A rollback prefers this image.
+        self.shutdown_images.insert(node, self.cluster.machines[node].disk.save_image());
+        if self.random.random_bool(0.5) {
+            self.cut_power(node);
+        }
+        if self.random.random_bool(0.5) {
+            self.cluster.network.cut_links.clear();
+            self.cluster.isolate_node(self.random.random_range(0..self.cluster.machines.len()));
         }
     }
 
@@ -255,7 +280,8 @@ impl Run {
         }
         self.cluster.stop_node(node, self.random.random());
         let disk = self.cluster.machines[node].disk.clone();
-        let image = self.images[node].choose(&mut self.random).cloned().unwrap_or_default();
+        let shutdown_image = self.shutdown_images.get(&node).filter(|_| self.random.random_bool(0.5));
+        let image = shutdown_image.or(self.images[node].choose(&mut self.random)).cloned().unwrap_or_default();
         let mut damage = Damage::DetectedLoss;
         match self.random.random_range(0..5) {
             0 => disk.wipe(),

@@ -199,3 +199,19 @@ async fn one_node_with_a_shorter_retention_expires_nothing() {
     tokio::time::sleep(SHORT_RETENTION + MAX_EXPIRY_DELAY).await;
     recipient.assert_received(sender.account_id(), 0..3).await;
 }
+
+#[tokio::test]
+async fn nodes_reboot_after_clean_shutdowns_while_the_third_is_dead() {
+    let cluster = start_cluster();
+    let mut conversation = Conversation::create(&cluster).await;
+    cluster.nodes()[2].kill().unwrap();
+    for node in &cluster.nodes()[..2] {
+        conversation.send_messages(100).await;
+        wait_until("both nodes to be ready", || (0..2).all(|it| cluster.get_node_state(it).is_some_and(|it| it.ready)));
+        node.stop().unwrap();
+        node.simulate_reboot().unwrap();
+        node.start().unwrap();
+    }
+    conversation.send_messages(100).await;
+    conversation.assert_delivered().await;
+}

@@ -1,0 +1,143 @@
+//! Lets a voter resume after a clean shutdown and a reboot, although another voter is dead.
+//!
+//! 1. Before it exits, it asks the other voters for *tickets*: random numbers that those *holders* keep in memory.
+//! 2. If a voter is silent, and the holders need this replica for a quorum, it leaves Raft and stores their tickets.
+//! 3. Its next survey presents each ticket to its holder, and ends once all of them have confirmed it.
+//!
+//! **Invariant.** While every holder has its ticket, no process of the node has made a promise that the disk lacks.
+//! So a holder deletes the ticket at any other survey of that node, and when the voters change.
+//! `journal/shutdown-proofs.md` has the argument.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use ruvo_protocol::NodeId;
+
+use super::Replica;
+use super::restart_check::RestartCheck;
+use crate::ReplicaCondition;
+use crate::context::Context;
+use crate::message::{Body, Redemption};
+use crate::wal_record::ShutdownProof;
+
+/// From this version on, every voter can hold tickets.
+const SHUTDOWN_PROOF_FEATURE_VERSION: u32 = 4;
+
+/// The answer of a voter that holds no ticket.
+const NO_TICKET: u64 = 0;
+
+/// A replica's own proof, and the tickets that it holds for others.
+pub(super) struct Shutdown {
+    /// Part of the hard state, until the replica's next fence.
+    pub proof: Option<ShutdownProof>,
+    /// Whether this process has left Raft to write a proof. It then starts no survey, which would revoke the tickets.
+    pub has_written_proof: bool,
+    /// The answers to this replica's requests for tickets.
+    received_tickets: BTreeMap<NodeId, u64>,
+    held_tickets: BTreeMap<NodeId, HeldTicket>,
+}
+
+struct HeldTicket {
+    ticket: u64,
+    /// The recovery that has first presented it.
+    recovery_id: Option<u64>,
+}
+
+impl Shutdown {
+    pub fn new(proof: Option<ShutdownProof>) -> Self {
+        Self { proof, has_written_proof: false, received_tickets: BTreeMap::new(), held_tickets: BTreeMap::new() }
+    }
+
+    pub fn record_ticket(&mut self, holder: NodeId, ticket: u64) {
+        self.received_tickets.insert(holder, ticket);
+    }
+
+    pub fn revoke_all_tickets(&mut self) {
+        self.held_tickets.clear();
+    }
+
+    /// Returns the request of a survey to `node`.
+    pub fn build_request(&self, node: NodeId, nonce: u64, recovery_id: u64) -> Body {
+        match self.proof.as_ref().and_then(|proof| proof.tickets.get(&node.0)) {
+            Some(&ticket) => Body::Redemption(Redemption { nonce, ticket, recovery_id }),
+            None => Body::RecoveryRequest(nonce),
+        }
+    }
+
+    /// Handles a request of a survey of `node`. Returns whether it has that node's valid ticket, and otherwise revokes that.
+    pub fn redeem_ticket(&mut self, node: NodeId, redemption: Option<Redemption>) -> bool {
+        let is_valid = self.held_tickets.get_mut(&node).zip(redemption).is_some_and(|(held, redemption)| {
+            held.ticket == redemption.ticket
+                && *held.recovery_id.get_or_insert(redemption.recovery_id) == redemption.recovery_id
+        });
+        if !is_valid {
+            self.held_tickets.remove(&node);
+        }
+        is_valid
+    }
+}
+
+impl Replica {
+    pub fn request_tickets(&mut self, context: &mut Context) {
+        if self.can_use_tickets(context) {
+            for node in self.list_other_voters().filter(|node| !self.shutdown.received_tickets.contains_key(node)) {
+                self.send_now(node, Body::TicketRequest(()), context);
+            }
+        }
+    }
+
+    /// Writes a proof if the replica needs one. Returns false while it waits for an answer, unless `is_overdue`, or for
+    /// that write.
+    pub fn write_proof_if_needed(&mut self, is_overdue: bool, context: &mut Context) -> bool {
+        if !self.can_use_tickets(context) {
+            return !self.shutdown.has_written_proof || self.is_durable(context);
+        }
+        let (received_tickets, active) = (&self.shutdown.received_tickets, &self.membership.active);
+        let find_ticket = |node| received_tickets.get(&node).copied().filter(|&ticket| ticket != NO_TICKET);
+        let tickets = BTreeMap::from_iter(self.list_other_voters().filter_map(|it| Some((it.0, find_ticket(it)?))));
+        let is_holder = |node: NodeId| tickets.contains_key(&node.0);
+        if active.is_quorum(is_holder) || self.list_other_voters().all(is_holder) {
+            return true;
+        }
+        let is_awaited = |node| !received_tickets.contains_key(&node) && !context.peers.is_disconnected(node);
+        if !is_overdue && self.list_other_voters().any(is_awaited) {
+            return false;
+        }
+        if !active.is_quorum(|node| node == self.node_id() || is_holder(node)) {
+            return true;
+        }
+        tracing::info!(shard = %self.shard, holders = ?tickets.keys(), "leaving a proof that the disk is current");
+        self.shutdown.proof = Some(ShutdownProof { tickets, has_rebooted: false });
+        (self.shutdown.has_written_proof, self.restart_check) = (true, None);
+        self.recovery.end_survey();
+        self.leave_raft(ReplicaCondition::Recovering, context);
+        false
+    }
+
+    pub(super) fn handle_ticket_request(&mut self, from: NodeId, context: &mut Context) {
+        let mut ticket = NO_TICKET;
+        if self.can_use_tickets(context) && self.membership.active.has_voter(from) && !context.is_shutting_down {
+            // A repeated request must not revoke the ticket that its sender has stored.
+            let unused = self.shutdown.held_tickets.get(&from).filter(|held| held.recovery_id.is_none());
+            ticket = unused.map_or_else(|| context.random.random_range(NO_TICKET + 1..=u64::MAX), |held| held.ticket);
+            self.shutdown.held_tickets.insert(from, HeldTicket { ticket, recovery_id: None });
+        }
+        self.send_now(from, Body::Ticket(ticket), context);
+    }
+
+    /// Ends the survey with the replica's own log. Unless the holders have confirmed the proof, only the sync counter
+    /// shows that the disk is current, as after a crash.
+    pub(super) fn resume_after_shutdown(&mut self, highest_term: u64, is_confirmed: bool, context: &mut Context) {
+        tracing::info!(shard = %self.shard, is_confirmed, "the replica resumes after its clean shutdown");
+        self.restart_check = (!is_confirmed).then(|| RestartCheck::new(context));
+        self.adopt_fence(highest_term, self.rank_log(self.log().last_index()), false, context);
+    }
+
+    fn can_use_tickets(&self, context: &Context) -> bool {
+        context.feature_version >= SHUTDOWN_PROOF_FEATURE_VERSION
+            && self.recovery.is_intact()
+            && self.is_voter()
+            && !self.is_empty()
+            && !self.membership.active.has_next_voters()
+    }
+}

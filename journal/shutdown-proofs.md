@@ -1,0 +1,36 @@
+# A clean shutdown proves its disk current
+
+## Problem
+
+With one of three voters dead, a planned reboot or a replaced pod of another stopped the shard until the dead one returned. The reboot deletes
+the sync counter, and a disk that may be old beside a dead voter is [two faults](old-disks.md). In an emulated pod replacement during a
+region's outage, 8 of 20 shards stopped although each had a running majority.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Give the sync counter to all peers, and let any of them confirm it | Loses entries. B leaves it with A and C, restarts, and commits with C while A is cut off. C dies, B returns from the image of its shutdown, and A confirms it. An operator takes exactly that image before an upgrade |
+| Store the counter on the peer's disk | An old disk of the peer then revives a used proof |
+| Name holders on the disk at every shutdown | Safe, but a restart with its tmpfs must then reach a holder before it votes. Every upgrade would depend on one particular peer, which today it does not |
+| **Name holders only if a voter is silent, and the others are no quorum by themselves** | Built. The shard already depends on those holders |
+
+The choice between the last two cannot be avoided. "B resumes with C while A is silent" and "B's image resumes with A while C is silent" exclude each
+other, since A sees the same in both. So a voter that dies after a healthy shutdown still stops a shard of three, which [five voters](five-voters.md) solve.
+
+## Safety argument
+
+A *ticket* is a random number that a holder keeps in memory for one voter. The voter asks for tickets, leaves Raft, and then writes them to its WAL
+together with the condition `recovering`. The holders and the voter are a quorum.
+
+**Invariant.** If every holder still has the ticket that a disk names, no process of that node has voted or acknowledged in the shard since that disk's last promise.
+
+1. The record follows every promise of the process that wrote it, and that process makes no more.
+2. Any other process makes a promise only after a survey, or after an answer of a holder. Each survey has answers of a majority of the other voters, which
+   includes a holder. A holder deletes the ticket at any request of a survey, except at those of the one recovery that first presented it.
+3. A deleted ticket never returns: the holder draws it, so no late message has it, and a restart of the holder forgets it.
+4. A change of voters could make a survey miss all holders. It needs a holder's acknowledgement, and a holder deletes its tickets when its log has such a change.
+
+A disk whose sync counter is intact needs no proof. It only has to revoke one, for which any answer of one holder is enough, even after that holder's restart.
+
+The counter itself is not needed. A disk that has the record has everything before it, because the WAL has no gaps and each record names the store's commits.
