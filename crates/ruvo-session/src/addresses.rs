@@ -47,6 +47,13 @@ impl AddressSelector {
         Some(address)
     }
 
+    /// Makes `address` the current one. The previous one has not answered yet, so it counts as untried.
+    pub fn replace_current(&mut self, address: String) {
+        self.attempted.pop();
+        self.attempted.retain(|attempted| *attempted != address);
+        self.attempted.push(address);
+    }
+
     /// Moves `addresses` to the front of the known replicas.
     pub fn prefer(&mut self, mut addresses: Vec<String>) {
         addresses.truncate(MAX_REPLICA_COUNT);

@@ -52,7 +52,8 @@ pub struct SessionOptions {
     pub min_keepalive_interval: Option<Duration>,
     /// The failure timeout from a ping to any frame.
     pub pong_timeout: Duration,
-    /// The failure timeout from the start of a connection to `Challenge`.
+    /// The failure timeout from the start of a connection to `Challenge`. The next attempt then starts, and the
+    /// `Driver` keeps whichever of them opens first.
     pub connect_timeout: Duration,
     /// Replaces `connect_timeout` from the loss of an established connection until the next one. The other replicas are
     /// then alive but have all of the failed node's devices in their queues, and a retry would only lengthen those.

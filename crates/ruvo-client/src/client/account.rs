@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use ruvo_history::{Change, Draft};
 use ruvo_protocol::wire::{DeleteAccount, ListBlockedAccounts, SetBlocked, SetPushToken, request, response};
 use ruvo_protocol::{AccountId, Now};
 
 use super::connection::Call;
+use super::runtime::await_with_timeout;
 use super::{Client, Deadline};
 use crate::device::Device;
 use crate::{Error, Result, TimeoutCause};
@@ -18,15 +20,20 @@ const GROUP_POLL_INTERVAL: Duration = Duration::from_secs(1);
 impl Client {
     /// Replaces or removes the token by which the operator's push gateway wakes this device: up to 2 KiB. Call it
     /// at each start of the app, since the relay forgets a token that the gateway reports as invalid.
-    pub fn set_push_token(&self, token: Option<&str>, timeout: impl Into<Deadline>) -> Result<()> {
+    pub async fn set_push_token_async(&self, token: Option<&str>, timeout: impl Into<Deadline>) -> Result<()> {
         let request = request::Kind::SetPushToken(SetPushToken { token: token.unwrap_or_default().to_owned() });
-        self.send_request(request, &timeout.into()).map(drop)
+        self.send_request(request, &timeout.into()).await.map(drop)
     }
 
     /// Makes the relay withhold everything that `account_id` sends from all devices of this account, without telling
     /// the sender, or ends that. What was withheld can still arrive by sync: from another member of a group at any time,
     /// and from the sender afterwards.
-    pub fn set_blocked(&self, account_id: AccountId, is_blocked: bool, timeout: impl Into<Deadline>) -> Result<()> {
+    pub async fn set_blocked_async(
+        &self,
+        account_id: AccountId,
+        is_blocked: bool,
+        timeout: impl Into<Deadline>,
+    ) -> Result<()> {
         let request =
             SetBlocked { account_id: account_id.to_bytes(), is_blocked, original_time_ms: 0, returns_time: true };
         let deadline = &timeout.into();
@@ -34,9 +41,9 @@ impl Client {
             // A block whose call has timed out may be in effect, and this is the last chance to open its gap.
             self.change_device(Device::invalidate_blocks)?;
             // The repetition of a lost block would follow the unblock, which the relay would not log for other devices.
-            self.wait_for_call(Call::CurrentBlocks, deadline)?;
+            self.wait_for_call(Call::CurrentBlocks, deadline).await?;
         }
-        let time_ms = match self.send_request(request::Kind::SetBlocked(request), deadline)? {
+        let time_ms = match self.send_request(request::Kind::SetBlocked(request), deadline).await? {
             Some(response::Kind::BlockTimeMs(time_ms)) => Some(time_ms),
             _ => None,
         };
@@ -44,11 +51,11 @@ impl Client {
     }
 
     /// Returns the accounts that this account blocks, ascending.
-    pub fn list_blocked_accounts(&self, timeout: impl Into<Deadline>) -> Result<Vec<AccountId>> {
+    pub async fn list_blocked_accounts_async(&self, timeout: impl Into<Deadline>) -> Result<Vec<AccountId>> {
         let request = request::Kind::ListBlockedAccounts(ListBlockedAccounts {});
         let deadline = &timeout.into();
-        self.wait_for_call(Call::CurrentBlocks, deadline)?;
-        let account_ids = match self.send_request(request, deadline)? {
+        self.wait_for_call(Call::CurrentBlocks, deadline).await?;
+        let account_ids = match self.send_request(request, deadline).await? {
             Some(response::Kind::BlockedAccounts(blocked)) => {
                 blocked.account_ids.iter().map(|account_id| account_id[..].try_into().ok()).collect()
             }
@@ -64,10 +71,10 @@ impl Client {
     /// It first empties the outbox, so release or cancel held operations before. It then leaves all groups, so that each
     /// keeps an admin. While a gap may hide a group, as on a new device, it waits for the devices that it has asked, for up
     /// to an hour across calls. After an error, the account may have left its groups.
-    pub fn delete_account(&self, timeout: impl Into<Deadline>) -> Result<()> {
+    pub async fn delete_account_async(&self, timeout: impl Into<Deadline>) -> Result<()> {
         let (request, deadline) = (request::Kind::DeleteAccount(DeleteAccount {}), &timeout.into());
-        self.retire_device(deadline, Error::AccountDeleted, || {
-            match self.leave_all_groups(deadline).and_then(|()| self.send_request(request, deadline)) {
+        self.retire_device(deadline, Error::AccountDeleted, async {
+            match self.leave_all_groups(deadline).and_then(|()| self.send_request(request, deadline)).await {
                 Ok(_) | Err(Error::AccountDeleted) => {}
                 Err(error) => return Err(error),
             }
@@ -77,26 +84,27 @@ impl Client {
             }
             Ok(())
         })
+        .await
     }
 
     /// Syncs until no answer is awaited that may reveal a group of the account.
-    fn wait_for_groups(&self, deadline: &Deadline) -> Result<()> {
+    async fn wait_for_groups(&self, deadline: &Deadline) -> Result<()> {
         let events = self.subscribe();
-        self.sync(deadline)?;
+        self.sync_async(deadline).await?;
         while self.change_device(Device::search_hidden_groups)? {
-            events.wait_for_event(deadline.compute_sleep_time().min(GROUP_POLL_INTERVAL));
-            while events.wait_for_event(Duration::ZERO).is_some() {}
+            await_with_timeout(deadline.compute_sleep_time().min(GROUP_POLL_INTERVAL), events.next_event()).await;
+            while events.take_event().is_some() {}
             if deadline.has_passed() {
                 return Err(deadline.build_error(Some(TimeoutCause::HiddenGroups)));
             }
-            self.sync(deadline)?;
+            self.sync_async(deadline).await?;
         }
         Ok(())
     }
 
-    fn leave_all_groups(&self, deadline: &Deadline) -> Result<()> {
-        self.wait_for_groups(deadline)?;
-        self.wait_for_operations(Call::EmptyOutbox, None, deadline)?;
+    async fn leave_all_groups(&self, deadline: &Deadline) -> Result<()> {
+        self.wait_for_groups(deadline).await?;
+        self.wait_for_operations(Call::EmptyOutbox, None, deadline).await?;
         let account_id = self.account_id();
         for id in self.list_conversations()?.into_iter().map(|conversation| conversation.id) {
             if id.is_group() && self.list_members(id)?.iter().any(|member| member.account_id == account_id) {
@@ -105,7 +113,7 @@ impl Client {
                 self.change_device(|device| device.submit([draft.clone()], Now::read_system_clocks().wall_time_ms))?;
             }
         }
-        self.flush(deadline)?;
+        self.flush_async(deadline).await?;
         // Leaving reveals no text to a member that may have been removed.
         let held_ids = BTreeSet::from_iter(self.list_held_operations(None)?.iter().map(|held| held.conversation_id));
         for id in held_ids {
@@ -114,6 +122,6 @@ impl Client {
                 Err(error) => return Err(error),
             }
         }
-        self.wait_for_operations(Call::EmptyOutbox, None, deadline)
+        self.wait_for_operations(Call::EmptyOutbox, None, deadline).await
     }
 }

@@ -3,7 +3,6 @@
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
-use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
@@ -13,6 +12,7 @@ use ruvo_protocol::wire::{self, request, response};
 use ruvo_session::transport::Connector;
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::oneshot;
 
 use super::runtime::{self, NetworkTask, Transport};
 use super::{Deadline, Shared};
@@ -53,9 +53,9 @@ pub enum StartMode {
     KeyRetirement,
 }
 
-type Reply = SyncSender<Result<Option<response::Kind>>>;
+type Reply = oneshot::Sender<Result<Option<response::Kind>>>;
 
-/// The queue needs no limit: each call blocks its thread, and the device's pipeline bounds the batches.
+/// The queue needs no limit: each call waits for its reply, and the device's pipeline bounds the batches.
 enum Command {
     Call {
         call: Call,
@@ -140,15 +140,27 @@ impl Connection {
     pub fn handle(&self) -> &ConnectionHandle {
         &self.handle
     }
+
+    /// Like dropping it, without blocking.
+    pub async fn close(mut self) {
+        if let Some(task) = self.stop_task() {
+            // A panic was already printed, and callers got `Error::Disconnected`.
+            let _ = task.join().await;
+        }
+    }
+
+    /// Returns the task to wait for.
+    fn stop_task(&mut self) -> Option<NetworkTask<()>> {
+        self.handle.send_command(Command::Close);
+        // The listener runs on the thread, and may hold the last reference to the client.
+        self.task.take().filter(|task| !task.is_current_thread())
+    }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        self.handle.send_command(Command::Close);
-        // The listener runs on the thread, and may hold the last reference to the client.
-        if let Some(task) = self.task.take().filter(|task| !task.is_current_thread()) {
-            // A panic was already printed, and callers got `Error::Disconnected`.
-            let _ = task.join();
+        if let Some(task) = self.stop_task() {
+            let _ = runtime::block_on(task.join());
         }
     }
 }
@@ -170,32 +182,30 @@ impl ConnectionHandle {
         self.send_command(Command::Wake);
     }
 
-    /// Blocks until `call` completes, and returns its response if it is a request.
-    pub fn wait_for_call(&self, call: Call, deadline: &Deadline) -> Result<Option<response::Kind>> {
-        self.poll_call(call, deadline, Duration::MAX, &mut || ())
+    /// Waits until `call` completes, and returns its response if it is a request. Dropping the future cancels the call.
+    pub async fn wait_for_call(&self, call: Call, deadline: &Deadline) -> Result<Option<response::Kind>> {
+        self.poll_call(call, deadline, Duration::MAX, || ()).await
     }
 
     /// Like [`Self::wait_for_call`], and calls `report` after each `interval` of waiting.
-    pub fn poll_call(
+    pub async fn poll_call(
         &self,
         call: Call,
         deadline: &Deadline,
         interval: Duration,
-        report: &mut dyn FnMut(),
+        mut report: impl FnMut(),
     ) -> Result<Option<response::Kind>> {
-        let (reply, result) = sync_channel(1);
+        let (reply, mut result) = oneshot::channel();
         let is_request = matches!(call, Call::Request(_));
         self.send_command(Command::Call { call, deadline: deadline.clone(), reply });
         loop {
-            match runtime::receive_with_timeout(&result, deadline.compute_sleep_time().min(interval)) {
-                Ok(result) => return result,
-                Err(_) if deadline.has_passed() => {
+            match runtime::await_with_timeout(deadline.compute_sleep_time().min(interval), &mut result).await {
+                Some(Ok(result)) => return result,
+                _ if deadline.has_passed() => {
                     return Err(deadline.build_error(self.status.lock().find_timeout_cause(is_request)));
                 }
-                Err(RecvTimeoutError::Timeout) => report(),
-                Err(RecvTimeoutError::Disconnected) => {
-                    return Err(self.status.lock().failure.clone().unwrap_or(Error::Disconnected));
-                }
+                None => report(),
+                Some(Err(_)) => return Err(self.status.lock().failure.clone().unwrap_or(Error::Disconnected)),
             }
         }
     }
@@ -260,10 +270,10 @@ impl Worker {
                 Poll::Pending if !sleep.is_zero() => Poll::Pending,
                 _ => Poll::Ready(()),
             });
-            runtime::await_with_timeout(sleep, has_input).await;
+            runtime::await_in_task(sleep, has_input).await;
             for command in commands {
                 match command {
-                    Command::Call { deadline, .. } if deadline.has_passed() => {}
+                    Command::Call { deadline, reply, .. } if deadline.has_passed() || reply.is_closed() => {}
                     Command::Call { call, deadline, reply } => {
                         let session_id = start_call(&mut self.session, &call);
                         match call {
@@ -301,7 +311,7 @@ impl Worker {
         input: &mut StepInput,
         commands: &mut Vec<Command>,
     ) -> Poll<()> {
-        self.cancel_calls(|pending| pending.deadline.has_passed());
+        self.cancel_calls(|pending| pending.deadline.has_passed() || pending.reply.is_closed());
         while let Poll::Ready(Some(command)) = self.inputs.poll_recv(context) {
             commands.push(command);
         }
@@ -417,7 +427,7 @@ impl Worker {
 
     fn take_completed_calls(&mut self, device: &Device) -> Vec<(Reply, Result<()>)> {
         let mut replies = Vec::new();
-        self.calls.retain(|pending| {
+        for pending in std::mem::take(&mut self.calls) {
             let is_complete = match &pending.call {
                 Call::Request(_) => Ok(false),
                 Call::Login => Ok(self.session.is_established()),
@@ -430,11 +440,11 @@ impl Worker {
                 Call::Sync | Call::Cutoffs => device.is_synced(&self.session, pending.session_id),
             };
             if matches!(is_complete, Ok(false)) {
-                return true;
+                self.calls.push(pending);
+            } else {
+                replies.push((pending.reply, is_complete.map(drop)));
             }
-            replies.push((pending.reply.clone(), is_complete.map(drop)));
-            false
-        });
+        }
         replies
     }
 }

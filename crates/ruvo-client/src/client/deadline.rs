@@ -52,7 +52,7 @@ impl Deadline {
         if self.is_cancelled() { Duration::ZERO } else { self.instant.saturating_duration_since(Instant::now()) }
     }
 
-    /// Returns how long a thread may sleep before it checks [`Self::has_passed`] again.
+    /// Returns how long a call may sleep before it checks [`Self::has_passed`] again.
     pub(crate) fn compute_sleep_time(&self) -> Duration {
         let max_time = if self.is_cancelled.is_some() { CANCELLATION_POLL_INTERVAL } else { Duration::MAX };
         self.compute_remaining_time().min(max_time)

@@ -1,13 +1,16 @@
 //! Lists, adds and revokes the account's devices, and replaces its recovery key.
 
+use std::future::ready;
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{
     self, AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, GetLinkRecord,
     GetRecoveryRecord, ListMailboxSenders, PeekEnvelope, Prekey, PutLinkRecord, PutRecoveryRecord, request, response,
 };
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, DeviceList};
+use ruvo_session::Signer;
 
 use super::connection::{Call, StartMode};
 use super::{Client, Deadline};
@@ -33,14 +36,15 @@ impl Client {
     /// Adds the device that shows `code` to the account. It can then read everything that the account can. The call
     /// may be repeated until the code expires. If the relay fails during the call, the device may be listed without being
     /// linked: repeat the call, or revoke [`LinkCode::device_id`].
-    pub fn approve_link(&self, code: &LinkCode, timeout: impl Into<Deadline>) -> Result<()> {
+    pub async fn approve_link_async(&self, code: &LinkCode, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
-        self.wait_for_call(Call::Login, deadline)?;
+        self.wait_for_call(Call::Login, deadline).await?;
         if self.shared.lock_device()?.relay_time_ms() >= code.expires_at_ms {
             return Err(Error::LinkExpired);
         }
         // The record is on another shard than the list, which must not change while that shard is unavailable.
-        match self.send_request(request::Kind::GetLinkRecord(GetLinkRecord { link_id: code.link_id() }), deadline) {
+        match self.send_request(request::Kind::GetLinkRecord(GetLinkRecord { link_id: code.link_id() }), deadline).await
+        {
             Err(Error::Refused(error)) if error.code() == ErrorCode::NotFound => {}
             Ok(Some(response::Kind::Record(record)))
                 if code.unseal_record(&record).is_some_and(|(it, _)| it.address.account_id != self.account_id()) =>
@@ -49,17 +53,17 @@ impl Client {
             }
             result => drop(result?),
         }
-        let device_index = self.edit_own_list(deadline, |editor| editor.add_device(code.keys, &code.fallback_key))?;
+        let device_index = self.edit_own_list(deadline)?.add_device(code.keys, &code.fallback_key).await?;
         let address = DeviceAddress { account_id: self.account_id(), device_index };
         let record = code.seal_record(&Membership { address, ..self.membership }, self.shared.lock_device()?.epoch());
         let request = request::Kind::PutLinkRecord(PutLinkRecord { link_id: code.link_id(), record });
         // The device is in the list, and is of no use without its record.
         let deadline = &deadline.ignore_cancellation();
-        self.fetch_device_list(self.account_id(), deadline)?;
-        let result = self.send_request(request, deadline).map(drop);
+        self.fetch_device_list(self.account_id(), deadline).await?;
+        let result = self.send_request(request, deadline).await.map(drop);
         // Another account has approved the code at the same time, and has the device.
         if matches!(&result, Err(Error::Refused(error)) if error.code() == ErrorCode::PermissionDenied) {
-            self.append_revocation(code.device_id(), deadline)?;
+            self.append_revocation(code.device_id(), deadline).await?;
         }
         result
     }
@@ -70,27 +74,31 @@ impl Client {
     /// This device revokes itself only once its outbox is empty, so release or cancel held operations first, and after a
     /// sync that answers the requests in its mailbox. Creating an operation fails with [`Error::Retiring`] during that
     /// call, and with [`Error::DeviceRevoked`] after its success.
-    pub fn revoke_device(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
+    pub async fn revoke_device_async(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
         if device_id != self.device_id() {
             self.open_connection(StartMode::KeyRetirement, Some(deadline))?;
-            return self.append_revocation(device_id, deadline).map(|()| self.wait_for_cutoffs(deadline));
+            self.append_revocation(device_id, deadline).await?;
+            self.wait_for_cutoffs(deadline).await;
+            return Ok(());
         }
-        self.retire_device(deadline, Error::DeviceRevoked, || {
-            self.wait_for_operations(super::Call::EmptyOutbox, None, deadline)?;
+        self.retire_device(deadline, Error::DeviceRevoked, async {
+            self.wait_for_operations(super::Call::EmptyOutbox, None, deadline).await?;
             // A new device may have asked for operations that only this one has.
-            self.wait_for_call(Call::Sync, deadline)?;
-            self.append_revocation(device_id, deadline)
+            self.wait_for_call(Call::Sync, deadline).await?;
+            self.append_revocation(device_id, deadline).await
         })
+        .await
     }
 
     /// Call it after a login. It does not read the mailbox, which would answer the requests of a device that is about to be
     /// revoked. Envelopes expire in order, so the first unread one tells whether any has.
-    fn can_promise_cutoffs(&self, deadline: &Deadline) -> Result<bool> {
+    async fn can_promise_cutoffs(&self, deadline: &Deadline) -> Result<bool> {
         let unread_sequence = self.shared.lock_device()?.find_unread_sequence();
         if let Some(sequence) = unread_sequence {
             match self
                 .send_request(request::Kind::PeekEnvelope(PeekEnvelope { sequence, preceding_count: 0 }), deadline)
+                .await
             {
                 // A subscribed connection may have stored and acknowledged it meanwhile.
                 Err(Error::Refused(_)) if self.shared.lock_device()?.find_unread_sequence() == unread_sequence => {
@@ -105,16 +113,16 @@ impl Client {
 
     /// Lets the device sign and send its key cutoffs. The retirement has taken effect in any case, and the next sync
     /// continues what this leaves, such as the answers to the own devices, which the user may be about to revoke.
-    fn wait_for_cutoffs(&self, deadline: &Deadline) {
-        if let Err(error) = self.wait_for_call(Call::Cutoffs, deadline.shorten(MAX_CUTOFF_WAIT)) {
+    async fn wait_for_cutoffs(&self, deadline: &Deadline) {
+        if let Err(error) = self.wait_for_call(Call::Cutoffs, deadline.shorten(MAX_CUTOFF_WAIT)).await {
             tracing::debug!(%error, "the key cutoffs are not sent yet");
         }
     }
 
-    fn append_revocation(&self, device_id: DeviceId, deadline: &Deadline) -> Result<()> {
+    async fn append_revocation(&self, device_id: DeviceId, deadline: &Deadline) -> Result<()> {
         // After a device revokes itself, the relay closes its connection, perhaps before it answers.
-        self.fetch_device_list(self.account_id(), deadline)?;
-        match self.edit_own_list(deadline, |editor| editor.revoke_device(device_id)) {
+        self.fetch_device_list(self.account_id(), deadline).await?;
+        match self.edit_own_list(deadline)?.revoke_device(device_id).await {
             Ok(()) | Err(Error::DeviceRevoked) if device_id == self.device_id() => {
                 // The revocation has taken effect, even if the store is full.
                 if let Err(error) = self.change_device(|device| device.record_own_revocation()) {
@@ -130,88 +138,113 @@ impl Client {
     /// old key adds no more devices. Those that it has added stay, so revoke any unknown one in [`Self::list_devices`].
     ///
     /// After a failure or a timeout, the old key may have stopped working. Repeat the call until it returns a key.
-    pub fn replace_recovery_key(&self, timeout: impl Into<Deadline>) -> Result<RecoveryKey> {
+    pub async fn replace_recovery_key_async(&self, timeout: impl Into<Deadline>) -> Result<RecoveryKey> {
         let deadline = &timeout.into();
         self.open_connection(StartMode::KeyRetirement, Some(deadline))?;
-        let secret = self.edit_own_list(deadline, |editor| editor.replace_recovery_key())?;
-        self.wait_for_cutoffs(deadline);
+        let secret = self.edit_own_list(deadline)?.replace_recovery_key().await?;
+        self.wait_for_cutoffs(deadline).await;
         let inherited_record_key = Some(self.membership.recovery_record_key);
         Ok(RecoveryKey { account_id: self.account_id(), secret, inherited_record_key })
     }
 
     /// Fetches the device lists of this account and of `account_id`, and returns the number that both users see if
     /// their account IDs are genuine and the relay hides no device or revocation from either.
-    pub fn compute_safety_number(&self, account_id: AccountId, timeout: impl Into<Deadline>) -> Result<SafetyNumber> {
+    pub async fn compute_safety_number_async(
+        &self,
+        account_id: AccountId,
+        timeout: impl Into<Deadline>,
+    ) -> Result<SafetyNumber> {
         let deadline = &timeout.into();
-        let own_list = self.fetch_device_list(self.account_id(), deadline)?;
-        Ok(SafetyNumber::derive([&own_list, &self.fetch_device_list(account_id, deadline)?]))
+        let own_list = self.fetch_device_list(self.account_id(), deadline).await?;
+        Ok(SafetyNumber::derive([&own_list, &self.fetch_device_list(account_id, deadline).await?]))
     }
 
     /// After [`Error::AccountLost`], creates the account again with all of its devices, using the sign-up `token`. Any
     /// of its devices may do that. Lost links and revocations need no call: each device restores them when it connects.
-    pub fn register_again(&self, token: &str, timeout: impl Into<Deadline>) -> Result<()> {
-        self.disconnect();
+    pub async fn register_again_async(&self, token: &str, timeout: impl Into<Deadline>) -> Result<()> {
+        self.disconnect_async().await;
         self.shared.lock_device()?.allow_registration(token.parse()?);
-        self.wait_for_call(Call::Login, timeout)
+        self.wait_for_call(Call::Login, timeout).await
     }
 
     /// Fails with [`Error::UnknownAccount`] unless all of `account_ids` exist and are not deleted. Call it before adding
     /// accounts that a user typed, because operations for an account that never existed are acknowledged as usual.
-    pub fn verify_accounts(&self, account_ids: &[AccountId], timeout: impl Into<Deadline>) -> Result<()> {
+    pub async fn verify_accounts_async(&self, account_ids: &[AccountId], timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
-        let verify_chunk = |account_ids: &[AccountId]| {
-            account_ids.iter().try_for_each(|&account_id| self.fetch_device_list(account_id, deadline).map(drop))
-        };
-        std::thread::scope(|scope| {
-            let chunks = account_ids.chunks(account_ids.len().div_ceil(CONCURRENT_REQUEST_COUNT).max(1));
-            let threads: Vec<_> = chunks.map(|chunk| scope.spawn(move || verify_chunk(chunk))).collect();
-            threads
-                .into_iter()
-                .try_for_each(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-        })
+        let accounts = stream::iter(account_ids.iter().copied());
+        let lists = accounts.map(|account_id| self.fetch_device_list(account_id, deadline));
+        lists.buffered(CONCURRENT_REQUEST_COUNT).try_for_each(|_| ready(Ok(()))).await
     }
 
-    fn edit_own_list<T>(&self, deadline: &Deadline, edit: impl FnOnce(&ListEditor<'_>) -> Result<T>) -> Result<T> {
-        let signer = self.shared.lock_device()?.identity().build_login(self.membership.address).signer;
-        edit(&ListEditor {
-            can_promise_cutoffs: &|| self.can_promise_cutoffs(deadline),
+    fn edit_own_list<'a>(&'a self, deadline: &'a Deadline) -> Result<ListEditor<OwnList<'a>>> {
+        Ok(ListEditor {
             signer_index: Some(self.membership.address.device_index),
             recovery_record_key: self.membership.recovery_record_key,
-            sign_text: &*signer,
-            fetch_list: &|| self.fetch_device_list(self.account_id(), deadline),
-            send_request: &|kind| self.send_request(kind, deadline),
+            signer: self.shared.lock_device()?.identity().build_login(self.membership.address).signer,
+            access: OwnList { client: self, deadline },
         })
     }
 
     /// Stores the relay's list and returns it. It is fetched whole, because the stored one may have forked.
-    fn fetch_device_list(&self, account_id: AccountId, deadline: &Deadline) -> Result<DeviceList> {
-        let entries = fetch_list_entries(account_id, |kind| self.send_request(kind, deadline))?;
+    async fn fetch_device_list(&self, account_id: AccountId, deadline: &Deadline) -> Result<DeviceList> {
+        let entries = read_list_entries(account_id, self.send_request(build_list_request(account_id), deadline).await)?;
         self.change_device(|device| device.store_device_list(account_id, &entries))?;
         Ok(verify_list(account_id, &entries)?)
     }
 
-    pub(super) fn send_request(&self, kind: request::Kind, deadline: &Deadline) -> Result<Option<response::Kind>> {
-        self.open_connection(StartMode::Unsubscribed, Some(deadline))?.wait_for_call(Call::Request(kind), deadline)
+    pub(super) async fn send_request(
+        &self,
+        kind: request::Kind,
+        deadline: &Deadline,
+    ) -> Result<Option<response::Kind>> {
+        self.open_connection(StartMode::Unsubscribed, Some(deadline))?
+            .wait_for_call(Call::Request(kind), deadline)
+            .await
+    }
+}
+
+/// How a [`ListEditor`] reaches the relay.
+pub(super) trait ListAccess {
+    /// Whether the signer can sign key cutoffs by itself, which an entry that retires a key then promises.
+    async fn can_promise_cutoffs(&mut self) -> Result<bool>;
+    async fn fetch_list(&mut self) -> Result<DeviceList>;
+    async fn send_request(&mut self, kind: request::Kind) -> Result<Option<response::Kind>>;
+}
+
+/// The access of a device that belongs to the account.
+struct OwnList<'a> {
+    client: &'a Client,
+    deadline: &'a Deadline,
+}
+
+impl ListAccess for OwnList<'_> {
+    async fn can_promise_cutoffs(&mut self) -> Result<bool> {
+        self.client.can_promise_cutoffs(self.deadline).await
+    }
+
+    async fn fetch_list(&mut self) -> Result<DeviceList> {
+        self.client.fetch_device_list(self.client.account_id(), self.deadline).await
+    }
+
+    async fn send_request(&mut self, kind: request::Kind) -> Result<Option<response::Kind>> {
+        self.client.send_request(kind, self.deadline).await
     }
 }
 
 /// Changes an account's device list, as one of its devices or with its recovery key.
-pub(super) struct ListEditor<'a> {
+pub(super) struct ListEditor<A> {
     /// `None` for the recovery key.
     pub signer_index: Option<DeviceIndex>,
-    /// Whether the signer can sign key cutoffs by itself, which an entry that retires a key then promises.
-    pub can_promise_cutoffs: &'a dyn Fn() -> Result<bool>,
     pub recovery_record_key: [u8; 32],
-    pub sign_text: &'a dyn Fn(&[u8]) -> [u8; 64],
-    pub fetch_list: &'a dyn Fn() -> Result<DeviceList>,
-    pub send_request: &'a dyn Fn(request::Kind) -> Result<Option<response::Kind>>,
+    pub signer: Signer,
+    pub access: A,
 }
 
-impl ListEditor<'_> {
+impl<A: ListAccess> ListEditor<A> {
     /// Returns the index of the device with `keys`, after adding it if necessary.
-    pub fn add_device(&self, keys: PublicKeys, fallback_key: &Prekey) -> Result<DeviceIndex> {
+    pub async fn add_device(&mut self, keys: PublicKeys, fallback_key: &Prekey) -> Result<DeviceIndex> {
         loop {
-            let list = (self.fetch_list)()?;
+            let list = self.access.fetch_list().await?;
             if let Some(device) = list.active_devices().find(|device| PublicKeys::from(*device) == keys) {
                 return Ok(device.index);
             }
@@ -223,15 +256,15 @@ impl ListEditor<'_> {
                 let replaced = list.active_devices().min_by_key(|device| (!device.is_recovered, device.index));
                 change.revoke_device_index = replaced.map_or(0, |device| device.index.0);
             }
-            if self.append_change(&list, &change, Some(fallback_key.clone()))? {
+            if self.append_change(&list, &change, Some(fallback_key.clone())).await? {
                 return Ok(DeviceIndex(change.version));
             }
         }
     }
 
-    fn revoke_device(&self, device_id: DeviceId) -> Result<()> {
+    async fn revoke_device(&mut self, device_id: DeviceId) -> Result<()> {
         loop {
-            let list = (self.fetch_list)()?;
+            let list = self.access.fetch_list().await?;
             let device = list
                 .devices()
                 .iter()
@@ -240,76 +273,78 @@ impl ListEditor<'_> {
             if device.revoked {
                 return Ok(());
             }
-            let change = DeviceListChange { revoke_device_index: device.index.0, ..self.prepare_retirement(&list)? };
-            self.append_change(&list, &change, None)?;
+            let change =
+                DeviceListChange { revoke_device_index: device.index.0, ..self.prepare_retirement(&list).await? };
+            self.append_change(&list, &change, None).await?;
         }
     }
 
     /// Returns once a fetched list has the new key. The device has then stored it, and can restore it on the relay.
-    fn replace_recovery_key(&self) -> Result<RecoverySecret> {
+    async fn replace_recovery_key(&mut self) -> Result<RecoverySecret> {
         let secret = RecoverySecret::generate();
         let public_key = *secret.derive_signing_key().public_key().as_bytes();
         loop {
-            let list = (self.fetch_list)()?;
+            let list = self.access.fetch_list().await?;
             if list.recovery_key() == Some(&public_key) {
                 return Ok(secret);
             }
             let recovery_key = public_key.to_vec().into();
-            self.append_change(&list, &DeviceListChange { recovery_key, ..self.prepare_retirement(&list)? }, None)?;
+            let change = DeviceListChange { recovery_key, ..self.prepare_retirement(&list).await? };
+            self.append_change(&list, &change, None).await?;
         }
     }
 
-    fn prepare_retirement(&self, list: &DeviceList) -> Result<DeviceListChange> {
+    async fn prepare_retirement(&mut self, list: &DeviceList) -> Result<DeviceListChange> {
         Ok(DeviceListChange {
-            promises_cutoffs: (self.can_promise_cutoffs)()?,
+            promises_cutoffs: self.access.can_promise_cutoffs().await?,
             ..list.prepare_change(self.signer_index)
         })
     }
 
     /// Adds the senders of the envelopes that a revocation may delete to the recovery record. A device that replaces
     /// the revoked one would otherwise never learn of a conversation that they have started.
-    fn record_mailbox_senders(&self, own_account_id: AccountId) -> Result<()> {
-        let send_request = |kind, ignored_code| match (self.send_request)(kind) {
+    async fn record_mailbox_senders(&mut self, own_account_id: AccountId) -> Result<()> {
+        let ignore_refusal = |result, ignored_code| match result {
             Err(Error::Refused(error)) if error.code() == ignored_code => Ok(None),
             result => result,
         };
-        let request = request::Kind::ListMailboxSenders(ListMailboxSenders {});
-        let Some(response::Kind::MailboxSenders(senders)) = send_request(request, ErrorCode::Malformed)? else {
+        let result = self.access.send_request(request::Kind::ListMailboxSenders(ListMailboxSenders {})).await;
+        let Some(response::Kind::MailboxSenders(senders)) = ignore_refusal(result, ErrorCode::Malformed)? else {
             return Ok(());
         };
-        let old_record =
-            match send_request(request::Kind::GetRecoveryRecord(GetRecoveryRecord {}), ErrorCode::NotFound)? {
-                Some(response::Kind::Record(record)) => record,
-                _ => Default::default(),
-            };
+        let result = self.access.send_request(request::Kind::GetRecoveryRecord(GetRecoveryRecord {})).await;
+        let old_record = match ignore_refusal(result, ErrorCode::NotFound)? {
+            Some(response::Kind::Record(record)) => record,
+            _ => Default::default(),
+        };
         let account_ids = senders.account_ids.iter().filter_map(|id| AccountId::try_from(&id[..]).ok());
         let account_ids = account_ids.filter(|&account_id| account_id != own_account_id);
-        match extend_record(&self.recovery_record_key, &old_record, account_ids, senders.is_incomplete) {
+        let record = extend_record(&self.recovery_record_key, &old_record, account_ids, senders.is_incomplete);
+        match record {
             Some(record) => {
-                (self.send_request)(request::Kind::PutRecoveryRecord(PutRecoveryRecord { record })).map(drop)
+                self.access.send_request(request::Kind::PutRecoveryRecord(PutRecoveryRecord { record })).await.map(drop)
             }
             None => Ok(()),
         }
     }
 
     /// Returns false if another device changed the list first.
-    fn append_change(
-        &self,
+    async fn append_change(
+        &mut self,
         list: &DeviceList,
         change: &DeviceListChange,
         fallback_key: Option<Prekey>,
     ) -> Result<bool> {
-        let entry = change.sign(self.sign_text);
+        let entry = change.sign(&*self.signer);
         list.clone().append(&entry)?;
         if change.revoke_device_index != 0 {
-            self.record_mailbox_senders(list.account_id())?;
+            self.record_mailbox_senders(list.account_id()).await?;
         }
-        match (self.send_request)(request::Kind::AppendDeviceList(AppendDeviceList {
-            entry: Some(entry),
-            fallback_key,
-        })) {
+        let request = request::Kind::AppendDeviceList(AppendDeviceList { entry: Some(entry), fallback_key });
+        match self.access.send_request(request).await {
             Err(Error::Refused(error))
-                if error.code() == ErrorCode::DeviceListConflict && (self.fetch_list)()?.version() > list.version() =>
+                if error.code() == ErrorCode::DeviceListConflict
+                    && self.access.fetch_list().await?.version() > list.version() =>
             {
                 Ok(false)
             }
@@ -318,13 +353,17 @@ impl ListEditor<'_> {
     }
 }
 
-/// Returns the whole list of `account_id`, unverified.
-pub(super) fn fetch_list_entries(
+/// Returns the request for the whole list of `account_id`.
+pub(super) fn build_list_request(account_id: AccountId) -> request::Kind {
+    request::Kind::GetDeviceList(GetDeviceList { account_id: account_id.to_bytes(), known_version: 0 })
+}
+
+/// Returns the unverified entries in the `result` of a [`build_list_request`].
+pub(super) fn read_list_entries(
     account_id: AccountId,
-    send_request: impl Fn(request::Kind) -> Result<Option<response::Kind>>,
+    result: Result<Option<response::Kind>>,
 ) -> Result<Vec<DeviceListEntry>> {
-    let request = GetDeviceList { account_id: account_id.to_bytes(), known_version: 0 };
-    match send_request(request::Kind::GetDeviceList(request)) {
+    match result {
         Ok(Some(response::Kind::DeviceList(list))) if list.is_deleted => Err(Error::UnknownAccount { account_id }),
         Ok(Some(response::Kind::DeviceList(list))) => Ok(list.entries),
         Ok(_) => Err(Error::InvalidResponse { name: "device list" }),

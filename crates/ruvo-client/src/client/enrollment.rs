@@ -1,6 +1,5 @@
 //! The three ways in which a device joins an account: creating it, being linked, and recovering it.
 
-use std::cell::{Cell, RefCell};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,11 +8,12 @@ use bytes::Bytes;
 use ruvo_protocol::wire::{
     DeviceListChange, DeviceListEntry, ErrorCode, GetLinkRecord, SignUp, SignUpToken, request, response,
 };
-use ruvo_protocol::{ClientConfig, DeviceAddress, DeviceId, DeviceIndex, Now};
+use ruvo_protocol::{ClientConfig, DeviceAddress, DeviceId, DeviceIndex, DeviceList, Now};
 use ruvo_session::transport::Connector;
 use ruvo_session::{Credentials, StopReason};
 
-use super::devices::{ListEditor, fetch_list_entries};
+use super::devices::{ListAccess, ListEditor, build_list_request, read_list_entries};
+use super::runtime::sleep;
 use super::single_request::{SingleResponse, run_single_request};
 use super::{Client, Deadline};
 use crate::crypto::identity::Identity;
@@ -102,18 +102,18 @@ impl Client {
     ///
     /// Show the recovery key to the user: it is returned only once. After a failure or a timeout, the same call
     /// continues with the same account.
-    pub fn create_account(
+    pub async fn create_account_async(
         options: impl Into<StoreOptions>,
         config: &ClientConfig,
         token: Option<&str>,
         timeout: impl Into<Deadline>,
     ) -> Result<(Self, RecoveryKey)> {
-        Self::prepare_account(options, config, token, timeout)?.complete()
+        Self::prepare_account_async(options, config, token, timeout).await?.complete()
     }
 
     /// The part of [`Self::create_account`] that waits for the relay, for a caller that can be cancelled. If the result
     /// is dropped, the next call continues with the same account and recovery key.
-    pub fn prepare_account(
+    pub async fn prepare_account_async(
         options: impl Into<StoreOptions>,
         config: &ClientConfig,
         token: Option<&str>,
@@ -121,7 +121,7 @@ impl Client {
     ) -> Result<PendingAccount> {
         let deadline = &timeout.into();
         let token: SignUpToken = token.or(config.sign_up_token.as_deref()).ok_or(Error::MissingToken)?.parse()?;
-        let mut device = NewDevice::open(&options.into(), config, deadline)?;
+        let mut device = NewDevice::open(&options.into(), config, deadline).await?;
         let recovery_secret = match &device.profile.enrollment {
             Enrollment::SigningUp { recovery_secret } => recovery_secret.clone(),
             _ => RecoverySecret::generate(),
@@ -149,7 +149,8 @@ impl Client {
         // The keys are published now, so that others can start sessions before this device connects again.
         let publication = device.identity.prepare_publication(0).expect("no key is published");
         device.save(device.profile.enrollment.clone(), |_, _| Ok(()))?;
-        match run_single_request(config, Some(credentials), request::Kind::PublishPrekeys(publication), deadline) {
+        match run_single_request(config, Some(credentials), request::Kind::PublishPrekeys(publication), deadline).await
+        {
             Ok(response) => {
                 response.result?;
                 device.progress.incarnation.epoch = response.epoch;
@@ -164,12 +165,12 @@ impl Client {
 
     /// Returns the result of [`PendingAccount::complete_unconfirmed`] again. It is `None` if the store no longer has the
     /// recovery key, or belongs to another cluster than `config`.
-    pub fn open_unconfirmed_account(
+    pub async fn open_unconfirmed_account_async(
         options: impl Into<StoreOptions>,
         config: &ClientConfig,
         lock_timeout: impl Into<Deadline>,
     ) -> Result<Option<(Self, RecoveryKey)>> {
-        let (store, profile) = open_profile(&options.into(), &lock_timeout.into())?;
+        let (store, profile) = open_profile(&options.into(), &lock_timeout.into()).await?;
         match (profile.enrollment, RecoverySecret::load(&store)?) {
             (Enrollment::Complete(membership), Some(secret)) if profile.config.cluster_id == config.cluster_id => {
                 let client = Self::new(Device::open(store, profile.config, membership)?)?;
@@ -190,19 +191,19 @@ impl Client {
 
     /// Creates a device in the store of `options`, and returns the code that an existing device passes to [`Self::approve_link`].
     /// A repeated call returns the same code until it expires, after [`LinkCode::LIFETIME`] on the relay's clock.
-    pub fn request_link(
+    pub async fn request_link_async(
         options: impl Into<StoreOptions>,
         config: &ClientConfig,
         timeout: impl Into<Deadline>,
     ) -> Result<LinkCode> {
         let deadline = &timeout.into();
-        let mut device = NewDevice::open(&options.into(), config, deadline)?;
+        let mut device = NewDevice::open(&options.into(), config, deadline).await?;
         let (mut link_secret, mut expires_at_ms) = match device.profile.enrollment {
             Enrollment::Linking { link_secret, expires_at_ms } => (link_secret, expires_at_ms),
             _ => (rand::random(), 0),
         };
-        let (record, relay_time_ms) =
-            device.fetch_link_record(&device.build_link_code(link_secret, expires_at_ms), deadline)?;
+        let code = device.build_link_code(link_secret, expires_at_ms);
+        let (record, relay_time_ms) = fetch_link_record(&device.profile.config, &code, deadline).await?;
         if record.is_none() && relay_time_ms >= expires_at_ms {
             (link_secret, expires_at_ms) = (rand::random(), relay_time_ms + LinkCode::LIFETIME.as_millis() as u64);
         }
@@ -211,31 +212,31 @@ impl Client {
     }
 
     /// Repeats [`Self::complete_link`] until the link is approved. Fails with [`Error::LinkPending`] after `timeout`.
-    pub fn wait_for_link(options: impl Into<StoreOptions>, timeout: impl Into<Deadline>) -> Result<Self> {
+    pub async fn wait_for_link_async(options: impl Into<StoreOptions>, timeout: impl Into<Deadline>) -> Result<Self> {
         let (options, deadline, mut is_pending) = (options.into(), &timeout.into(), false);
         loop {
-            match Self::complete_link(&options, deadline) {
+            match Self::complete_link_async(&options, deadline).await {
                 Err(Error::LinkPending) => is_pending = true,
                 Err(Error::Timeout { .. }) if is_pending => return Err(Error::LinkPending),
                 result => return result,
             }
-            std::thread::sleep(LINK_POLL_INTERVAL.min(deadline.compute_remaining_time()));
+            sleep(LINK_POLL_INTERVAL.min(deadline.compute_remaining_time())).await;
         }
     }
 
     /// Opens the device in the store of `options`, and first completes its link if that is pending. Fails with
     /// [`Error::LinkPending`] until the link is approved, and with [`Error::LinkExpired`] once it no longer can be. The
     /// device's next sync requests the account's history.
-    pub fn complete_link(options: impl Into<StoreOptions>, timeout: impl Into<Deadline>) -> Result<Self> {
+    pub async fn complete_link_async(options: impl Into<StoreOptions>, timeout: impl Into<Deadline>) -> Result<Self> {
         let deadline = &timeout.into();
         let options = options.into();
-        let (store, profile) = open_profile(&options, deadline)?;
+        let (store, profile) = open_profile(&options, deadline).await?;
         let Enrollment::Linking { link_secret, expires_at_ms } = profile.enrollment else {
             return Self::open_enrolled(&options.directory, store, profile);
         };
         let mut device = NewDevice::load(store, profile)?;
         let code = device.build_link_code(link_secret, expires_at_ms);
-        let record = match device.fetch_link_record(&code, deadline)? {
+        let record = match fetch_link_record(&device.profile.config, &code, deadline).await? {
             (Some(record), _) => code.unseal_record(&record),
             (None, relay_time_ms) if relay_time_ms < expires_at_ms => return Err(Error::LinkPending),
             (None, _) => {
@@ -255,69 +256,52 @@ impl Client {
     /// from the account's other devices and from its correspondents. Revoke the devices that were lost.
     ///
     /// If the account already has 16 devices, the new one replaces the oldest that was itself recovered, or else the oldest.
-    pub fn recover_account(
+    pub async fn recover_account_async(
         options: impl Into<StoreOptions>,
         config: &ClientConfig,
         recovery_key: &RecoveryKey,
         timeout: impl Into<Deadline>,
     ) -> Result<Self> {
-        Self::prepare_recovery(options, config, recovery_key, timeout)?.complete()
+        Self::prepare_recovery_async(options, config, recovery_key, timeout).await?.complete()
     }
 
     /// The part of [`Self::recover_account`] that waits for the relay, for a caller that can be cancelled. If the result
     /// is dropped, the next call continues with the same device.
-    pub fn prepare_recovery(
+    pub async fn prepare_recovery_async(
         options: impl Into<StoreOptions>,
         config: &ClientConfig,
         recovery_key: &RecoveryKey,
         timeout: impl Into<Deadline>,
     ) -> Result<PendingRecovery> {
         let deadline = &timeout.into();
-        let mut device = NewDevice::open(&options.into(), config, deadline)?;
+        let mut device = NewDevice::open(&options.into(), config, deadline).await?;
         device.save(Enrollment::Recovering, |_, _| Ok(()))?;
 
         let (account_id, signing_key) = (recovery_key.account_id, recovery_key.secret.derive_signing_key());
         let signer: ruvo_session::Signer = Arc::new(move |text| signing_key.sign(text).to_bytes());
         let login = ruvo_session::Identity { account_id, device_index: 0, signer: Arc::clone(&signer) };
-        let (epoch, list_entries) = (Cell::new(None), RefCell::new(Vec::new()));
-        let send_request = |kind: request::Kind| {
-            let credentials = Credentials::new(login.clone(), 1);
-            let response = run_single_request(config, Some(credentials), kind.clone(), deadline)?;
-            epoch.set(response.epoch);
-            let result = response.result?;
-            // The relay accepts an entry only after the one that ends the fetched list.
-            if let request::Kind::AppendDeviceList(append) = kind {
-                list_entries.borrow_mut().extend(append.entry);
-            }
-            Ok(result)
-        };
-        let editor = ListEditor {
+        let mut editor = ListEditor {
             signer_index: None,
-            can_promise_cutoffs: &|| Ok(false),
             recovery_record_key: recovery_key.derive_record_key(),
-            sign_text: &*signer,
-            fetch_list: &|| {
-                list_entries.replace(fetch_list_entries(account_id, send_request)?);
-                Ok(verify_list(account_id, &list_entries.borrow())?)
-            },
-            send_request: &send_request,
+            signer,
+            access: RecoveryAccess { config, login, deadline, epoch: None, list_entries: Vec::new() },
         };
-        let device_index = match editor.add_device(device.identity.public_keys(), &device.identity.sign_fallback_key())
-        {
+        let (keys, fallback_key) = (device.identity.public_keys(), device.identity.sign_fallback_key());
+        let device_index = match editor.add_device(keys, &fallback_key).await {
             Err(Error::Refused(error)) if error.code() == ErrorCode::Unauthenticated => Err(Error::RecoveryKeyReplaced),
             result => result,
         }?;
-        device.progress.incarnation.epoch = epoch.get();
+        device.progress.incarnation.epoch = editor.access.epoch;
         let address = DeviceAddress { account_id, device_index };
         let membership = Membership { address, recovery_record_key: recovery_key.derive_record_key() };
-        Ok(PendingRecovery { device, membership, list_entries: list_entries.into_inner() })
+        Ok(PendingRecovery { device, membership, list_entries: editor.access.list_entries })
     }
 
     /// Opens the device in the store of `options`, without connecting. It waits up to `lock_timeout` for another process to close
     /// the device, and then excludes other processes until it is dropped.
-    pub fn open(options: impl Into<StoreOptions>, lock_timeout: impl Into<Deadline>) -> Result<Self> {
+    pub async fn open_async(options: impl Into<StoreOptions>, lock_timeout: impl Into<Deadline>) -> Result<Self> {
         let options = options.into();
-        let (store, profile) = open_profile(&options, &lock_timeout.into())?;
+        let (store, profile) = open_profile(&options, &lock_timeout.into()).await?;
         Self::open_enrolled(&options.directory, store, profile)
     }
 
@@ -336,10 +320,10 @@ impl Client {
 
 impl NewDevice {
     /// Creates the keys, or loads those of an earlier attempt, which the relay may already know.
-    fn open(options: &StoreOptions, config: &ClientConfig, deadline: &Deadline) -> Result<Self> {
+    async fn open(options: &StoreOptions, config: &ClientConfig, deadline: &Deadline) -> Result<Self> {
         Connector::new(config)?;
         let config = ClientConfig { sign_up_token: None, ..config.clone() };
-        let store = Store::create_or_open(&resolve_directory(options)?, deadline)?;
+        let store = Store::create_or_open_async(resolve_directory(options)?, deadline).await?;
         match Profile::load(&store)?.map(|profile| profile.enrollment) {
             Some(Enrollment::Complete(Membership { address, .. })) => {
                 Err(Error::DeviceExists { directory: options.directory.clone(), account_id: address.account_id })
@@ -391,18 +375,56 @@ impl NewDevice {
             expires_at_ms,
         }
     }
+}
 
-    /// Returns the sealed record if `code` is approved, and the relay's time.
-    fn fetch_link_record(&self, code: &LinkCode, deadline: &Deadline) -> Result<(Option<Bytes>, u64)> {
-        let request = request::Kind::GetLinkRecord(GetLinkRecord { link_id: code.link_id() });
-        let SingleResponse { result, relay_time_ms, .. } =
-            run_single_request(&self.profile.config, None, request, deadline)?;
-        match result {
-            Ok(Some(response::Kind::Record(record))) => Ok((Some(record), relay_time_ms)),
-            Ok(_) => Err(Error::InvalidResponse { name: "link record" }),
-            Err(error) if error.code() == ErrorCode::NotFound => Ok((None, relay_time_ms)),
-            Err(error) => Err(error.into()),
+/// The access of a recovery login, which makes each request on a connection of its own.
+struct RecoveryAccess<'a> {
+    config: &'a ClientConfig,
+    login: ruvo_session::Identity,
+    deadline: &'a Deadline,
+    /// That of the last response.
+    epoch: Option<u64>,
+    /// The last fetched list, and the entries that the relay has accepted since.
+    list_entries: Vec<DeviceListEntry>,
+}
+
+impl ListAccess for RecoveryAccess<'_> {
+    async fn can_promise_cutoffs(&mut self) -> Result<bool> {
+        Ok(false)
+    }
+
+    async fn fetch_list(&mut self) -> Result<DeviceList> {
+        let account_id = self.login.account_id;
+        self.list_entries = read_list_entries(account_id, self.send_request(build_list_request(account_id)).await)?;
+        Ok(verify_list(account_id, &self.list_entries)?)
+    }
+
+    async fn send_request(&mut self, kind: request::Kind) -> Result<Option<response::Kind>> {
+        let credentials = Credentials::new(self.login.clone(), 1);
+        let response = run_single_request(self.config, Some(credentials), kind.clone(), self.deadline).await?;
+        self.epoch = response.epoch;
+        let result = response.result?;
+        // The relay accepts an entry only after the one that ends the fetched list.
+        if let request::Kind::AppendDeviceList(append) = kind {
+            self.list_entries.extend(append.entry);
         }
+        Ok(result)
+    }
+}
+
+/// Returns the sealed record if `code` is approved, and the relay's time.
+async fn fetch_link_record(
+    config: &ClientConfig,
+    code: &LinkCode,
+    deadline: &Deadline,
+) -> Result<(Option<Bytes>, u64)> {
+    let request = request::Kind::GetLinkRecord(GetLinkRecord { link_id: code.link_id() });
+    let SingleResponse { result, relay_time_ms, .. } = run_single_request(config, None, request, deadline).await?;
+    match result {
+        Ok(Some(response::Kind::Record(record))) => Ok((Some(record), relay_time_ms)),
+        Ok(_) => Err(Error::InvalidResponse { name: "link record" }),
+        Err(error) if error.code() == ErrorCode::NotFound => Ok((None, relay_time_ms)),
+        Err(error) => Err(error.into()),
     }
 }
 
@@ -413,8 +435,8 @@ fn resolve_directory(options: &StoreOptions) -> Result<StoreOptions> {
     Ok(StoreOptions { directory: directory.map_err(Error::build_io(&options.directory))?, ..options.clone() })
 }
 
-fn open_profile(options: &StoreOptions, deadline: &Deadline) -> Result<(Store, Profile)> {
-    let store = Store::open(&resolve_directory(options)?, deadline)?;
+async fn open_profile(options: &StoreOptions, deadline: &Deadline) -> Result<(Store, Profile)> {
+    let store = Store::open_async(resolve_directory(options)?, deadline).await?;
     let profile = Profile::load(&store)?.ok_or_else(|| Error::NoDevice { directory: options.directory.clone() })?;
     Ok((store, profile))
 }

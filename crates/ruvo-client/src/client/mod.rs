@@ -1,6 +1,7 @@
 //! The public API: a device, and the thread that connects it.
 
 mod account;
+mod blocking;
 mod connection;
 mod conversations;
 mod deadline;
@@ -44,6 +45,9 @@ const MAX_COMPLETION_TIMEOUT: Duration = Duration::from_secs(10);
 /// answered: they connect if necessary, and the client then stays connected until [`Self::disconnect`] or until it is
 /// dropped. It receives operations after [`Self::connect`], [`Self::sync`] or the retirement of a key, and once it has one to
 /// send to a group. A timeout is a [`Duration`](std::time::Duration), or a [`Deadline`] that can be cancelled.
+///
+/// Each call that waits also has an `_async` form, which runs on any executor and is cancelled when its future is dropped.
+/// Such a future still reads and writes the store on the thread that polls it.
 ///
 /// In the child of a `fork`, its calls fail with [`Error::Forked`].
 pub struct Client {
@@ -140,10 +144,12 @@ impl Client {
 
     /// Closes the connection, if there is one. Unacknowledged operations stay in the outbox. Until the next call, the
     /// client then has no transaction and writes nothing, so that iOS can suspend the app.
-    pub fn disconnect(&self) {
+    pub async fn disconnect_async(&self) {
         if self.shared.process_id.is_current() {
             let connection = self.connection.lock().take();
-            drop(connection);
+            if let Some(connection) = connection {
+                connection.close().await;
+            }
             if let Some(device) = &*self.shared.device.lock() {
                 device.wait_for_checkpoint();
             }
@@ -152,10 +158,10 @@ impl Client {
 
     /// Disconnects, releases the directory and ends the subscriptions, even while other threads share the client. Their
     /// running calls, and all later ones, fail with [`Error::Disconnected`]. Dropping the client has the same effect.
-    pub fn close(&self) {
+    pub async fn close_async(&self) {
         if self.shared.process_id.is_current() {
             self.is_closed.store(true, Ordering::Relaxed);
-            self.disconnect();
+            self.disconnect_async().await;
             *self.shared.device.lock() = None;
             self.shared.subscribers.lock().clear();
             let listener = self.shared.listener.lock().take();
@@ -166,31 +172,31 @@ impl Client {
     /// Waits until the operations of `receipt` are durable in every recipient's mailbox. Fails with
     /// [`Error::OperationFailed`] or [`Error::Refused`] if one of
     /// them has failed. After any other error they stay in the outbox, so do not submit them again.
-    pub fn wait_for_acknowledgement(&self, receipt: &Receipt, timeout: impl Into<Deadline>) -> Result<()> {
-        self.wait_for_operations(Call::Acknowledgement(receipt.clone()), Some(receipt.conversation_id), timeout)
+    pub async fn wait_for_acknowledgement_async(&self, receipt: &Receipt, timeout: impl Into<Deadline>) -> Result<()> {
+        self.wait_for_operations(Call::Acknowledgement(receipt.clone()), Some(receipt.conversation_id), timeout).await
     }
 
     /// Waits until the relay has accepted everything that the device can send, including keys for devices that its
     /// last operations omitted. It does not wait for held operations. Call it before the app exits or is suspended.
     ///
     /// Only a recipient's shard reports omitted devices. For one that is down, this waits 10 s, or half of `timeout`.
-    pub fn flush(&self, timeout: impl Into<Deadline>) -> Result<()> {
+    pub async fn flush_async(&self, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
-        self.wait_for_call(Call::UploadIdle, deadline)?;
+        self.wait_for_call(Call::UploadIdle, deadline).await?;
         let completion_timeout = MAX_COMPLETION_TIMEOUT.min(deadline.compute_remaining_time() / 2);
-        match self.wait_for_call(Call::UploadComplete, deadline.shorten(completion_timeout)) {
-            Err(Error::Timeout { .. }) => self.wait_for_call(Call::UploadIdle, deadline),
+        match self.wait_for_call(Call::UploadComplete, deadline.shorten(completion_timeout)).await {
+            Err(Error::Timeout { .. }) => self.wait_for_call(Call::UploadIdle, deadline).await,
             result => result,
         }
     }
 
     /// Like [`Self::flush`], and also waits until every own operation is acknowledged, has failed or is held. Returns the
     /// reason of a hold, or `None` if the outbox is empty.
-    pub fn wait_for_unheld_operations(&self, timeout: impl Into<Deadline>) -> Result<Option<HoldReason>> {
+    pub async fn wait_for_unheld_operations_async(&self, timeout: impl Into<Deadline>) -> Result<Option<HoldReason>> {
         let deadline = &timeout.into();
         // A hold may end between the wait and the query.
         loop {
-            self.wait_for_call(Call::UnheldOperations, deadline)?;
+            self.wait_for_call(Call::UnheldOperations, deadline).await?;
             let device = self.shared.lock_device()?;
             if !device.has_unacknowledged_operations()? {
                 return Ok(None);
@@ -202,17 +208,17 @@ impl Client {
 
     /// After [`Error::DeviceSuperseded`], makes this copy of the device replace the
     /// other one at its next connection. It keeps its outbox and recovers what the other copy sent and received.
-    pub fn resume(&self) -> Result<()> {
-        self.disconnect();
+    pub async fn resume_async(&self) -> Result<()> {
+        self.disconnect_async().await;
         self.change_device(Device::resume)
     }
 
     /// Disconnects, and stores a new `client.toml` of the same cluster, after its addresses or its certificate authority
     /// have changed.
-    pub fn update_relay_config(&self, config: &ClientConfig) -> Result<()> {
+    pub async fn update_relay_config_async(&self, config: &ClientConfig) -> Result<()> {
         Connector::new(config)?;
         self.change_device(|device| device.replace_config(config))?;
-        self.disconnect();
+        self.disconnect_async().await;
         Ok(())
     }
 
@@ -229,13 +235,13 @@ impl Client {
     }
 
     /// Waits for `call`, which a hold in `conversation_id`, or with `None` in any conversation, delays.
-    fn wait_for_operations(
+    async fn wait_for_operations(
         &self,
         call: Call,
         conversation_id: Option<ConversationId>,
         timeout: impl Into<Deadline>,
     ) -> Result<()> {
-        match self.wait_for_call(call, timeout) {
+        match self.wait_for_call(call, timeout).await {
             Err(Error::Timeout { timeout, source: source @ (None | Some(TimeoutCause::SendIncomplete)) }) => {
                 let reason = self.shared.lock_device()?.find_hold_reason(conversation_id)?;
                 Err(Error::Timeout { timeout, source: reason.map(TimeoutCause::Held).or(source) })
@@ -244,9 +250,9 @@ impl Client {
         }
     }
 
-    fn wait_for_call(&self, call: Call, timeout: impl Into<Deadline>) -> Result<()> {
+    async fn wait_for_call(&self, call: Call, timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
-        self.open_connection(StartMode::Unsubscribed, Some(deadline))?.wait_for_call(call, deadline).map(drop)
+        self.open_connection(StartMode::Unsubscribed, Some(deadline))?.wait_for_call(call, deadline).await.map(drop)
     }
 
     /// `mode` applies only to a connection that this call starts. It starts none after `deadline`, because a

@@ -7,7 +7,8 @@ use ruvo_protocol::wire::{Envelope, ErrorCode, PeekEnvelope, PeekedEnvelopes, re
 use ruvo_session::{Credentials, StopReason};
 
 use super::Deadline;
-use super::devices::fetch_list_entries;
+use super::devices::{build_list_request, read_list_entries};
+use super::runtime::block_on;
 use super::single_request::run_single_request;
 use crate::crypto::identity::Identity;
 use crate::directory::verify_list;
@@ -51,7 +52,7 @@ pub fn fetch_notification(
             position: cursor.get().and_then(|cursor| cursor.position).map(Into::into),
             ..Credentials::new(login.clone(), 1)
         };
-        match run_single_request(&config, Some(credentials), kind.clone(), deadline) {
+        match block_on(run_single_request(&config, Some(credentials), kind.clone(), deadline)) {
             // The mailbox's sequences repeat, so the cursor may cover none of its envelopes.
             Err(Error::IncompatibleRelay(StopReason::EpochChanged { .. } | StopReason::RolledBack { .. }))
                 if cursor.take().is_some() => {}
@@ -105,7 +106,7 @@ pub fn fetch_notification(
             Err(Missing::DeviceList(account_id))
                 if lists.len() < MAX_FETCHED_LIST_COUNT && lists.iter().all(|list| list.account_id() != account_id) =>
             {
-                match fetch_list_entries(account_id, send_request) {
+                match read_list_entries(account_id, send_request(build_list_request(account_id))) {
                     Ok(entries) => lists.push(verify_list(account_id, &entries)?),
                     // A relay of version 0.1.0 refuses the request.
                     Err(Error::Refused(_) | Error::UnknownAccount { .. }) => return Ok(Notification::Unavailable),

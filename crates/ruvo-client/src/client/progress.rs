@@ -34,24 +34,22 @@ impl Client {
     /// Uploads the outbox, downloads the mailbox, and sends and answers sync requests. It does not wait for other
     /// devices, and only 5 s for an unavailable shard that no operation needs. Whatever is done when it times out
     /// stays done.
-    pub fn sync(&self, timeout: impl Into<Deadline>) -> Result<SyncReport> {
-        self.sync_with_progress(timeout, |_| ())
+    pub async fn sync_async(&self, timeout: impl Into<Deadline>) -> Result<SyncReport> {
+        self.sync_with_progress_async(timeout, |_| ()).await
     }
 
-    /// Like [`Self::sync`], and calls `report_progress` on this thread ten times a second, and once more on success.
-    pub fn sync_with_progress(
+    /// Like [`Self::sync_async`], and calls `report_progress` ten times a second, and once more on success.
+    pub async fn sync_with_progress_async(
         &self,
         timeout: impl Into<Deadline>,
         mut report_progress: impl FnMut(SyncProgress),
     ) -> Result<SyncReport> {
-        let (deadline, old_counters) = (&timeout.into(), self.shared.lock_device()?.counters());
+        let deadline = &timeout.into();
+        let old_counters = self.shared.lock_device()?.counters();
         let mut report = || report_progress(self.get_sync_progress());
-        self.open_connection(StartMode::Subscribed, Some(deadline))?.poll_call(
-            Call::Sync,
-            deadline,
-            PROGRESS_INTERVAL,
-            &mut report,
-        )?;
+        self.open_connection(StartMode::Subscribed, Some(deadline))?
+            .poll_call(Call::Sync, deadline, PROGRESS_INTERVAL, &mut report)
+            .await?;
         report();
         self.build_sync_report(old_counters)
     }

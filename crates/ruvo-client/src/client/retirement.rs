@@ -1,14 +1,14 @@
 //! Refuses new operations while the device revokes itself or deletes its account, because it could not upload them.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use super::{Client, Deadline};
 use crate::{Error, Result};
 
 #[derive(Default)]
 pub struct Retirement {
-    /// Those of the running calls of [`Client::retire_device`]. A call's thread notices its cancellation only later.
-    deadlines: Vec<Arc<Deadline>>,
+    /// Each call of [`Client::retire_device`] owns its deadline while it runs. A call notices its cancellation only later.
+    deadlines: Vec<Weak<Deadline>>,
     /// Why the relay refuses the device, after one of them has succeeded.
     final_error: Option<Error>,
 }
@@ -18,7 +18,9 @@ impl Retirement {
     pub fn require_active(&self) -> Result<()> {
         match &self.final_error {
             Some(error) => Err(error.clone()),
-            None if self.deadlines.iter().any(|deadline| !deadline.is_cancelled()) => Err(Error::Retiring),
+            None if self.deadlines.iter().filter_map(Weak::upgrade).any(|it| !it.is_cancelled()) => {
+                Err(Error::Retiring)
+            }
             None => Ok(()),
         }
     }
@@ -27,18 +29,15 @@ impl Retirement {
 impl Client {
     /// Runs `retire`, which empties the outbox and then ends the device's access to the relay. New operations fail with
     /// [`Error::Retiring`] meanwhile, and with `final_error` after its success.
-    pub(super) fn retire_device(
+    pub(super) async fn retire_device(
         &self,
         deadline: &Deadline,
         final_error: Error,
-        retire: impl FnOnce() -> Result<()>,
+        retire: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         self.shared.process_id.require_current()?;
         let deadline = Arc::new(deadline.clone());
-        self.retirement.lock().deadlines.push(Arc::clone(&deadline));
-        let result = retire();
-        let mut retirement = self.retirement.lock();
-        retirement.deadlines.retain(|other| !Arc::ptr_eq(other, &deadline));
-        result.inspect(|()| retirement.final_error = Some(final_error))
+        self.retirement.lock().deadlines.push(Arc::downgrade(&deadline));
+        retire.await.inspect(|()| self.retirement.lock().final_error = Some(final_error))
     }
 }

@@ -3,16 +3,20 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, TryRecvError, sync_channel};
-use std::task::{Context, Poll};
-use std::thread::JoinHandle;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{JoinHandle, Thread};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use ruvo_session::transport::{Connector, Driver};
 use ruvo_session::{Event as SessionEvent, Session};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 
 use crate::device::get_thread_pool;
-use crate::{Error, Result};
+use crate::{Error, ProcessId, Result};
 
 /// A future without an output.
 pub type BoxFuture = Pin<Box<dyn Future<Output = ()> + Send>>;
@@ -58,7 +62,7 @@ pub fn set_thread_executor(executor: &'static dyn Executor) {
 
 /// A future that runs beside its caller.
 pub(super) struct NetworkTask<T> {
-    output: Receiver<T>,
+    output: oneshot::Receiver<T>,
     /// `None` with an [`Executor`].
     thread: Option<JoinHandle<()>>,
 }
@@ -66,7 +70,7 @@ pub(super) struct NetworkTask<T> {
 impl<T: Send + 'static> NetworkTask<T> {
     /// Runs `future` on a thread with its own runtime, so that the app may or may not use tokio itself.
     pub fn spawn(future: impl Future<Output = T> + Send + 'static) -> Result<Self> {
-        let (sender, output) = sync_channel(1);
+        let (sender, output) = oneshot::channel();
         let future = async move { drop(sender.send(future.await)) };
         if let Some(executor) = EXECUTOR.get() {
             executor.spawn(Box::pin(future));
@@ -89,9 +93,10 @@ impl<T: Send + 'static> NetworkTask<T> {
     }
 
     /// Waits for the future's output. If it has panicked, that was already printed.
-    pub fn join(self) -> Result<T> {
+    pub async fn join(self) -> Result<T> {
+        let output = self.output.await.map_err(|_| Error::Panicked);
         let _ = self.thread.map(JoinHandle::join);
-        receive_with_timeout(&self.output, Duration::MAX).map_err(|_| Error::Panicked)
+        output
     }
 }
 
@@ -107,12 +112,18 @@ pub(super) fn spawn_job(job: impl FnOnce() + Send + 'static) {
     }
 }
 
-/// Returns the output of `future`, or `None` after `timeout`.
+/// Returns the output of `future`, or `None` after `timeout`. Call it in a [`NetworkTask`], whose runtime has the timer.
+pub(super) async fn await_in_task<T>(timeout: Duration, future: impl Future<Output = T>) -> Option<T> {
+    if EXECUTOR.get().is_some() {
+        await_with_timeout(timeout, future).await
+    } else {
+        tokio::time::timeout(timeout, future).await.ok()
+    }
+}
+
+/// Returns the output of `future`, or `None` after `timeout`. It works on any executor.
 pub(super) async fn await_with_timeout<T>(timeout: Duration, future: impl Future<Output = T>) -> Option<T> {
-    let Some(mut timer) = EXECUTOR.get().map(|executor| executor.sleep(timeout)) else {
-        return tokio::time::timeout(timeout, future).await.ok();
-    };
-    let mut future = pin!(future);
+    let (mut future, mut timer) = (pin!(future), pin!(sleep(timeout)));
     poll_fn(|context| match future.as_mut().poll(context) {
         Poll::Ready(output) => Poll::Ready(Some(output)),
         Poll::Pending => timer.as_mut().poll(context).map(|()| None),
@@ -120,16 +131,63 @@ pub(super) async fn await_with_timeout<T>(timeout: Duration, future: impl Future
     .await
 }
 
-/// Blocks like [`Receiver::recv_timeout`].
-pub(super) fn receive_with_timeout<T>(receiver: &Receiver<T>, timeout: Duration) -> Result<T, RecvTimeoutError> {
-    let Some(executor) = EXECUTOR.get() else { return receiver.recv_timeout(timeout) };
-    let mut result = Err(TryRecvError::Empty);
-    executor.block_until(timeout, &mut || {
-        result = receiver.try_recv();
-        !matches!(result, Err(TryRecvError::Empty))
+/// Completes after `duration`. It works on any executor.
+pub(crate) async fn sleep(duration: Duration) {
+    if duration.is_zero() {
+        return;
+    }
+    let timer = EXECUTOR.get().map(|executor| executor.sleep(duration)).unwrap_or_else(|| {
+        let runtime = get_timer_runtime();
+        let _context = runtime.enter();
+        Box::pin(tokio::time::sleep(duration))
     });
-    result.map_err(|error| match error {
-        TryRecvError::Empty => RecvTimeoutError::Timeout,
-        TryRecvError::Disconnected => RecvTimeoutError::Disconnected,
+    timer.await;
+}
+
+/// Returns the runtime whose thread wakes the process's waiting calls. The child of a `fork` gets its own.
+fn get_timer_runtime() -> &'static Handle {
+    static RUNTIME: Mutex<Option<(ProcessId, &Handle)>> = Mutex::new(None);
+    let mut slot = RUNTIME.lock();
+    slot.take_if(|(process_id, _)| !process_id.is_current());
+    let start_runtime = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        let handle = runtime.handle().clone();
+        let builder = std::thread::Builder::new().name("ruvo-timer".to_owned());
+        builder.spawn(move || runtime.block_on(std::future::pending::<()>())).map(|_| Box::new(handle))
+    };
+    slot.get_or_insert_with(|| {
+        (ProcessId::current(), Box::leak(start_runtime().expect("the process can start threads")))
     })
+    .1
+}
+
+/// Blocks the thread until `future` completes. The thread may belong to a tokio runtime.
+pub(crate) fn block_on<T>(future: impl Future<Output = T>) -> T {
+    let signal = Arc::new(WakeSignal { is_woken: AtomicBool::new(false), thread: std::thread::current() });
+    let waker = Waker::from(Arc::clone(&signal));
+    // A tokio task that has used up its budget would defer the wake-up until this function has returned.
+    let mut future = pin!(tokio::task::coop::unconstrained(future));
+    loop {
+        if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
+            return output;
+        }
+        while !signal.is_woken.swap(false, Ordering::Acquire) {
+            match EXECUTOR.get() {
+                Some(executor) => executor.block_until(Duration::MAX, &mut || signal.is_woken.load(Ordering::Acquire)),
+                None => std::thread::park(),
+            }
+        }
+    }
+}
+
+struct WakeSignal {
+    is_woken: AtomicBool,
+    thread: Thread,
+}
+
+impl Wake for WakeSignal {
+    fn wake(self: Arc<Self>) {
+        self.is_woken.store(true, Ordering::Release);
+        self.thread.unpark();
+    }
 }

@@ -8,6 +8,7 @@ use ruvo_protocol::ClientConfig;
 use ruvo_protocol::wire::{self, request, response};
 use ruvo_session::transport::Connector;
 use ruvo_session::{Credentials, DisconnectReason, Event as SessionEvent, Session};
+use tokio::sync::oneshot;
 
 use super::Deadline;
 use super::runtime::{self, NetworkTask};
@@ -22,8 +23,8 @@ pub struct SingleResponse {
     pub epoch: Option<u64>,
 }
 
-/// Connects, makes one request and disconnects.
-pub fn run_single_request(
+/// Connects, makes one request and disconnects. Dropping the future abandons the request.
+pub async fn run_single_request(
     config: &ClientConfig,
     credentials: Option<Credentials>,
     kind: request::Kind,
@@ -38,18 +39,19 @@ pub fn run_single_request(
     session.connect(now);
     let mut transport = runtime::create_transport(Connector::new(config)?);
     let deadline = deadline.clone();
+    let (mut caller, _caller_guard) = oneshot::channel::<()>();
     let task = NetworkTask::spawn(async move {
         let (mut disconnect_reason, mut epoch) = (None, None);
-        while !deadline.has_passed() {
+        while !deadline.has_passed() && !caller.is_closed() {
             // The transport transmits whenever it is polled.
             let next_event = poll_fn(|context| {
-                if deadline.has_passed() {
+                if deadline.has_passed() || caller.poll_closed(context).is_ready() {
                     Poll::Ready(None)
                 } else {
                     transport.poll_event(&mut session, context).map(Some)
                 }
             });
-            let Some(Some(event)) = runtime::await_with_timeout(deadline.compute_sleep_time(), next_event).await else {
+            let Some(Some(event)) = runtime::await_in_task(deadline.compute_sleep_time(), next_event).await else {
                 continue;
             };
             match event {
@@ -70,5 +72,5 @@ pub fn run_single_request(
         let deferral = session.find_request_refusal().cloned().map(TimeoutCause::RequestDeferred);
         Err(deadline.build_error(disconnection.or(deferral)))
     })?;
-    task.join()?
+    task.join().await?
 }

@@ -4,8 +4,11 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex};
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
+use super::runtime::{await_with_timeout, block_on};
 use crate::Event;
 use crate::process::ProcessId;
 
@@ -27,7 +30,7 @@ pub struct Subscriber(Weak<Queue>);
 #[derive(Default)]
 struct Queue {
     state: Mutex<QueueState>,
-    condition: Condvar,
+    change: Notify,
 }
 
 #[derive(Default)]
@@ -46,12 +49,30 @@ impl Subscription {
 
     /// Returns the next event, or `None` after `timeout` or once the client is dropped.
     pub fn wait_for_event(&self, timeout: Duration) -> Option<Event> {
+        block_on(await_with_timeout(timeout, self.next_event())).flatten()
+    }
+
+    /// Returns the next event, or `None` once the client is dropped. Dropping the future loses no event.
+    pub async fn next_event(&self) -> Option<Event> {
         self.process_id.require_current().ok()?;
-        let mut state = self.queue.state.lock();
-        self.queue.condition.wait_while_for(&mut state, |state| state.events.is_empty() && !state.is_closed, timeout);
-        let event = state.events.pop_front()?;
-        state.weight -= compute_weight(&event);
-        Some(event)
+        loop {
+            let change = self.queue.change.notified();
+            {
+                let mut state = self.queue.state.lock();
+                if let Some(event) = state.events.pop_front() {
+                    state.weight -= compute_weight(&event);
+                    return Some(event);
+                } else if state.is_closed {
+                    return None;
+                }
+            }
+            change.await;
+        }
+    }
+
+    /// Returns the next event if one is queued.
+    pub fn take_event(&self) -> Option<Event> {
+        self.next_event().now_or_never().flatten()
     }
 }
 
@@ -59,7 +80,7 @@ impl Iterator for Subscription {
     type Item = Event;
 
     fn next(&mut self) -> Option<Event> {
-        self.wait_for_event(Duration::MAX)
+        block_on(self.next_event())
     }
 }
 
@@ -75,7 +96,8 @@ impl Subscriber {
             state.weight += compute_weight(event);
             state.events.push_back(event.clone());
         }
-        queue.condition.notify_all();
+        drop(state);
+        queue.change.notify_waiters();
         true
     }
 }
@@ -84,7 +106,7 @@ impl Drop for Subscriber {
     fn drop(&mut self) {
         if let Some(queue) = self.0.upgrade() {
             queue.state.lock().is_closed = true;
-            queue.condition.notify_all();
+            queue.change.notify_waiters();
         }
     }
 }

@@ -15,6 +15,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags};
 
 use super::open::{create_private_file, open_private_file};
 use crate::process::ProcessId;
+use crate::runtime::sleep;
 use crate::{Deadline, Error, Result};
 
 pub(super) const FILE_NAME: &str = "lock";
@@ -33,7 +34,7 @@ pub struct DirectoryLock {
 }
 
 impl DirectoryLock {
-    pub fn acquire(directory: &Path, deadline: &Deadline) -> Result<Self> {
+    pub async fn acquire(directory: &Path, deadline: &Deadline) -> Result<Self> {
         let path = resolve_path(directory)?;
         let file = open_private_file(&path)?;
         while !try_lock(&file).map_err(Error::build_io(&path))? || has_connection(&path)? {
@@ -41,7 +42,7 @@ impl DirectoryLock {
             if deadline.has_passed() {
                 return Err(Error::StoreLocked { path, timeout: deadline.timeout() });
             }
-            std::thread::sleep(POLL_INTERVAL);
+            sleep(POLL_INTERVAL).await;
             if deadline.is_cancelled() {
                 return Err(Error::Cancelled);
             }

@@ -18,6 +18,7 @@ use super::{
     CONTENT_FILE_NAME, DATABASE_FILE_NAME, FORMAT_VERSION, HEADER_FILE_NAME, PayloadFile, Store, StoreOptions,
 };
 use crate::process::reseed_after_fork;
+use crate::runtime::block_on;
 use crate::{Deadline, Error, Result};
 
 /// How long the owner of a store and a process that only reads it wait for each other.
@@ -49,17 +50,24 @@ pub(super) enum Access {
 impl Store {
     /// Opens a store, and first creates it and its directory if necessary.
     pub fn create_or_open(options: impl Into<StoreOptions>, lock_timeout: impl Into<Deadline>) -> Result<Self> {
-        let options = options.into();
+        block_on(Self::create_or_open_async(options.into(), &lock_timeout.into()))
+    }
+
+    pub(crate) async fn create_or_open_async(options: StoreOptions, deadline: &Deadline) -> Result<Self> {
         let mut builder = DirBuilder::new();
         #[cfg(unix)]
         std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
         builder.recursive(true).create(&options.directory).map_err(Error::build_io(&options.directory))?;
-        Self::open_for_writing(options, &lock_timeout.into())
+        Self::open_for_writing(options, deadline).await
     }
 
     /// Opens an existing store.
     pub fn open(options: impl Into<StoreOptions>, lock_timeout: impl Into<Deadline>) -> Result<Self> {
-        Self::open_for_writing(require_database(options.into())?, &lock_timeout.into())
+        block_on(Self::open_async(options.into(), &lock_timeout.into()))
+    }
+
+    pub(crate) async fn open_async(options: StoreOptions, deadline: &Deadline) -> Result<Self> {
+        Self::open_for_writing(require_database(options)?, deadline).await
     }
 
     /// Opens the last commit of an existing store for reading, even if another process has it open. That process cannot
@@ -80,9 +88,9 @@ impl Store {
         Ok(read_format_version(&self.connection)? != Some(FORMAT_VERSION))
     }
 
-    fn open_for_writing(options: StoreOptions, deadline: &Deadline) -> Result<Self> {
+    async fn open_for_writing(options: StoreOptions, deadline: &Deadline) -> Result<Self> {
+        let lock = DirectoryLock::acquire(&options.directory, deadline).await?;
         reseed_after_fork();
-        let lock = DirectoryLock::acquire(&options.directory, deadline)?;
         // SQLite gives the log the database's permissions, and syncs the directory when it creates the log.
         let database_path = options.directory.join(DATABASE_FILE_NAME);
         create_private_file(&database_path)?;

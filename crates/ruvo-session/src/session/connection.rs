@@ -58,6 +58,21 @@ impl Session {
         self.must_close = false;
     }
 
+    /// Whether the session waits for its next attempt or for a `Challenge`.
+    pub fn is_connecting(&self) -> bool {
+        matches!(self.state, State::BackingOff { .. } | State::AwaitingChallenge(_))
+    }
+
+    /// Replaces the current attempt, if there is one, by an earlier one to `address` that has opened after its timeout.
+    /// Call it only while [`Self::is_connecting`].
+    pub fn handle_late_connection(&mut self, address: String, now: Instant) {
+        debug_assert!(self.is_connecting());
+        self.addresses.replace_current(address);
+        // The handshake then counts as the latency that the timeouts since its start have assumed.
+        let timeout = self.detector.scale_timeout(self.config.options.connect_timeout);
+        self.state = State::AwaitingChallenge(Timer { start: now.checked_sub(timeout / 2).unwrap_or(now), timeout });
+    }
+
     /// Abandons a connection whose node has not answered in time. Pass all received frames to the session first.
     pub fn handle_timeout(&mut self, now: Instant) {
         if let Some(Timer { timeout, .. }) = self.find_failure_timer().filter(|timer| timer.deadline() <= now) {

@@ -17,6 +17,8 @@ use crate::{Action, Event, Session};
 
 /// How long [`Driver::close`] waits for the relay.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// With the timeouts that double, the first attempt thus gets 7 times `connect_timeout`.
+const MAX_LATE_ATTEMPT_COUNT: usize = 2;
 
 /// The connections and the timer of one session. It borrows the session only during a call, so the session may be behind
 /// a mutex. A change to the session takes effect when the driver is polled next.
@@ -24,6 +26,9 @@ pub struct Driver {
     connector: Connector,
     link: Link,
     standby_link: Link,
+    /// The attempts that the session has timed out since the last connection, with their addresses, oldest first. On a slow
+    /// link or at a busy node, one of them completes before its successor.
+    late_attempts: Vec<(String, Attempt)>,
     /// Never later than the session's timeout, but possibly earlier: moving it later would cost more than a wake-up.
     timer: Option<Pin<Box<Sleep>>>,
 }
@@ -32,8 +37,12 @@ type Attempt = BoxFuture<'static, Result<Connection, TransportError>>;
 
 enum Link {
     Closed,
-    /// The second attempt is the latest parallel one. Only a failure of the first is reported.
-    Connecting(Attempt, Option<Attempt>),
+    Connecting {
+        address: String,
+        attempt: Attempt,
+        /// The latest one. Its failure is not reported.
+        parallel_attempt: Option<Attempt>,
+    },
     Open {
         connection: Box<Connection>,
         must_flush: bool,
@@ -50,7 +59,7 @@ enum Input {
 impl Driver {
     /// Creates a driver without a connection. Call [`Session::connect`] to start one.
     pub fn new(connector: Connector) -> Self {
-        Self { connector, link: Link::Closed, standby_link: Link::Closed, timer: None }
+        Self { connector, link: Link::Closed, standby_link: Link::Closed, late_attempts: Vec::new(), timer: None }
     }
 
     /// Runs the session until its next event, which never comes while it is offline or stopped. Cancel-safe.
@@ -69,9 +78,14 @@ impl Driver {
             if let Some(event) = session.poll_event() {
                 return Poll::Ready(event);
             }
+            self.poll_late_attempts(session, context);
             // Frames come before timeouts, so that a caller that was busy does not blame the relay.
             match self.link.poll_input(context) {
-                Poll::Ready(Ok(Input::Frame(frame))) => session.handle_frame(frame, Instant::now()),
+                Poll::Ready(Ok(Input::Frame(frame))) => {
+                    // The frame may ask for a backoff, which no late attempt may cut short.
+                    self.late_attempts.clear();
+                    session.handle_frame(frame, Instant::now());
+                }
                 Poll::Ready(Ok(Input::Bytes)) => session.handle_partial_input(Instant::now()),
                 Poll::Ready(Err(cause)) => self.handle_link_failure(session, cause),
                 Poll::Pending => match self.standby_link.poll_input(context) {
@@ -100,6 +114,7 @@ impl Driver {
         }
         session.disconnect();
         self.standby_link = Link::Closed;
+        self.late_attempts.clear();
         let link = std::mem::replace(&mut self.link, Link::Closed);
         async move {
             if was_established && let Link::Open { mut connection, .. } = link {
@@ -124,7 +139,13 @@ impl Driver {
                         self.handle_link_failure(session, cause);
                     }
                 }
-                Action::Close => std::mem::replace(&mut self.link, Link::Closed).discard_output_on_drop(),
+                Action::Close => match std::mem::replace(&mut self.link, Link::Closed) {
+                    Link::Connecting { address, attempt, .. } => {
+                        self.late_attempts.push((address, attempt));
+                        self.late_attempts.drain(..self.late_attempts.len().saturating_sub(MAX_LATE_ATTEMPT_COUNT));
+                    }
+                    link => link.discard_output_on_drop(),
+                },
                 Action::ConnectStandby(address) => self.standby_link = Link::open(self.connector.clone(), address),
                 Action::TransmitStandby(frame) => {
                     if self.standby_link.queue_frame(frame).is_err() {
@@ -136,9 +157,27 @@ impl Driver {
             }
         }
         if let Some(address) = session.take_parallel_attempt()
-            && let Link::Connecting(_, parallel_attempt) = &mut self.link
+            && let Link::Connecting { parallel_attempt, .. } = &mut self.link
         {
             *parallel_attempt = Some(start_attempt(self.connector.clone(), address.to_owned()));
+        }
+    }
+
+    /// Makes the first late attempt that succeeds the primary link.
+    fn poll_late_attempts(&mut self, session: &mut Session, context: &mut Context<'_>) {
+        if !session.is_connecting() || matches!(self.link, Link::Open { .. }) {
+            self.late_attempts.clear();
+        }
+        let mut connected = None;
+        self.late_attempts.retain_mut(|(address, attempt)| {
+            let Poll::Ready(result) = attempt.as_mut().poll(context) else { return true };
+            connected = result.ok().map(|connection| (std::mem::take(address), connection)).or(connected.take());
+            false
+        });
+        if let Some((address, connection)) = connected {
+            self.late_attempts.clear();
+            self.link = Link::Open { connection: Box::new(connection), must_flush: false };
+            session.handle_late_connection(address, Instant::now());
         }
     }
 
@@ -168,7 +207,7 @@ impl Driver {
 
 impl Link {
     fn open(connector: Connector, address: String) -> Self {
-        Self::Connecting(start_attempt(connector, address), None)
+        Self::Connecting { attempt: start_attempt(connector, address.clone()), address, parallel_attempt: None }
     }
 
     /// Appends to tungstenite's write buffer, which the session's send window and timeouts bound.
@@ -190,7 +229,7 @@ impl Link {
         loop {
             match self {
                 Self::Closed => return Poll::Pending,
-                Self::Connecting(attempt, parallel_attempt) => {
+                Self::Connecting { attempt, parallel_attempt, .. } => {
                     let connection = match parallel_attempt.as_mut().map(|attempt| attempt.as_mut().poll(context)) {
                         Some(Poll::Ready(Ok(connection))) => connection,
                         Some(Poll::Ready(Err(_))) => {

@@ -6,6 +6,7 @@ mod account_states;
 mod accounts;
 mod app_api;
 mod app_suspension;
+mod async_calls;
 mod backfills;
 mod blocked_admins;
 mod change_tags;
@@ -51,6 +52,7 @@ mod restored_outbox;
 mod restores;
 mod retired_keys;
 mod sdk_device;
+mod slow_links;
 mod sync;
 mod traces;
 #[allow(dead_code)]
