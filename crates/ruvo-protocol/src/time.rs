@@ -1,6 +1,6 @@
 //! The time that a runtime passes to the sans-IO state machines.
 
-use std::time::{Instant, SystemTime};
+use web_time::{Instant, SystemTime};
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug)]

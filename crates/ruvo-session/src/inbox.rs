@@ -1,11 +1,11 @@
 //! The receiving side: subscription, cursor checks, credit and acknowledgements.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
 
 use ruvo_protocol::ClusterId;
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Ack, CaughtUp, CheckMailbox, Cursor, Deliver, Envelope, ResyncRequired, Subscribe};
+use web_time::{Duration, Instant};
 
 use crate::SessionOptions;
 use crate::event::{Event, ProtocolViolation};

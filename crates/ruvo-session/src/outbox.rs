@@ -1,12 +1,12 @@
 //! The sends of one incarnation: window, retransmission, completion and clone detection.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
 use prost::Message;
 use ruvo_protocol::limits::{EXTENDED_SEND_WINDOW, MAX_SEND_BYTES, SEND_WINDOW};
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Error, Retransmit, Send, SendAck};
+use web_time::Instant;
 
 use crate::event::{Event, StopReason};
 use crate::frame::FrameBuilder;

@@ -1,11 +1,11 @@
 //! Requests, which are repeated until they have a final answer.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
 use prost::Message;
 use ruvo_protocol::limits::MAX_PENDING_REQUEST_COUNT;
 use ruvo_protocol::wire::{Error, ErrorCode, Request, Response, client_message, request, response};
+use web_time::Instant;
 
 use crate::event::Event;
 use crate::frame::FrameBuilder;

@@ -5,13 +5,13 @@ mod takeover;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use ruvo_protocol::wire::{Challenge, Error, ErrorCode, HistoryPosition, Login, Recipient, Send, SignUp, request};
 use ruvo_protocol::{ClusterId, PROTOCOL_VERSION, build_login_text};
+use web_time::{Duration, Instant};
 
 use crate::addresses::AddressSelector;
 use crate::inbox::Inbox;

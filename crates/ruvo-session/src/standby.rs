@@ -1,12 +1,11 @@
 //! The standby connection: an authenticated, idle connection to a second replica, which replaces a failed primary
 //! connection without a handshake. See `journal/standby-connections.md`.
 
-use std::time::{Duration, Instant};
-
 use bytes::Bytes;
 use rand::RngExt;
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{self, Login, Ping, Welcome};
+use web_time::{Duration, Instant};
 
 use crate::addresses::MAX_REPLICA_COUNT;
 use crate::frame::FrameBuilder;

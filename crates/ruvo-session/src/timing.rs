@@ -1,9 +1,8 @@
 //! Backoff, and the detection of a failed node.
 
-use std::time::{Duration, Instant};
-
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
+use web_time::{Duration, Instant};
 
 use crate::SessionOptions;
 

@@ -4,7 +4,6 @@ use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use ruvo_protocol::Now;
@@ -13,6 +12,7 @@ use ruvo_session::transport::Connector;
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::oneshot;
+use web_time::{Duration, Instant};
 
 use super::runtime::{self, NetworkTask, Transport};
 use super::{Deadline, Shared};

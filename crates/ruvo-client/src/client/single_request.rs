@@ -2,13 +2,13 @@
 
 use std::future::poll_fn;
 use std::task::Poll;
-use std::time::Instant;
 
 use ruvo_protocol::ClientConfig;
 use ruvo_protocol::wire::{self, request, response};
 use ruvo_session::transport::Connector;
 use ruvo_session::{Credentials, DisconnectReason, Event as SessionEvent, Session};
 use tokio::sync::oneshot;
+use web_time::Instant;
 
 use super::Deadline;
 use super::runtime::{self, NetworkTask};

@@ -1,11 +1,11 @@
 //! Sessions and incarnations: logging in, and recovering from the discovery that the store or the shard was restored.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use ruvo_protocol::ClientConfig;
 use ruvo_protocol::wire::{ErrorCode, ResyncReason, ResyncRequired, Welcome};
 use ruvo_session::{Credentials, Session, SessionConfig, SessionOptions, StopReason, UNVERIFIABLE_CURSOR_EPOCH};
+use web_time::Instant;
 
 use super::former_sends::FormerSends;
 use super::step::SessionEnd;

@@ -2,9 +2,9 @@
 //! relay completes an accepted send by itself, and the next session repeats a request.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
 
 use ruvo_session::Session;
+use web_time::{Duration, Instant};
 
 use super::Device;
 use crate::Result;

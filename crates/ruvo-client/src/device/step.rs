@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
 
 use ruvo_protocol::Now;
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
+use web_time::{Duration, Instant};
 
 use super::delivery_receipts::upload_delivery_receipts;
 use super::uplink::Uplink;

@@ -3,13 +3,13 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Instant;
 
 use prost::Message;
 use ruvo_protocol::limits::SEND_WINDOW;
 use ruvo_protocol::wire::{ClaimPrekeys, ClaimedPrekey, DeviceHeader, ErrorCode, Recipient, Send, request};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList};
 use ruvo_session::Session;
+use web_time::Instant;
 
 use super::context::Context;
 use super::overdue_work::LatestWork;

@@ -1,12 +1,11 @@
 //! The transport's side of a session: login, dispatch of the relay's messages, timeouts and reconnects.
 
-use std::time::{Duration, Instant};
-
 use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::PROTOCOL_VERSION;
 use ruvo_protocol::wire::server_message::Kind;
 use ruvo_protocol::wire::{Challenge, Login, Ping, ServerFrame, Welcome, client_message};
+use web_time::{Duration, Instant};
 
 use super::{Session, State};
 use crate::event::Failure;

@@ -1,11 +1,10 @@
 //! The transport's side of the standby connection, and its takeover of the primary one.
 
-use std::time::Instant;
-
 use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::wire::server_message::Kind;
 use ruvo_protocol::wire::{ErrorCode, ServerFrame};
+use web_time::Instant;
 
 use super::Session;
 use crate::DisconnectReason;

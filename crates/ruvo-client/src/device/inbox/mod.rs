@@ -15,7 +15,6 @@ mod pacing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deferral::DeferredSenders;
@@ -26,6 +25,7 @@ use ruvo_protocol::limits::MAX_PENDING_REQUEST_COUNT;
 use ruvo_protocol::wire::{Cursor, Envelope, ResyncRequired};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList};
 use ruvo_session::Session;
+use web_time::{Duration, Instant};
 
 use super::accept;
 use super::context::Context;

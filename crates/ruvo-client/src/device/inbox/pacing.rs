@@ -2,9 +2,8 @@
 //! make a catch-up fast, but an own operation waits for both, so they are small while the user is sending.
 //! `journal/history-store.md` has the measurements.
 
-use std::time::{Duration, Instant};
-
 use ruvo_session::Session;
+use web_time::{Duration, Instant};
 
 /// The batches that one step stores.
 pub const MAX_STEP_BATCH_COUNT: usize = 32;

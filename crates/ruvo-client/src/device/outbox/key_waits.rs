@@ -1,10 +1,10 @@
 //! Limits how long an operation waits for the device lists and prekeys of its recipients.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
 
 use ruvo_history::ConversationId;
 use ruvo_protocol::AccountId;
+use web_time::{Duration, Instant};
 
 use crate::device::uplink::Uplink;
 

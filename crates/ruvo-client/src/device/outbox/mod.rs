@@ -18,7 +18,6 @@ mod upload;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
 
 use backfills::Backfills;
 pub use backfills::discard_keys_of_erased_operations;
@@ -34,6 +33,7 @@ pub use receipt::Receipt;
 use ruvo_history::{Change, ConversationId, Created, Draft, Header, HistoryError, OperationHandle, StateScope};
 use ruvo_protocol::AccountId;
 use upload::UploadPass;
+use web_time::Instant;
 
 use super::context::Context;
 use super::sync::HistorySync;

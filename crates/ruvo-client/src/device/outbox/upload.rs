@@ -5,10 +5,10 @@
 //! blocks all of them. A held operation is not sent yet, and blocks only its group.
 
 use std::collections::BTreeSet;
-use std::time::Instant;
 
 use ruvo_history::{ConversationId, FirstCopyNeed, Recipients};
 use ruvo_protocol::AccountId;
+use web_time::Instant;
 
 use super::key_waits::AwaitedAccounts;
 use super::sealing::Sealer;

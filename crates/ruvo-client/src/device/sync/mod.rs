@@ -49,7 +49,6 @@ mod unconfirmed;
 mod withheld_changes;
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
 
 pub(super) use cutoff_waits::{has_wait_timed_out, start_wait};
 pub(super) use cutoffs::list_cutoff_parts;
@@ -60,6 +59,7 @@ use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 pub(super) use send_counts::{check_replacement_delay, record_replaced_copy};
 pub(super) use unconfirmed::Refusal;
+use web_time::{Duration, Instant};
 pub(super) use withheld_changes::ReceivedChangeTags;
 
 use super::context::Context;
