@@ -8,6 +8,7 @@ mod fault_plan;
 mod faults;
 mod local_relay;
 mod machines;
+mod node_sampler;
 mod push_service;
 mod sdk_sample;
 mod traffic;
@@ -17,24 +18,26 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Resource, getrlimit};
 use ruvo_checker::DeviceNumber;
 use ruvo_controller::ClusterMap;
+use ruvo_relay::admin::{AdminClient, AdminConfig};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use self::fault_plan::validate_external_faults;
 use self::local_relay::LocalRelay;
 use self::machines::DEVICE_HOST_INDEX;
+use self::node_sampler::NodeSampler;
 use self::sdk_sample::SdkSample;
 use self::worker_pool::{WorkerPool, WorkerReply};
 use crate::clock::Clock;
 use crate::control::{Command, Reply, ShardRoute, WorkerSetup};
 use crate::options::{BenchOptions, CpuList, ExternalFaults, RelayTarget};
 use crate::population::{Partition, Population};
-use crate::report::{Report, SetupReport};
+use crate::report::{PhaseReport, Report, SetupReport, Spread};
 use crate::workload::Workload;
 use crate::{print_message, raise_file_limit};
 
@@ -46,6 +49,8 @@ const MAX_CONNECTIONS_PER_GENERATOR: u64 = 15_000;
 const GENERATORS_PER_SETUP_FAILURE: usize = 20;
 /// Without the map of an existing cluster, stalls are measured per one of this many equal hash ranges.
 const ASSUMED_SHARD_COUNT: u64 = 16;
+/// For each step of a request that samples a node.
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The state of a run.
 struct Coordinator<'a> {
@@ -58,6 +63,10 @@ struct Coordinator<'a> {
     /// Present for an existing cluster whose map is known.
     external_faults: Option<(&'a ExternalFaults, &'a ClusterMap)>,
     has_remote_workers: bool,
+    /// Present if the nodes can be asked.
+    node_sampler: Option<&'a NodeSampler>,
+    /// The untimed phases so far.
+    phases: Vec<PhaseReport>,
     /// The index of the next phase.
     phase_count: usize,
     excluded_devices: BTreeSet<DeviceNumber>,
@@ -178,6 +187,15 @@ fn run_in_directory(
         (None, Some(relay)) => relay.machines.run_on_host(DEVICE_HOST_INDEX, spawn_workers)?,
         (None, None) => spawn_workers()?,
     };
+    let admin_config_path = match &options.relay {
+        RelayTarget::Local { .. } => relay.as_ref().map(|relay| relay.read_cluster().admin_config_path()),
+        RelayTarget::Existing { admin_config_path, .. } => admin_config_path.clone(),
+    };
+    let create_sampler = |(path, cluster_map): (&Path, &ClusterMap)| {
+        let client = AdminClient::new(&AdminConfig::read(path)?, SAMPLE_TIMEOUT)?;
+        anyhow::Ok(NodeSampler::new(client, cluster_map, relay.is_some()))
+    };
+    let node_sampler = admin_config_path.as_deref().zip(cluster_map.as_ref()).map(create_sampler).transpose()?;
     let has_remote_workers = remote_generators.is_some();
     let mut coordinator = Coordinator {
         workload,
@@ -186,6 +204,8 @@ fn run_in_directory(
         initial_rss_bytes: relay.as_ref().map(LocalRelay::sum_rss_bytes),
         external_faults,
         has_remote_workers,
+        node_sampler: node_sampler.as_ref(),
+        phases: Vec::new(),
         phase_count: 0,
         excluded_devices: BTreeSet::new(),
         clock,
@@ -205,7 +225,7 @@ fn run_in_directory(
         (coordinator.run_workload()?, None)
     };
     let findings = coordinator.check_promises(sdk_sample)?;
-    Ok(Report::new(findings, outcome, setup_report, ramp, capacity))
+    Ok(Report::new(findings, outcome, setup_report, coordinator.phases, ramp, capacity))
 }
 
 /// Returns the nodes' addresses, and the shards with indexes into them.
@@ -256,7 +276,7 @@ impl Coordinator<'_> {
             "creating {account_count} accounts and {device_count} devices in {generator_count} generators"
         ));
         let started_at = Instant::now();
-        self.broadcast_command(Command::CreateAccounts, |_| Ok(()))?;
+        self.run_timed_command("create accounts", Command::CreateAccounts, |_| Ok(()))?;
         let sign_up_s = started_at.elapsed().as_secs_f64();
         if let Some(relay) = self.relay.filter(|_| self.workload.aging.is_some()) {
             self.age_backlogs(relay)?;
@@ -266,7 +286,7 @@ impl Coordinator<'_> {
         self.log_progress(&format!("logging in {online_count} devices"));
         let started_at = Instant::now();
         let mut excluded_devices = BTreeSet::new();
-        self.broadcast_command(Command::Connect, |worker| {
+        self.run_timed_command("log in", Command::Connect, |worker| {
             let Reply::ExcludedDevices(devices) = worker.reply else {
                 bail!("expected ExcludedDevices from a generator")
             };
@@ -290,6 +310,22 @@ impl Coordinator<'_> {
     ) -> anyhow::Result<()> {
         let command = Arc::new(command);
         self.run_commands(|_| Some(command.clone()), handle_reply, || ())
+    }
+
+    /// Runs `command` on all workers, and records their times as the phase `name`.
+    fn run_timed_command(
+        &mut self,
+        name: &'static str,
+        command: Command,
+        mut handle_reply: impl FnMut(WorkerReply) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let (started_at, mut durations_s) = (Instant::now(), Vec::new());
+        self.broadcast_command(command, |reply| {
+            durations_s.push(started_at.elapsed().as_secs_f64());
+            handle_reply(reply)
+        })?;
+        self.phases.extend(Spread::new(durations_s).map(|generator_s| PhaseReport { name, generator_s }));
+        Ok(())
     }
 
     /// Calls [`WorkerPool::run_commands`]. Meanwhile it supervises the relay and calls `observe` every few milliseconds.

@@ -11,6 +11,7 @@ mod distribution;
 mod histogram;
 mod latency_groups;
 mod measurements;
+mod node_sample;
 mod options;
 mod permutation;
 mod population;

@@ -68,8 +68,8 @@ pub struct Measurements {
     pub connection_count: u64,
     /// Connections that ended against the schedule, by cause.
     pub disconnect_counts: BTreeMap<String, u64>,
-    /// Per `[[backlog]]` entry, the longest time from a return to `CaughtUp`.
-    pub max_drain_us: Vec<u64>,
+    /// Per `[[backlog]]` entry, each device's time from its return to `CaughtUp`.
+    pub drains_us: Vec<Vec<u64>>,
 }
 
 /// The measurements of one rate step that are not kept per second.
@@ -200,8 +200,7 @@ impl Measurements {
 
     /// Records the drain of one device of the `[[backlog]]` entry at `entry_index`.
     pub fn record_drain(&mut self, entry_index: usize, drain_us: u64) {
-        let max_drain_us = get_or_grow(&mut self.max_drain_us, entry_index);
-        *max_drain_us = drain_us.max(*max_drain_us);
+        get_or_grow(&mut self.drains_us, entry_index).push(drain_us);
     }
 
     /// Adds the measurements of another worker in the same phase.
@@ -211,7 +210,7 @@ impl Measurements {
         merge_elements(&mut self.delivery_by_second, &other.delivery_by_second, LatencyHistogram::merge);
         merge_elements(&mut self.acknowledged_by_second, &other.acknowledged_by_second, |sum, count| *sum += count);
         merge_elements(&mut self.logins_by_second, &other.logins_by_second, |sum, count| *sum += count);
-        merge_elements(&mut self.max_drain_us, &other.max_drain_us, |max, &drain_us| *max = drain_us.max(*max));
+        merge_elements(&mut self.drains_us, &other.drains_us, |drains_us, other| drains_us.extend(other));
         self.acknowledged_envelope_count += other.acknowledged_envelope_count;
         self.received_envelope_count += other.received_envelope_count;
         merge_elements(&mut self.steps, &other.steps, StepMeasurements::merge);

@@ -56,6 +56,8 @@ pub enum RelayTarget {
         client_config: ClientConfig,
         /// Lets devices connect without a redirect, and stalls be measured per shard.
         cluster_map: Option<Box<ClusterMap>>,
+        /// The `admin.toml` with which the nodes are sampled for the time budget.
+        admin_config_path: Option<PathBuf>,
         /// The default is processes on this machine.
         generators: Option<RemoteGenerators>,
         /// Describes how another tool injects the workload's faults.

@@ -2,10 +2,13 @@
 
 mod fault;
 mod step;
+mod time_budget;
+mod windows;
 
 use std::collections::BTreeMap;
 use std::fmt;
 
+use itertools::Itertools;
 use ruvo_checker::{Verdict, ViolationCounts};
 use serde::Serialize;
 
@@ -13,8 +16,12 @@ pub(crate) use self::fault::{FaultEffect, FaultOutcome, MidpointStatus};
 use self::fault::{FaultReport, build_fault_reports};
 use self::step::CostReport;
 pub(crate) use self::step::{RampReport, StepReport, build_step_reports};
+pub(crate) use self::time_budget::Spread;
+use self::time_budget::TimeBudget;
+use self::windows::{Window, build_windows};
 use crate::histogram::{LatencyHistogram, Percentiles};
 use crate::measurements::{FIRST_SIZE_CLASS, HOT_ACCOUNT_CLASS, Measurements};
+use crate::node_sample::NodeSample;
 use crate::schedule::TrafficPlan;
 use crate::stall::Stalls;
 use crate::workload::BacklogSpec;
@@ -35,6 +42,7 @@ pub struct Report {
     traffic: TrafficReport,
     #[serde(flatten)]
     setup: SetupReport,
+    phases: Vec<PhaseReport>,
     sdk_sample: SdkSampleReport,
     #[serde(skip_serializing_if = "Option::is_none")]
     ramp: Option<RampReport>,
@@ -61,6 +69,8 @@ pub(crate) struct TrafficOutcome {
     pub relay_counters: Option<Counters>,
     /// By the name of the nodes' thread.
     pub delayed_read_counts: Counters,
+    /// Ordered by node and time.
+    pub node_samples: Vec<NodeSample>,
     pub faults: Vec<FaultOutcome>,
     /// The time of second 0.
     pub start_unix_s: f64,
@@ -107,6 +117,7 @@ struct TrafficReport {
     relay_memory: Option<RelayMemory>,
     relay_counters: Option<Counters>,
     delayed_read_counts: Counters,
+    time_budget: Option<TimeBudget>,
     steps: Vec<StepReport>,
     backlogs: Vec<BacklogReport>,
     faults: Vec<FaultReport>,
@@ -119,15 +130,14 @@ struct BacklogReport {
     device_count: u32,
     operation_count: u32,
     max_drain_s: f64,
+    drain_s: Option<Spread>,
 }
 
+/// A part of the run without timing, and when the generators finished it.
 #[derive(Debug, Serialize)]
-struct Window {
-    second: usize,
-    acknowledged_count: u64,
-    login_count: u64,
-    delivery_p99_ms: f64,
-    delivery_max_ms: f64,
+pub(crate) struct PhaseReport {
+    pub name: &'static str,
+    pub generator_s: Spread,
 }
 
 /// The nodes' cumulative counters, by their path in the node status.
@@ -195,25 +205,23 @@ impl TrafficReport {
         let summarize = |histograms: &[LatencyHistogram], index: usize| {
             histograms.get(index).unwrap_or(&LatencyHistogram::default()).compute_percentiles()
         };
-        let build_window = |second| Window {
-            second,
-            acknowledged_count: measurements.acknowledged_by_second.get(second).copied().unwrap_or(0),
-            login_count: measurements.logins_by_second.get(second).copied().unwrap_or(0),
-            delivery_p99_ms: summarize(&measurements.delivery_by_second, second).p99,
-            delivery_max_ms: summarize(&measurements.delivery_by_second, second).max,
-        };
-        let windows: Vec<_> = (0..plan.duration_s.ceil() as usize).map(build_window).collect();
+        let windows = build_windows(&measurements, &outcome.node_samples, plan.duration_s);
         let divide_by_devices = |amount: f64| amount / measurements.connection_count.max(1) as f64;
         let (total, operation_count) = (measurements.merge_steps(), measurements.count_acknowledged_operations());
         let write_count = relay_counters.as_ref().and_then(|counters| counters.get("transport.device_write_count"));
         let backlogs = outcome.backlogs.iter().enumerate().filter(|(_, spec)| spec.return_at_s.is_some());
-        let backlogs = backlogs.map(|(index, spec)| BacklogReport {
-            device_count: spec.device_count,
-            operation_count: spec.operation_count,
-            max_drain_s: measurements.max_drain_us.get(index).map_or(0.0, |&drain_us| drain_us as f64 / 1e6),
+        let backlogs = backlogs.map(|(index, spec)| {
+            let drains_s = measurements.drains_us.get(index).into_iter().flatten().map(|&it| it as f64 / 1e6);
+            BacklogReport {
+                device_count: spec.device_count,
+                operation_count: spec.operation_count,
+                max_drain_s: drains_s.clone().fold(0.0, f64::max),
+                drain_s: Spread::new(drains_s),
+            }
         });
+        let operations_per_s = operation_count as f64 / plan.duration_s;
         Self {
-            operations_per_s: operation_count as f64 / plan.duration_s,
+            operations_per_s,
             envelopes_per_s: measurements.acknowledged_envelope_count as f64 / plan.duration_s,
             refused_count: total.refused_count,
             unacknowledged_count: measurements.unacknowledged_count,
@@ -244,6 +252,7 @@ impl TrafficReport {
             relay_memory: outcome.relay_memory,
             relay_counters,
             delayed_read_counts: outcome.delayed_read_counts,
+            time_budget: TimeBudget::new(&outcome.node_samples, 0.0..=plan.duration_s, operations_per_s),
             steps,
             backlogs: backlogs.collect(),
             faults,
@@ -259,6 +268,7 @@ impl Report {
         findings: Findings,
         outcome: TrafficOutcome,
         setup: SetupReport,
+        phases: Vec<PhaseReport>,
         ramp: Option<RampReport>,
         capacity: Option<CapacityReport>,
     ) -> Self {
@@ -279,6 +289,7 @@ impl Report {
             undrained_device_count,
             traffic: TrafficReport::new(outcome),
             setup,
+            phases,
             sdk_sample,
             ramp,
             capacity,
@@ -319,6 +330,31 @@ impl Report {
         (lag_ms > MAX_GENERATOR_LAG_P99_MS).then(|| {
             format!("the generator lagged by {lag_ms:.1} ms and may be the bottleneck; latencies are upper bounds")
         })
+    }
+}
+
+impl Report {
+    fn write_time_budget(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(step) = self.ramp.as_ref().and_then(|ramp| ramp.steps.last())
+            && let Some(time_budget) = &step.time_budget
+        {
+            writeln!(
+                formatter,
+                "\nThe ramp at {} operations/s:\n{time_budget}\nThe workload's own traffic:",
+                step.rate
+            )?;
+        }
+        self.traffic.time_budget.iter().try_for_each(|time_budget| write!(formatter, "{time_budget}"))?;
+        writeln!(formatter, "\n| Phase, s | Half | 90% | Last |\n|---|---|---|---|")?;
+        for PhaseReport { name, generator_s } in &self.phases {
+            writeln!(formatter, "| Generators {name} | {generator_s} |")?;
+        }
+        for BacklogReport { device_count, operation_count, drain_s, .. } in &self.traffic.backlogs {
+            if let Some(drain_s) = drain_s {
+                writeln!(formatter, "| {device_count} devices drain {operation_count} envelopes each | {drain_s} |")?;
+            }
+        }
+        writeln!(formatter)
     }
 }
 
@@ -375,13 +411,20 @@ impl fmt::Display for Report {
         if traffic.steps.len() > 1 {
             traffic.steps.iter().try_for_each(|step| writeln!(formatter, "step: {step}"))?;
         }
-        for BacklogReport { device_count, operation_count, max_drain_s } in &traffic.backlogs {
+        for BacklogReport { device_count, operation_count, max_drain_s, .. } in &traffic.backlogs {
             writeln!(formatter, "backlog of {device_count} x {operation_count}: drained in {max_drain_s:.2} s")?;
         }
         if !traffic.delayed_read_counts.is_empty() {
             writeln!(formatter, "delayed reads by thread: {:?}", traffic.delayed_read_counts)?;
         }
         traffic.faults.iter().try_for_each(|fault| write!(formatter, "{fault}"))?;
+        if !traffic.faults.is_empty() && traffic.time_budget.is_some() {
+            let counts = traffic.windows.iter().map(|window| window.serving_shard_count.unwrap_or(0));
+            let changes = counts.enumerate().dedup_by(|left, right| left.1 == right.1);
+            let mut texts = changes.map(|(second, count)| format!("{count} at {} s", second + 1));
+            writeln!(formatter, "serving shards: {}", texts.join(", "))?;
+        }
+        self.write_time_budget(formatter)?;
         if self.violation_examples.is_empty() {
             return writeln!(formatter, "no violations in {} envelopes", self.checked_envelope_count);
         }

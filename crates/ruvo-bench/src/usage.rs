@@ -101,12 +101,6 @@ impl ProcessMonitor {
     }
 }
 
-/// Returns the name under which a report lists a node's thread. The numbered threads of a pool have one name.
-pub fn name_thread(name: &str, is_main: bool) -> String {
-    let is_suffix = |character: char| !character.is_ascii_alphabetic();
-    if is_main { "event-loop" } else { name.trim_end_matches(is_suffix) }.to_owned()
-}
-
 fn read_process_usage(pid: u32) -> ProcResult<ProcessUsage> {
     let process = Process::new(pid as i32)?;
     let stat = process.stat()?;

@@ -41,7 +41,7 @@ mod timing;
 
 pub use advice::{HistoryConflict, RecoveryAdvisor, RecoveryWait};
 pub use config::{IgnoredSetting, NodeConfig, NodeOptions, RateLimits, Routing};
-pub use context::{Counters, MAX_PEER_FRAME_BYTES};
+pub use context::{Counters, DurationHistogram, MAX_PEER_FRAME_BYTES, Stage, StageDurations};
 pub use control::{BootstrapConflict, DiscardedHistory, build_configuration, build_disk_claim, write_restored_map};
 pub use devices::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
 pub use effect::{ConnectionId, Effect, JobResult};

@@ -1,11 +1,13 @@
 //! What an operator can inspect.
 
+use std::sync::Arc;
+
 use ruvo_protocol::{DeviceId, DeviceIndex, HashRange, NodeId, ShardId, WithdrawalReason};
 use ruvo_replication::{RecoveryWaitReason, ReplicaStatus};
 use ruvo_shard::format::AccountState;
 use serde::{Deserialize, Serialize};
 
-use crate::context::Counters;
+use crate::context::{Counters, StageDurations};
 use crate::control::BootstrapConflict;
 
 /// A node and its replicas.
@@ -59,6 +61,9 @@ pub struct NodeStatus {
     /// Totals since the process started.
     #[serde(flatten)]
     pub counters: Counters,
+    /// The histograms since the process started. A serialized status lacks them.
+    #[serde(skip)]
+    pub stage_durations: Arc<StageDurations>,
     /// Raft's and the WAL's totals since the process started.
     pub replication: ruvo_replication::Counters,
     /// In order of `shard_id`, so any replica of the controller is last.

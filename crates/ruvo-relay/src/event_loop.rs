@@ -166,7 +166,7 @@ impl EventLoop {
 
     fn handle_admin_request(&mut self, request: &AdminRequest, now: Now) -> AdminResponse {
         let result = match *request {
-            AdminRequest::GetStatus => serde_json::to_value(self.build_status()),
+            AdminRequest::GetStatus | AdminRequest::GetUsage => serde_json::to_value(self.build_status()),
             // The connection's thread has read the files.
             AdminRequest::ReloadCertificates => serde_json::to_value(&*self.certificate.load()),
             AdminRequest::GetMapDelta { base_version } => {

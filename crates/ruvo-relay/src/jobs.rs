@@ -4,10 +4,10 @@ use std::io;
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::Instant;
 
-use prometheus_client::metrics::histogram::Histogram;
 use ruvo_storage::{Job, JobQueue, StorageError};
 
 use crate::disk_watchdog::DiskWatchdog;
+use crate::monitoring::usage::JobHistogram;
 use crate::monitoring::{Durations, MIN_LOGGED_DELAY};
 use crate::threads::{lower_thread_priority, spawn_thread};
 use crate::transport::{Poller, WakingSender};
@@ -79,7 +79,7 @@ impl<T: Send + 'static> JobRunner<T> {
 fn spawn_queue<T: Send + 'static>(
     thread_name: &str,
     queue: JobQueue,
-    histogram: &Histogram,
+    histogram: &JobHistogram,
     result_sender: &WakingSender<Result<T, StorageError>>,
 ) -> io::Result<mpsc::Sender<Job<T>>> {
     let (job_sender, job_receiver) = mpsc::channel::<Job<T>>();

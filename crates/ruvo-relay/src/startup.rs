@@ -6,13 +6,15 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use ruvo_node::{Node, NodeConfig, NodeError, NodeStatus};
+use ruvo_node::{Node, NodeConfig, NodeError};
 use ruvo_protocol::{ClusterId, Now};
 use ruvo_storage::{Storage, StorageError, Wal, read_disk_space, read_store_size};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use crate::admin::{AdminRequest, AdminResponse, AdminServer, RestartReservations, list_unreachable_peers};
+use crate::admin::{
+    AdminRequest, AdminResponse, AdminServer, NodeUsage, RelayStatus, RestartReservations, list_unreachable_peers,
+};
 use crate::disk_watchdog::DiskWatchdog;
 use crate::event_loop::{ControlMessage, EventLoop};
 use crate::jobs::JobRunner;
@@ -131,7 +133,9 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         move || tls.reload(&config)
     };
     let disk_watchdog = DiskWatchdog::default();
+    let durations = Durations::default();
     let handle_admin_request = {
+        let durations = durations.clone();
         let disk_watchdog = disk_watchdog.clone();
         let (reload_certificates, control_sender) = (reload_certificates.clone(), control_sender.clone());
         let (client_config, server_name) = (tls.client_config.clone(), config.server_name.clone());
@@ -140,9 +144,13 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
             match request {
                 AdminRequest::ReloadCertificates => reload_certificates()?,
                 AdminRequest::GetStatus => disk_watchdog.probe_disk(),
+                AdminRequest::GetUsage => {
+                    let status = get_relay_status(&control_sender).ok_or("the node has stopped")?;
+                    return Ok(serde_json::json!(NodeUsage::read(status).with_jobs(&durations)));
+                }
                 AdminRequest::DiscardHistory { ref shard_ids, ref kept_ids }
                     if shard_ids.is_empty()
-                        && get_node_status(&control_sender).is_some_and(|it| it.bootstrap_conflict.is_some()) =>
+                        && get_relay_status(&control_sender).is_some_and(|it| it.node.bootstrap_conflict.is_some()) =>
                 {
                     prepare_discard(&storage, &data_directory, kept_ids.clone()).map_err(|error| error.to_string())?
                 }
@@ -174,7 +182,6 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         }),
         handle_admin_request,
     );
-    let durations = Durations::default();
     let spawn_monitoring =
         |listener| spawn_monitoring_server(listener, control_sender.clone(), durations.clone(), disk_watchdog.clone());
     let jobs = spawn_thread("admin", move || admin_server.serve(&admin_listener))
@@ -251,10 +258,10 @@ fn forward_admin_request(request: AdminRequest, control_sender: &WakingSender<Co
     response_receiver.recv().map_err(|_| "the node has stopped".to_owned())?
 }
 
-fn get_node_status(control_sender: &WakingSender<ControlMessage>) -> Option<NodeStatus> {
+fn get_relay_status(control_sender: &WakingSender<ControlMessage>) -> Option<RelayStatus> {
     let (sender, receiver) = tokio::sync::oneshot::channel();
     control_sender.send(ControlMessage::GetStatus(sender));
-    Some(receiver.blocking_recv().ok()?.node)
+    receiver.blocking_recv().ok()
 }
 
 fn spawn_load_monitor(
@@ -264,7 +271,7 @@ fn spawn_load_monitor(
 ) -> io::Result<()> {
     let Some(load) = PendingLoad::read(&data_directory) else { return Ok(()) };
     spawn_thread("admin", move || {
-        match load.wait_until_due(&storage, &data_directory, || get_node_status(&control_sender)) {
+        match load.wait_until_due(&storage, &data_directory, || Some(get_relay_status(&control_sender)?.node)) {
             Ok(true) => _ = control_sender.send(ControlMessage::LoadRequired),
             Ok(false) => {}
             Err(error) => tracing::warn!(%error, "cannot update pending-load.json"),

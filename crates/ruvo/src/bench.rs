@@ -55,6 +55,9 @@ pub struct BenchArguments {
     /// The cluster.toml of the existing cluster, which saves redirects and gives stalls per shard.
     #[arg(long, value_name = "FILE", requires = "relay")]
     cluster_map: Option<PathBuf>,
+    /// The admin.toml of the existing cluster, with which the report shows where its nodes' time went.
+    #[arg(long, value_name = "FILE", requires = "cluster_map")]
+    admin_config: Option<PathBuf>,
     /// The nodes of the existing cluster that another tool makes fail, such as 2,5. Give it once per fault of the workload.
     #[arg(long, value_name = "LIST", requires = "cluster_map")]
     fault_nodes: Vec<NodeList>,
@@ -117,6 +120,7 @@ pub fn run_command(arguments: BenchArguments, output: Output) -> Result<(), Fail
         Some(path) => RelayTarget::Existing {
             client_config: read_toml_file(path)?,
             cluster_map: arguments.cluster_map.as_deref().map(read_toml_file).transpose()?,
+            admin_config_path: arguments.admin_config,
             generators: (arguments.generator_addresses.zip(arguments.key))
                 .map(|(list_path, key_path)| read_generators(&list_path, &key_path))
                 .transpose()?,

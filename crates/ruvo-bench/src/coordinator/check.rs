@@ -32,7 +32,7 @@ impl Coordinator<'_> {
         // A drain starts no send, so this ends.
         while std::mem::take(&mut is_repeated) {
             self.log_progress("draining all mailboxes");
-            self.broadcast_command(Command::Drain, |worker| {
+            self.run_timed_command("drain all mailboxes", Command::Drain, |worker| {
                 let Reply::Drained { has_completed_send } = worker.reply else {
                     bail!("expected Drained from a generator")
                 };

@@ -9,6 +9,7 @@ use ruvo_cluster::LocalNode;
 
 use super::Coordinator;
 use super::local_relay::LocalRelay;
+use super::node_sampler::NodeSampler;
 use crate::report::Counters;
 use crate::schedule::Phase;
 use crate::workload::DiskSpec;
@@ -29,6 +30,9 @@ impl Coordinator<'_> {
         relay.machines.update_disks(|disk| disk.skips_syncs = true);
         self.run_untimed_phase(Phase::Preload)?;
         relay.machines.update_disks(|disk| disk.skips_syncs = false);
+        if let Some(write_count) = self.node_sampler.and_then(NodeSampler::count_store_writes) {
+            self.log_progress(&format!("the nodes have committed {write_count} writes to their stores"));
+        }
         relay.restart_nodes(|node| Ok(fs::write(node.config_path(), &original_texts[&node.index()])?))
     }
 }

@@ -13,11 +13,11 @@ use itertools::Itertools;
 use parking_lot::{RwLock, RwLockReadGuard};
 use rustix::fs::{Advice, FsWord, fadvise};
 use ruvo_cluster::{ClusterOptions, ClusterSpec, LocalCluster, LocalNode};
-use serde_json::json;
 use walkdir::WalkDir;
 
 use super::machines::{DEVICE_HOST_INDEX, Machines, ROUTER_ADDRESS, TmpfsDisk};
 use super::push_service::PushService;
+use crate::node_sample::list_counters;
 use crate::options::{BenchOptions, CpuList};
 use crate::print_message;
 use crate::report::Counters;
@@ -277,12 +277,7 @@ impl LocalRelay {
 
     fn sample_counters(&self, index: usize) {
         if let Some(status) = self.read_cluster().get_node_status(index).ok().and_then(|status| status.relay) {
-            let groups = json!({"transport": status.transport, "node": status.node.counters, "replication": status.node.replication, "push": status.push});
-            let mut counters = Counters::new();
-            for (group, fields) in groups.as_object().into_iter().flatten() {
-                let fields = fields.as_object().into_iter().flatten();
-                counters.extend(fields.filter_map(|(name, value)| Some((format!("{group}.{name}"), value.as_u64()?))));
-            }
+            let counters = list_counters(&status).into_iter().map(|(name, count)| (name, count as u64)).collect();
             self.lock_state().counters.insert(status.pid, counters);
         }
     }

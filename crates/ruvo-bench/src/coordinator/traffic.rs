@@ -181,6 +181,17 @@ impl Coordinator<'_> {
         (faults, worker_plan)
     }
 
+    /// Returns the limits of the steps, and each second if load may move between nodes. A sample costs a node 2 ms.
+    fn list_sample_seconds(&self, plan: &TrafficPlan) -> Vec<f64> {
+        let may_move = !self.workload.faults.is_empty() || self.workload.population.first_shard_fraction.is_some();
+        let mut seconds = match may_move && plan.has_events {
+            true => (0..plan.duration_s.ceil() as u32).map(f64::from).collect(),
+            false => plan.list_step_seconds(),
+        };
+        seconds.push(plan.duration_s);
+        seconds
+    }
+
     fn run_traffic(&mut self, plan: TrafficPlan) -> anyhow::Result<TrafficOutcome> {
         let awaited_counts = self.prepare_phase(Phase::Traffic(plan.clone()))?;
         let (clock, relay, has_remote_workers) = (self.clock, self.relay, self.has_remote_workers);
@@ -217,7 +228,8 @@ impl Coordinator<'_> {
             }
         };
         let is_interrupted = self.is_interrupted;
-        let disk_spec = self.workload.disk.clone();
+        let (disk_spec, node_sampler) = (self.workload.disk.clone(), self.node_sampler);
+        let sample_seconds = self.list_sample_seconds(&plan);
         let execute = || self.execute_phase(start_us, &awaited_counts, &worker_plan, sample_boundaries);
         let execute_with_faults = || match injector {
             Some(injector) => {
@@ -225,11 +237,17 @@ impl Coordinator<'_> {
             }
             None => Ok((execute()?, Vec::new())),
         };
-        let (((mut measurements, interrupted_generator_count), mut faults), delayed_read_counts) =
-            match relay.zip(disk_spec) {
-                Some((relay, spec)) => run_with_disk_model(relay, &spec, execute_with_faults)?,
-                None => (execute_with_faults()?, Counters::new()),
-            };
+        let execute_with_disks = || match relay.zip(disk_spec) {
+            Some((relay, spec)) => run_with_disk_model(relay, &spec, execute_with_faults),
+            None => Ok((execute_with_faults()?, Counters::new())),
+        };
+        let ((execution, delayed_read_counts), node_samples) = match node_sampler {
+            Some(sampler) => {
+                sampler.run_with(clock.to_instant(boundaries_us[0]), &sample_seconds, execute_with_disks)?
+            }
+            None => (execute_with_disks()?, Vec::new()),
+        };
+        let ((mut measurements, interrupted_generator_count), mut faults) = execution;
         if let Some((external, _)) = self.external_faults {
             faults = describe_external_faults(external, planned_faults, start_unix_s, plan.duration_s);
         }
@@ -260,6 +278,7 @@ impl Coordinator<'_> {
             interrupted_generator_count,
             relay_counters,
             delayed_read_counts,
+            node_samples,
             faults,
             start_unix_s,
             device_packet_count: packet_counts.last().zip(packet_counts.first()).map(|(last, first)| last - first),

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::TrafficOutcome;
+use super::time_budget::TimeBudget;
 use crate::histogram::{LatencyHistogram, Percentiles};
 use crate::measurements::StepMeasurements;
 use crate::usage::Usage;
@@ -14,7 +15,7 @@ use crate::usage::Usage;
 pub(crate) struct StepReport {
     from_s: f64,
     to_s: f64,
-    rate: f64,
+    pub(super) rate: f64,
     operations_per_s: f64,
     refused_count: u64,
     pub delivery_ms: Percentiles,
@@ -26,6 +27,7 @@ pub(crate) struct StepReport {
     max_send_wait_ms: u64,
     #[serde(flatten)]
     cost: CostReport,
+    pub(super) time_budget: Option<TimeBudget>,
 }
 
 /// The runs of a `[ramp]`.
@@ -100,11 +102,12 @@ pub(crate) fn build_step_reports(outcome: &TrafficOutcome) -> Vec<StepReport> {
         seconds
             .filter_map(|second| measurements.delivery_by_second.get(second))
             .for_each(|other| delivery.merge(other));
+        let operations_per_s = operation_count as f64 / (to_s - from_s);
         StepReport {
             from_s,
             to_s,
             rate: plan.rate[index].1,
-            operations_per_s: operation_count as f64 / (to_s - from_s),
+            operations_per_s,
             refused_count: step.refused_count,
             delivery_ms: delivery.compute_percentiles(),
             connected_delivery_ms: step.connected_delivery.compute_percentiles(),
@@ -114,6 +117,7 @@ pub(crate) fn build_step_reports(outcome: &TrafficOutcome) -> Vec<StepReport> {
             max_stall_ms: stalls.find_max_ms(from_s..to_s),
             max_send_wait_ms: stalls.find_max_wait_ms(from_s..to_s),
             cost: CostReport::new(step, operation_count),
+            time_budget: TimeBudget::new(&outcome.node_samples, from_s..=to_s, operations_per_s),
         }
     };
     measurements.steps.iter().enumerate().map(build_report).collect()

@@ -4,6 +4,7 @@ mod cluster_clock;
 mod counters;
 mod output;
 mod recovery_header;
+mod stages;
 
 use rand_chacha::ChaCha12Rng;
 use ruvo_controller::ClusterMap;
@@ -13,6 +14,7 @@ use ruvo_replication::Replication;
 pub use self::cluster_clock::ClusterClock;
 pub use self::counters::Counters;
 pub use self::output::{MAX_PEER_FRAME_BYTES, Output};
+pub use self::stages::{DurationHistogram, Stage, StageDurations, StageTimer};
 use crate::config::NodeOptions;
 
 pub struct Context {
@@ -28,4 +30,5 @@ pub struct Context {
     pub rng: ChaCha12Rng,
     pub output: Output,
     pub counters: Counters,
+    pub stages: StageTimer,
 }

@@ -178,6 +178,7 @@ impl DevicesView<'_> {
             self.schedule_send_ack(shard_id, device, None);
             return Ok(());
         }
+        self.context.stages.record_send_arrival(device, send.send_sequence, self.context.now.instant);
         if send.send_sequence != tracker.next_sequence() {
             if send.send_sequence > tracker.next_sequence() && !tracker.awaits_retransmission {
                 let message = tracker.request_retransmission(None);
@@ -292,6 +293,7 @@ impl DevicesView<'_> {
     }
 
     pub fn handle_send_accepted(&mut self, shard_id: ShardId, device: DeviceAddress, send_sequence: u64) {
+        self.context.stages.record_send_acceptance(device, send_sequence, self.context.now.instant);
         let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) else { return };
         let Some(session) = self.state.connections.get_session(connection_id) else { return };
         let tracker = &mut session.sends;
@@ -354,6 +356,9 @@ impl DevicesView<'_> {
 
     /// Makes the device's next frame include a `SendAck`, which reports `completed_sequence` if one is given.
     pub fn schedule_send_ack(&mut self, shard_id: ShardId, device: DeviceAddress, completed_sequence: Option<u64>) {
+        if let Some(send_sequence) = completed_sequence {
+            self.context.stages.record_send_completion(device, send_sequence, self.context.now.instant);
+        }
         let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) else { return };
         self.state.connections.schedule_write(connection_id);
         if let Some(session) = self.state.connections.get_session(connection_id) {

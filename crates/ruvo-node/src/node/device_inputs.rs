@@ -45,6 +45,7 @@ impl Node {
 
     /// Reports how long the last round took, including its socket calls. Backlogs yield while rounds are long.
     pub fn record_round_time(&mut self, round_time: Duration) {
+        self.context.stages.record_duration(crate::Stage::Round, round_time);
         self.devices.record_round_time(round_time);
         self.context.replication.record_round(round_time, self.context.now.instant + round_time);
     }

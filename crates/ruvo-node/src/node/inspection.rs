@@ -83,6 +83,7 @@ impl Node {
             silent_followers: list_followers(true),
             responsive_followers: list_followers(false),
             counters: self.context.counters,
+            stage_durations: self.context.stages.durations.clone(),
             replication: self.context.replication.counters(),
             shards,
         }

@@ -72,8 +72,9 @@ impl Node {
         let replication =
             Replication::open(cluster_id, node_id, storage.clone(), replication_options, now, rng.random())?;
         let (cluster_clock, output, counters) = (ClusterClock::new(now), Output::new(node_id), Counters::default());
+        let stages = Default::default();
         let mut context =
-            Context { node_id, options, now, cluster_map, cluster_clock, replication, rng, output, counters };
+            Context { node_id, options, now, cluster_map, cluster_clock, replication, rng, output, counters, stages };
         let restored_accounts = RestoredAccounts::read(&storage.store, now.instant)?;
         let control = Control::open(storage.clone(), condition, &mut context)?;
         check_cluster_map(&context.cluster_map, node_id)?;

@@ -33,7 +33,10 @@ impl Node {
                 Event::StateLoaded { shard, state, epoch, range } => {
                     self.load_replica(shard, range.expect("a shard has a range"), state, epoch)?;
                 }
-                Event::Committed { shard, data, .. } => self.apply_entry(shard, data)?,
+                Event::Committed { shard, index, data } => {
+                    self.context.stages.record_commit(shard, index, self.context.now.instant);
+                    self.apply_entry(shard, data)?;
+                }
                 Event::EpochChanged { shard, epoch } => {
                     self.shards.apply_epoch(shard, epoch);
                     self.handle_new_epoch(shard);

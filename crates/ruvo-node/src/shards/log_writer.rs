@@ -68,7 +68,10 @@ impl ShardsView<'_> {
     pub(super) fn propose_commands(&mut self, shard_id: ShardId, commands: Bytes) -> Result<(), ProposeError> {
         self.start_branch(shard_id)?;
         let branch_ids = Vec::from_iter(self.state.replicas[&shard_id].log_writer.own_branch.map(|(_, id)| id));
-        self.context.replication.propose(shard_id, append_branch_ids(commands, branch_ids)).map(drop)
+        self.context.replication.propose(shard_id, append_branch_ids(commands, branch_ids))?;
+        let index = self.context.replication.replica_status(shard_id).last_index;
+        self.context.stages.record_proposal(shard_id, index, self.context.now.instant);
+        Ok(())
     }
 
     pub fn submit_time_entries(&mut self) {

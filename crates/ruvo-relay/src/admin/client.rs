@@ -15,7 +15,7 @@ use ruvo_replication::{RecoveryPlan, RecoveryScope};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{AdminRequest, CertificateStatus, RelayStatus, read_line, write_line};
+use super::{AdminRequest, CertificateStatus, NodeUsage, RelayStatus, read_line, write_line};
 use crate::certificates::build_node_name;
 use crate::config::{read_toml_file, resolve_path};
 use crate::tls_config::{TlsIdentity, parse_name};
@@ -103,6 +103,11 @@ impl AdminClient {
     /// Returns the status of `node`.
     pub fn get_status(&self, node: &AdminNode) -> Result<RelayStatus, AdminError> {
         self.send_request(node, &AdminRequest::GetStatus)
+    }
+
+    /// Returns where the time of `node` has gone since its start.
+    pub fn get_usage(&self, node: &AdminNode) -> Result<NodeUsage, AdminError> {
+        self.send_request(node, &AdminRequest::GetUsage)
     }
 
     /// Returns the changes after `base_version` that the map of `node` has.

@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use ruvo_controller::Command;
 pub use ruvo_node::{
-    AccountState, AccountStateChange, DiscardedHistory, EnvelopeState, NodeStatus, SendStage, TraceEntry, TraceEvent,
+    AccountState, AccountStateChange, DiscardedHistory, EnvelopeState, NodeStatus, SendStage, Stage, StageDurations,
+    TraceEntry, TraceEvent,
 };
 use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_replication::RecoveryScope;
@@ -27,6 +28,7 @@ pub(crate) use self::probes::list_unreachable_peers;
 pub(crate) use self::reservations::RestartReservations;
 pub(crate) use self::server::{AdminResponse, AdminServer};
 pub use self::status::{CertificateStatus, DiskStall, RelayStatus};
+pub use crate::monitoring::usage::{JobUsage, MachineUsage, NodeUsage, ThreadUsage, name_thread};
 pub use crate::transport::TransportCounters;
 
 /// What an operator asks of one node. The answer is a `Result` of the type that the variant names, or of a message.
@@ -36,6 +38,8 @@ pub use crate::transport::TransportCounters;
 pub enum AdminRequest {
     /// Answered with a [`RelayStatus`].
     GetStatus,
+    /// Answered with a [`NodeUsage`]. Unlike `GetStatus`, it does not probe the disk.
+    GetUsage,
     /// Answered with the [`ruvo_controller::MapDelta`] after `base_version`. A node's certificate suffices.
     GetMapDelta { base_version: u64 },
     /// Answered with whether the node leads the controller, and so has proposed the change.

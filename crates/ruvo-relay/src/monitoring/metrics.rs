@@ -10,15 +10,16 @@ use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_node::ShardStatus;
 use ruvo_protocol::WithdrawalReason;
 
+use super::usage::JobHistogram;
 use crate::admin::RelayStatus;
 
 /// The histograms that the node's threads record, in seconds. Clones share them.
 #[derive(Clone)]
 pub(crate) struct Durations {
     pub round: Histogram,
-    pub wal_write: Histogram,
-    pub store_write: Histogram,
-    pub store_read: Histogram,
+    pub wal_write: JobHistogram,
+    pub store_write: JobHistogram,
+    pub store_read: JobHistogram,
 }
 
 impl Default for Durations {
@@ -26,6 +27,7 @@ impl Default for Durations {
         // From 0.25 ms to 4 s.
         let [round, wal_write, store_write, store_read] =
             [(); 4].map(|()| Histogram::new(exponential_buckets(0.000_25, 2.0, 15)));
+        let [wal_write, store_write, store_read] = [wal_write, store_write, store_read].map(JobHistogram::new);
         Self { round, wal_write, store_write, store_read }
     }
 }
@@ -57,12 +59,17 @@ pub(super) fn encode_metrics(status: &RelayStatus, durations: &Durations) -> Str
     register_shard_gauges(registry, &shards, status.disk_stall.is_some());
     for (name, help, histogram) in [
         ("round_duration_seconds", "The work of one round of the event loop", &durations.round),
-        ("wal_write_duration_seconds", "One WAL append with its sync", &durations.wal_write),
-        ("store_write_duration_seconds", "One checkpoint or other store commit", &durations.store_write),
-        ("store_read_duration_seconds", "One read for a catch-up or a lagging replica", &durations.store_read),
+        ("wal_write_duration_seconds", "One WAL append with its sync", &durations.wal_write.histogram),
+        ("store_write_duration_seconds", "One checkpoint or other store commit", &durations.store_write.histogram),
+        (
+            "store_read_duration_seconds",
+            "One read for a catch-up or a lagging replica",
+            &durations.store_read.histogram,
+        ),
     ] {
         registry.register(name, help, histogram.clone());
     }
+    super::stage_metrics::register_stage_metrics(registry, &status.node.stage_durations);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &root).expect("a String accepts every write");
     text

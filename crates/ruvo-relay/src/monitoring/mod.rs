@@ -1,6 +1,8 @@
 //! The monitoring listener: `/metrics`, `/healthz` and `/readyz` over plain HTTP, on a thread of its own.
 
 mod metrics;
+mod stage_metrics;
+pub(crate) mod usage;
 
 use std::convert::Infallible;
 use std::io;

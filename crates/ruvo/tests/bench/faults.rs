@@ -156,6 +156,7 @@ fn external_fault_is_measured_from_its_recorded_time_on_separate_generator_hosts
     assert!((get_number(fault, "/started_at_s") - expected_start_s).abs() < 0.001, "{fault}");
     assert_eq!((&report["generator_count"], &report["relay_cpu_s"]), (&json!(2), &Value::Null));
     assert_positive(fault, &["/unavailable_shard_count", "/failed_node_device_count"]);
+    assert_positive(&report, &["/time_budget/nodes/relay_cores/p50", "/windows/0/serving_shard_count"]);
     assert_at_least(fault, "/failed_node_delivery/max_ms", 1_500.0);
 }
 
@@ -183,6 +184,8 @@ fn simultaneous_faults_select_their_nodes_in_order() {
     let report = run_without_violations(&build_workload(keys), &["--nodes", "4"]);
     let [dead_nodes, other_nodes] = [0, 1].map(|index| report["faults"][index]["nodes"].as_array().unwrap());
     assert_eq!((dead_nodes.len(), other_nodes.len()), (1, 3));
+    let serving_counts = report["windows"].as_array().unwrap().iter().map(|it| it["serving_shard_count"].as_u64());
+    assert!(serving_counts.min() < Some(Some(8)), "all 8 shards served throughout");
     assert!(!other_nodes.contains(&dead_nodes[0]), "{other_nodes:?} has {dead_nodes:?}");
 }
 
@@ -192,6 +195,12 @@ fn round_trips_delay_commits_and_devices() {
         ['a', 'b', 30], ['c', 'a', 30], ['b', 'c', 30]] }";
     let report = run_without_violations(&format!("{SMALL_WORKLOAD}{network}"), &[]);
     assert_at_least(&report, "/delivery_ms/p50", 70.0);
+    for stage in ["home_commit", "replication", "forward"] {
+        assert_at_least(&report, &format!("/time_budget/stages_ms/{stage}/p50"), 20.0);
+    }
+    let pointers = ["/per_operation/syncs", "/per_operation/relay_packets", "/nodes/event_loop_cores/p50"];
+    assert_positive(&report["time_budget"], &pointers);
+    assert_positive(&report, &["/steps/0/time_budget/nodes/wal_write_ms/max", "/phases/0/generator_s/max"]);
 }
 
 #[test]

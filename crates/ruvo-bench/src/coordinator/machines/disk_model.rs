@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use procfs::process::Process;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-
-use crate::usage::name_thread;
+use ruvo_relay::admin::name_thread;
 
 /// A call that is waiting notices a changed delay within this time.
 const MAX_POLL_TIMEOUT: Duration = Duration::from_millis(10);
