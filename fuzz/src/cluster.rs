@@ -46,7 +46,7 @@ pub fn build_config(node_id: NodeId, node_count: u32) -> NodeConfig {
         ..ClusterMap::new(CLUSTER_ID, Duration::from_secs(2), token_public_key.to_bytes(), nodes, Default::default())
     };
     let options = NodeOptions {
-        account_cache_capacity: 2,
+        account_cache_capacity: Some(2),
         checkpoint_delay: Duration::from_millis(100),
         max_checkpoint_interval: Duration::from_millis(500),
         page_bytes: 64,

@@ -24,8 +24,11 @@ pub struct NodeConfig {
 pub struct NodeOptions {
     /// The device connections above which logins are redirected to other replicas.
     pub max_connection_count: usize,
-    /// The accounts in memory, over all shards, above which unmodified ones are evicted. Each takes about 1 KiB.
-    pub account_cache_capacity: usize,
+    /// The memory for decoded accounts and other cached records, over all shards. A relay's default depends on its machine.
+    pub cache_bytes: Option<usize>,
+    /// The decoded accounts, over all shards, above which unmodified ones are encoded. Each takes about 1 KiB. By default
+    /// they get three quarters of `cache_bytes`.
+    pub account_cache_capacity: Option<usize>,
     /// The memory of recent changes, over all shards, at which a checkpoint begins. With checkpoints in progress, the
     /// total can reach three times as much; applying then pauses.
     pub checkpoint_bytes: usize,
@@ -91,11 +94,25 @@ impl<'de> Deserialize<'de> for IgnoredSetting {
     }
 }
 
+impl NodeOptions {
+    /// The highest default of `cache_bytes`. More gains little, since an encoded account is decoded in a microsecond.
+    pub const MAX_DEFAULT_CACHE_BYTES: usize = 384 << 20;
+
+    pub(crate) fn get_account_cache_capacity(&self) -> usize {
+        self.account_cache_capacity.unwrap_or(self.get_record_cache_bytes() * 3 / ruvo_shard::DECODED_ACCOUNT_BYTES)
+    }
+
+    pub(crate) fn get_record_cache_bytes(&self) -> usize {
+        self.cache_bytes.unwrap_or(Self::MAX_DEFAULT_CACHE_BYTES) / 4
+    }
+}
+
 impl Default for NodeOptions {
     fn default() -> Self {
         Self {
             max_connection_count: 1_000_000,
-            account_cache_capacity: 48_000,
+            cache_bytes: None,
+            account_cache_capacity: None,
             checkpoint_bytes: 48 << 20,
             checkpoint_delay: Duration::from_millis(1_500),
             max_checkpoint_interval: Duration::from_secs(30),

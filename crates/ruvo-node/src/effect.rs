@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ruvo_protocol::wire::MailboxSenders;
 use ruvo_protocol::{AccountId, DeviceAddress, NodeId, ShardId};
 use ruvo_shard::format::TrimPage;
-use ruvo_shard::{BacklogPages, Page, Peek, WakeUp};
+use ruvo_shard::{BacklogPages, LoadPriority, LoadedRecords, Page, Peek, WakeUp};
 use ruvo_storage::Job;
 
 /// A device connection. The runtime chooses the number and never reuses it.
@@ -47,7 +47,8 @@ pub(crate) enum JobOutput {
     MailboxSenders { source: QuerySource, senders: MailboxSenders },
     BacklogPages { shard_id: ShardId, read_id: u64, pages: BacklogPages },
     TrimPage { node_id: NodeId, page: Box<TrimPage> },
-    LoginsPrefetched(Vec<ConnectionId>),
+    Records { shard_id: ShardId, priority: LoadPriority, records: LoadedRecords },
+    ShardFreed,
     MapStored,
     AccountChangesStored,
     BootstrapIdStored(u64),

@@ -43,9 +43,18 @@ mod tests {
     #[test]
     fn commented_settings_are_the_defaults() {
         let is_example = |line: &str| {
-            ["#address", "#2 ", "#io_thread_count", "#[push]", "#url", "#secret_file"]
-                .iter()
-                .any(|key| line.starts_with(key))
+            [
+                "#address",
+                "#2 ",
+                "#io_thread_count",
+                "#cache_bytes",
+                "#account_cache_capacity",
+                "#[push]",
+                "#url",
+                "#secret_file",
+            ]
+            .iter()
+            .any(|key| line.starts_with(key))
         };
         let uncomment = |line: &'static str| match line.strip_prefix('#') {
             Some(setting) if !setting.starts_with(' ') && !is_example(line) => setting,

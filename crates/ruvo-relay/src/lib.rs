@@ -5,6 +5,7 @@
 //! machine with many cores, the device sockets run on other threads. `docs/relay.md` is the operator's reference.
 
 pub mod admin;
+mod cache_size;
 mod certificates;
 mod config;
 mod config_template;

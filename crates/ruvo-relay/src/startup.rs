@@ -15,6 +15,7 @@ use signal_hook::iterator::Signals;
 use crate::admin::{
     AdminRequest, AdminResponse, AdminServer, NodeUsage, RelayStatus, RestartReservations, list_unreachable_peers,
 };
+use crate::cache_size::compute_default_cache_bytes;
 use crate::disk_watchdog::DiskWatchdog;
 use crate::event_loop::{ControlMessage, EventLoop};
 use crate::jobs::JobRunner;
@@ -57,6 +58,8 @@ pub enum RelayError {
     LoadRequired,
     #[error("cannot list {}", path.display())]
     ListDirectory { path: PathBuf, source: io::Error },
+    #[error("cannot read the size of the machine's memory; set node.cache_bytes")]
+    MemorySize(#[source] io::Error),
     #[error("cannot create a thread or use an epoll instance")]
     Runtime(#[source] io::Error),
 }
@@ -97,10 +100,14 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
     options.max_connection_count = max_connection_count;
     options.load_balancer_address.clone_from(&config.load_balancer.address);
     options.rate_limits = config.rate_limits;
+    let cache_bytes =
+        options.cache_bytes.map_or_else(compute_default_cache_bytes, Ok).map_err(RelayError::MemorySize)?;
+    options.cache_bytes = Some(cache_bytes);
     tracing::info!(
         node_id = config.node_id.0,
         version = env!("CARGO_PKG_VERSION"),
         max_connection_count,
+        cache_bytes,
         io_thread_count = settings.devices.io_thread_count,
         "starting"
     );

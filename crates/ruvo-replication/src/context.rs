@@ -12,11 +12,12 @@ use crate::fitness::Fitness;
 use crate::garbage::GarbageCollector;
 use crate::incarnations::Incarnations;
 use crate::peers::Peers;
+use crate::preloading::PreloadedStates;
 use crate::record::{Checkpoint, ReplicaRecord};
 use crate::state::StateId;
 use crate::wal_latency::WalLatency;
 use crate::wal_writer::WalWriter;
-use crate::{Configuration, Counters, DiskReserve, Event, JobResult, Options};
+use crate::{Configuration, Counters, DiskReserve, Event, JobResult, Options, StateLoader};
 
 pub(crate) struct Context {
     pub node_id: NodeId,
@@ -52,6 +53,11 @@ pub(crate) struct Context {
     pub counters: Counters,
     pub budgets: Budgets,
     pub last_state_id: StateId,
+    /// The value of `last_state_id` when the node opened.
+    pub last_opened_state_id: StateId,
+    pub state_loader: Option<StateLoader>,
+    /// What it returned for the states whose [`Event::StateLoaded`] the node has yet to handle.
+    pub preloaded_states: PreloadedStates,
     /// The shards that have a record in the store, or are about to.
     pub claims: BTreeMap<ShardId, ShardClaim>,
     /// Opened at the end of the current input.

@@ -6,6 +6,7 @@ use ruvo_storage::{Job, WalPosition};
 
 use crate::context::NewReplica;
 use crate::message::SnapshotChunk;
+use crate::preloading::PreloadedStates;
 use crate::record::ReplicaRecord;
 use crate::replica::EntryReader;
 use crate::state::StateId;
@@ -21,7 +22,7 @@ pub enum Event {
     RunJob(Job<JobResult>),
     /// Discard everything known about the shard and load `state`, whose epoch is `epoch` and whose hashes are `range`.
     /// A checkpoint of the earlier state does not complete, and that state's keys may be being deleted. It is the first
-    /// event of a replica.
+    /// event of a replica. [`crate::Replication::take_preloaded_state`] avoids the reads of `state`.
     StateLoaded { shard: ShardId, state: StateReader, epoch: u64, range: Option<HashRange> },
     /// Apply an entry. Indexes increase, with gaps for entries that replication uses itself.
     Committed { shard: ShardId, index: u64, data: Bytes },
@@ -76,6 +77,9 @@ impl Event {
     }
 }
 
+/// Gets the shard, the index and the data of an entry, and returns whether the node can apply it without waiting.
+pub type EntryPreparer<'a> = dyn FnMut(ShardId, u64, &Bytes) -> bool + 'a;
+
 /// The result of an [`Event::RunJob`].
 #[derive(Debug)]
 pub struct JobResult(pub(crate) Completion);
@@ -102,9 +106,9 @@ pub(crate) enum Completion {
 pub(crate) enum ReplicaCompletion {
     EntriesRead { reader: EntryReader, state_id: StateId, first_index: u64, entries: Vec<Bytes> },
     CheckpointWritten(ReplicaRecord),
-    SplitWritten { parent: ReplicaRecord, child: Option<Box<NewReplica>> },
+    SplitWritten { parent: ReplicaRecord, child: Option<Box<NewReplica>>, states: PreloadedStates },
     ChunkRead { node: NodeId, term: u64, chunk: SnapshotChunk },
     ChunkWritten { state_id: StateId },
     StatePreserved(Option<LogPosition>),
-    SnapshotInstalled { record: ReplicaRecord, children: Vec<NewReplica> },
+    SnapshotInstalled { record: ReplicaRecord, children: Vec<NewReplica>, states: PreloadedStates },
 }

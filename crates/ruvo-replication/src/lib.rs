@@ -21,6 +21,7 @@ mod options;
 mod peer_clock;
 mod peers;
 mod position;
+mod preloading;
 mod record;
 mod replica;
 mod replication;
@@ -42,7 +43,7 @@ pub use configuration::{Configuration, MAX_VOTER_COUNT};
 pub use disk_claim::find_other_owner;
 pub use disk_reserve::DiskReserve;
 pub use error::{ForceRecoveryError, OpenError, PeerMessageError, ProposeError, SplitError};
-pub use event::{Event, JobResult};
+pub use event::{EntryPreparer, Event, JobResult};
 pub use offline_split::StateSplit;
 pub use options::{DEFAULT_TICK_INTERVAL, MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES, Options};
 pub use position::{LogPosition, is_recovered_epoch};
@@ -53,7 +54,7 @@ pub use salvage::{
     SalvageOutcome, SalvageRequest, SalvagedReplica, StateDamage, StateFileMerge, StateMerge, StateRepair,
     salvage_replicas,
 };
-pub use state::{CheckpointBuilder, StateReader, StateWriter};
+pub use state::{CheckpointBuilder, PreloadedState, StateLoader, StateReader, StateWriter};
 pub use status::{
     Confirmation, ConfirmationRequest, Counters, RecoveryPlan, RecoveryScope, RecoveryWaitReason, ReplicaCondition,
     ReplicaStatus,

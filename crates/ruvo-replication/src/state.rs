@@ -1,5 +1,6 @@
 //! The state machines' keys in the store. Each state has a prefix, which the shards that split from it share.
 
+use std::any::Any;
 use std::fmt;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -7,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ruvo_protocol::HashRange;
 use ruvo_storage::{
-    DamagedDisk, FileWriter, FullDiskAction, KeyVisitor, ScanVisitor, StorageError, Store, StoreView, StoredFile,
-    Value, WriteBatch,
+    DamagedDisk, FileWriter, FullDiskAction, KeyVisitor, MemoryStore, ScanVisitor, StorageError, Store, StoreView,
+    StoredFile, Value, WriteBatch,
 };
 
 /// Followed by the state ID and the state machine's key.
@@ -22,6 +23,11 @@ pub(crate) type StateId = u64;
 
 /// Writes the changes since the previous checkpoint. The reader shows that checkpoint.
 pub type CheckpointBuilder = Box<dyn FnOnce(&StateReader, &mut StateWriter) -> Result<(), StorageError> + Send>;
+
+/// Reads what the node needs of the state with the given range, on the thread that has written it.
+pub type StateLoader = fn(Option<HashRange>, StateReader) -> Result<PreloadedState, StorageError>;
+/// The result of a [`StateLoader`].
+pub type PreloadedState = Box<dyn Any + Send>;
 
 /// The keys of one state whose hash is in `range`. A key is a table byte, a big-endian hash and any further bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -171,6 +177,8 @@ pub struct StateReader {
     /// `None` if `view` is a snapshot.
     store: Option<Arc<dyn Store>>,
     region: StateRegion,
+    /// Whether the state had no keys when the reader was created.
+    pub(crate) was_empty: bool,
 }
 
 impl StateReader {
@@ -219,7 +227,13 @@ impl StateReader {
     /// Returns a reader that later checkpoints do not change.
     pub fn snapshot(&self) -> Self {
         let view = self.store.as_ref().map_or_else(|| Arc::clone(&self.view), |store| store.snapshot());
-        Self { view, store: None, region: self.region }
+        Self { view, store: None, ..*self }
+    }
+
+    /// Returns a reader for loading the state, before any checkpoint has changed it. If the replica is new and empty, it
+    /// does not access the store.
+    pub fn get_initial_view(&self) -> Self {
+        if self.was_empty { Self::new(Arc::new(MemoryStore::default()), self.region) } else { self.clone() }
     }
 
     /// Calls `build`, and returns its writes without committing them.
@@ -230,7 +244,7 @@ impl StateReader {
     }
 
     pub(crate) fn new(store: Arc<dyn Store>, region: StateRegion) -> Self {
-        Self { view: Arc::clone(&store) as Arc<dyn StoreView>, store: Some(store), region }
+        Self { view: Arc::clone(&store) as Arc<dyn StoreView>, store: Some(store), region, was_empty: false }
     }
 }
 

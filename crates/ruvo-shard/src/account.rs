@@ -150,6 +150,18 @@ impl Account {
         })
     }
 
+    /// Returns the record of an account that has not changed since its last completed checkpoint.
+    pub(crate) fn into_stored_record(self) -> AccountRecord {
+        let record = self.build_record(Vec::new());
+        let build_device_record = |device: Device| DeviceRecord {
+            device_index: device.index.0,
+            sends: Some(*device.sends),
+            mailbox: Some(device.mailbox.get_stored_record()),
+            push_token: device.push_token.map(Arc::unwrap_or_clone).unwrap_or_default(),
+        };
+        AccountRecord { devices: self.devices.into_iter().map(build_device_record).collect(), ..record }
+    }
+
     pub(crate) fn capture(&mut self) -> AccountCapture {
         let build_device_record = |device: &Device| DeviceRecord {
             device_index: device.index.0,
@@ -157,8 +169,12 @@ impl Account {
             mailbox: None,
             push_token: device.push_token.as_deref().cloned().unwrap_or_default(),
         };
-        let devices = self.devices.iter().map(build_device_record).collect();
-        let record = AccountRecord {
+        let record = self.build_record(self.devices.iter().map(build_device_record).collect());
+        AccountCapture { record, tails: self.devices.iter_mut().map(|device| device.mailbox.capture_tail()).collect() }
+    }
+
+    fn build_record(&self, devices: Vec<DeviceRecord>) -> AccountRecord {
+        AccountRecord {
             device_list_version: self.device_list_version,
             outbox_bytes: self.outbox_bytes,
             backlog_bytes: self.backlog_bytes,
@@ -166,8 +182,7 @@ impl Account {
             blocked_account_ids: self.blocked_account_ids.iter().map(|account_id| account_id.to_bytes()).collect(),
             is_suspended: self.is_suspended,
             state_change_id: self.state_change_id,
-        };
-        AccountCapture { record, tails: self.devices.iter_mut().map(|device| device.mailbox.capture_tail()).collect() }
+        }
     }
 }
 

@@ -1,24 +1,32 @@
-//! The accounts in memory: all that changed since the last completed checkpoint, and a bounded number of others.
+//! All of a shard's accounts. Those that changed since the last completed checkpoint are decoded, and so are a bounded
+//! number of others.
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
-use foldhash::HashMap;
+use std::ops::ControlFlow;
+
+use foldhash::{HashMap, HashSet};
 use ruvo_protocol::{AccountId, DeviceIndex};
 use ruvo_replication::StateReader;
 use ruvo_storage::{StorageError, prefetch};
 use smallvec::SmallVec;
 
 use crate::account::{Account, AccountCapture};
+use crate::format::AccountRecord;
+use crate::idle_accounts::IdleAccounts;
 use crate::keys::{Table, decode_value};
 
 /// What a modified account adds to the node's memory until its checkpoint completes: the copy for the write.
 const CAPTURE_BYTES: usize = 512;
-/// The memory of a cached account.
-const ACCOUNT_BYTES: usize = 1_024;
+/// The memory of a decoded account.
+pub const DECODED_ACCOUNT_BYTES: usize = 1_024;
 
 pub struct AccountCache {
-    state: StateReader,
+    /// The accounts without a slot.
+    idle_accounts: IdleAccounts,
+    /// Includes every account that blocks another.
+    blocking_ids: HashSet<AccountId>,
     pub capacity: usize,
     /// With the slots in the map itself, its empty buckets would take up to three times their memory. In an array, each
     /// shard would keep the memory of its own peak.
@@ -48,9 +56,22 @@ struct Slot {
 }
 
 impl AccountCache {
-    pub fn new(state: StateReader, capacity: usize) -> Self {
-        Self {
-            state,
+    /// Reads all accounts of `state`.
+    pub fn load(state: &StateReader, capacity: usize) -> Result<Self, StorageError> {
+        let (mut idle_accounts, mut blocking_ids, mut result) = (IdleAccounts::default(), HashSet::default(), Ok(()));
+        state.scan(&[Table::Account as u8], &[Table::Account as u8 + 1], &mut |key, value| {
+            result = decode_value(value).and_then(|record: AccountRecord| {
+                let account_id = AccountId::try_from(&key[1..])
+                    .map_err(|_| StorageError::corrupt(format!("the key of an account has {} bytes", key.len())))?;
+                blocking_ids.extend((!record.blocked_account_ids.is_empty()).then_some(account_id));
+                idle_accounts.insert(account_id, record);
+                Ok(())
+            });
+            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        result.map(|()| Self {
+            idle_accounts,
+            blocking_ids,
             capacity,
             slots: HashMap::default(),
             eviction_queue: VecDeque::new(),
@@ -59,16 +80,31 @@ impl AccountCache {
             modified_ids: Vec::new(),
             generation: 1,
             stored_generation: 0,
-        }
+        })
     }
 
     pub fn get(&mut self, account_id: AccountId) -> Result<Option<&Account>, StorageError> {
-        Ok(load_slot(&mut self.slots, &mut self.eviction_queue, &self.state, account_id)?.map(|slot| &slot.account))
+        let slot = load_slot(&mut self.slots, &mut self.eviction_queue, &mut self.idle_accounts, account_id)?;
+        Ok(slot.map(|slot| &slot.account))
+    }
+
+    pub fn contains(&self, account_id: AccountId) -> bool {
+        self.slots.contains_key(&account_id) || self.idle_accounts.contains(account_id)
+    }
+
+    /// Whether `account_id` blocks `sender_id`. Unless it blocks anyone, this does not touch the account's memory.
+    pub fn has_blocked(&mut self, account_id: AccountId, sender_id: &[u8]) -> Result<bool, StorageError> {
+        Ok(self.blocking_ids.contains(&account_id) && self.get(account_id)?.is_some_and(|it| it.blocks(sender_id)))
+    }
+
+    /// Call it when `account_id` blocks an account.
+    pub fn mark_as_blocking(&mut self, account_id: AccountId) {
+        self.blocking_ids.insert(account_id);
     }
 
     /// Returns the account, which the next checkpoint will write.
     pub fn modify(&mut self, account_id: AccountId) -> Result<Option<&mut Account>, StorageError> {
-        let slot = load_slot(&mut self.slots, &mut self.eviction_queue, &self.state, account_id)?;
+        let slot = load_slot(&mut self.slots, &mut self.eviction_queue, &mut self.idle_accounts, account_id)?;
         Ok(slot.map(|slot| {
             if std::mem::replace(&mut slot.modified_generation, self.generation) != self.generation {
                 self.modified_ids.push(account_id);
@@ -114,7 +150,8 @@ impl AccountCache {
             capture: None,
             is_referenced: true,
         };
-        assert!(self.slots.insert(account_id, Box::new(slot)).is_none(), "account {account_id} already exists");
+        assert!(!self.contains(account_id), "account {account_id} already exists");
+        self.slots.insert(account_id, Box::new(slot));
         self.eviction_queue.push_back(account_id);
         self.modified_ids.push(account_id);
     }
@@ -135,7 +172,7 @@ impl AccountCache {
     /// The memory that the modified accounts need until a checkpoint has written them. In a cache that overflows, that
     /// includes the accounts themselves, since they cannot be evicted.
     pub fn modified_bytes(&self) -> usize {
-        self.modified_ids.len() * (CAPTURE_BYTES + if self.has_overflowed { ACCOUNT_BYTES } else { 0 })
+        self.modified_ids.len() * (CAPTURE_BYTES + if self.has_overflowed { DECODED_ACCOUNT_BYTES } else { 0 })
     }
 
     /// The accounts modified since the last checkpoint began.
@@ -155,7 +192,7 @@ impl AccountCache {
         self.eviction_queue.extend(self.pinned_ids.drain(..));
     }
 
-    /// Evicts stored accounts while the cache is above its capacity, examining at most `max_step_count`.
+    /// Encodes stored accounts while the cache is above its capacity, examining at most `max_step_count`.
     pub fn evict_excess(&mut self, max_step_count: usize) {
         for _ in 0..max_step_count.min(self.slots.len()) {
             if self.slots.len() <= self.capacity {
@@ -169,25 +206,25 @@ impl AccountCache {
                 self.pinned_ids.push(account_id);
             } else if was_referenced {
                 self.eviction_queue.push_back(account_id);
-            } else {
-                self.slots.remove(&account_id);
+            } else if let Some(slot) = self.slots.remove(&account_id) {
+                self.idle_accounts.insert(account_id, slot.account.into_stored_record());
             }
         }
     }
 }
 
-/// Returns the account's slot, after reading the account from `state` if it has none.
+/// Returns the account's slot, after taking the account from `idle_accounts` if it has none.
 fn load_slot<'a>(
     slots: &'a mut HashMap<AccountId, Box<Slot>>,
     eviction_queue: &mut VecDeque<AccountId>,
-    state: &StateReader,
+    idle_accounts: &mut IdleAccounts,
     account_id: AccountId,
 ) -> Result<Option<&'a mut Slot>, StorageError> {
     let slot = match slots.entry(account_id) {
         Entry::Occupied(entry) => entry.into_mut(),
         Entry::Vacant(entry) => {
-            let Some(value) = state.get(&Table::Account.build_account_key(account_id))? else { return Ok(None) };
-            let account = Account::from_record(account_id, decode_value(value)?)?;
+            let Some(record) = idle_accounts.remove(account_id)? else { return Ok(None) };
+            let account = Account::from_record(account_id, record)?;
             eviction_queue.push_back(account_id);
             entry.insert(Box::new(Slot { account, ..Slot::default() }))
         }

@@ -73,7 +73,7 @@ impl Shard {
         recipient: &RecipientView<'_>,
         blocked_id: &[u8],
     ) -> Result<(), StorageError> {
-        if !recipient.may_change_members() && !recipient.writes_state {
+        if !recipient.is_counted_if_withheld() {
             return Ok(());
         }
         self.edit_account_log(recipient.account_id, |log| {
@@ -94,7 +94,7 @@ impl Shard {
         sender_id: &[u8],
         own_incarnation: Option<u64>,
     ) -> Result<(), StorageError> {
-        if own_incarnation.is_none() && !recipient.removes_members {
+        if !recipient.is_change_tag_logged(own_incarnation.is_some()) {
             return Ok(());
         }
         self.edit_account_log(recipient.account_id, |log| match own_incarnation {
@@ -185,6 +185,18 @@ impl Shard {
             is_last,
         };
         (sends.incarnation != 0 && sends.epoch == self.epoch).then_some(record)
+    }
+}
+
+impl RecipientView<'_> {
+    /// Whether the account's log counts the send if the account blocks its sender.
+    pub(crate) fn is_counted_if_withheld(&self) -> bool {
+        self.may_change_members() || self.writes_state
+    }
+
+    /// Whether the account's log keeps the change tag of a delivered send, which `is_own` if that account has sent it.
+    pub(crate) fn is_change_tag_logged(&self, is_own: bool) -> bool {
+        self.change_tag != 0 && (is_own || self.removes_members)
     }
 }
 

@@ -78,6 +78,7 @@ impl Shard {
             (Err(index), true) => {
                 check_limit("blocked account count", blocked_ids.len() + 1, MAX_BLOCKED_ACCOUNT_COUNT)?;
                 blocked_ids.insert(index, account_id);
+                self.accounts.mark_as_blocking(origin.account_id);
                 if has_account_log {
                     self.log_blocking(origin.account_id, account_id).map_err(Storage)?;
                 }

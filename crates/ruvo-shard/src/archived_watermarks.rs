@@ -6,7 +6,7 @@ use ruvo_protocol::HashRange;
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
-use crate::format::{ArchivedBranchRecord, ArchivedWatermark, Range, Watermark};
+use crate::format::{ArchivedBranchRecord, ArchivedWatermark, BatchHeader, Range, Watermark};
 use crate::keys::Table;
 use crate::record_overlay::RecordChanges;
 use crate::shard::Shard;
@@ -15,6 +15,16 @@ use crate::shard::Shard;
 const ARCHIVE_FEATURE_VERSION: u32 = 3;
 
 impl Shard {
+    /// Adds the archived watermarks that the batch with `header` may read to the present read scope.
+    pub(crate) fn prefetch_archived_watermarks(&self, header: &BatchHeader) {
+        let Some((source_range, _)) = header.parse_ranges() else { return };
+        for (_, watermarks) in &self.destination_parts.0 {
+            for branch_id in watermarks.list_archived_branches(source_range, header.branch_id) {
+                self.records.prefetch(&Table::ArchivedBranch.build_number_key(self.range, branch_id));
+            }
+        }
+    }
+
     /// Stores the `watermark` that a part has evicted for `source_range`.
     pub(crate) fn archive_watermark(
         &mut self,

@@ -1,7 +1,7 @@
 //! The replicated state machine of a shard: accounts, mailboxes, the outbox and retention.
 //!
-//! A [`Shard`] is a function of its log. It keeps recent changes in memory and reads the rest from the store, so its
-//! memory does not grow with stored envelopes or dormant accounts. Replicas write checkpoints and reclaim space
+//! A [`Shard`] is a function of its log. It keeps its accounts and recent changes in memory, and has the rest read from
+//! the store on other threads, so its memory does not grow with stored envelopes. Replicas write checkpoints and reclaim space
 //! independently: their stores differ, and what they answer does not.
 
 mod account;
@@ -18,6 +18,7 @@ mod checkpoint;
 mod chunk;
 mod chunk_sweep;
 mod chunk_view;
+mod command_reads;
 mod compact_checkpoint;
 mod destination_parts;
 mod destination_positions;
@@ -27,16 +28,19 @@ mod envelope_log;
 mod forwards;
 mod history;
 mod identity;
+mod idle_accounts;
 mod keys;
-mod login_prefetch;
+mod login_reads;
 mod mailbox;
 mod mailbox_reader;
 mod mailbox_senders;
 mod outbox;
 mod partition;
 mod peek;
+mod prepared_entries;
 mod recipients;
 mod reclamation;
+mod record_cache;
 mod record_expiry;
 mod record_overlay;
 mod repair;
@@ -48,6 +52,7 @@ mod split;
 mod watermarks;
 
 pub use account::{Account, Device};
+pub use account_cache::DECODED_ACCOUNT_BYTES;
 pub use account_log::{ACCOUNT_LOG_FEATURE_VERSION, CHANGE_TAG_FEATURE_VERSION};
 pub use account_state::ACCOUNT_STATE_FEATURE_VERSION;
 pub use answered_sends::AnsweredSend;
@@ -62,7 +67,6 @@ pub use early_trims::TrimScan;
 pub use envelope_log::{EnvelopeView, UnstoredBytes};
 pub use history::PositionStatus;
 pub use identity::{CLAIM_LIMIT_FEATURE_VERSION, LoginKeys};
-pub use login_prefetch::LoginPrefetch;
 pub use mailbox::Mailbox;
 pub use mailbox_reader::{MailboxReader, Page, PageRead, ReadStatus};
 pub use mailbox_senders::SenderScan;
@@ -70,6 +74,7 @@ pub use outbox::{Outbox, StalledQueue};
 pub use peek::{Peek, PeekStatus};
 pub use recipients::{RecipientView, Recipients};
 pub use reclamation::ReclamationWrite;
+pub use record_cache::{LoadPriority, LoadedRecords, RecordLoad, RecordPins};
 pub use repair::repair_state;
 pub use retention::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION, SHORT_PERIOD_FEATURE_VERSION};
 pub use sends::{check_limit, prepare_send};

@@ -101,6 +101,11 @@ impl Mailbox {
         self.previous_stored_sequence = self.stored.last_sequence;
     }
 
+    /// What the store has, unless the mailbox has changed since its last completed checkpoint.
+    pub(crate) fn get_stored_record(&self) -> MailboxRecord {
+        self.stored
+    }
+
     pub(crate) fn created_epoch(&self) -> u64 {
         self.stored.created_epoch
     }

@@ -37,6 +37,11 @@ impl<T: Clone + Default> Partition<T> {
         self.values.iter().enumerate().map(|(index, value)| (get_range(&self.first_hashes, index), value))
     }
 
+    /// Returns the values of the ranges that overlap `range`.
+    pub fn get_overlapping(&self, range: HashRange) -> &[T] {
+        &self.values[self.find_index(range.first)..=self.find_index(range.last)]
+    }
+
     /// Divides ranges, copying their values, until `range` is a union of whole ones. Returns their values.
     pub fn align(&mut self, range: HashRange) -> &mut [T] {
         let indexes = self.divide_ranges(range);

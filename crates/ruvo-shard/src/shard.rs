@@ -5,11 +5,10 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use prost::Message;
 use ruvo_protocol::wire::{PushPriority, Response};
 use ruvo_protocol::{AccountId, DeviceAddress, FEATURE_VERSION, HashRange, NodeId};
 use ruvo_replication::StateReader;
-use ruvo_storage::{StorageError, prefetch};
+use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
 use crate::account::Account;
@@ -27,12 +26,10 @@ use crate::format::{
 use crate::keys::{Table, decode_value};
 use crate::mailbox::Mailbox;
 use crate::outbox::Outbox;
+use crate::prepared_entries::PreparedEntries;
 use crate::recipients::Recipients;
 use crate::record_overlay::RecordOverlay;
 use crate::{FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
-
-/// Larger entries consist mostly of bodies, which are copied sequentially.
-const MAX_PREFETCHED_ENTRY_BYTES: usize = 64 << 10;
 
 /// One replica's state.
 ///
@@ -55,6 +52,7 @@ pub struct Shard {
     pub(crate) accounts: AccountCache,
     pub(crate) envelope_log: EnvelopeLog,
     pub(crate) records: RecordOverlay,
+    pub(crate) prepared_entries: PreparedEntries,
     pub(crate) edited_account_logs: EditedAccountLogs,
     pub(crate) outbox: Outbox,
     pub(crate) destination_parts: DestinationParts,
@@ -74,7 +72,7 @@ pub struct Shard {
 /// Settings that may differ between replicas.
 #[derive(Clone, Copy, Debug)]
 pub struct ShardOptions {
-    /// The number of cached accounts above which unmodified ones are evicted.
+    /// The number of decoded accounts above which unmodified ones are encoded.
     pub account_cache_capacity: usize,
 }
 
@@ -146,9 +144,11 @@ pub enum TraceStep {
 }
 
 impl Shard {
-    /// Loads the shard that owns `range` from its last checkpoint, or creates it if `state` is empty.
+    /// Loads the shard that owns `range` from its last checkpoint, or creates it if `state` is empty. It reads all accounts,
+    /// so it must run outside the event loop.
     pub fn load(range: HashRange, state: StateReader, options: ShardOptions) -> Result<Self, StorageError> {
-        let record = state.get(&Table::Shard.build_shard_key(range, &[]))?.map(decode_value).transpose()?;
+        let stored = state.get_initial_view();
+        let record = stored.get(&Table::Shard.build_shard_key(range, &[]))?.map(decode_value).transpose()?;
         let record = record.unwrap_or(ShardRecord { format_version: FORMAT_VERSION, ..ShardRecord::default() });
         if !(UNBRANCHED_FORMAT_VERSION..=FORMAT_VERSION).contains(&record.format_version) {
             return Err(StorageError::UnsupportedVersion {
@@ -157,7 +157,7 @@ impl Shard {
             });
         }
         let mut outbox_values = Vec::new();
-        state.scan(
+        stored.scan(
             &Table::Outbox.build_number_key(range, 0),
             &Table::Outbox.build_number_key(range, u64::MAX),
             &mut |_, value| {
@@ -168,7 +168,7 @@ impl Shard {
         let outbox_records = outbox_values.into_iter().map(decode_value).collect::<Result<_, _>>()?;
         let mut outbox = Outbox::load(record.last_position, &record.progress, outbox_records)?;
         outbox.backlogs = Backlogs::load(&record.backlogs, record.last_backlog_id)?;
-        let stored_log = EnvelopeLogRecord::read(&state, range)?;
+        let stored_log = EnvelopeLogRecord::read(&stored, range)?;
         let mut shard = Self {
             range,
             epoch: record.epoch,
@@ -176,9 +176,10 @@ impl Shard {
             feature_version: record.feature_version,
             history: record.history.unwrap_or_default(),
             destination_positions: record.destination_positions,
-            accounts: AccountCache::new(state.clone(), options.account_cache_capacity),
+            accounts: AccountCache::load(&stored, options.account_cache_capacity)?,
             envelope_log: EnvelopeLog::default(),
-            records: RecordOverlay::new(state.clone()),
+            records: RecordOverlay::load(state.clone())?,
+            prepared_entries: PreparedEntries::new(),
             edited_account_logs: EditedAccountLogs::default(),
             outbox,
             destination_parts: DestinationParts::load(range, record.destination_parts)?,
@@ -196,15 +197,9 @@ impl Shard {
         Ok(shard)
     }
 
-    /// Applies a committed entry. Every replica ignores a malformed entry or command alike.
-    pub fn apply_entry(&mut self, data: Bytes) -> Result<(), StorageError> {
+    /// Every replica ignores a malformed command alike.
+    pub(crate) fn apply_decoded_entry(&mut self, entry: LogEntry) -> Result<(), StorageError> {
         self.is_modified = true;
-        // The entry arrived rounds ago, and decoding it would miss the cache at each field.
-        prefetch(&data[..data.len().min(MAX_PREFETCHED_ENTRY_BYTES)]);
-        let entry = LogEntry::decode(data).unwrap_or_else(|error| {
-            tracing::error!(%error, "ignoring a malformed log entry");
-            LogEntry::default()
-        });
         if !self.check_branches(&entry.branch_ids) {
             return Ok(());
         }
@@ -286,9 +281,9 @@ impl Shard {
         self.range
     }
 
-    /// Changes [`ShardOptions::account_cache_capacity`].
-    pub fn set_account_cache_capacity(&mut self, capacity: usize) {
-        self.accounts.capacity = capacity;
+    /// Changes [`ShardOptions::account_cache_capacity`], and the memory for other records, which is initially 0.
+    pub fn set_cache_capacities(&mut self, account_count: usize, record_bytes: usize) {
+        (self.accounts.capacity, self.records.cache_mut().capacity_bytes) = (account_count, record_bytes);
     }
 
     /// The current epoch; 0 before the first entry. After [`ShardEvent::RollbackProved`] it is not the Raft group's.
@@ -296,19 +291,20 @@ impl Shard {
         self.epoch
     }
 
-    /// Returns the account, which is read from the store unless it is cached.
+    /// Returns the account, which is decoded unless it is in use.
     pub fn load_account(&mut self, account_id: AccountId) -> Result<Option<&Account>, StorageError> {
         self.accounts.get(account_id)
     }
 
-    /// Like [`Self::load_account`], but does not read the store.
+    /// Like [`Self::load_account`], but only if the account is decoded.
     pub fn find_cached_account(&self, account_id: AccountId) -> Option<&Account> {
         self.accounts.find_cached(account_id)
     }
 
-    /// Shrinks the account cache toward its capacity, examining at most `max_step_count` accounts.
+    /// Shrinks the caches toward their capacities, examining at most `max_step_count` accounts and as many records.
     pub fn evict_accounts(&mut self, max_step_count: usize) {
         self.accounts.evict_excess(max_step_count);
+        self.records.cache_mut().evict_excess(max_step_count);
     }
 
     /// The operations that wait for other shards.

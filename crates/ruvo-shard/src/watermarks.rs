@@ -15,6 +15,8 @@ use crate::partition::Partition;
 const WATERMARK_BUDGET: usize = 1 << 15;
 /// The least share of one source.
 const MIN_KEPT_BRANCH_COUNT: usize = 8;
+/// The new branches and source ranges that the unapplied entries before a batch are assumed to add.
+const MAX_UNAPPLIED_BRANCH_COUNT: usize = 8;
 
 /// The watermarks, by source hash.
 #[derive(Clone)]
@@ -104,10 +106,23 @@ impl Watermarks {
         Ok(())
     }
 
+    /// Returns the branches that a batch of `branch_id` from `source_range` may add from the archive or evict to it, also if
+    /// a few batches of other new branches and sources precede it.
+    pub fn list_archived_branches(&self, source_range: HashRange, branch_id: u64) -> impl Iterator<Item = u64> {
+        let sources = self.0.get_overlapping(source_range).iter().filter(move |_| branch_id != 0);
+        sources.flat_map(move |SourceWatermarks { branches, .. }| {
+            let is_new = get_position(branches, branch_id) == 0;
+            let added_count = if is_new { MAX_UNAPPLIED_BRANCH_COUNT } else { 0 };
+            let kept_count = count_kept_branches(self.0.range_count() + added_count);
+            let old_branches = branches.iter().take((branches.len() + added_count).saturating_sub(kept_count));
+            old_branches.map(|branch| branch.id).chain(is_new.then_some(branch_id))
+        })
+    }
+
     /// Records that an admitted batch was applied. Returns the watermarks that this evicts, with their source ranges.
     pub fn raise(&mut self, source_range: HashRange, header: &BatchHeader) -> Vec<(HashRange, Watermark)> {
         let mut evicted = Vec::new();
-        let kept_count = (WATERMARK_BUDGET / self.0.range_count()).clamp(MIN_KEPT_BRANCH_COUNT, MAX_BRANCH_COUNT);
+        let kept_count = count_kept_branches(self.0.range_count());
         for (range, SourceWatermarks { epochs, branches }) in self.0.align_with_ranges(source_range) {
             if header.branch_id == 0 {
                 raise_watermark(epochs, header.source_epoch, header.last_position);
@@ -129,6 +144,10 @@ impl SourceWatermarks {
     fn get_applied_position(&self, epoch: u64, branch_id: u64) -> u64 {
         if branch_id == 0 { get_position(&self.epochs, epoch) } else { get_position(&self.branches, branch_id) }
     }
+}
+
+fn count_kept_branches(source_count: usize) -> usize {
+    (WATERMARK_BUDGET / source_count).clamp(MIN_KEPT_BRANCH_COUNT, MAX_BRANCH_COUNT)
 }
 
 fn get_position(watermarks: &[Watermark], id: u64) -> u64 {

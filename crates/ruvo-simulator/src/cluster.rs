@@ -298,7 +298,10 @@ impl Cluster {
             scheduler.add_count("blocked_jobs", 1);
             return process.blocked_jobs.push((job, end_time));
         }
+        let (queue, previous_read_count) = (job.queue, host.disk.read_count());
         let result = Input::JobResult(Box::new(self.run_job(node_id, job, scheduler)));
+        let host = self.get_host(node_id);
+        let end_time = end_time + host.compute_read_time(queue, host.disk.read_count() - previous_read_count);
         scheduler.schedule_at(end_time, ClusterTask::FinishJob { node_id, generation, result });
     }
 
@@ -342,7 +345,10 @@ impl Cluster {
         let _span = tracing::error_span!("node", id = node_id.0).entered();
         let started_at = Instant::now();
         let mut effects = Vec::new();
+        let previous_read_count = self.get_host(node_id).disk.read_count();
         let result = self.get_host(node_id).run_round(&mut effects, scheduler);
+        let read_count = self.get_host(node_id).disk.read_count() - previous_read_count;
+        ensure!(read_count == 0, "a round of node {node_id} read the disk {read_count} times");
         self.get_host(node_id).work.real_duration += started_at.elapsed();
         self.execute_effects(node_id, effects, scheduler)?;
         match result {

@@ -314,7 +314,7 @@ impl Scenario {
         let mut options = NodeOptions {
             routing: random.choose(&[Routing::Direct, Routing::Grid]),
             peer_batch_delay: Duration::from_millis(random.choose(&[0, 0, 2, 20])),
-            account_cache_capacity: random.draw_size(1..=64) as usize,
+            cache_bytes: Some(random.draw_size(1..=64) as usize * 1_400),
             checkpoint_bytes: random.draw_size(2 << 10..=256 << 10) as usize,
             checkpoint_delay: random.draw_millis(1..=1_500),
             max_checkpoint_interval: random.draw_millis(200..=10_000),

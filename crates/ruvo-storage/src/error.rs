@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use crate::owner::DiskOwner;
 
-/// A failed storage operation. A node exits on any of these, since a failed write may still have been applied.
+/// A failed storage operation. A node exits on any of these except [`Self::NotCached`], since a failed write may still have been applied.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum StorageError {
@@ -56,6 +56,9 @@ pub enum StorageError {
         /// `WAL` or `store`.
         component: &'static str,
     },
+    /// A read that must not block needs a record that is not in memory. The caller repeats it once that is loaded.
+    #[error("a record is not cached")]
+    NotCached,
 }
 
 impl StorageError {

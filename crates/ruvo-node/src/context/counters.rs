@@ -36,6 +36,12 @@ pub struct Counters {
     /// Times that applying paused because the store was behind.
     #[serde(default)]
     pub apply_pause_count: u64,
+    /// Records that other threads read from the store for log entries, logins and queries.
+    #[serde(default)]
+    pub loaded_record_count: u64,
+    /// Records that the event loop read from the store itself, because nothing had named them in advance.
+    #[serde(default)]
+    pub blocking_read_count: u64,
     /// Sends and requests that were refused for a rate limit.
     pub rate_limited_count: u64,
     /// Envelopes written to devices.

@@ -8,7 +8,7 @@ use ruvo_controller::{
     CONTROLLER_SHARD_ID, Command, CommandError, Controller, ControllerMembers, Message, encode_json,
 };
 use ruvo_protocol::NodeId;
-use ruvo_replication::{Event, Replication};
+use ruvo_replication::{Event, Replication, StateReader};
 use ruvo_storage::StorageError;
 
 use super::map_store::decode_stored_delta;
@@ -43,6 +43,11 @@ enum Role {
         term: u64,
         controller: Box<Controller>,
     },
+}
+
+/// Returns the encoded delta in the checkpoint of the controller's group.
+pub fn read_stored_delta(state: &StateReader) -> Result<Option<Bytes>, StorageError> {
+    state.get_initial_view().get(CHECKPOINT_KEY)
 }
 
 impl ControllerReplica {
@@ -114,7 +119,10 @@ impl ControlView<'_> {
 
     pub fn handle_controller_event(&mut self, event: Event) -> Result<(), StorageError> {
         let encoded_delta = match &event {
-            Event::StateLoaded { state, .. } => state.get(CHECKPOINT_KEY)?,
+            Event::StateLoaded { shard, state, .. } => match self.context.replication.take_preloaded_state(*shard) {
+                Some(delta) => *delta.downcast().expect("preload_state returns the result of read_stored_delta"),
+                None => read_stored_delta(state)?,
+            },
             Event::Committed { data, .. } => Some(data.clone()),
             _ => None,
         };

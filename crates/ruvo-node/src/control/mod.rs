@@ -24,6 +24,7 @@ pub use self::confirmations::find_next_shard;
 use self::conflicts::Conflicts;
 pub use self::conflicts::{BootstrapConflict, DiscardedHistory};
 use self::controller_replica::ControllerReplica;
+pub use self::controller_replica::read_stored_delta;
 use self::former_nodes::FormerNodes;
 use self::map_store::MapStore;
 pub use self::map_store::{MAP_KEY, build_disk_claim, decode_stored_delta, set_map_confirmed, write_restored_map};

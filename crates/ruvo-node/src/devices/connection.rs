@@ -354,7 +354,6 @@ impl DevicesView<'_> {
     }
 
     fn remove_connection(&mut self, connection_id: ConnectionId) -> Option<Box<Connection>> {
-        self.state.login_prefetches.remove_login(connection_id);
         self.state.request_logins.remove(connection_id);
         let mut connection = self.state.connections.by_id.remove(&connection_id)?;
         if let ConnectionState::Standby(standby) = &connection.state {

@@ -16,7 +16,8 @@ use ruvo_protocol::{
 };
 use ruvo_shard::format::{CreateAccount, Fence, RedeemToken, StartIncarnation, shard_request};
 use ruvo_shard::{
-    PositionStatus, build_revoked_error, build_unknown_account_error, check_limit, derive_recovery_incarnation,
+    PositionStatus, RecordPins, build_revoked_error, build_unknown_account_error, check_limit,
+    derive_recovery_incarnation,
 };
 use ruvo_storage::StorageError;
 
@@ -50,6 +51,8 @@ pub struct PendingLogin {
     is_replacing_any_incarnation: bool,
     /// The request to make once the one in flight succeeds.
     next_request: Option<shard_request::Kind>,
+    /// Keeps the records that the login reads in the shard's cache.
+    pins: RecordPins,
 }
 
 impl PendingLogin {
@@ -178,8 +181,9 @@ impl DevicesView<'_> {
             replaced_incarnations: Vec::new(),
             is_replacing_any_incarnation: false,
             next_request: None,
+            pins: self.shards.get_shard_mut(shard_id).prefetch_login_keys(device),
         }));
-        self.state.login_prefetches.add_login(connection_id);
+        self.shards.request_read_check(shard_id, ReadWaiter::Login(connection_id));
         Ok(())
     }
 
@@ -220,6 +224,13 @@ impl DevicesView<'_> {
         let ConnectionState::LoggingIn(pending) = &mut connection.state else { return Ok(()) };
         let (shard_id, device, mut incarnation) = (pending.shard_id, pending.device, pending.login.incarnation);
         let is_peek_only = pending.login.is_peek_only;
+        let later_entries = pending.login.sign_up.as_ref().map_or(&[][..], |sign_up| &sign_up.later_entries);
+        let is_cached;
+        (is_cached, pending.pins) = self.shards.get_shard_mut(shard_id).pin_login_records(device, later_entries)?;
+        if !is_cached {
+            self.shards.wait_for_records(shard_id, ReadWaiter::Login(connection_id), pending.pins.clone());
+            return Ok(());
+        }
         if self
             .shards
             .find_reverted_state(shard_id, device.account_id, self.context.cluster_map.feature_version)?

@@ -9,7 +9,6 @@ mod delivery;
 mod handovers;
 mod held_logins;
 mod login;
-mod login_prefetches;
 mod migration;
 mod push;
 mod rate_limits;
@@ -38,7 +37,6 @@ use self::catch_up::CatchUpQueue;
 use self::connection::Connections;
 use self::handovers::Handover;
 use self::held_logins::HeldLogins;
-use self::login_prefetches::LoginPrefetches;
 use self::push::DeferredWakeUps;
 use self::rate_limits::RateLimiter;
 use self::registry::Registry;
@@ -67,7 +65,6 @@ pub struct Devices {
     login_deadlines: VecDeque<(Instant, ConnectionId)>,
     /// The leading entries of `login_deadlines` that are no candidates for an eviction.
     examined_deadline_count: usize,
-    login_prefetches: LoginPrefetches,
     /// Logins whose read-index check is complete.
     checked_logins: VecDeque<ConnectionId>,
     /// The connections whose logins wait for a leader.
@@ -110,7 +107,6 @@ impl Devices {
             handovers: Vec::new(),
             login_deadlines: VecDeque::new(),
             examined_deadline_count: 0,
-            login_prefetches: LoginPrefetches::default(),
             checked_logins: VecDeque::new(),
             held_logins: HeldLogins::new(),
             takeover_checks: held_logins::TakeoverChecks::new(),

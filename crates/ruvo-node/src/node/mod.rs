@@ -23,7 +23,7 @@ use crate::control::{Control, ControlView, build_configuration, set_map_confirme
 use crate::devices::{Devices, DevicesView};
 use crate::error::NodeError;
 use crate::routing::{Routes, RoutingView};
-use crate::shards::{RestoredAccounts, Shards, ShardsView};
+use crate::shards::{RestoredAccounts, Shards, ShardsView, preload_state};
 
 /// One relay node.
 ///
@@ -69,8 +69,9 @@ impl Node {
         }
         let mut rng = ChaCha12Rng::from_seed(seed);
         let (cluster_id, replication_options) = (cluster_map.cluster_id, options.replication.clone());
-        let replication =
+        let mut replication =
             Replication::open(cluster_id, node_id, storage.clone(), replication_options, now, rng.random())?;
+        replication.set_state_loader(preload_state);
         let (cluster_clock, output, counters) = (ClusterClock::new(now), Output::new(node_id), Counters::default());
         let stages = Default::default();
         let mut context =

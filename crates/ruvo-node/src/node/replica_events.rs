@@ -35,7 +35,7 @@ impl Node {
                 }
                 Event::Committed { shard, index, data } => {
                     self.context.stages.record_commit(shard, index, self.context.now.instant);
-                    self.apply_entry(shard, data)?;
+                    self.apply_entry(shard, index, &data)?;
                 }
                 Event::EpochChanged { shard, epoch } => {
                     self.shards.apply_epoch(shard, epoch);
@@ -67,9 +67,9 @@ impl Node {
         self.shards().reset_streams(shard_id);
     }
 
-    fn apply_entry(&mut self, shard_id: ShardId, entry: Bytes) -> Result<(), StorageError> {
+    fn apply_entry(&mut self, shard_id: ShardId, index: u64, entry: &Bytes) -> Result<(), StorageError> {
         let mut events = std::mem::take(&mut self.shard_events);
-        self.shards.apply_entry(shard_id, entry, &mut events)?;
+        self.shards.apply_entry(shard_id, index, entry, &mut events)?;
         // Most followers have no connections, and only the leader answers other nodes.
         let is_leader = self.shards.get_replica(shard_id).is_leader();
         if !is_leader && self.devices.count_connected_accounts(shard_id) == 0 {
@@ -168,12 +168,22 @@ impl Node {
     }
 
     fn resume_read_waiters(&mut self, shard_id: ShardId, check_id: u64) -> Result<(), StorageError> {
-        for waiter in self.shards.complete_read_check(shard_id, check_id) {
-            match waiter {
-                ReadWaiter::Login(connection_id) => self.devices.complete_login_check(connection_id),
-                ReadWaiter::Mailbox(connection_id) => self.devices().complete_mailbox_check(connection_id)?,
-                ReadWaiter::Query(node_id, request) => self.shards().answer_query(shard_id, node_id, *request)?,
-            }
+        let waiters = self.shards.complete_read_check(shard_id, check_id);
+        waiters.into_iter().try_for_each(|waiter| self.resume_waiter(shard_id, waiter))
+    }
+
+    pub(super) fn resume_loaded_waiters(&mut self) -> Result<(), StorageError> {
+        while let Some((shard_id, waiter, _pins)) = self.shards.poll_loaded_waiter() {
+            self.resume_waiter(shard_id, waiter)?;
+        }
+        Ok(())
+    }
+
+    fn resume_waiter(&mut self, shard_id: ShardId, waiter: ReadWaiter) -> Result<(), StorageError> {
+        match waiter {
+            ReadWaiter::Login(connection_id) => self.devices.complete_login_check(connection_id),
+            ReadWaiter::Mailbox(connection_id) => self.devices().complete_mailbox_check(connection_id)?,
+            ReadWaiter::Query(node_id, request) => self.shards().answer_query(shard_id, node_id, request)?,
         }
         Ok(())
     }

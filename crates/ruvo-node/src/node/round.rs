@@ -77,8 +77,10 @@ impl Node {
                 self.shards().handle_backlog_pages(shard_id, read_id, pages)
             }
             Ok(JobResult(JobOutput::TrimPage { node_id, page })) => self.shards().send_trim_page(node_id, *page),
-            Ok(JobResult(JobOutput::LoginsPrefetched(ids))) => self.devices().complete_login_prefetch(ids),
-            Ok(JobResult(JobOutput::MapStored | JobOutput::AccountChangesStored)) => {}
+            Ok(JobResult(JobOutput::Records { shard_id, priority, records })) => {
+                self.shards().complete_record_load(shard_id, priority, records)
+            }
+            Ok(JobResult(JobOutput::MapStored | JobOutput::ShardFreed | JobOutput::AccountChangesStored)) => {}
             Ok(JobResult(JobOutput::BootstrapIdStored(id))) => self.control.handle_bootstrap_id_stored(id),
             Err(error) => self.record_failure(Err(error)),
         }
@@ -143,6 +145,7 @@ impl Node {
         self.propose_and_apply()?;
         self.propose_follow_up_commands()?;
         self.advance_logins()?;
+        self.shards().start_record_loads()?;
         self.write_peer_frames()?;
         Ok(self.write_device_frames()?)
     }
@@ -161,7 +164,8 @@ impl Node {
     /// Proposes the queued commands, and applies the entries that have committed.
     fn propose_and_apply(&mut self) -> Result<(), StorageError> {
         self.route_commands()?;
-        self.context.replication.flush(self.context.now);
+        self.handle_replication_events()?;
+        self.shards().flush_replication()?;
         self.handle_replication_events()?;
         self.shards().advance_checkpoints();
         Ok(())
@@ -173,7 +177,7 @@ impl Node {
     }
 
     fn advance_logins(&mut self) -> Result<(), StorageError> {
-        self.devices().start_login_prefetches();
+        self.resume_loaded_waiters()?;
         self.devices().advance_checked_logins()?;
         self.handle_replication_events()
     }

@@ -11,8 +11,10 @@ use super::{Shards, ShardsView};
 
 /// The accounts that one shard examines for eviction in a round.
 const EVICTION_STEP_COUNT: usize = 512;
-/// One step prepares this fraction of the account cache for a checkpoint's write, which takes about 0.2 ms.
+/// One step prepares this fraction of the account cache for a checkpoint's write.
 const CHECKPOINT_STEP_COUNT: usize = 512;
+/// That many take about 0.2 ms.
+const MAX_STEP_ACCOUNT_COUNT: usize = 96;
 /// While a checkpoint waits for space, the shard's trimmed and expired chunks are deleted this often.
 const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
 /// A checkpoint is compact only if that divides the size of its envelopes by this much, since the next one repeats them.
@@ -69,8 +71,10 @@ impl ShardsView<'_> {
         let largest_shard = self.state.replicas.iter().filter(|_| modified_bytes >= limit);
         let largest_shard = largest_shard.max_by_key(|(_, replica)| replica.shard.modified_bytes()).map(|(&id, _)| id);
         let is_short_of_memory = total_bytes >= limit * 5 / 2;
-        let step_count = if self.state.is_apply_paused { 1 } else { CHECKPOINT_STEP_COUNT };
-        let step_account_count = self.context.options.account_cache_capacity / step_count + 1;
+        let step_account_count = match self.context.options.get_account_cache_capacity() {
+            capacity if self.state.is_apply_paused => capacity.min(MAX_STEP_ACCOUNT_COUNT * CHECKPOINT_STEP_COUNT) + 1,
+            capacity => (capacity / CHECKPOINT_STEP_COUNT).min(MAX_STEP_ACCOUNT_COUNT) + 1,
+        };
 
         let mut lacks_disk_space = false;
         for (&shard_id, replica) in &mut self.state.replicas {

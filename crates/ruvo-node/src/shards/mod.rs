@@ -16,6 +16,7 @@ mod peeks;
 mod position_checks;
 mod queries;
 mod read_checks;
+mod record_loads;
 mod replica;
 mod replicas;
 mod restored_accounts;
@@ -39,7 +40,9 @@ use self::disk_budget::DiskBudget;
 use self::position_checks::PositionChecks;
 use self::queries::QueryUsage;
 pub use self::read_checks::ReadWaiter;
+use self::record_loads::RecordLoads;
 use self::replica::Replica;
+pub use self::replicas::preload_state;
 pub use self::restored_accounts::{RestoredAccounts, write_account_changes};
 pub use self::retention::convert_to_ms;
 pub use self::splits::CompletedSplit;
@@ -69,6 +72,7 @@ pub struct Shards {
     position_checks: PositionChecks,
     submissions: Submissions,
     query_usage: QueryUsage,
+    record_loads: RecordLoads,
     reading_peek_count: usize,
     /// The last replica and first hash for which trims were requested, and the requests of other nodes that wait for the store.
     last_trim_source: (ShardId, u64),
@@ -101,6 +105,7 @@ impl Shards {
             position_checks: PositionChecks::new(context.now.instant),
             submissions: Submissions::default(),
             query_usage: QueryUsage::default(),
+            record_loads: RecordLoads::default(),
             reading_peek_count: 0,
             last_trim_source: (ShardId(0), 0),
             trim_scan_count: 0,
@@ -131,7 +136,7 @@ impl Shards {
         self.find_replica(shard_id).unwrap_or_else(|| panic!("shard {shard_id} has no replica on this node"))
     }
 
-    /// Returns the state machine of a local replica for reads, which fill its account cache.
+    /// Returns the state machine of a local replica for reads, which decode its accounts.
     pub fn get_shard_mut(&mut self, shard_id: ShardId) -> &mut Shard {
         &mut self.get_replica_mut(shard_id).shard
     }

@@ -2,8 +2,7 @@
 
 use ruvo_protocol::wire::{Error, ErrorCode, MailboxSenders, PeekEnvelope, response};
 use ruvo_protocol::{DeviceAddress, ShardId};
-use ruvo_shard::format::Origin;
-use ruvo_shard::{Page, PeekStatus};
+use ruvo_shard::{Page, PeekStatus, SenderScan};
 use ruvo_storage::{Job, JobQueue, StorageError};
 
 use super::ShardsView;
@@ -54,17 +53,11 @@ impl ShardsView<'_> {
         Ok(())
     }
 
-    pub(super) fn start_sender_scan(
-        &mut self,
-        shard_id: ShardId,
-        source: QuerySource,
-        origin: &Origin,
-    ) -> Result<(), StorageError> {
-        if self.state.reading_peek_count == MAX_READING_PEEK_COUNT {
-            self.send_query_response(source, Some(build_overload_error()));
-            return Ok(());
-        }
-        match self.state.get_replica_mut(shard_id).shard.prepare_sender_scan(origin)? {
+    pub(super) fn start_sender_scan(&mut self, source: QuerySource, scan: Result<SenderScan, Error>) {
+        match scan {
+            _ if self.state.reading_peek_count == MAX_READING_PEEK_COUNT => {
+                self.send_query_response(source, Some(build_overload_error()));
+            }
             Err(error) => self.send_query_response(source, Some(response::Kind::Error(error))),
             Ok(scan) => {
                 self.state.query_usage.record_read(source.account_id, SENDER_SCAN_BYTES);
@@ -74,7 +67,6 @@ impl ShardsView<'_> {
                 self.context.output.effects.push_back(Effect::RunJob(job));
             }
         }
-        Ok(())
     }
 
     pub fn complete_sender_scan(&mut self, source: QuerySource, senders: MailboxSenders) {

@@ -8,6 +8,7 @@ use prost::Message;
 use ruvo_protocol::limits::MAX_DEVICE_LIST_PAGE_LENGTH;
 use ruvo_protocol::wire::{Error, ErrorCode, Response, response};
 use ruvo_protocol::{AccountId, NodeId, ShardId};
+use ruvo_shard::LoadPriority;
 use ruvo_shard::format::{Origin, ShardRequest, shard_request};
 use ruvo_storage::StorageError;
 
@@ -82,7 +83,7 @@ impl ShardsView<'_> {
         &mut self,
         shard_id: ShardId,
         node_id: NodeId,
-        request: ShardRequest,
+        request: Box<ShardRequest>,
     ) -> Result<(), StorageError> {
         let device = request.origin.as_ref().and_then(Origin::parse_device);
         let source =
@@ -97,10 +98,17 @@ impl ShardsView<'_> {
         } else if let (Some(shard_request::Kind::ListMailboxSenders(_)), Some(origin)) =
             (&request.kind, &request.origin)
         {
-            self.start_sender_scan(shard_id, source, origin)?;
+            let shard = self.state.get_shard_mut(shard_id);
+            match shard.try_read(LoadPriority::Request, |shard| shard.prepare_sender_scan(origin))? {
+                (Some(scan), _) => self.start_sender_scan(source, scan),
+                (None, pins) => self.state.wait_for_records(shard_id, ReadWaiter::Query(node_id, request), pins),
+            }
         } else {
-            let response = self.state.get_replica_mut(shard_id).shard.answer_query(request)?;
-            self.send_query_response(source, response.kind);
+            let shard = self.state.get_shard_mut(shard_id);
+            match shard.try_read(LoadPriority::Request, |shard| shard.answer_query(ShardRequest::clone(&request)))? {
+                (Some(response), _) => self.send_query_response(source, response.kind),
+                (None, pins) => self.state.wait_for_records(shard_id, ReadWaiter::Query(node_id, request), pins),
+            }
         }
         Ok(())
     }

@@ -1,9 +1,10 @@
 //! Read-index checks: a waiter resumes once the replica has applied everything that was committed when it asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use ruvo_protocol::{NodeId, ShardId};
+use ruvo_shard::RecordPins;
 use ruvo_shard::format::ShardRequest;
 
 use super::{Shards, ShardsView};
@@ -21,12 +22,20 @@ pub enum ReadWaiter {
     Query(NodeId, Box<ShardRequest>),
 }
 
+impl ReadWaiter {
+    fn has_room_behind(&self, waiter_count: usize) -> bool {
+        !matches!(self, Self::Query(..)) || waiter_count < MAX_WAITING_QUERY_COUNT
+    }
+}
+
 /// The checks of one shard. All waiters of a round share one.
 #[derive(Default)]
 pub struct ReadChecks {
     new_waiters: Vec<ReadWaiter>,
     started: BTreeMap<u64, Vec<ReadWaiter>>,
     last_check_id: u64,
+    /// Their checks are complete, and they wait for records.
+    loading_waiters: VecDeque<(ReadWaiter, RecordPins)>,
 }
 
 impl ReadChecks {
@@ -35,32 +44,51 @@ impl ReadChecks {
     }
 
     pub fn has_waiters(&self) -> bool {
-        !self.new_waiters.is_empty() || self.started.values().any(|waiters| !waiters.is_empty())
+        !self.new_waiters.is_empty()
+            || !self.loading_waiters.is_empty()
+            || self.started.values().any(|waiters| !waiters.is_empty())
+    }
+
+    pub fn add_loading_waiter(&mut self, waiter: ReadWaiter, pins: RecordPins) {
+        if waiter.has_room_behind(self.loading_waiters.len()) {
+            self.loading_waiters.push_back((waiter, pins));
+        }
+    }
+
+    /// Loads run in order, so only the first waiter is examined.
+    pub fn pop_loading_waiter(
+        &mut self,
+        is_loaded: impl FnOnce(&RecordPins) -> bool,
+    ) -> Option<(ReadWaiter, RecordPins)> {
+        self.loading_waiters.pop_front_if(|(_, pins)| is_loaded(pins))
     }
 
     /// Removes and returns the connections whose logins wait.
     pub fn take_logins(&mut self) -> Vec<ConnectionId> {
         let mut connection_ids = Vec::new();
+        let mut keeps_waiter = |waiter: &ReadWaiter| {
+            let &ReadWaiter::Login(connection_id) = waiter else { return true };
+            connection_ids.push(connection_id);
+            false
+        };
+        self.loading_waiters.retain(|(waiter, _)| keeps_waiter(waiter));
         for waiters in self.started.values_mut().chain([&mut self.new_waiters]) {
-            waiters.retain(|waiter| {
-                let &ReadWaiter::Login(connection_id) = waiter else { return true };
-                connection_ids.push(connection_id);
-                false
-            });
+            waiters.retain(&mut keeps_waiter);
         }
         connection_ids
     }
 
     /// Removes and returns all waiters.
     pub fn take_waiters(&mut self) -> Vec<ReadWaiter> {
-        self.started.values_mut().chain([&mut self.new_waiters]).flat_map(std::mem::take).collect()
+        let checked_waiters = self.started.values_mut().chain([&mut self.new_waiters]).flat_map(std::mem::take);
+        self.loading_waiters.drain(..).map(|(waiter, _)| waiter).chain(checked_waiters).collect()
     }
 }
 
 impl Shards {
     pub fn request_read_check(&mut self, shard_id: ShardId, waiter: ReadWaiter) {
         let waiters = &mut self.get_replica_mut(shard_id).read_checks.new_waiters;
-        if !matches!(waiter, ReadWaiter::Query(..)) || waiters.len() < MAX_WAITING_QUERY_COUNT {
+        if waiter.has_room_behind(waiters.len()) {
             waiters.push(waiter);
         }
     }

@@ -5,24 +5,39 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use ruvo_protocol::{HashRange, ShardId};
-use ruvo_replication::StateReader;
+use ruvo_replication::{PreloadedState, StateReader};
 use ruvo_shard::{Shard, ShardEvent, ShardOptions};
-use ruvo_storage::StorageError;
+use ruvo_storage::{Job, JobQueue, StorageError};
 
 use super::replica::Replica;
 use super::{Shards, ShardsView};
+use crate::control::read_stored_delta;
+use crate::effect::{Effect, JobOutput, JobResult};
 use crate::routing::RouteKey;
+
+/// The [`ruvo_replication::StateLoader`] of a node. Only the controller's group has no range.
+pub fn preload_state(range: Option<HashRange>, state: StateReader) -> Result<PreloadedState, StorageError> {
+    Ok(match range {
+        Some(range) => Box::new(load_shard(range, state)?),
+        None => Box::new(read_stored_delta(&state)?),
+    })
+}
+
+fn load_shard(range: HashRange, state: StateReader) -> Result<Shard, StorageError> {
+    Shard::load(range, state, ShardOptions { account_cache_capacity: 0 })
+}
 
 impl Shards {
     /// Applies a committed entry, and returns its consequences in the empty buffer `events`.
     pub fn apply_entry(
         &mut self,
         shard_id: ShardId,
-        entry: Bytes,
+        index: u64,
+        entry: &Bytes,
         events: &mut Vec<ShardEvent>,
     ) -> Result<(), StorageError> {
         let replica = self.get_replica_mut(shard_id);
-        replica.shard.apply_entry(entry)?;
+        replica.shard.apply_prepared_entry(index, entry)?;
         replica.shard.take_events(events);
         replica.load_meter.add_events(events.len());
         Ok(())
@@ -51,13 +66,17 @@ impl ShardsView<'_> {
         epoch: u64,
     ) -> Result<(), StorageError> {
         let now = self.context.now.instant;
-        let mut shard = Shard::load(range, state, ShardOptions { account_cache_capacity: 0 })?;
+        let mut shard = match self.context.replication.take_preloaded_state(shard_id) {
+            Some(shard) => *shard.downcast().expect("preload_state returns a Shard for a range"),
+            None => load_shard(range, state)?,
+        };
         shard.apply_epoch(epoch);
         let read_checks =
             self.state.replicas.get_mut(&shard_id).map(|replica| std::mem::take(&mut replica.read_checks));
-        self.state.replicas.insert(shard_id, Replica::new(shard, read_checks.unwrap_or_default(), now));
+        let replaced = self.state.replicas.insert(shard_id, Replica::new(shard, read_checks.unwrap_or_default(), now));
+        self.free_replica(replaced);
         self.context.replication.set_apply_paused(shard_id, self.state.is_apply_paused);
-        self.divide_account_cache();
+        self.divide_caches();
         let first_hashes = Arc::clone(&self.state.first_hashes);
         self.state.get_replica_mut(shard_id).shard.outbox_mut().set_destinations(first_hashes);
         self.update_replica_nodes(shard_id);
@@ -66,13 +85,25 @@ impl ShardsView<'_> {
 
     pub fn remove_replica(&mut self, shard_id: ShardId) {
         tracing::info!(%shard_id, "the shard no longer has a replica on this node");
-        self.state.replicas.remove(&shard_id);
-        self.divide_account_cache();
+        let removed = self.state.replicas.remove(&shard_id);
+        self.free_replica(removed);
+        self.divide_caches();
     }
 
-    fn divide_account_cache(&mut self) {
-        let capacity = self.context.options.account_cache_capacity / self.state.replicas.len().max(1);
-        self.state.replicas.values_mut().for_each(|replica| replica.shard.set_account_cache_capacity(capacity));
+    /// Freeing 100,000 accounts takes longer than a round should.
+    fn free_replica(&mut self, replica: Option<Replica>) {
+        if let Some(Replica { shard, .. }) = replica {
+            let job = Job::new(JobQueue::BackgroundRead, || Ok(shard)).map(|_| JobResult(JobOutput::ShardFreed));
+            self.context.output.effects.push_back(Effect::RunJob(job));
+        }
+    }
+
+    fn divide_caches(&mut self) {
+        let (options, replica_count) = (&self.context.options, self.state.replicas.len().max(1));
+        let (account_count, record_bytes) = (options.get_account_cache_capacity(), options.get_record_cache_bytes());
+        for replica in self.state.replicas.values_mut() {
+            replica.shard.set_cache_capacities(account_count / replica_count, record_bytes / replica_count);
+        }
     }
 
     pub fn update_replica_nodes(&mut self, shard_id: ShardId) {

@@ -127,6 +127,8 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
         ("backlog_pages", "Pages of backlogs that were read to be forwarded", node.backlog_page_count),
         ("send_timeouts", "Timeouts of submitted sends", node.send_timeout_count),
         ("forward_timeouts", "Timeouts of batches for another shard", node.forward_timeout_count),
+        ("loaded_records", "Records that other threads read for entries, logins and queries", node.loaded_record_count),
+        ("blocking_reads", "Records that the event loop had to read from the store itself", node.blocking_read_count),
         ("apply_pauses", "Times that applying paused because the store was behind", node.apply_pause_count),
         ("rate_limited", "Sends and requests that were refused for a rate limit", node.rate_limited_count),
         ("delivered_envelopes", "Envelopes written to devices", node.delivered_envelope_count),

@@ -13,7 +13,14 @@ use crate::message::LogEntry;
 use crate::position::extract_generation;
 use crate::record::{Checkpoint, ReplicaRecord};
 use crate::state::StateId;
-use crate::{CheckpointBuilder, Configuration, Event, LogPosition, StateReader};
+use crate::{CheckpointBuilder, Configuration, EntryPreparer, Event, LogPosition, StateReader};
+
+impl LogEntry {
+    /// Whether applying the entry emits [`Event::Committed`].
+    fn has_commands(&self) -> bool {
+        self.control.is_none() && !self.data.is_empty()
+    }
+}
 
 /// Who needs entries that were evicted. Each has at most one read running.
 #[derive(Clone, Copy, Debug)]
@@ -91,13 +98,19 @@ impl Replica {
         self.update_active_configuration(context);
         self.replayed_entries.clear();
         self.reads.verify_state();
-        let state = self.create_state_reader(context);
+        let mut state = self.create_state_reader(context);
+        state.was_empty = checkpoint.position.index == 0 && checkpoint.state_id > context.last_opened_state_id;
         let event = Event::StateLoaded { shard: self.shard, state, epoch: checkpoint.epoch, range };
         context.outputs.push_back(Output::Applied(self.shard, checkpoint, Some(event)));
     }
 
     /// Applies committed entries, whether or not they are durable here. Returns false if the budget ran out first.
-    pub(super) fn apply_committed_entries(&mut self, context: &mut Context) -> bool {
+    pub(super) fn apply_committed_entries(
+        &mut self,
+        context: &mut Context,
+        prepare_entry: &mut EntryPreparer<'_>,
+    ) -> bool {
+        let mut unprepared_since = self.unprepared_since.take();
         let is_paused = self.is_apply_paused || self.snapshot_receiver.is_installing();
         let splits = self.find_configuration(self.commit_index()).splits().iter();
         let repeated_split_indexes = Vec::from_iter(splits.filter(|it| it.is_repeated).map(|it| it.position.index));
@@ -110,18 +123,39 @@ impl Replica {
             if repeated_split_indexes.contains(&index) && !self.preserve_state_at(self.applied.position, context) {
                 break;
             }
-            let replayed_entry = self.replayed_entries.pop_front().map(|data| self.log().build_entry(index, data));
+            let replayed_entry = self.replayed_entries.front().map(|data| self.log().build_entry(index, data.clone()));
             let Some(entry) = replayed_entry.or_else(|| self.log().get_cached_entry(index)) else {
                 if !std::mem::replace(&mut self.is_replay_read_running, true) {
                     self.read_entries(EntryReader::StateMachine, index, context);
                 }
                 break;
             };
+            if entry.has_commands() && !prepare_entry(self.shard, index, &entry.data) {
+                self.unprepared_since = unprepared_since.or(Some(context.instant));
+                break;
+            }
+            unprepared_since = None;
+            self.replayed_entries.pop_front();
             context.budgets.apply_bytes = context.budgets.apply_bytes.saturating_sub(entry.size_bytes());
             self.apply_entry(index, entry, context);
         }
         self.raft.mark_applied(self.applied.position.index);
         true
+    }
+
+    /// Passes the entries that have not been applied or announced to `prepare_entry`, up to one flush's worth ahead.
+    pub fn announce_new_entries(&mut self, context: &Context, prepare_entry: &mut EntryPreparer<'_>) {
+        let (log, applied_index) = (self.raft.log(), self.applied.position.index);
+        let announced_index = if log.contains(self.announced_position) { self.announced_position.index } else { 0 };
+        let first_index = announced_index.max(applied_index).max(log.last_evicted_index()) + 1;
+        let count_unapplied_bytes = |index| log.count_bytes_after(applied_index) - log.count_bytes_after(index);
+        let is_near = |index: &u64| count_unapplied_bytes(index - 1) < context.options.max_applied_bytes_per_flush;
+        for index in (first_index..=log.last_index()).take_while(is_near) {
+            if let Some(entry) = log.get_cached_entry(index).filter(LogEntry::has_commands) {
+                prepare_entry(self.shard, index, &entry.data);
+            }
+            self.announced_position = log.get_position(index);
+        }
     }
 
     /// Starts to read evicted entries from `first_index` on.

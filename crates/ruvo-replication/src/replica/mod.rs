@@ -26,6 +26,7 @@ mod suspension;
 mod withdrawal;
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use bytes::Bytes;
 use raft::StateRole;
@@ -56,7 +57,7 @@ use crate::position::extract_generation;
 use crate::record::Checkpoint;
 use crate::startup::StoredReplica;
 use crate::state::StateRegion;
-use crate::{Event, LogPosition, ReplicaCondition, ReplicaStatus};
+use crate::{EntryPreparer, Event, LogPosition, ReplicaCondition, ReplicaStatus};
 
 /// After this long with uncommitted entries and no commit, the status reports a stall.
 const COMMIT_STALL_TICKS: u32 = 30;
@@ -75,6 +76,10 @@ pub(crate) struct Replica {
     /// The state after the last event that was polled.
     pub polled: Checkpoint,
     pub is_apply_paused: bool,
+    /// Since when the node has not been ready for the next committed entry.
+    pub unprepared_since: Option<Instant>,
+    /// The last entry that [`Self::announce_new_entries`] has passed to the node.
+    announced_position: LogPosition,
     /// The durable state.
     checkpoint: Checkpoint,
     /// The hashes of the keys in that state that belong to this replica.
@@ -142,6 +147,8 @@ impl Replica {
             applied: checkpoint,
             polled: checkpoint,
             is_apply_paused: false,
+            unprepared_since: None,
+            announced_position: checkpoint.position,
             checkpoint,
             key_range: record.region().range,
             is_checkpoint_requested: false,
@@ -324,11 +331,15 @@ impl Replica {
                 self.handle_read_entries(reader, state_id, first_index, entries, context);
             }
             ReplicaCompletion::CheckpointWritten(record) => self.handle_written_checkpoint(record, context),
-            ReplicaCompletion::SplitWritten { parent, child } => self.handle_written_split(parent, child, context),
+            ReplicaCompletion::SplitWritten { parent, child, states } => {
+                context.preloaded_states.extend(states);
+                self.handle_written_split(parent, child, context);
+            }
             ReplicaCompletion::ChunkRead { node, term, chunk } => self.handle_read_chunk(node, term, chunk, context),
             ReplicaCompletion::ChunkWritten { state_id } => self.handle_written_chunk(state_id, context),
             ReplicaCompletion::StatePreserved(position) => self.handle_preserved_state(position),
-            ReplicaCompletion::SnapshotInstalled { record, children } => {
+            ReplicaCompletion::SnapshotInstalled { record, children, states } => {
+                context.preloaded_states.extend(states);
                 context.new_replicas.extend(children);
                 self.handle_installed_snapshot(record, context);
             }
@@ -358,12 +369,12 @@ impl Replica {
     }
 
     /// Does the work that a round of inputs batches. Returns false if committed entries exceeded the apply budget.
-    pub fn flush(&mut self, context: &mut Context) -> bool {
+    pub fn flush(&mut self, context: &mut Context, prepare_entry: &mut EntryPreparer<'_>) -> bool {
         self.advance_membership(context);
         self.start_read_batch(context);
         self.serve_followers(context);
         self.update_quorum_deadline(context);
-        let is_finished = self.apply_committed_entries(context);
+        let is_finished = self.apply_committed_entries(context, prepare_entry);
         self.complete_reads(context);
         self.evict_entries(context);
         self.report_configuration(context);

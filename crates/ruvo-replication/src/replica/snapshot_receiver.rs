@@ -10,6 +10,7 @@ use super::Replica;
 use crate::context::{Context, NewReplica};
 use crate::event::ReplicaCompletion;
 use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
+use crate::preloading::preload_states;
 use crate::record::{Checkpoint, ReplicaRecord};
 use crate::state::{StateId, StateRegion};
 use crate::state_pages::{FileProgress, KeyValue, PageWriter};
@@ -229,12 +230,14 @@ impl Replica {
         children: Vec<NewReplica>,
         context: &mut Context,
     ) {
-        let shard = self.shard;
+        let (shard, loader) = (self.shard, context.state_loader);
         self.run_job(JobQueue::StoreWrite, context, move |storage| {
             let mut batch = writer.build_batch(record.region(), pairs, &*storage.store)?;
             record.write(shard, &mut batch);
             children.iter().for_each(|child| child.record.write(child.shard, &mut batch));
-            storage.store.commit(batch).map(|()| ReplicaCompletion::SnapshotInstalled { record, children })
+            storage.store.commit(batch)?;
+            let states = preload_states(loader, storage, [(shard, &record)])?;
+            Ok(ReplicaCompletion::SnapshotInstalled { record, children, states })
         });
     }
 

@@ -10,6 +10,7 @@ use crate::configuration::Split;
 use crate::context::{Context, NewReplica, ShardClaim};
 use crate::event::ReplicaCompletion;
 use crate::message::Control;
+use crate::preloading::preload_states;
 use crate::record::{Checkpoint, ReplicaRecord};
 use crate::state::StateRegion;
 use crate::{CheckpointBuilder, Configuration, Event, LogPosition, ReplicaCondition, SplitError};
@@ -78,12 +79,15 @@ impl Replica {
             child.record.key_range = Some(child_range.into());
             Box::new(child)
         });
-        let (shard, reader) = (self.shard, self.create_state_reader(context));
+        let (shard, reader, loader) = (self.shard, self.create_state_reader(context), context.state_loader);
         self.run_job(JobQueue::StoreWrite, context, move |storage| {
             let mut batch = reader.build_batch(build)?;
             parent.write(shard, &mut batch);
             child.iter().for_each(|child| child.record.write(child.shard, &mut batch));
-            storage.store.commit(batch).map(|()| ReplicaCompletion::SplitWritten { parent, child })
+            storage.store.commit(batch)?;
+            let records = child.iter().map(|child| (child.shard, &child.record)).chain([(shard, &parent)]);
+            let states = preload_states(loader, storage, records)?;
+            Ok(ReplicaCompletion::SplitWritten { parent, child, states })
         });
     }
 

@@ -24,8 +24,8 @@ use crate::peers::Peers;
 use crate::replica::{LEASE_TICKS, Replica};
 use crate::wal_writer::WalWriter;
 use crate::{
-    CheckpointBuilder, CheckpointPosition, Configuration, Counters, Event, JobResult, MAX_ENTRY_BYTES, OpenError,
-    Options, PeerMessageError, ProposeError, ReplicaStatus, startup,
+    CheckpointBuilder, CheckpointPosition, Configuration, Counters, EntryPreparer, Event, JobResult, MAX_ENTRY_BYTES,
+    OpenError, Options, PeerMessageError, PreloadedState, ProposeError, ReplicaStatus, StateLoader, startup,
 };
 
 /// The replicas of one node.
@@ -104,6 +104,9 @@ impl Replication {
             counters: Counters::default(),
             budgets: Budgets::default(),
             last_state_id: stored.last_state_id,
+            last_opened_state_id: stored.last_state_id,
+            state_loader: None,
+            preloaded_states: BTreeMap::new(),
             claims: BTreeMap::new(),
             new_replicas: Vec::new(),
             removable_shards: Default::default(),
@@ -298,6 +301,28 @@ impl Replication {
         self.update_replica(shard, |replica, _| replica.is_apply_paused = is_paused);
     }
 
+    /// Makes the next [`Self::flush_prepared`] ask again about the entry before which `shard` has stopped.
+    pub fn resume_applying(&mut self, shard: ShardId) {
+        self.update_replica(shard, |_, _| ());
+    }
+
+    /// Passes the entries that were appended since the last call to `prepare_entry`, and ignores its results. They may
+    /// never be committed. Poll all events first.
+    pub fn announce_new_entries(&mut self, prepare_entry: &mut EntryPreparer<'_>) {
+        self.replicas.values_mut().for_each(|replica| replica.announce_new_entries(&self.context, prepare_entry));
+    }
+
+    /// Makes the jobs that write the state of a snapshot or a split call `loader` with it.
+    pub fn set_state_loader(&mut self, loader: StateLoader) {
+        self.context.state_loader = Some(loader);
+    }
+
+    /// Returns the result of that loader for an [`Event::StateLoaded`]. There is none for a new, empty replica, nor for the
+    /// states on the disk when it was opened.
+    pub fn take_preloaded_state(&mut self, shard: ShardId) -> Option<PreloadedState> {
+        self.context.preloaded_states.remove(&shard)
+    }
+
     /// Returns the position of the last event that was polled, for a later [`Self::write_checkpoint`].
     pub fn begin_checkpoint(&self, shard: ShardId) -> CheckpointPosition {
         CheckpointPosition(self.replicas[&shard].polled)
@@ -336,6 +361,12 @@ impl Replication {
 
     /// Applies committed entries, sends one message to each peer that has any, and starts at most one WAL append.
     pub fn flush(&mut self, now: Now) {
+        self.flush_prepared(now, &mut |_, _, _| true);
+    }
+
+    /// Like [`Self::flush`], but a shard stops before an entry for which `prepare_entry` returns false, until
+    /// [`Self::resume_applying`]. Poll all events first, so that the node has the state that precedes those entries.
+    pub fn flush_prepared(&mut self, now: Now, prepare_entry: &mut EntryPreparer<'_>) {
         self.advance_exit();
         let Self { replicas, touched_shards, context, .. } = self;
         (context.wall_time_ms, context.instant) = (now.wall_time_ms, now.instant);
@@ -346,7 +377,7 @@ impl Replication {
             let shard = touched_shards.pop_front().expect("the loop pops at most the initial length");
             let replica = find_replica(replicas, shard);
             let had_budget = context.budgets.apply_bytes > 0;
-            replica.is_touched = !replica.flush(context);
+            replica.is_touched = !replica.flush(context, prepare_entry);
             match (replica.is_touched, had_budget) {
                 // The shard that used up the budget goes last, so that it cannot starve the others.
                 (true, true) => interrupted_shard = Some(shard),

@@ -99,7 +99,8 @@ impl Replication {
         // A store that stops applying delays devices as a blocked WAL does.
         let is_apply_paused = replicas.values().any(|replica| replica.is_apply_paused);
         *apply_paused_since = is_apply_paused.then(|| apply_paused_since.unwrap_or(now));
-        let store_delay = apply_paused_since.map(|since| LatencyBounds { min: now - since, max: now - since });
+        let stall_starts = replicas.values().filter_map(|replica| replica.unprepared_since).chain(*apply_paused_since);
+        let store_delay = stall_starts.min().map(|since| LatencyBounds { min: now - since, max: now - since });
         let disk_delay = context.wal_latency.take_sample(now).max(store_delay);
         context.fitness.has_wal_backlog =
             context.wal_writer.unwritten_bytes() > context.options.max_unwritten_bytes / 2;

@@ -19,6 +19,8 @@ const START_WALL_TIME_MS: u64 = 1_800_000_000_000;
 const DISK_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A queued job keeps its latency after a slow disk is repaired.
 const MAX_JOB_LATENCY: Duration = Duration::from_secs(1);
+/// The reads that take as long as `disk_latency`.
+const READS_PER_SYNC: u32 = 4;
 pub const TOTAL_DISK_BYTES: u64 = 1 << 40;
 
 /// What a runtime reports to its node.
@@ -358,6 +360,14 @@ impl Host {
         *idle_time = end_time;
         let (node_id, generation) = (self.config.node_id, self.generation);
         scheduler.schedule_at(start_time, ClusterTask::RunJob { node_id, generation, job, end_time });
+    }
+
+    /// Returns what `read_count` reads add to the latency of a job, which covers the first. The ordered queues have planned
+    /// their later jobs, so they get nothing.
+    pub fn compute_read_time(&self, queue: JobQueue, read_count: u64) -> Duration {
+        let is_unordered = matches!(queue, JobQueue::StoreRead | JobQueue::BackgroundRead);
+        let charged_count = if is_unordered { read_count.saturating_sub(1) } else { 0 };
+        (self.disk_latency / READS_PER_SYNC * charged_count as u32).min(MAX_JOB_LATENCY)
     }
 
     fn read_clocks(&self, scheduler: &Scheduler) -> Now {

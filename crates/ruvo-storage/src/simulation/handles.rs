@@ -202,6 +202,7 @@ impl File for SimulatedFile {
     }
 
     fn read_at(&self, offset: u64, length: usize) -> Result<Option<Vec<u8>>> {
+        self.directory.process.lock_machine()?.read_count += 1;
         let mut table = self.directory.lock_table()?;
         let contents = &self.select_inode(&mut table)?.contents;
         Ok(contents.get(offset as usize..offset as usize + length).map(<[u8]>::to_vec))
@@ -253,7 +254,8 @@ impl File for SimulatedFile {
 impl SimulatedStore {
     /// Returns the contents and the key whose value is damaged.
     fn clone_contents(&self) -> Result<(MemoryStore, Option<Vec<u8>>)> {
-        let machine = self.process.lock_machine()?;
+        let mut machine = self.process.lock_machine()?;
+        machine.read_count += 1;
         let store = &machine.image.store;
         Ok((self.snapshot.as_ref().unwrap_or(&store.entries).clone(), store.damaged_key.clone()))
     }

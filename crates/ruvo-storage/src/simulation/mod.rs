@@ -62,6 +62,7 @@ struct Machine {
     /// The syncs of data files that succeed before one fails.
     remaining_sync_count: Option<u64>,
     capacity_bytes: Option<usize>,
+    read_count: u64,
 }
 
 impl SimulatedDisk {
@@ -89,6 +90,7 @@ impl SimulatedDisk {
             has_failed: false,
             remaining_sync_count: None,
             capacity_bytes: None,
+            read_count: 0,
         };
         Self { machine: Arc::new(Mutex::new(machine)), options }
     }
@@ -205,6 +207,11 @@ impl SimulatedDisk {
     /// Returns the total length of the files, which do not include small values.
     pub fn count_used_bytes(&self) -> usize {
         self.machine.lock().image.files.count_used_bytes()
+    }
+
+    /// Returns the number of reads of files and of the store so far. A scan counts once.
+    pub fn read_count(&self) -> u64 {
+        self.machine.lock().read_count
     }
 
     /// Lists the files of the data directory.

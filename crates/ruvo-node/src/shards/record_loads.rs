@@ -1,0 +1,103 @@
+//! Reads the records that log entries, logins and queries need on other threads, so that no round waits for the disk.
+//!
+//! An entry's loads start when it is appended, and usually end before it commits. Otherwise only its shard waits.
+
+use bytes::Bytes;
+use ruvo_protocol::ShardId;
+use ruvo_replication::{EntryPreparer, Replication};
+use ruvo_shard::{LoadPriority, LoadedRecords, RecordPins};
+use ruvo_storage::{Job, JobQueue, StorageError};
+
+use super::{ReadWaiter, Shards, ShardsView};
+use crate::effect::{Effect, JobOutput, JobResult};
+
+/// The jobs of each priority that are in progress. It bounds those that precede a page in the queue of the read threads.
+const MAX_JOB_COUNT: usize = 8;
+/// A job gets more than one record only if there are more records than jobs.
+const MAX_RECORDS_PER_JOB: usize = 8;
+
+#[derive(Default)]
+pub struct RecordLoads {
+    /// By [`LoadPriority`].
+    job_counts: [usize; 2],
+    /// The shard that started the last job. The shards take turns.
+    last_shard_id: Option<ShardId>,
+}
+
+impl Shards {
+    /// Makes `waiter`, whose read-index check is complete, resume again once the records of `pins` are cached.
+    pub fn wait_for_records(&mut self, shard_id: ShardId, waiter: ReadWaiter, pins: RecordPins) {
+        self.get_replica_mut(shard_id).read_checks.add_loading_waiter(waiter, pins);
+    }
+
+    /// Returns the next such waiter that can resume, with the pins that keep its records cached.
+    pub fn poll_loaded_waiter(&mut self) -> Option<(ShardId, ReadWaiter, RecordPins)> {
+        self.replicas.iter_mut().find_map(|(&shard_id, replica)| {
+            let (waiter, pins) = replica.read_checks.pop_loading_waiter(|it| replica.shard.are_records_loaded(it))?;
+            Some((shard_id, waiter, pins))
+        })
+    }
+}
+
+impl ShardsView<'_> {
+    /// Flushes replication, which passes on the committed entries whose records are cached.
+    pub fn flush_replication(&mut self) -> Result<(), StorageError> {
+        let now = self.context.now;
+        self.prepare_entries(|replication, prepare_entry| replication.flush_prepared(now, prepare_entry))
+    }
+
+    /// Starts the loads for new entries, and for everything else that has missed a record.
+    pub fn start_record_loads(&mut self) -> Result<(), StorageError> {
+        self.prepare_entries(Replication::announce_new_entries)?;
+        for priority in [LoadPriority::Entry, LoadPriority::Request] {
+            while self.start_record_load(priority) {}
+        }
+        for replica in self.state.replicas.values_mut() {
+            self.context.counters.blocking_read_count += replica.shard.take_blocking_read_count();
+        }
+        Ok(())
+    }
+
+    pub fn complete_record_load(&mut self, shard_id: ShardId, priority: LoadPriority, records: LoadedRecords) {
+        self.state.record_loads.job_counts[priority as usize] -= 1;
+        if let Some(replica) = self.state.replicas.get_mut(&shard_id) {
+            replica.shard.complete_record_load(records);
+            self.context.replication.resume_applying(shard_id);
+        }
+    }
+
+    /// Returns whether another call may start a job.
+    fn start_record_load(&mut self, priority: LoadPriority) -> bool {
+        let Shards { replicas, record_loads: RecordLoads { job_counts, last_shard_id }, .. } = self.state;
+        let free_job_count = MAX_JOB_COUNT - job_counts[priority as usize];
+        let candidates = replicas.iter_mut().filter(|(_, replica)| replica.shard.count_queued_loads(priority) > 0);
+        let next = candidates.min_by_key(|&(&shard_id, _)| (Some(shard_id) <= *last_shard_id, shard_id));
+        let Some((&shard_id, replica)) = next.filter(|_| free_job_count > 0) else { return false };
+        *last_shard_id = Some(shard_id);
+        let record_count = replica.shard.count_queued_loads(priority).div_ceil(free_job_count);
+        if let Some(load) = replica.shard.start_record_load(priority, record_count.min(MAX_RECORDS_PER_JOB)) {
+            job_counts[priority as usize] += 1;
+            self.context.counters.loaded_record_count += load.record_count() as u64;
+            let job = Job::new(JobQueue::StoreRead, || load.run());
+            let job = job.map(move |records| JobResult(JobOutput::Records { shard_id, priority, records }));
+            self.context.output.effects.push_back(Effect::RunJob(job));
+        }
+        true
+    }
+
+    fn prepare_entries(
+        &mut self,
+        visit_entries: impl FnOnce(&mut Replication, &mut EntryPreparer<'_>),
+    ) -> Result<(), StorageError> {
+        let mut result = Ok(());
+        visit_entries(&mut self.context.replication, &mut |shard_id, index, data: &Bytes| {
+            // The controller's group has no shard.
+            let Some(replica) = self.state.replicas.get_mut(&shard_id) else { return true };
+            replica.shard.prepare_entry(index, data).unwrap_or_else(|error| {
+                result = Err(error);
+                false
+            })
+        });
+        result
+    }
+}
