@@ -3,10 +3,11 @@
 //! The shard may not have applied the preceding commands yet. Their records are pinned too, so it is enough to name what
 //! the command reads in the present state, and what it lets a later command read.
 
+use ruvo_protocol::wire::AppendDeviceList;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 use ruvo_storage::StorageError;
 
-use crate::format::{Origin, ShardRequest, command, shard_request};
+use crate::format::{CreateAccount, Origin, ShardRequest, command, shard_request};
 use crate::keys::Table;
 use crate::recipients::Recipients;
 use crate::shard::Shard;
@@ -73,8 +74,10 @@ impl Shard {
         }
         let Some(kind) = &request.kind else { return Ok(()) };
         match kind {
-            Kind::CreateAccount(_) | Kind::AppendDeviceList(_) => {
-                prefetch_account_record(Table::DeviceList);
+            Kind::CreateAccount(CreateAccount { first_entry: entry, .. })
+            | Kind::AppendDeviceList(AppendDeviceList { entry, .. }) => {
+                let Some((origin, entry)) = origin.zip(entry.as_ref()) else { return };
+                self.prefetch_list_records(origin.account_id, entry);
                 prefetch_account_record(Table::AccountLog);
             }
             Kind::StartIncarnation(_) | Kind::SetBlocked(_) => prefetch_account_record(Table::AccountLog),

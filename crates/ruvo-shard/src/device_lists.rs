@@ -109,6 +109,22 @@ impl Shard {
         Ok(Some(response::Kind::DeviceList(wire::DeviceListEntries { entries, version, is_deleted })))
     }
 
+    /// Adds the records that [`Self::append_device_list`] may read for `entry` to the present read scope.
+    pub(crate) fn prefetch_list_records(&self, account_id: AccountId, entry: &DeviceListEntry) {
+        self.records.prefetch(&Table::DeviceList.build_account_key(account_id));
+        let change = DeviceListChange::decode(entry.change.clone()).unwrap_or_default();
+        // A repeated entry is compared with the stored one.
+        if let Some(last_version) = change.version.checked_next_multiple_of(PAGE_LENGTH)
+            && self.accounts.contains(account_id)
+        {
+            self.records.prefetch(&build_page_key(account_id, last_version));
+        }
+        let signing_key = change.add_device.and_then(|keys| keys.signing_key[..].try_into().ok());
+        if let Some(signing_key) = signing_key.filter(|_| change.version > PAGE_LENGTH) {
+            self.records.prefetch(&build_index_key(account_id, &signing_key));
+        }
+    }
+
     /// Appends `entry`, whose signature is its only authorization. The first entry creates the account.
     pub(crate) fn append_device_list(
         &mut self,
