@@ -76,9 +76,9 @@ impl Shard {
         match kind {
             Kind::CreateAccount(CreateAccount { first_entry: entry, .. })
             | Kind::AppendDeviceList(AppendDeviceList { entry, .. }) => {
-                let Some((origin, entry)) = origin.zip(entry.as_ref()) else { return };
-                self.prefetch_list_records(origin.account_id, entry);
+                let Some((origin, entry)) = origin.zip(entry.as_ref()) else { return Ok(()) };
                 prefetch_account_record(Table::AccountLog);
+                self.prefetch_list_records(origin.account_id, entry)?;
             }
             Kind::StartIncarnation(_) | Kind::SetBlocked(_) => prefetch_account_record(Table::AccountLog),
             Kind::RedeemToken(redeem) => self.records.prefetch(&Table::Token.build_key(&[&redeem.token_id])),

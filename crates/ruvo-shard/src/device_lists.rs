@@ -110,12 +110,16 @@ impl Shard {
     }
 
     /// Adds the records that [`Self::append_device_list`] may read for `entry` to the present read scope.
-    pub(crate) fn prefetch_list_records(&self, account_id: AccountId, entry: &DeviceListEntry) {
+    pub(crate) fn prefetch_list_records(
+        &mut self,
+        account_id: AccountId,
+        entry: &DeviceListEntry,
+    ) -> Result<(), StorageError> {
         self.records.prefetch(&Table::DeviceList.build_account_key(account_id));
         let change = DeviceListChange::decode(entry.change.clone()).unwrap_or_default();
         // A repeated entry is compared with the stored one.
         if let Some(last_version) = change.version.checked_next_multiple_of(PAGE_LENGTH)
-            && self.accounts.contains(account_id)
+            && self.accounts.get(account_id)?.is_some_and(|account| account.device_list_version >= last_version)
         {
             self.records.prefetch(&build_page_key(account_id, last_version));
         }
@@ -123,6 +127,7 @@ impl Shard {
         if let Some(signing_key) = signing_key.filter(|_| change.version > PAGE_LENGTH) {
             self.records.prefetch(&build_index_key(account_id, &signing_key));
         }
+        Ok(())
     }
 
     /// Appends `entry`, whose signature is its only authorization. The first entry creates the account.
