@@ -32,7 +32,8 @@ impl Shard {
     /// Notes `ack` outside the log, and returns the sends for which it was the last answer. Returns `None` if `ack` has an
     /// effect that only the log can give it. The replicated state does not change, so `ack` must still be logged.
     pub fn preview_answer(&mut self, ack: &ForwardAck) -> Option<Vec<AnsweredSend>> {
-        let (header, range) = self.validate_answer(ack)?;
+        // Without a branch, the watermarks hold only within an epoch, so a new one would repeat an acknowledged send.
+        let (header, range) = self.validate_answer(ack).filter(|(header, _)| header.branch_id != 0)?;
         if ack.reused_position.is_some() || header.backlog_cost.is_some() || !ack.results.is_empty() {
             return None;
         }

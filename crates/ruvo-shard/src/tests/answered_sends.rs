@@ -22,6 +22,7 @@ impl Fixture {
         let accounts = RANGES.map(|range| TestAccount::find_in_range(range, 0));
         let mut shards = [0, 1, 2].map(|index| TestShard::new(RANGES[index], &[&accounts[index]]));
         shards[0].shard.outbox_mut().set_destinations(RANGES.map(|range| range.first).into());
+        shards[0].apply(command::Kind::StartBranch(1));
         for send_sequence in [1, 2] {
             shards[0].apply(accounts[0].build_send(send_sequence, &[&accounts[1], &accounts[2]], "body"));
         }
