@@ -26,7 +26,9 @@ use ruvo_checker::DeviceNumber;
 use ruvo_controller::ClusterMap;
 use ruvo_relay::admin::{AdminClient, AdminConfig};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use tempfile::TempDir;
 
+use self::capacity::confirm_capacity;
 use self::fault_plan::validate_external_faults;
 use self::local_relay::LocalRelay;
 use self::machines::DEVICE_HOST_INDEX;
@@ -87,43 +89,82 @@ pub fn run_benchmark(options: &BenchOptions) -> anyhow::Result<Report> {
         !options.find_capacity || workload.peak_rate() >= 1.0,
         "a capacity search needs a first rate of at least 1"
     );
-    ensure!(!options.find_capacity || workload.aging.is_none(), "a capacity search cannot have [aging]");
     let is_interrupted = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM, SIGHUP] {
         signal_hook::flag::register(signal, is_interrupted.clone())?;
     }
 
-    let parent_directory = &options.parent_directory;
-    let directory = std::fs::create_dir_all(parent_directory)
-        .and_then(|()| {
-            tempfile::Builder::new()
-                .prefix("ruvo-bench-")
-                .disable_cleanup(options.keep_data)
-                .tempdir_in(parent_directory)
-        })
-        .with_context(|| format!("cannot create a directory in {}", parent_directory.display()))?;
-    if options.keep_data {
-        print_message(&format!("the run's files remain in {}", directory.path().display()));
-    }
-    let result = run_in_directory(options, workload, &population, directory.path(), &is_interrupted);
+    let run = Run { options, population, available_cpus: CpuList::read_affinity(), is_interrupted: &is_interrupted };
+    let result = if options.find_capacity { run.find_capacity(&workload) } else { run.measure_workload(workload) };
     // A terminal also signals the generators, and their exit would hide the cause.
     result.map_err(|error| if is_interrupted.load(Ordering::Relaxed) { anyhow::anyhow!("interrupted") } else { error })
 }
 
-fn run_in_directory(
-    options: &BenchOptions,
+/// What all clusters of one command have in common.
+struct Run<'a> {
+    options: &'a BenchOptions,
+    population: Population,
+    /// From before the process restricted itself to the generators' CPUs.
+    available_cpus: CpuList,
+    is_interrupted: &'a AtomicBool,
+}
+
+impl Run<'_> {
+    fn measure_workload(&self, workload: Workload) -> anyhow::Result<Report> {
+        run_with_devices(self, workload, |mut coordinator, setup_report, sdk_sample| {
+            let ramp = coordinator.run_ramp()?;
+            let outcome = coordinator.run_workload()?;
+            let findings = coordinator.check_promises(sdk_sample)?;
+            Ok(Report::new(findings, outcome, setup_report, coordinator.phases, ramp))
+        })
+    }
+
+    fn find_capacity(&self, workload: &Workload) -> anyhow::Result<Report> {
+        let estimate = run_with_devices(self, workload.clone(), |mut coordinator, _, _| {
+            let estimate = coordinator.run_probes()?;
+            // The whole runs on an existing cluster must not find the probes' envelopes in its store.
+            if coordinator.relay.is_none() {
+                coordinator.drain_mailboxes()?;
+            }
+            Ok(estimate)
+        })?;
+        confirm_capacity(estimate, workload.max_rate(), |rate| {
+            let mut workload = workload.clone();
+            workload.replace_rate(rate)?;
+            workload.ramp = None;
+            self.measure_workload(workload)
+        })
+    }
+
+    fn create_directory(&self) -> anyhow::Result<TempDir> {
+        let BenchOptions { parent_directory, keep_data, .. } = self.options;
+        let directory = std::fs::create_dir_all(parent_directory)
+            .and_then(|()| {
+                tempfile::Builder::new().prefix("ruvo-bench-").disable_cleanup(*keep_data).tempdir_in(parent_directory)
+            })
+            .with_context(|| format!("cannot create a directory in {}", parent_directory.display()))?;
+        if *keep_data {
+            print_message(&format!("the run's files remain in {}", directory.path().display()));
+        }
+        Ok(directory)
+    }
+}
+
+/// Starts the cluster and the generators, logs in new accounts, and calls `run_phases`. All of those end with it.
+fn run_with_devices<T>(
+    run: &Run<'_>,
     workload: Workload,
-    population: &Population,
-    directory: &Path,
-    is_interrupted: &AtomicBool,
-) -> anyhow::Result<Report> {
-    let available_cpus = CpuList::read_affinity();
+    run_phases: impl FnOnce(Coordinator<'_>, SetupReport, SdkSample) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let (Run { options, population, available_cpus, is_interrupted }, temporary_directory) =
+        (run, run.create_directory()?);
+    let directory = temporary_directory.path();
     let relay_cpus = match &options.relay {
-        RelayTarget::Local { cpus, .. } => Some(cpus.as_ref().unwrap_or(&available_cpus)),
+        RelayTarget::Local { cpus, .. } => Some(cpus.as_ref().unwrap_or(available_cpus)),
         RelayTarget::Existing { .. } => None,
     };
     let unreserved_cpus = relay_cpus.and_then(|cpus| available_cpus.subtract(cpus));
-    let generator_cpus = options.generator_cpus.as_ref().or(unreserved_cpus.as_ref()).unwrap_or(&available_cpus);
+    let generator_cpus = options.generator_cpus.as_ref().or(unreserved_cpus.as_ref()).unwrap_or(available_cpus);
     let remote_generators = match &options.relay {
         RelayTarget::Existing { generators, .. } => generators.as_ref(),
         RelayTarget::Local { .. } => None,
@@ -140,7 +181,7 @@ fn run_in_directory(
     let mut external_faults = None;
     let (relay, client_config, cluster_map) = match &options.relay {
         RelayTarget::Local { node_count, spec, program, .. } => {
-            let cpus = relay_cpus.unwrap_or(&available_cpus);
+            let cpus = relay_cpus.unwrap_or(available_cpus);
             let relay = LocalRelay::start(directory, options, &workload, *node_count, cpus, spec, program.as_deref())?;
             let (client_config, cluster_map) =
                 (relay.read_cluster().client_config().clone(), relay.read_cluster().cluster_map().clone());
@@ -218,14 +259,7 @@ fn run_in_directory(
     coordinator.workers.max_failure_count = remote_count / GENERATORS_PER_SETUP_FAILURE;
     let setup_report = coordinator.set_up_devices(population)?;
     coordinator.workers.max_failure_count = remote_count.saturating_sub(1);
-    let ramp = coordinator.run_ramp()?;
-    let (outcome, capacity) = if options.find_capacity {
-        coordinator.find_capacity().map(|(outcome, capacity)| (outcome, Some(capacity)))?
-    } else {
-        (coordinator.run_workload()?, None)
-    };
-    let findings = coordinator.check_promises(sdk_sample)?;
-    Ok(Report::new(findings, outcome, setup_report, coordinator.phases, ramp, capacity))
+    run_phases(coordinator, setup_report, sdk_sample)
 }
 
 /// Returns the nodes' addresses, and the shards with indexes into them.

@@ -1,5 +1,6 @@
 //! The result of a run. `docs/benchmark.md` describes each field.
 
+mod capacity;
 mod fault;
 mod step;
 mod time_budget;
@@ -12,6 +13,7 @@ use itertools::Itertools;
 use ruvo_checker::{Verdict, ViolationCounts};
 use serde::Serialize;
 
+pub(crate) use self::capacity::{CapacityReport, CapacityStep};
 pub(crate) use self::fault::{FaultEffect, FaultOutcome, MidpointStatus};
 use self::fault::{FaultReport, build_fault_reports};
 use self::step::CostReport;
@@ -47,7 +49,10 @@ pub struct Report {
     #[serde(skip_serializing_if = "Option::is_none")]
     ramp: Option<RampReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    capacity: Option<CapacityReport>,
+    pub(crate) capacity: Option<CapacityReport>,
+    /// This run as a step of a search.
+    #[serde(skip)]
+    pub(crate) capacity_step: CapacityStep,
 }
 
 #[derive(Debug, Serialize)]
@@ -160,26 +165,6 @@ pub(crate) struct SdkSampleReport {
     pub compared_history_count: usize,
 }
 
-#[derive(Debug, Serialize)]
-pub(crate) struct CapacityReport {
-    /// The rate of the reported run.
-    pub rate: f64,
-    /// Whether that run was within capacity.
-    pub is_confirmed: bool,
-    pub steps: Vec<CapacityStep>,
-}
-
-/// A probe or a full run of a capacity search.
-#[derive(Debug, Serialize)]
-pub(crate) struct CapacityStep {
-    pub rate: f64,
-    pub duration_s: f64,
-    pub delivery_p99_ms: f64,
-    pub refused_count: u64,
-    pub generator_lag_p99_ms: f64,
-    pub is_within_capacity: bool,
-}
-
 /// The findings of the final check.
 pub(crate) struct Findings {
     pub verdict: Verdict,
@@ -270,7 +255,6 @@ impl Report {
         setup: SetupReport,
         phases: Vec<PhaseReport>,
         ramp: Option<RampReport>,
-        capacity: Option<CapacityReport>,
     ) -> Self {
         let Findings {
             verdict,
@@ -287,19 +271,25 @@ impl Report {
             resync_required_count,
             generator_failures,
             undrained_device_count,
+            capacity_step: CapacityStep::new(&outcome),
             traffic: TrafficReport::new(outcome),
             setup,
             phases,
             sdk_sample,
             ramp,
-            capacity,
+            capacity: None,
         }
+    }
+
+    /// Describes the first violated promise, if there is one.
+    pub(crate) fn find_violation(&self) -> Option<String> {
+        self.violation_examples.first().map(|example| format!("a promise is violated: {example}"))
     }
 
     /// Returns why the run failed, if it did.
     pub fn find_failure(&self) -> Option<String> {
-        if let Some(example) = self.violation_examples.first() {
-            return Some(format!("a promise is violated: {example}"));
+        if let Some(violation) = self.find_violation() {
+            return Some(violation);
         }
         if let Some(failure) = self.generator_failures.first() {
             return Some(format!("the check is incomplete: {failure}"));
@@ -405,6 +395,9 @@ impl fmt::Display for Report {
             "generator: {:.1} CPU s, lag p99 {:.1} ms",
             cost.generator_cpu_s, traffic.generator_lag_p99_ms
         )?;
+        if let Some(capacity) = &self.capacity {
+            capacity.steps.iter().try_for_each(|step| writeln!(formatter, "search: {step}"))?;
+        }
         if let Some(ramp) = &self.ramp {
             ramp.steps.iter().try_for_each(|step| writeln!(formatter, "ramp: {step}"))?;
         }

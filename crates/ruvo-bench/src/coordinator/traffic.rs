@@ -5,7 +5,7 @@ use std::time::{Instant, SystemTime};
 
 use anyhow::{bail, ensure};
 
-use super::capacity::{CONFIRMATION_FRACTIONS, PROBE_DURATION_S, PROBE_WARMUP_S, is_within_capacity, search_rate};
+use super::capacity::{PROBE_DURATION_S, PROBE_WARMUP_S, estimate_capacity};
 use super::cold_disks::run_with_disk_model;
 use super::fault_plan::{PlannedFault, build_worker_plan, describe_external_faults, plan_faults};
 use super::faults::FaultInjector;
@@ -15,9 +15,7 @@ use super::{Coordinator, supervise_run};
 use crate::control::{Command, Reply};
 use crate::latency_groups::FaultPlan;
 use crate::measurements::Measurements;
-use crate::report::{
-    CapacityReport, CapacityStep, Counters, RampReport, RelayMemory, TrafficOutcome, build_step_reports,
-};
+use crate::report::{CapacityStep, Counters, RampReport, RelayMemory, TrafficOutcome, build_step_reports};
 use crate::schedule::{Phase, TrafficPlan};
 use crate::usage::{ProcessMonitor, Usage};
 
@@ -68,54 +66,13 @@ impl Coordinator<'_> {
         Ok(Some(report))
     }
 
-    /// Probes for the capacity, and returns the last of the full runs that confirm it.
-    pub fn find_capacity(&mut self) -> anyhow::Result<(TrafficOutcome, CapacityReport)> {
-        let mut steps = Vec::new();
-        let probed_rate = search_rate(self.workload.peak_rate(), self.workload.max_rate(), |rate| {
-            let plan = TrafficPlan {
-                rate: vec![(0.0, rate)],
-                warmup_s: PROBE_WARMUP_S,
-                duration_s: PROBE_DURATION_S,
-                has_events: false,
-            };
-            let outcome = self.run_traffic(plan)?;
-            anyhow::Ok(self.record_step(&mut steps, rate, &outcome.measurements))
-        })?;
-        let mut fractions = CONFIRMATION_FRACTIONS.into_iter().peekable();
-        loop {
-            let rate = (probed_rate * fractions.next().expect("the loop ends at the last fraction")).ceil();
-            self.workload.replace_rate(rate)?;
-            self.drain_mailboxes()?;
-            let outcome = self.run_workload()?;
-            let is_confirmed = self.record_step(&mut steps, rate, &outcome.measurements);
-            if is_confirmed || fractions.peek().is_none() {
-                return Ok((outcome, CapacityReport { rate, is_confirmed, steps }));
-            }
-        }
-    }
-
-    /// Adds a step of the capacity search to `steps`, and returns whether it was within capacity.
-    fn record_step(&self, steps: &mut Vec<CapacityStep>, rate: f64, measurements: &Measurements) -> bool {
-        let is_within_capacity = is_within_capacity(measurements);
-        let duration_s = (measurements.interval_us.end - measurements.interval_us.start) as f64 / 1e6;
-        let delivery_p99_ms = measurements.merge_delivery_classes().compute_percentiles().p99;
-        let total = measurements.merge_steps();
-        let (generator_lag_p99_ms, refused_count) =
-            (total.generator_lag.compute_percentiles().p99, total.refused_count);
-        self.log_progress(&format!(
-            "{rate} operations/s for {duration_s} s: p99 {delivery_p99_ms:.1} ms, {refused_count} refusals, \
-             generator lag {generator_lag_p99_ms:.1} ms: {} capacity",
-            if is_within_capacity { "within" } else { "above" }
-        ));
-        steps.push(CapacityStep {
-            rate,
-            duration_s,
-            delivery_p99_ms,
-            refused_count,
-            generator_lag_p99_ms,
-            is_within_capacity,
-        });
-        is_within_capacity
+    /// Returns the highest rate at which a short probe passed, and all probes.
+    pub fn run_probes(&mut self) -> anyhow::Result<(f64, Vec<CapacityStep>)> {
+        estimate_capacity(self.workload.peak_rate(), self.workload.max_rate(), |rate| {
+            let (warmup_s, duration_s) = (PROBE_WARMUP_S, PROBE_DURATION_S);
+            let plan = TrafficPlan { rate: vec![(0.0, rate)], warmup_s, duration_s, has_events: false };
+            Ok(CapacityStep::new(&self.run_traffic(plan)?))
+        })
     }
 
     /// Returns how many envelopes each worker must wait for.
