@@ -51,7 +51,7 @@ pub enum Scope {
 pub struct Outage {
     pub fault: Fault,
     pub scope: Scope,
-    node_count: u32,
+    pub node_count: u32,
     /// The time without traffic before [`LEAD_TIME`].
     pub idle_time: Duration,
     pub duration: Duration,

@@ -1,5 +1,6 @@
 //! The nodes and the network: what a runtime does for a node, with hooks for faults.
 
+mod cpu;
 mod device_network;
 mod durability;
 mod fault_point;
@@ -18,6 +19,7 @@ use ruvo_protocol::{AccountId, NodeId};
 use ruvo_replication::OpenError;
 use ruvo_storage::{DiskCondition, Job, SimulatedDisk, Storage};
 
+pub use self::cpu::Cpu;
 use self::device_network::DeviceLink;
 pub use self::device_network::{Role, Segment};
 use self::durability::DurabilityOracle;
@@ -35,6 +37,12 @@ pub enum ClusterTask {
     /// Starts the node, unless it runs.
     Start(NodeId),
     RunRound(NodeId),
+    /// A round on a modeled CPU has reached these effects.
+    ExecuteEffects {
+        node_id: NodeId,
+        generation: u64,
+        effects: Vec<Effect>,
+    },
     RunJob {
         node_id: NodeId,
         generation: u64,
@@ -83,6 +91,8 @@ pub struct Cluster {
     pub hosts: Vec<Host>,
     /// By the node IDs of the sender and the receiver.
     peer_links: BTreeMap<(NodeId, NodeId), PeerLink>,
+    /// What distance adds to `peer_latency` in each direction, by the zones of both nodes in ascending order.
+    pub zone_delays: BTreeMap<[String; 2], Duration>,
     /// By connection ID.
     device_links: Vec<DeviceLink>,
     /// The current connection of each device.
@@ -117,6 +127,7 @@ impl Cluster {
             oracle: DurabilityOracle::new(&scenario.cluster_map, hosts.len(), scenario.severity.may_lose_data()),
             scenario,
             peer_links: BTreeMap::new(),
+            zone_delays: BTreeMap::new(),
             device_links: Vec::new(),
             device_connections: BTreeMap::new(),
             device_partition_counts: vec![0; hosts.len()],
@@ -137,6 +148,11 @@ impl Cluster {
         match task {
             ClusterTask::Start(node_id) => return self.start_node(node_id, scheduler),
             ClusterTask::RunRound(node_id) => return self.run_round(node_id, scheduler),
+            ClusterTask::ExecuteEffects { node_id, generation, effects } => {
+                if self.is_running(node_id, generation) {
+                    return self.execute_effects(node_id, effects, scheduler);
+                }
+            }
             ClusterTask::RunJob { node_id, generation, job, end_time } => {
                 if self.is_running(node_id, generation) {
                     self.start_job(node_id, job, end_time, scheduler);

@@ -9,6 +9,7 @@ mod cluster;
 mod devices;
 mod faults;
 mod idle_cost;
+mod load;
 mod operator;
 #[cfg(test)]
 mod regression_tests;
@@ -26,6 +27,7 @@ use serde::Serialize;
 
 use crate::availability::Outage;
 pub use crate::idle_cost::{IdleCost, measure_idle_costs};
+pub use crate::load::{LoadReport, LoadScenario};
 use crate::scenario::Scenario;
 use crate::simulation::Simulation;
 

@@ -1,5 +1,6 @@
 //! One seed: a phase with faults, a phase in which everything must complete, and the final check.
 
+mod load;
 mod outage;
 #[cfg(test)]
 mod tests;
@@ -68,6 +69,7 @@ pub struct Simulation {
     devices: Devices,
     faults: FaultInjector,
     operator: Operator,
+    max_task_count: u64,
 }
 
 impl Simulation {
@@ -80,7 +82,7 @@ impl Simulation {
         let devices = Devices::start(Rc::clone(&scenario), &mut scheduler);
         let faults = FaultInjector::new(Rc::clone(&scenario));
         let operator = Operator::new(Rc::clone(&scenario));
-        Self { scenario, scheduler, cluster, devices, faults, operator }
+        Self { scenario, scheduler, cluster, devices, faults, operator, max_task_count: MAX_TASK_COUNT }
     }
 
     /// Returns the seed's result, trace hash and counters. `draw_scenario` is [`Scenario::generate`], or restricts it.
@@ -193,9 +195,9 @@ impl Simulation {
     }
 
     fn run_until(&mut self, limit: Time) -> CheckResult {
-        let Self { scheduler, cluster, devices, faults, operator, .. } = self;
+        let Self { scheduler, cluster, devices, faults, operator, max_task_count, .. } = self;
         while let Some(task) = scheduler.pop_task(limit) {
-            ensure!(scheduler.task_count <= MAX_TASK_COUNT, "the seed has scheduled more than {MAX_TASK_COUNT} tasks");
+            ensure!(scheduler.task_count <= *max_task_count, "the seed has scheduled more than {max_task_count} tasks");
             let _span = tracing::error_span!("task", time = ?scheduler.now).entered();
             match task {
                 Task::Cluster(task) => cluster.run_task(task, scheduler)?,

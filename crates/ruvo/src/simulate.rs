@@ -1,5 +1,6 @@
 //! `ruvo simulate`.
 
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::anyhow;
@@ -21,10 +22,13 @@ pub struct SimulateArguments {
     /// Give each seed one fault in a healthy cluster, and check the latency of each delivery.
     #[arg(long)]
     availability: bool,
+    /// Run the load scenario in this file on modeled CPUs, and print the latencies of each second.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["seed_count", "availability"])]
+    load: Option<PathBuf>,
 }
 
 pub fn run_command(arguments: &SimulateArguments, output: Output) -> Result<ExitCode, Failure> {
-    let SimulateArguments { seed, seed_count, trace, availability } = *arguments;
+    let SimulateArguments { seed, seed_count, trace, availability, ref load } = *arguments;
     let end = seed.checked_add(seed_count).ok_or_else(|| Failure {
         code: "usage".to_owned(),
         error: anyhow!("--seed {seed} plus --seed-count {seed_count} exceeds {}", u64::MAX),
@@ -32,6 +36,12 @@ pub fn run_command(arguments: &SimulateArguments, output: Output) -> Result<Exit
     if trace {
         let subscriber = tracing_subscriber::fmt().with_max_level(LevelFilter::DEBUG).without_time();
         subscriber.with_ansi(false).with_target(false).with_writer(std::io::stderr).init();
+    }
+    if let Some(path) = load {
+        let scenario: ruvo_simulator::LoadScenario = ruvo_relay::read_toml_file(path)?;
+        let report = scenario.run(seed).map_err(|message| anyhow!("{}: {message}", path.display()))?;
+        output.print_result(&report, || report.to_string())?;
+        return Ok(ExitCode::SUCCESS);
     }
     let summary = if availability {
         ruvo_simulator::run_availability_seeds(seed..end)

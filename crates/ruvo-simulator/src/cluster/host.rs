@@ -10,6 +10,7 @@ use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
 use ruvo_replication::RecoveryScope;
 use ruvo_storage::{DiskCondition, Job, JobQueue, SimulatedDisk, Storage, StorageError};
 
+use super::cpu::{Cpu, is_device_effect};
 use super::{ClusterTask, Membership};
 use crate::scheduler::{Alarm, Scheduler, Time};
 use crate::{CheckResult, ensure};
@@ -55,6 +56,8 @@ pub struct Host {
     /// The queues whose jobs wait until the disk is repaired.
     pub blocked_queues: &'static [JobQueue],
     pub cpu_quota: Option<CpuQuota>,
+    /// Without it, a round takes no time.
+    pub cpu: Option<Cpu>,
     /// The faults that lose all of the machine's packets.
     pub silence_count: u32,
     /// Whether a fault explains a storage error.
@@ -158,6 +161,7 @@ impl Host {
             available_disk_bytes: TOTAL_DISK_BYTES,
             blocked_queues: &[],
             cpu_quota: None,
+            cpu: None,
             silence_count: 0,
             may_fail: false,
             has_hidden_damage: false,
@@ -269,6 +273,10 @@ impl Host {
         if !is_due || process.is_paused {
             return Ok(false);
         }
+        if let Some(cpu) = self.cpu.filter(|cpu| cpu.busy_until > scheduler.now) {
+            process.input_alarm.set(cpu.busy_until, ClusterTask::RunRound(self.config.node_id), scheduler);
+            return Ok(false);
+        }
         if let Some(time) = self.cpu_quota.and_then(|quota| quota.find_stall_end(scheduler.now)) {
             process.stall_start_time.get_or_insert(scheduler.now);
             process.input_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
@@ -276,6 +284,7 @@ impl Host {
         }
         let stall_duration = process.stall_start_time.take().map_or(Duration::ZERO, |time| scheduler.now - time);
         self.work.round_count += 1;
+        let input_time = self.cpu.map(|cpu| cpu.compute_input_time(process.inputs.iter()));
         let node = &mut process.node;
         if scheduler.now >= process.next_disk_report_time {
             process.next_disk_report_time = scheduler.now + DISK_REPORT_INTERVAL;
@@ -334,8 +343,20 @@ impl Host {
             process.input_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
         }
         node.run_round(&mut runtime, now).inspect_err(record_failure)?;
-        // A node with a slow disk stands for an overloaded one.
-        node.record_round_time(self.disk_latency + stall_duration);
+        // Without a CPU model, a node with a slow disk stands for an overloaded one.
+        let mut round_time = self.disk_latency;
+        if let Some((cpu, input_time)) = self.cpu.as_mut().zip(input_time) {
+            let (node_id, generation) = (self.config.node_id, self.generation);
+            let (device_effects, peer_effects): (Vec<_>, Vec<_>) =
+                runtime.effects.drain(..).partition(is_device_effect);
+            round_time = input_time;
+            for effects in [peer_effects, device_effects].into_iter().filter(|effects| !effects.is_empty()) {
+                round_time += cpu.compute_effect_time(&effects);
+                scheduler.schedule_after(round_time, ClusterTask::ExecuteEffects { node_id, generation, effects });
+            }
+            (cpu.busy_until, cpu.busy_time) = (scheduler.now + round_time, cpu.busy_time + round_time);
+        }
+        node.record_round_time(round_time + stall_duration);
         let time = scheduler.convert_instant(node.poll_timeout()).max(scheduler.now + Duration::from_micros(50));
         process.timeout_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
         Ok(true)

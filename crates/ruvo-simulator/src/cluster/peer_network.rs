@@ -12,6 +12,8 @@ use crate::scheduler::Scheduler;
 
 /// The relay's default `peer_timeout`, after which a connection to a silent machine fails. A dial has a quarter of it.
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The one-way trips of the TCP and TLS handshakes and of the nodes' greetings.
+const CONNECT_TRIP_COUNT: u32 = 6;
 
 /// One direction of the connection between two nodes. Both directions open and close together.
 #[derive(Default)]
@@ -72,7 +74,7 @@ impl Cluster {
                 return;
             }
         }
-        let latency = scheduler.random.draw_around(self.scenario.peer_latency);
+        let latency = scheduler.random.draw_around(self.scenario.peer_latency) + self.find_zone_delay(from, to);
         self.get_peer_link(from, to).channel.send_in_order(
             frame,
             latency,
@@ -156,6 +158,14 @@ impl Cluster {
         self.get_host(first).silence_count + self.get_host(second).silence_count > 0
     }
 
+    fn find_zone_delay(&self, first: NodeId, second: NodeId) -> Duration {
+        let [first, second] = [first, second].map(|node_id| &self.scenario.nodes[node_id.0 as usize].zone);
+        let mut delays = self.zone_delays.iter();
+        delays
+            .find(|(zones, _)| zones.each_ref() == [first.min(second), first.max(second)])
+            .map_or(Duration::ZERO, |it| *it.1)
+    }
+
     fn is_persistent_peer(&mut self, node_id: NodeId, peer_id: NodeId) -> bool {
         let process = self.get_host(node_id).process.as_ref();
         process.is_some_and(|process| process.node.list_replication_peers().contains(&peer_id))
@@ -163,7 +173,11 @@ impl Cluster {
 
     fn begin_peer_connect(&mut self, from: NodeId, to: NodeId, delay: Duration, scheduler: &mut Scheduler) {
         if !std::mem::replace(&mut self.get_peer_link(from, to).is_connecting, true) {
-            let delay = if self.is_link_silent(from, to) { PEER_TIMEOUT / 4 } else { delay };
+            let delay = if self.is_link_silent(from, to) {
+                PEER_TIMEOUT / 4
+            } else {
+                delay + self.find_zone_delay(from, to) * CONNECT_TRIP_COUNT
+            };
             scheduler.schedule_after(delay, ClusterTask::ConnectPeers(from, to));
         }
     }

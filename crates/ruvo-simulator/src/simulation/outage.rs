@@ -57,7 +57,7 @@ impl Simulation {
         outage.check_latencies(&deliveries, fault_time)
     }
 
-    fn inject_outage(&mut self, outage: Outage, node_ids: &[NodeId]) {
+    pub(super) fn inject_outage(&mut self, outage: Outage, node_ids: &[NodeId]) {
         let Self { faults, cluster, scheduler, .. } = self;
         for &node_id in node_ids {
             faults.inject_fault(outage.fault, node_id, cluster, scheduler);
@@ -89,7 +89,7 @@ impl Simulation {
     }
 
     /// Returns the counts that rise when a leadership, a device or a replica moves.
-    fn count_moves(&self) -> [u64; 3] {
+    pub(super) fn count_moves(&self) -> [u64; 3] {
         let processes = self.cluster.hosts.iter().flat_map(|host| &host.process);
         [
             processes.map(|process| process.node.status().replication.won_election_count).sum(),

@@ -1,0 +1,111 @@
+//! The phases of a load scenario.
+
+use std::time::Duration;
+
+use super::{POLL_INTERVAL, Simulation};
+use crate::CheckResult;
+use crate::cluster::Cpu;
+use crate::devices::{DeviceTask, LAST_INITIAL_LINK_MS};
+use crate::load::{LoadReport, LoadScenario, LoadSecond, Slowdown};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// After the logins, so that the devices have their standby connections before CPU time is charged.
+const IDLE_TIME: Duration = Duration::from_secs(5);
+
+impl Simulation {
+    pub fn run_load(seed: u64, load: &LoadScenario) -> CheckResult<LoadReport> {
+        let mut simulation = Self::new(seed, |random| load.draw_scenario(random));
+        simulation.max_task_count = u64::MAX;
+        for ([first, second], round_trip_ms) in [[0, 1], [0, 2], [1, 2]].into_iter().zip(load.zone_round_trips_ms) {
+            let zones = [first, second].map(|index| simulation.scenario.nodes[index].zone.clone());
+            simulation.cluster.zone_delays.insert(zones, Duration::from_millis(round_trip_ms.into()) / 2);
+        }
+        simulation.run_load_phases(load).map_err(|message| format!("at {:?}: {message}", simulation.scheduler.now))
+    }
+
+    fn run_load_phases(&mut self, load: &LoadScenario) -> CheckResult<LoadReport> {
+        self.run_until(Duration::from_millis(LAST_INITIAL_LINK_MS) + POLL_INTERVAL)?;
+        self.wait_until_complete("setup", |this| {
+            Ok(this.devices.find_busy_device().or_else(|| this.cluster.find_busy_node()))
+        })?;
+        self.run_until(self.scheduler.now + IDLE_TIME)?;
+        let random = &mut self.scheduler.random;
+        let draw_speed = |_| 1.0 - (1.0 - load.min_cpu_speed) * random.draw_index(1_001) as f64 / 1e3;
+        let speeds: Vec<_> = (0..load.node_count).map(draw_speed).collect();
+        for (host, &speed) in self.cluster.hosts.iter_mut().zip(&speeds) {
+            host.cpu = Some(Cpu::new(speed, load.operation_weight));
+        }
+        self.scheduler.schedule_after(Duration::ZERO, DeviceTask::PerformActivity);
+        (0..load.warmup_s).try_for_each(|_| self.run_second().map(drop))?;
+
+        let (start_time, mut seconds) = (self.scheduler.now, Vec::new());
+        for second in 0..load.duration_s {
+            if let Some(slowdown) =
+                load.slowdown.filter(|it| second >= it.at_s && (second - it.at_s) % it.interval_s == 0)
+            {
+                self.move_slowdown(slowdown, &speeds);
+            }
+            if load.silent_zone.is_some_and(|silence| silence.at_s == second) {
+                let outage = load.build_outage();
+                let node_ids = outage.select_nodes(&self.scenario.cluster_map, &mut self.scheduler.random);
+                self.inject_outage(outage, &node_ids);
+            }
+            seconds.push(self.run_second()?);
+        }
+        self.faults.stop(&mut self.cluster, &mut self.scheduler);
+        self.devices.stop_workload(&mut self.cluster, &mut self.scheduler)?;
+        self.check_deliveries()?;
+        self.add_latencies(&mut seconds, start_time);
+        Ok(LoadReport { seconds })
+    }
+
+    /// Gives the slow machines their `speeds` back, and slows others.
+    fn move_slowdown(&mut self, slowdown: Slowdown, speeds: &[f64]) {
+        let mut candidates = Vec::new();
+        for (cpu, &speed) in self.cluster.hosts.iter_mut().flat_map(|host| &mut host.cpu).zip(speeds) {
+            if std::mem::replace(&mut cpu.speed, speed) == speed {
+                candidates.push(cpu);
+            }
+        }
+        for _ in 0..((slowdown.node_fraction * speeds.len() as f64).round() as usize).min(candidates.len()) {
+            candidates.swap_remove(self.scheduler.random.draw_index(candidates.len())).speed *= slowdown.cpu_fraction;
+        }
+    }
+
+    fn run_second(&mut self) -> CheckResult<LoadSecond> {
+        let count_refusals = |this: &Self| {
+            let counters = this.scheduler.counters.iter();
+            counters.filter(|(name, _)| name.starts_with("deferred_sends.")).map(|(_, count)| count).sum::<u64>()
+        };
+        let ([election_count, login_count, _], refused_count) = (self.count_moves(), count_refusals(self));
+        self.run_until(self.scheduler.now + SECOND)?;
+        let cpus = self.cluster.hosts.iter_mut().flat_map(|host| &mut host.cpu);
+        let utilizations: Vec<_> = cpus.map(|cpu| std::mem::take(&mut cpu.busy_time).as_secs_f64()).collect();
+        let counts = self.count_moves();
+        Ok(LoadSecond {
+            refused_count: count_refusals(self) - refused_count,
+            election_count: counts[0] - election_count,
+            login_count: counts[1] - login_count,
+            mean_utilization: utilizations.iter().sum::<f64>() / utilizations.len() as f64,
+            max_utilization: utilizations.into_iter().fold(0.0, f64::max),
+            ..LoadSecond::default()
+        })
+    }
+
+    fn add_latencies(&self, seconds: &mut [LoadSecond], start_time: Duration) {
+        let mut latencies = vec![Vec::new(); seconds.len()];
+        for delivery in self.devices.list_deliveries(|_| true) {
+            let index = delivery.send_time.checked_sub(start_time).map(|time| time.as_secs() as usize);
+            if let Some(latencies) = index.and_then(|index| latencies.get_mut(index)) {
+                latencies.push(delivery.compute_latency());
+            }
+        }
+        for (second, mut latencies) in seconds.iter_mut().zip(latencies).filter(|(_, latencies)| !latencies.is_empty())
+        {
+            latencies.sort_unstable();
+            second.delivery_count = latencies.len();
+            [second.delivery_p50_ms, second.delivery_p99_ms, second.delivery_max_ms] = [50, 99, 100]
+                .map(|percent| latencies[(latencies.len() * percent).div_ceil(100) - 1].as_secs_f64() * 1e3);
+        }
+    }
+}
