@@ -28,6 +28,7 @@ pub struct Account {
     pub(crate) blocked_account_ids: Vec<AccountId>,
     pub(crate) state_change_id: u64,
     pub(crate) backlog_bytes: u64,
+    pub(crate) group_sequence: u64,
 }
 
 /// An active device.
@@ -83,6 +84,11 @@ impl Account {
     /// The size of its operations in the shard's backlogs.
     pub fn backlog_bytes(&self) -> u64 {
         self.backlog_bytes
+    }
+
+    /// The number of changes of its heads of groups.
+    pub fn group_sequence(&self) -> u64 {
+        self.group_sequence
     }
 
     /// The number of accounts that it blocks.
@@ -143,6 +149,7 @@ impl Account {
             device_list_version: record.device_list_version,
             outbox_bytes: record.outbox_bytes,
             backlog_bytes: record.backlog_bytes,
+            group_sequence: record.group_sequence,
             devices,
             blocked_account_ids,
             is_suspended: record.is_suspended,
@@ -178,6 +185,7 @@ impl Account {
             device_list_version: self.device_list_version,
             outbox_bytes: self.outbox_bytes,
             backlog_bytes: self.backlog_bytes,
+            group_sequence: self.group_sequence,
             devices,
             blocked_account_ids: self.blocked_account_ids.iter().map(|account_id| account_id.to_bytes()).collect(),
             is_suspended: self.is_suspended,

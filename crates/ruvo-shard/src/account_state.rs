@@ -68,6 +68,9 @@ impl Shard {
         let account = self.accounts.modify(account_id)?.expect("the caller has found the account");
         account.blocked_account_ids = Vec::new();
         let devices = std::mem::take(&mut account.devices);
+        if account.group_sequence > 0 {
+            self.delete_group_heads(account_id);
+        }
         self.records.delete(Table::Recovery.build_account_key(account_id));
         self.delete_account_log(account_id);
         self.discard_devices(account_id, devices);

@@ -8,6 +8,7 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 use ruvo_storage::StorageError;
 
 use crate::format::{CreateAccount, Origin, ShardRequest, command, shard_request};
+use crate::groups::is_head_update;
 use crate::keys::Table;
 use crate::recipients::Recipients;
 use crate::shard::Shard;
@@ -19,12 +20,17 @@ impl Shard {
         match command {
             Kind::AcceptSend(send) => {
                 let sender_id = send.origin.as_ref().map_or(&[][..], |origin| &origin.account_id);
+                self.prefetch_sender_head(sender_id, &send.group_authorization);
                 self.prefetch_recipient_records(sender_id, &send.recipients)?;
             }
             Kind::ApplyForward(batch) => {
                 batch.header.iter().for_each(|header| self.prefetch_archived_watermarks(header));
                 for item in &batch.items {
-                    self.prefetch_recipient_records(&item.sender_account_id, &item.recipients)?;
+                    if is_head_update(item) {
+                        self.prefetch_updated_heads(item);
+                    } else {
+                        self.prefetch_recipient_records(&item.sender_account_id, &item.recipients)?;
+                    }
                 }
             }
             Kind::Request(request) => self.prefetch_request_records(request)?,
@@ -92,6 +98,7 @@ impl Shard {
                     prefetch_keys(DeviceAddress { account_id, device_index: DeviceIndex(index) });
                 }
             }
+            Kind::Group(request) => self.prefetch_group_request(request)?,
             // The others read only accounts, or are queries.
             _ => {}
         }

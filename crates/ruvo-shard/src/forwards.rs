@@ -2,7 +2,7 @@
 
 use prost::Message;
 use ruvo_protocol::wire::RecipientResult;
-use ruvo_protocol::{DeviceAddress, DeviceIndex, HashRange, NodeId};
+use ruvo_protocol::{DeviceAddress, DeviceIndex, GroupId, HashRange, NodeId};
 use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
@@ -11,6 +11,7 @@ use crate::envelope_log::EnvelopeView;
 use crate::format::{
     BatchHeader, DestinationPosition, ForwardAck, ForwardBatch, ForwardItem, ItemResult, ReusedPosition,
 };
+use crate::groups::is_head_update;
 use crate::outbox::PendingOperation;
 use crate::partition::parse_shard_hash;
 use crate::recipients::Recipients;
@@ -192,12 +193,20 @@ impl Shard {
     ) -> Result<Vec<RecipientResult>, StorageError> {
         let (range, watermarks) = &self.destination_parts.0[part_index];
         let recipients = Recipients::new(&item.recipients[Recipients::new(&item.recipients).find_span(*range)]);
-        if watermarks.check_item(parse_shard_hash(&item.sender_account_id), header, item.position) == ItemStatus::New {
+        let status = watermarks.check_item(parse_shard_hash(&item.sender_account_id), header, item.position);
+        if is_head_update(item) {
+            if status == ItemStatus::New {
+                self.apply_head_update(item, recipients)?;
+            }
+            return Ok(Vec::new());
+        }
+        if status == ItemStatus::New {
             let operation = EnvelopeView {
                 sender_account_id: &item.sender_account_id,
                 sender_device_index: item.sender_device_index,
                 body: &item.body,
-                ..EnvelopeView::default()
+                header: &[],
+                group_authorization: &item.group_authorization,
             };
             return self.append_operation(operation, item.trace_id, recipients);
         }
@@ -225,6 +234,10 @@ impl Shard {
 
     fn complete_send(&mut self, operation: &PendingOperation) -> Result<(), StorageError> {
         let (device, send_sequence) = (parse_sender(operation), operation.send_sequence);
+        if is_head_update(&operation.item) {
+            self.events.push(ShardEvent::GroupEntryDelivered { group_id: GroupId(device.account_id.0) });
+            return Ok(());
+        }
         let Some(account) = self.accounts.modify(device.account_id)? else { return Ok(()) };
         account.outbox_bytes -= operation.size;
         let sends = find_sends(account, device, operation.incarnation);

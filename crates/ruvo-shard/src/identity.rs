@@ -55,6 +55,9 @@ pub struct LoginKeys {
 impl ShardRequest {
     /// Whether the request changes nothing, and so needs a read-index check instead of a log entry.
     pub fn is_query(&self) -> bool {
+        if let Some(Kind::Group(request)) = &self.kind {
+            return request.is_query();
+        }
         matches!(
             self.kind,
             Some(
@@ -83,6 +86,7 @@ impl ShardRequest {
             Some(Kind::GetDeviceList(request)) => &request.account_id,
             Some(Kind::GetLinkRecord(request)) => &request.link_id,
             Some(Kind::StoreLinkRecord(StoreLinkRecord { put: Some(put), .. })) => &put.link_id,
+            Some(Kind::Group(request)) => return request.find_foreign_id(),
             _ => return None,
         })
     }
@@ -189,6 +193,7 @@ impl Shard {
             Kind::PeekEnvelope(_) | Kind::ListMailboxSenders(_) => {
                 return Err(Error::new(ErrorCode::Malformed, "the request needs a job that reads mailboxes").into());
             }
+            Kind::Group(request) => return self.execute_group_request(&origin, request),
             Kind::GetDeviceList(get) => return self.list_device_entries(&get),
             Kind::GetLinkRecord(get) => {
                 let record = self.read_expiring_record(&Table::Link.build_key(&[&get.link_id])).map_err(Storage)?;

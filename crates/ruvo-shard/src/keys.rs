@@ -46,6 +46,12 @@ pub enum Table {
     ArchivedBranch = 17,
     /// Account: the last `SetAccountState` of an account that does not exist.
     UnknownAccount = 18,
+    /// Group, a `GroupKey`: the value that it names.
+    Group = 22,
+    /// Account, bucket: `GroupHeadBucket`.
+    GroupHeads = 23,
+    /// Account: `GroupHeadIndex`.
+    GroupHeadIndex = 24,
     /// Account, the version of the page's last entry: `DeviceListRecord`.
     DeviceListPage = 28,
     /// Account, a signing key that an archived page adds: the device's index.

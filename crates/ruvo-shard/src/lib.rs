@@ -26,6 +26,7 @@ mod device_lists;
 mod early_trims;
 mod envelope_log;
 mod forwards;
+mod groups;
 mod history;
 mod identity;
 mod idle_accounts;

@@ -274,6 +274,7 @@ impl Outbox {
             ForwardItem {
                 sender_account_id: item.sender_account_id.clone(),
                 body: item.body.clone(),
+                group_authorization: item.group_authorization.clone(),
                 recipients: item.recipients.slice(span.clone()),
                 ..*item
             }

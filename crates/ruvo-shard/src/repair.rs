@@ -16,11 +16,12 @@ use crate::backlog::repair_backlogs;
 use crate::device_lists::has_whole_list;
 use crate::format::{AccountRecord, ChunkHeader, EnvelopeLogRecord, MailboxRecord, OutboxRecord, ShardRecord};
 use crate::forwards::parse_sender;
+use crate::groups::{is_head_update, repair_group_heads, repair_group_logs};
 use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
 use crate::outbox::Outbox;
 
 /// The tables whose keys start with an account ID, other than that of the chunks.
-const ACCOUNT_TABLES: [Table; 8] = [
+const ACCOUNT_TABLES: [Table; 10] = [
     Table::Account,
     Table::DeviceList,
     Table::Keys,
@@ -29,6 +30,8 @@ const ACCOUNT_TABLES: [Table; 8] = [
     Table::AccountLog,
     Table::DeviceListPage,
     Table::ArchivedDeviceKey,
+    Table::GroupHeads,
+    Table::GroupHeadIndex,
 ];
 
 /// What one account has in the outbox and in the backlogs.
@@ -97,6 +100,7 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
             sends.pending_sequences = parts.map(|&(.., sequence)| sequence).collect();
             devices.insert(address);
         }
+        account.group_sequence = account.group_sequence.max(repair_group_heads(account_id, state, writer)?);
         writer.put(key, account.encode_to_vec());
         account_ids.insert(account_id);
         Ok(())
@@ -109,11 +113,11 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
     }
     delete_keys(state, writer, Table::Chunk, |key| !devices.contains(&parse_chunk_device(key)))?;
     for operation in outbox.list_operations() {
-        if !account_ids.contains(&parse_sender(operation).account_id) {
+        if !is_head_update(&operation.item) && !account_ids.contains(&parse_sender(operation).account_id) {
             writer.delete(&Table::Outbox.build_number_key(range, operation.item.position));
         }
     }
-    Ok(())
+    repair_group_logs(state, writer)
 }
 
 /// Deletes the operations that the shard's record does not have as pending, and returns the others.
@@ -180,7 +184,7 @@ fn repair_mailbox(
     Ok(())
 }
 
-fn scan_table(
+pub fn scan_table(
     state: &StateReader,
     table: Table,
     mut visit: impl FnMut(&[u8], Bytes) -> Result<(), StorageError>,

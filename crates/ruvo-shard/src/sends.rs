@@ -7,8 +7,8 @@ use prost::Message;
 use ruvo_protocol::limits::{
     MAX_BODY_BYTES, MAX_DEVICE_COUNT, MAX_HEADER_BYTES, MAX_RECIPIENT_COUNT, MAX_SEND_BYTES, SEND_WINDOW,
 };
-use ruvo_protocol::wire::{Error, ErrorCode, PushPriority, RecipientResult, Send};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+use ruvo_protocol::wire::{Error, ErrorCode, GroupRight, PushPriority, RecipientResult, Send};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, GroupAuthorization};
 use ruvo_storage::StorageError;
 
 use crate::account::{Account, Device};
@@ -23,7 +23,7 @@ use crate::shard::{Shard, ShardEvent, TraceStep, WakeUp};
 /// A send is refused while its account has this much in the outbox, not counting backlogs.
 const MAX_ACCOUNT_OUTBOX_BYTES: u64 = 4 << 20;
 /// A send is refused while the outbox is this large, not counting backlogs.
-const MAX_OUTBOX_BYTES: u64 = 32 << 20;
+pub const MAX_OUTBOX_BYTES: u64 = 32 << 20;
 /// A send is refused while its device has not confirmed this many recipients' results.
 const MAX_UNCONFIRMED_RESULT_COUNT: usize = 4 * MAX_RECIPIENT_COUNT;
 /// The same for the sends that have a result. The send window of feature version 1 does not reach it.
@@ -34,10 +34,12 @@ const MIN_BULK_RECIPIENT_COUNT: usize = 48;
 
 /// Builds the command for `send`. A send that breaks a limit becomes a permanent refusal without content.
 pub fn prepare_send(origin: Origin, mut send: Send) -> AcceptSend {
-    let refusal = normalize_send(&mut send).err();
+    let result = normalize_send(&mut send).and_then(|()| encode_group_authorization(&send));
     let Send { send_sequence, send_id, previous_send_id, confirmed_sequence, recipients, body, trace_id, .. } = send;
-    let (recipients, body) =
-        if refusal.is_none() { (encode_recipients(&recipients), body) } else { Default::default() };
+    let ((recipients, body, group_authorization), refusal) = match result {
+        Ok(authorization) => ((encode_recipients(&recipients), body, authorization), None),
+        Err(refusal) => (Default::default(), Some(refusal)),
+    };
     let origin = Some(origin);
     AcceptSend {
         origin,
@@ -49,7 +51,17 @@ pub fn prepare_send(origin: Origin, mut send: Send) -> AcceptSend {
         trace_id,
         recipients,
         refusal,
+        group_authorization,
     }
+}
+
+fn encode_group_authorization(send: &Send) -> Result<Bytes, Error> {
+    if send.group_id.is_empty() {
+        return Ok(Bytes::new());
+    }
+    let right = GroupRight::try_from(send.group_right)
+        .map_err(|_| Error::new(ErrorCode::Malformed, format!("group_right {} is unknown", send.group_right)))?;
+    Ok(Bytes::copy_from_slice(&GroupAuthorization { group_id: send.group_id[..].try_into()?, right }.encode()))
 }
 
 fn normalize_send(send: &mut Send) -> Result<(), Error> {
@@ -83,13 +95,18 @@ pub fn check_limit(name: &str, value: usize, limit: usize) -> Result<(), Error> 
 }
 
 impl Shard {
-    pub(crate) fn accept_send(&mut self, send: AcceptSend) -> Result<(), StorageError> {
+    pub(crate) fn accept_send(&mut self, mut send: AcceptSend) -> Result<(), StorageError> {
         let Some(origin) = send.origin else { return Ok(()) };
         let Some(device) = origin.parse_device() else { return Ok(()) };
         // `prepare_send` sorts them. In any other order, the outbox would lose track of the operation's destinations.
         if !Recipients::new(&send.recipients).is_valid() {
             tracing::error!(?device, "ignoring a send with malformed or unsorted recipients");
             return Ok(());
+        }
+        if !send.group_authorization.is_empty()
+            && let Some(refusal) = self.find_group_refusal(device.account_id, &send.group_authorization)?
+        {
+            (send.recipients, send.refusal) = (Bytes::new(), Some(refusal));
         }
         let Some(account) = self.accounts.modify(device.account_id)?.filter(|it| !it.is_suspended) else {
             return Ok(());
@@ -138,7 +155,8 @@ impl Shard {
             sender_account_id: &origin.account_id,
             sender_device_index: origin.device_index,
             body: &send.body,
-            ..EnvelopeView::default()
+            header: &[],
+            group_authorization: &send.group_authorization,
         };
         let results =
             self.append_operation(operation, send.trace_id, Recipients::new(&send.recipients[local_span.clone()]))?;
@@ -151,6 +169,7 @@ impl Shard {
                 body: send.body,
                 recipients: remove_span(send.recipients, local_span),
                 trace_id: send.trace_id,
+                group_authorization: send.group_authorization,
             };
             outbox_bytes = self.outbox.push(item, origin.incarnation, send.send_sequence);
         }
@@ -270,7 +289,7 @@ fn report_envelope(
     }
 }
 
-fn remove_span(mut bytes: Bytes, span: Range<usize>) -> Bytes {
+pub fn remove_span(mut bytes: Bytes, span: Range<usize>) -> Bytes {
     if span.start == 0 {
         bytes.advance(span.end);
     } else if span.end == bytes.len() {

@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ruvo_protocol::wire::{PushPriority, Response};
-use ruvo_protocol::{AccountId, DeviceAddress, FEATURE_VERSION, HashRange, NodeId};
+use ruvo_protocol::wire::{GroupHeadChanged, PushPriority, Response};
+use ruvo_protocol::{AccountId, DeviceAddress, FEATURE_VERSION, GroupId, HashRange, NodeId};
 use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
 use smallvec::SmallVec;
@@ -88,6 +88,10 @@ pub enum ShardEvent {
     AccountStateSet { account_id: AccountId },
     /// The account blocked or unblocked another.
     BlocksChanged { account_id: AccountId },
+    /// The account's head of a group changed.
+    GroupHeadChanged { account_id: AccountId, change: Box<GroupHeadChanged> },
+    /// An entry of the group has left the outbox, so its `delivered_version` may be higher.
+    GroupEntryDelivered { group_id: GroupId },
     /// The send consumed its sequence.
     SendAccepted { device: DeviceAddress, send_sequence: u64 },
     /// The send is durable in all of its mailboxes, or was refused permanently.

@@ -266,6 +266,8 @@ impl DevicesView<'_> {
             is_rolled_back,
             relay_time_ms: self.context.cluster_clock.estimate_time_ms(self.context.now),
             device_list_version: account.device_list_version(),
+            group_sequence: (self.context.cluster_map.feature_version >= ruvo_protocol::GROUP_LOG_FEATURE_VERSION)
+                .then_some(account.group_sequence()),
             ..Welcome::default()
         };
 

@@ -6,6 +6,7 @@ mod capacity;
 mod catch_up;
 mod connection;
 mod delivery;
+mod group_requests;
 mod handovers;
 mod held_logins;
 mod login;

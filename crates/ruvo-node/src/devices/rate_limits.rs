@@ -60,6 +60,12 @@ impl Usage {
     pub fn build_request(size: usize, request_count: u32) -> Self {
         Self([0, size as u32, request_count])
     }
+
+    /// For a request whose other recipients only its response tells.
+    pub fn add_recipient(self) -> Self {
+        let Self([recipient_count, size, request_count]) = self;
+        Self([recipient_count + 1, size, request_count])
+    }
 }
 
 pub struct RateLimiter {
@@ -86,6 +92,14 @@ impl RateLimiter {
         let result = self.charge(account_id, usage, context.now.instant);
         context.counters.rate_limited_count += u64::from(result.is_err());
         result
+    }
+
+    /// Takes `recipient_count` from the account's bucket, even if that is overdrawn. The work is already done.
+    pub fn debit_recipients(&mut self, account_id: AccountId, recipient_count: u32, now: Instant) {
+        if self.limits.is_enabled {
+            let [refill_time, ..] = self.refill_times.entry(account_id).or_insert([now; 3]);
+            *refill_time = now.max(*refill_time) + self.limits.list_buckets()[0].compute_refill_time(recipient_count);
+        }
     }
 
     /// Returns `amounts` to the account's buckets. A bucket never exceeds its burst.

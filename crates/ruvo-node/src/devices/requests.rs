@@ -9,14 +9,15 @@ use ruvo_protocol::limits::{
     MAX_PENDING_REQUEST_COUNT, MAX_PREKEY_BYTES, MAX_PUSH_TOKEN_BYTES, MAX_RECOVERY_RECORD_BYTES,
 };
 use ruvo_protocol::wire::{Error, ErrorCode, Prekey, Request, Response, request, response, server_message};
-use ruvo_protocol::{AccountId, copy_message};
+use ruvo_protocol::{AccountId, GROUP_LOG_FEATURE_VERSION, copy_message};
 use ruvo_shard::format::shard_request::Kind;
-use ruvo_shard::format::{Origin, ShardRequest, StoreLinkRecord, command};
+use ruvo_shard::format::{GroupRequest, Origin, ShardRequest, StoreLinkRecord, command};
 use ruvo_shard::{ACCOUNT_LOG_FEATURE_VERSION, Account, build_replaced_key_error, check_limit};
 use ruvo_storage::StorageError;
 
 use super::DevicesView;
 use super::connection::MessageError;
+use super::group_requests::compute_change_weight;
 use super::rate_limits::Usage;
 use super::unresponsive_shards::UnresponsiveShards;
 use crate::effect::ConnectionId;
@@ -50,7 +51,16 @@ struct PendingRequest {
     connection_id: ConnectionId,
     requester: Requester,
     request: ShardRequest,
+    /// After a success, the last of these is sent instead of the response.
+    later_requests: Vec<GroupRequest>,
     started_at: Instant,
+}
+
+impl PendingRequest {
+    fn count_bytes(&self) -> usize {
+        let later_bytes: usize = self.later_requests.iter().map(Message::encoded_len).sum();
+        REQUEST_OVERHEAD_BYTES + self.request.encoded_len() + later_bytes
+    }
 }
 
 /// Who waits for the response.
@@ -79,7 +89,7 @@ impl Requests {
 
     fn remove(&mut self, request_id: u64) -> Option<PendingRequest> {
         let pending = self.pending.remove(&request_id)?;
-        self.pending_bytes -= pending.request.encoded_len() + REQUEST_OVERHEAD_BYTES;
+        self.pending_bytes -= pending.count_bytes();
         Some(pending)
     }
 }
@@ -88,9 +98,9 @@ impl DevicesView<'_> {
     pub(super) fn handle_request(&mut self, connection_id: ConnectionId, request: Request) -> Result<(), MessageError> {
         let session = self.state.connections.get_session(connection_id);
         let is_peek = matches!(request.kind, Some(request::Kind::PeekEnvelope(_)));
-        let reads_list = matches!(request.kind, Some(request::Kind::GetDeviceList(_)));
+        let reads_list = matches!(request.kind, Some(request::Kind::GetDeviceList(_) | request::Kind::GetGroupLog(_)));
         if session.as_ref().is_some_and(|session| session.is_peek_only) && !is_peek && !reads_list {
-            let message = "this login only sends PeekEnvelope and GetDeviceList";
+            let message = "this login only sends PeekEnvelope, GetDeviceList and GetGroupLog";
             return Err(Error::new(ErrorCode::PermissionDenied, message).into());
         }
         let is_key_replaced = session.as_ref().is_some_and(|session| session.is_key_replaced);
@@ -108,14 +118,23 @@ impl DevicesView<'_> {
             return Ok(());
         }
         let reads_mailbox = is_peek || matches!(request.kind, Some(request::Kind::ListMailboxSenders(_)));
-        let usage = Usage::build_request(
-            if reads_mailbox { PEEK_COST_BYTES } else { request.encoded_len() },
-            self.compute_request_weight(connection_id, &request)?,
-        );
+        let size = if reads_mailbox { PEEK_COST_BYTES } else { request.encoded_len() };
+        let usage = match compute_change_weight(request.kind.as_ref()) {
+            Some(weight) => Usage::build_request(size, weight).add_recipient(),
+            None => Usage::build_request(size, self.compute_request_weight(connection_id, &request)?),
+        };
         let admission = account_id
             .map_or(Ok(()), |account_id| self.state.rate_limiter.charge_account(account_id, usage, self.context));
-        match admission.and_then(|()| self.validate_request(request.kind)) {
-            Ok(kind) => self.send_shard_request(connection_id, requester, origin, kind),
+        let result = admission.and_then(|()| {
+            let mut group_requests = self.validate_group_request(account_id, request.kind.as_ref())?;
+            let kind =
+                group_requests.pop().map_or_else(|| self.validate_request(request.kind), |it| Ok(Kind::Group(it)));
+            Ok((kind?, group_requests))
+        });
+        match result {
+            Ok((kind, later_requests)) => {
+                self.send_request_chain(connection_id, requester, origin, kind, later_requests)
+            }
             Err(error) => self.answer_requester(connection_id, requester, Some(response::Kind::Error(error))),
         }
         Ok(())
@@ -141,6 +160,17 @@ impl DevicesView<'_> {
         requester: Requester,
         origin: Option<Origin>,
         kind: Kind,
+    ) {
+        self.send_request_chain(connection_id, requester, origin, kind, Vec::new());
+    }
+
+    fn send_request_chain(
+        &mut self,
+        connection_id: ConnectionId,
+        requester: Requester,
+        origin: Option<Origin>,
+        kind: Kind,
+        later_requests: Vec<GroupRequest>,
     ) {
         if self.state.requests.pending_bytes >= MAX_PENDING_BYTES {
             let error = Error::new(ErrorCode::Overloaded, "the node has too many unanswered requests");
@@ -176,13 +206,20 @@ impl DevicesView<'_> {
             return self.answer_requester(connection_id, requester, Some(response::Kind::Error(error)));
         }
         self.transmit_request(request.clone());
-        self.state.requests.pending_bytes += request.encoded_len() + REQUEST_OVERHEAD_BYTES;
-        let pending = PendingRequest { connection_id, requester, request, started_at: self.context.now.instant };
+        let started_at = self.context.now.instant;
+        let pending = PendingRequest { connection_id, requester, request, later_requests, started_at };
+        self.state.requests.pending_bytes += pending.count_bytes();
         self.state.requests.pending.insert(request_id, pending);
     }
 
     pub fn handle_shard_response(&mut self, response: Response) {
-        let Some(pending) = self.state.requests.remove(response.request_id) else { return };
+        let Some(mut pending) = self.state.requests.remove(response.request_id) else { return };
+        if let Some(response::Kind::AppendedGroupEntry(appended)) = &response.kind
+            && let Some(device) = pending.request.origin.as_ref().and_then(Origin::parse_device)
+        {
+            let recipient_count = appended.recipient_count.saturating_sub(1);
+            self.state.rate_limiter.debit_recipients(device.account_id, recipient_count, self.context.now.instant);
+        }
         if !self.state.requests.unresponsive_shards.is_empty() {
             let key = self.shards.find_route_key(pending.request.shard_hash(), &self.context.cluster_map);
             self.state.requests.unresponsive_shards.record_answer(key);
@@ -202,6 +239,10 @@ impl DevicesView<'_> {
             {
                 let error = Error::new(ErrorCode::Unavailable, "the shard has another incarnation of this device");
                 self.close_with_error(pending.connection_id, error);
+            }
+            None if let Some(next) = pending.later_requests.pop() => {
+                let PendingRequest { connection_id, requester, request, later_requests, .. } = pending;
+                self.send_request_chain(connection_id, requester, request.origin, Kind::Group(next), later_requests);
             }
             kind => self.answer_requester(pending.connection_id, pending.requester, kind),
         }
@@ -250,7 +291,11 @@ impl DevicesView<'_> {
         if request.is_query() {
             self.shards().send_to_leader(key, peer_message::Kind::Query(request));
         } else {
-            self.shards.submit_command(key, command::Kind::Request(request), self.context.now.instant);
+            let now = self.context.now.instant;
+            if matches!(request.kind, Some(Kind::Group(_))) {
+                self.shards.submit_command(key, command::Kind::RequireFeatureVersion(GROUP_LOG_FEATURE_VERSION), now);
+            }
+            self.shards.submit_command(key, command::Kind::Request(request), now);
         }
     }
 
@@ -339,9 +384,7 @@ impl DevicesView<'_> {
             request::Kind::AppendGroupLog(_)
             | request::Kind::GetGroupLog(_)
             | request::Kind::ListGroupHeads(_)
-            | request::Kind::ResendGroupHead(_) => {
-                return Err(Error::new(ErrorCode::UnsupportedVersion, "the relay has no group logs"));
-            }
+            | request::Kind::ResendGroupHead(_) => unreachable!("validate_group_request handles it"),
         })
     }
 }

@@ -14,6 +14,7 @@ use ruvo_storage::StorageError;
 use super::DevicesView;
 use super::admission::{Admission, Reservation, Work};
 use super::connection::MessageError;
+use super::group_requests::require_group_logs;
 use super::rate_limits::Usage;
 use super::send_queue::{MIN_RETRY_DELAY, SendQueue};
 use crate::effect::ConnectionId;
@@ -250,6 +251,11 @@ impl DevicesView<'_> {
             self.context.options.max_backlog_bytes,
         )?;
         let admission = if let Some(refusal) = budget_refusal {
+            Err(refusal)
+        } else if !command.group_authorization.is_empty()
+            // This node's map may be behind the one that has created the group.
+            && let Err(refusal) = require_group_logs(&self.context.cluster_map, ErrorCode::Unavailable)
+        {
             Err(refusal)
         } else if self.shards.get_shard_disk_level(shard_id, self.context) == DiskLevel::Normal {
             let recipients = Recipients::new(&command.recipients);

@@ -99,6 +99,10 @@ impl Node {
                     self.devices().handle_account_state(shard_id, account_id)?
                 }
                 ShardEvent::BlocksChanged { account_id } => self.devices().report_changed_blocks(shard_id, account_id),
+                ShardEvent::GroupHeadChanged { account_id, change } => {
+                    self.devices().report_group_head(shard_id, account_id, &change)
+                }
+                ShardEvent::GroupEntryDelivered { group_id } => self.shards().resume_group_waits(shard_id, group_id)?,
                 ShardEvent::PushTokenChanged { device, token } => {
                     self.devices().handle_push_token_change(device, token)
                 }

@@ -243,6 +243,7 @@ impl Node {
         }
         self.devices().check_requests();
         self.shards.reset_query_usage();
+        self.shards().expire_group_waits();
         self.devices().redirect_from_unavailable_replicas();
         self.devices().redirect_from_withdrawn_replicas();
         self.devices().release_held_logins();

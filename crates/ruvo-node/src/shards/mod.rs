@@ -10,6 +10,7 @@ mod disk;
 mod disk_budget;
 mod early_trims;
 mod forwarding;
+mod group_waits;
 mod leaders;
 mod log_writer;
 mod peeks;
@@ -37,6 +38,7 @@ pub use self::account_state::{AccountStateChange, UNKNOWN_ACCOUNT_FEATURE_VERSIO
 use self::backlogs::BacklogTraffic;
 pub use self::disk::build_disk_error;
 use self::disk_budget::DiskBudget;
+use self::group_waits::GroupWaits;
 use self::position_checks::PositionChecks;
 use self::queries::QueryUsage;
 pub use self::read_checks::ReadWaiter;
@@ -72,6 +74,7 @@ pub struct Shards {
     position_checks: PositionChecks,
     submissions: Submissions,
     query_usage: QueryUsage,
+    group_waits: GroupWaits,
     record_loads: RecordLoads,
     reading_peek_count: usize,
     /// The last replica and first hash for which trims were requested, and the requests of other nodes that wait for the store.
@@ -105,6 +108,7 @@ impl Shards {
             position_checks: PositionChecks::new(context.now.instant),
             submissions: Submissions::default(),
             query_usage: QueryUsage::default(),
+            group_waits: GroupWaits::default(),
             record_loads: RecordLoads::default(),
             reading_peek_count: 0,
             last_trim_source: (ShardId(0), 0),

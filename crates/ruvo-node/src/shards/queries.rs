@@ -106,7 +106,11 @@ impl ShardsView<'_> {
         } else {
             let shard = self.state.get_shard_mut(shard_id);
             match shard.try_read(LoadPriority::Request, |shard| shard.answer_query(ShardRequest::clone(&request)))? {
-                (Some(response), _) => self.send_query_response(source, response.kind),
+                (Some(response), _) => {
+                    if !self.state.group_waits.try_hold(node_id, request, response.kind.as_ref()) {
+                        self.send_query_response(source, response.kind);
+                    }
+                }
                 (None, pins) => self.state.wait_for_records(shard_id, ReadWaiter::Query(node_id, request), pins),
             }
         }

@@ -19,6 +19,7 @@ use crate::chunk_view::ChunkView;
 use crate::device_lists::merge_list_pair;
 use crate::envelope_log::EnvelopeView;
 use crate::format::{AccountRecord, ChunkHeader, MailboxRecord};
+use crate::groups::merge_group_pair;
 use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
 use crate::sender_set::SenderSet;
 
@@ -36,6 +37,9 @@ impl Shard {
     ) -> Result<(), StorageError> {
         if key.first() == Some(&(Table::EnvelopeLog as u8)) {
             return merge_log(key, decode_value(value)?, state, writer);
+        }
+        if merge_group_pair(key, &value, state, writer)? {
+            return Ok(());
         }
         let tables = [
             Table::Account,

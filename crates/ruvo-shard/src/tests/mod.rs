@@ -9,6 +9,7 @@ mod compact_checkpoints;
 mod device_lists;
 mod early_trims;
 mod forwarding;
+mod groups;
 mod key_claims;
 mod known_issues;
 mod mailboxes;

@@ -30,12 +30,19 @@ pub struct Device {
     pub completion_count: u64,
     /// Whether a new epoch of the home shard is expected, instead of failing the test.
     pub allows_epoch_change: bool,
+    /// The permanent refusals of its sends. Any refusal fails the test while this is `None`.
+    pub refusals: Option<Vec<wire::Error>>,
+    /// The `group_authorization` of each envelope that has one.
+    pub group_authorizations: Vec<Bytes>,
+    pub group_changes: Vec<wire::GroupHeadChanged>,
+    /// That of the last `Welcome`.
+    pub group_sequence: Option<u64>,
     credentials: Credentials,
     config: Arc<SessionConfig>,
     connector: Connector,
     driver: Driver,
     completed_check_id: u64,
-    response: Option<Option<response::Kind>>,
+    response: Option<Result<Option<response::Kind>, wire::Error>>,
 }
 
 impl Device {
@@ -134,6 +141,10 @@ impl Device {
     }
 
     pub async fn send_request(&mut self, kind: request::Kind) -> Option<response::Kind> {
+        self.try_request(kind).await.unwrap()
+    }
+
+    pub async fn try_request(&mut self, kind: request::Kind) -> Result<Option<response::Kind>, wire::Error> {
         self.session.send_request(kind);
         self.run_until(|device| device.response.is_some()).await;
         self.response.take().unwrap()
@@ -174,6 +185,10 @@ impl Device {
             deferrals: Vec::new(),
             completion_count: 0,
             allows_epoch_change: false,
+            refusals: None,
+            group_authorizations: Vec::new(),
+            group_changes: Vec::new(),
+            group_sequence: None,
             credentials,
             config,
             driver: Driver::new(connector.clone()),
@@ -188,12 +203,14 @@ impl Device {
             Event::LoggedIn(welcome) => {
                 self.credentials.epoch = Some(welcome.epoch);
                 self.credentials.sign_up = None;
+                self.group_sequence = welcome.group_sequence;
             }
             Event::Envelopes { envelopes, cursor, .. } => {
                 for envelope in envelopes {
                     let number = u64::from_be_bytes(*envelope.body.first_chunk().unwrap());
                     assert!(envelope.body == generate_body(number, envelope.body.len()), "message {number} is altered");
                     self.received.entry(envelope.sender_account_id[..].try_into().unwrap()).or_default().push(number);
+                    self.group_authorizations.extend(Some(envelope.group_authorization).filter(|it| !it.is_empty()));
                 }
                 self.session.mark_stored(cursor.sequence, Instant::now());
                 self.credentials.cursor = Some(cursor);
@@ -205,16 +222,20 @@ impl Device {
                 self.session.confirm_resync();
             }
             Event::SendCompleted { result, .. } => {
-                assert_eq!(result, None);
+                match (&mut self.refusals, result) {
+                    (Some(refusals), Some(result)) => refusals.push(result.refusal.unwrap()),
+                    (_, result) => assert_eq!(result, None),
+                }
                 self.completion_count += 1;
                 self.session.confirm_sends(self.session.completed_sequence());
             }
             Event::SendDeferred(error) => self.deferrals.push(error),
-            Event::Response { result, .. } => self.response = Some(result.unwrap()),
+            Event::Response { result, .. } => self.response = Some(result),
             Event::Stopped(StopReason::EpochChanged { .. }) if self.allows_epoch_change => self.start_incarnation(),
             Event::Stopped(_) | Event::Disconnected(DisconnectReason::Violation(_)) => panic!("{event:?}"),
             Event::Disconnected(reason) => println!("device {} was disconnected: {reason:?}", self.account_id()),
-            Event::DeviceListChanged { .. } | Event::GroupHeadChanged(_) => {}
+            Event::GroupHeadChanged(change) => self.group_changes.push(*change),
+            Event::DeviceListChanged { .. } => {}
         }
     }
 

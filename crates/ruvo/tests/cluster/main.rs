@@ -13,6 +13,7 @@ mod fixture;
 mod forced_recovery;
 mod forked_splits;
 mod full_disk;
+mod groups;
 mod known_issues;
 mod membership;
 mod operations;

@@ -1,0 +1,104 @@
+//! A device's requests about groups, and the changes of its account's heads.
+
+use ruvo_controller::ClusterMap;
+use ruvo_protocol::wire::group_change::Action;
+use ruvo_protocol::wire::{
+    AppendGroupLog, Error, ErrorCode, GroupHeadChanged, ListGroupHeads, request, server_message,
+};
+use ruvo_protocol::{AccountId, GROUP_LOG_FEATURE_VERSION, GroupId, ShardId, copy_message};
+use ruvo_shard::check_limit;
+use ruvo_shard::format::group_request::Kind;
+use ruvo_shard::format::{CheckAccount, GroupRequest, ListAccountHeads};
+
+use super::DevicesView;
+
+/// What a change of a group, and each entry of its key proof, counts toward the rate limit of requests.
+const GROUP_CHANGE_REQUEST_COUNT: u32 = 10;
+/// The size of a key, a hash or a signature.
+const MAX_FIELD_BYTES: usize = 64;
+
+impl DevicesView<'_> {
+    /// Returns the shard requests for `kind`, or none if it is not about a group. The last one is sent first, and each of the
+    /// others after the success of its successor.
+    pub(super) fn validate_group_request(
+        &self,
+        account_id: Option<AccountId>,
+        kind: Option<&request::Kind>,
+    ) -> Result<Vec<GroupRequest>, Error> {
+        let kinds = match kind {
+            Some(request::Kind::AppendGroupLog(append)) => {
+                let checks = list_account_checks(account_id, append)?.into_iter().map(Kind::CheckAccount);
+                [Kind::Append(append.clone())].into_iter().chain(checks).collect()
+            }
+            Some(request::Kind::GetGroupLog(get)) => {
+                GroupId::try_from(&get.group_id[..])?;
+                vec![Kind::GetLog(get.clone())]
+            }
+            Some(request::Kind::ListGroupHeads(ListGroupHeads { cursor })) => {
+                check_limit("cluster_id size", cursor.as_ref().map_or(0, |it| it.cluster_id.len()), MAX_FIELD_BYTES)?;
+                let cluster_id = self.context.cluster_map.cluster_id.to_bytes();
+                vec![Kind::ListHeads(ListAccountHeads { cursor: cursor.clone(), cluster_id })]
+            }
+            Some(request::Kind::ResendGroupHead(resend)) => {
+                GroupId::try_from(&resend.group_id[..])?;
+                AccountId::try_from(&resend.account_id[..])?;
+                vec![Kind::ResendHead(resend.clone())]
+            }
+            _ => return Ok(Vec::new()),
+        };
+        require_group_logs(&self.context.cluster_map, ErrorCode::UnsupportedVersion)?;
+        Ok(kinds.into_iter().map(|kind| copy_message(&GroupRequest { kind: Some(kind) })).collect())
+    }
+
+    pub fn report_group_head(&mut self, shard_id: ShardId, account_id: AccountId, change: &GroupHeadChanged) {
+        for &(_, connection_id) in self.state.registry.get(shard_id).by_account.get(&account_id).into_iter().flatten() {
+            self.state.connections.queue_message(connection_id, server_message::Kind::GroupHeadChanged(change.clone()));
+        }
+    }
+}
+
+/// Fails with `code` unless every node understands group logs.
+pub fn require_group_logs(cluster_map: &ClusterMap, code: ErrorCode) -> Result<(), Error> {
+    if cluster_map.feature_version < GROUP_LOG_FEATURE_VERSION {
+        return Err(Error::new(code, format!("group logs need feature version {GROUP_LOG_FEATURE_VERSION}")));
+    }
+    Ok(())
+}
+
+/// Returns the number of requests as which `kind` counts, if it sends heads. Each replica decodes the group's state, and
+/// verifies the signatures of a key proof.
+pub fn compute_change_weight(kind: Option<&request::Kind>) -> Option<u32> {
+    let proof_length = match kind? {
+        request::Kind::AppendGroupLog(append) => {
+            append.entry.as_ref().and_then(|entry| entry.decode_change().ok()).map_or(0, |it| it.key_proof.len())
+        }
+        request::Kind::ResendGroupHead(_) => 0,
+        _ => return None,
+    };
+    Some(GROUP_CHANGE_REQUEST_COUNT * (1 + proof_length as u32))
+}
+
+/// Validates `append`, and returns what the home shards of the accounts in its entry must confirm.
+fn list_account_checks(uploader_id: Option<AccountId>, append: &AppendGroupLog) -> Result<Vec<CheckAccount>, Error> {
+    GroupId::try_from(&append.group_id[..])?;
+    let entry = append.entry.as_ref().ok_or_else(|| Error::new(ErrorCode::Malformed, "the request has no entry"))?;
+    let change = entry.decode_change()?;
+    check_limit("signature size", entry.signature.len(), MAX_FIELD_BYTES)?;
+    check_limit("signing_key size", change.signing_key.len(), MAX_FIELD_BYTES)?;
+    check_limit("hash size", append.repaired_position.as_ref().map_or(0, |it| it.hash.len()), MAX_FIELD_BYTES)?;
+    let mut checks = Vec::new();
+    // A login proves only its own account. Without this check, a revoked device could append through any other.
+    if Some(change.parse_author()?.account_id) != uploader_id {
+        checks.push(CheckAccount {
+            account_id: change.author_account_id,
+            device_index: change.author_device_index,
+            signing_key: change.signing_key,
+            accepts_deleted: matches!(change.action, Some(Action::Leave(_))),
+        });
+    }
+    if let Some(Action::RemoveDeleted(removal)) = change.action {
+        AccountId::try_from(&removal.account_id[..])?;
+        checks.push(CheckAccount { account_id: removal.account_id, accepts_deleted: true, ..CheckAccount::default() });
+    }
+    Ok(checks)
+}
