@@ -10,6 +10,9 @@
 #![doc = include_str!("../examples/two_devices.rs")]
 //! ```
 
+// A browser has no notification process, which is the only user of some items.
+#![cfg_attr(target_family = "wasm", allow(dead_code, unused_imports))]
+
 mod client;
 mod crypto;
 mod device;
@@ -20,6 +23,7 @@ mod event;
 mod gap;
 pub mod history_store;
 mod link;
+#[cfg(not(target_family = "wasm"))]
 mod notification;
 mod process;
 mod profile;
@@ -30,11 +34,11 @@ pub mod store;
 #[cfg(test)]
 mod test_sender;
 
+#[cfg(not(target_family = "wasm"))]
+pub use client::fetch_notification;
 #[doc(hidden)]
 pub use client::runtime;
-pub use client::{
-    CancellationGuard, Client, Deadline, PendingAccount, PendingRecovery, Subscription, SyncReport, fetch_notification,
-};
+pub use client::{CancellationGuard, Client, Deadline, PendingAccount, PendingRecovery, Subscription, SyncReport};
 #[doc(hidden)]
 pub use device::ChangeCursor;
 pub use device::{
@@ -45,6 +49,7 @@ pub use error::{Error, Result, TimeoutCause};
 pub use event::Event;
 pub use gap::{Gap, GapCause};
 pub use link::LinkCode;
+#[cfg(not(target_family = "wasm"))]
 pub use notification::{Notification, decrypt_notification};
 #[doc(hidden)]
 pub use process::ProcessId;

@@ -11,7 +11,10 @@ pub struct ProcessId(u32);
 impl ProcessId {
     /// Returns the calling process.
     pub fn current() -> Self {
-        Self(std::process::id())
+        cfg_select! {
+            target_family = "wasm" => Self(0),
+            _ => Self(std::process::id()),
+        }
     }
 
     /// Whether this is the calling process.

@@ -11,8 +11,8 @@ use ruvo_controller::{ClusterMap, NodeInfo, Policy, REPLICA_COUNT};
 use ruvo_protocol::{ClientConfig, ClusterId, NodeId};
 use ruvo_relay::admin::AdminConfig;
 use ruvo_relay::{
-    CertificateAuthority, Credential, ListenAddresses, LoadBalancerOptions, LogOptions, NodeOptions, PushConfig,
-    RateLimits, RelayConfig, TlsFiles, TransportOptions, read_toml_file,
+    BrowserOptions, CertificateAuthority, Credential, ListenAddresses, LoadBalancerOptions, LogOptions, NodeOptions,
+    PushConfig, RateLimits, RelayConfig, TlsFiles, TransportOptions, read_toml_file,
 };
 use ruvo_storage::StorageOptions;
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,9 @@ pub struct ClusterSpec {
     pub log: LogOptions,
     /// Copied to each node's configuration. Its `address` also goes into `client.toml`.
     pub load_balancer: LoadBalancerOptions,
+    /// Copied to each node's configuration. The operator puts its files on each node.
+    #[serde(skip_serializing_if = "BrowserOptions::is_default")]
+    pub browsers: BrowserOptions,
     /// Copied to each node's configuration.
     pub transport: TransportOptions,
     /// Copied to each node's configuration.
@@ -101,6 +104,7 @@ impl Default for ClusterSpec {
             reusable_token_lifetime: None,
             log: LogOptions::default(),
             load_balancer: LoadBalancerOptions::default(),
+            browsers: BrowserOptions::default(),
             transport: TransportOptions::default(),
             storage: StorageOptions::default(),
             node: NodeOptions::default(),
@@ -148,6 +152,7 @@ impl ClusterSpec {
             tls: build_tls_files("node"),
             log: self.log.clone(),
             load_balancer: self.load_balancer.clone(),
+            browsers: self.browsers.clone(),
             peer_address_overrides: Default::default(),
             transport: self.transport.clone(),
             storage: self.storage.clone(),

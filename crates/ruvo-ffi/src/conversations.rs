@@ -9,9 +9,6 @@ use crate::error::Result;
 use crate::records::{Content, Conversation, Delivery, Message, MessageReference, Receipt};
 use crate::scalars::MessageId;
 
-/// The messages of a [`MessagePage`], unless it must extend over pending ones.
-const PAGE_LENGTH: usize = 256;
-
 /// The result of `read_page`.
 #[derive(uniffi::Record)]
 pub struct MessagePage {
@@ -204,15 +201,8 @@ impl Client {
         direction: Direction,
         after: Option<Position>,
     ) -> Result<MessagePage> {
-        let mut limit = PAGE_LENGTH;
-        loop {
-            let messages = self.call(|client| client.read_messages(conversation_id, direction, after, limit))?;
-            let next_position = messages.last().filter(|last| last.time_ms().is_some()).map(|last| last.position);
-            if next_position.is_some() || messages.len() < limit {
-                return Ok(MessagePage { messages: convert_items(messages), next_position });
-            }
-            limit *= 2;
-        }
+        let (messages, next_position) = self.call(|client| client.read_page(conversation_id, direction, after))?;
+        Ok(MessagePage { messages: convert_items(messages), next_position })
     }
 }
 

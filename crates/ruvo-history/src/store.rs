@@ -137,7 +137,7 @@ pub trait HistoryStore {
 }
 
 /// A stored operation on this device. It is positive, and survives sealing and reissue.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Deserialize, serde::Serialize)]
 pub struct OperationHandle(pub i64);
 
 /// An index key that the operations on one message, register or member list share. Keys may collide.

@@ -4,6 +4,7 @@ mod address;
 mod client_config;
 mod device_list;
 mod error;
+mod fragments;
 mod frame;
 mod generation;
 mod group;
@@ -14,9 +15,12 @@ mod signatures;
 mod time;
 mod withdrawal;
 
-pub use address::{build_node_name, format_proxied_address, parse_device_address, parse_node_name};
+pub use address::{build_browser_url, build_node_name, format_proxied_address, parse_device_address, parse_node_name};
 pub use client_config::ClientConfig;
 pub use device_list::{Device, DeviceList, DeviceListError};
+pub use fragments::{
+    FRAGMENT_SUBPROTOCOL, FragmentAssembler, HEARTBEAT_FRAGMENT, InvalidFragment, MAX_FRAGMENT_BYTES, split_frame,
+};
 pub use frame::{copy_message, decode_client_frame};
 pub use generation::{GENERATION_SHIFT, extract_generation};
 pub use group::{

@@ -42,6 +42,9 @@ pub struct RelayConfig {
     /// What stands between devices and the nodes.
     #[serde(default)]
     pub load_balancer: LoadBalancerOptions,
+    /// How the device listener serves browsers.
+    #[serde(default, skip_serializing_if = "BrowserOptions::is_default")]
+    pub browsers: BrowserOptions,
     /// The `host:port` at which this node reaches a peer, if that is not the peer's `peer_address` in the cluster map,
     /// as behind a proxy or NAT.
     #[serde(default)]
@@ -112,6 +115,25 @@ pub struct LoadBalancerOptions {
     pub address: Option<String>,
     /// Whether each device connection must start with a PROXY protocol header.
     pub proxy_protocol: bool,
+}
+
+/// How the device listener serves browsers, which do not trust the cluster's authority. By default it serves none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BrowserOptions {
+    /// A publicly trusted certificate in PEM, followed by its intermediate certificates.
+    pub certificate: Option<PathBuf>,
+    /// The private key of `certificate`.
+    pub private_key: Option<PathBuf>,
+    /// Whether the listener also accepts WebSocket without TLS. It must then have a loopback address.
+    pub allows_plaintext: bool,
+}
+
+impl BrowserOptions {
+    /// Whether a file can omit the table, as it must for version 0.2.0.
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// The PEM files of one party to mutual TLS.
@@ -200,7 +222,23 @@ impl RelayConfig {
             let expectation = "a directory on tmpfs, outside data_directory";
             return Err(build_value_error("runtime_directory", &self.runtime_directory, expectation));
         }
+        self.check_browser_options()?;
         self.listen.check_distinct_ports()
+    }
+
+    fn check_browser_options(&self) -> Result<(), ConfigError> {
+        let BrowserOptions { certificate, private_key, allows_plaintext } = &self.browsers;
+        let is_local_only =
+            self.listen.device.ip().is_loopback() && self.load_balancer == LoadBalancerOptions::default();
+        match (certificate, private_key) {
+            _ if *allows_plaintext && !is_local_only => {
+                let expectation = "false, unless listen.device is a loopback address and there is no load balancer";
+                Err(build_value_error("browsers.allows_plaintext", true, expectation))
+            }
+            (Some(path), None) => Err(build_value_error("browsers.certificate", path, "set with browsers.private_key")),
+            (None, Some(path)) => Err(build_value_error("browsers.private_key", path, "set with browsers.certificate")),
+            _ => Ok(()),
+        }
     }
 
     /// A sync counter on a disk survives a reboot, and can be restored with the data. The node would then take an old
@@ -296,6 +334,9 @@ impl RelayConfig {
             resolve_path(named_path, path);
         }
         config.tls.resolve_paths(path);
+        for named_path in config.browsers.certificate.iter_mut().chain(&mut config.browsers.private_key) {
+            resolve_path(named_path, path);
+        }
         for push in config.push.iter_mut() {
             push.ca_certificate
                 .iter_mut()

@@ -45,6 +45,8 @@ mod tests {
         let is_example = |line: &str| {
             [
                 "#address",
+                "#certificate",
+                "#private_key",
                 "#2 ",
                 "#io_thread_count",
                 "#cache_bytes",

@@ -15,6 +15,7 @@ mod jobs;
 mod monitoring;
 mod node_tls;
 mod pending_load;
+mod public_certificate;
 mod push;
 mod reloadable;
 mod runtime;
@@ -27,8 +28,8 @@ mod transport;
 
 pub use certificates::{CertificateAuthority, CertificateError, Credential, write_private_file};
 pub use config::{
-    ConfigError, ListenAddresses, LoadBalancerOptions, LogFormat, LogOptions, RelayConfig, TlsFiles, TransportOptions,
-    read_toml_file,
+    BrowserOptions, ConfigError, ListenAddresses, LoadBalancerOptions, LogFormat, LogOptions, RelayConfig, TlsFiles,
+    TransportOptions, read_toml_file,
 };
 pub use pending_load::{LoadSource, PendingLoad};
 pub use ruvo_node::{NodeError, NodeOptions, RateLimits};

@@ -27,7 +27,7 @@ impl NodeTls {
         identity.verify_own_name(&build_node_name(config.node_id, &config.server_name))?;
         identity.verify_own_chain(&config.server_name)?;
         Ok(Self {
-            device_server_config: identity.build_device_server_config()?.into(),
+            device_server_config: identity.build_device_server_config(config)?.into(),
             mutual_server_config: identity.build_mutual_server_config()?.into(),
             client_config: identity.build_client_config()?.into(),
             peer_verifier: identity.build_client_verifier()?.into(),

@@ -97,6 +97,7 @@ impl TestCluster {
             push: None,
             log: Default::default(),
             load_balancer: Default::default(),
+            browsers: Default::default(),
             transport: TransportOptions {
                 io_thread_count: Some(0),
                 handshake_timeout: TEST_TIMEOUT,

@@ -12,8 +12,10 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ParsedCertificate, VerifierBuilderError, WebPkiClientVerifier};
 use rustls::{ClientConfig, CommonState, RootCertStore, ServerConfig};
 
-use crate::TlsFiles;
 use crate::admin::CertificateStatus;
+use crate::certificates::build_node_name;
+use crate::public_certificate::{CertificateSelector, read_public_certificate};
+use crate::{RelayConfig, TlsFiles};
 
 /// The contents of [`TlsFiles`].
 pub(crate) struct TlsIdentity {
@@ -47,7 +49,7 @@ impl PeerChain {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs)]
 pub enum TlsConfigError {
-    #[error("cannot read tls.{key} from the PEM file {}", path.display())]
+    #[error("cannot read {key} from the PEM file {}", path.display())]
     Read { key: &'static str, path: PathBuf, source: pem::Error },
     #[error("tls.certificate or tls.private_key is invalid, or they do not match")]
     Invalid(#[from] rustls::Error),
@@ -61,22 +63,25 @@ pub enum TlsConfigError {
     InvalidName { name: String },
     #[error("the certificate does not carry the name {name}")]
     MissingName { name: String },
+    #[error("browsers.certificate or browsers.private_key is invalid, or they do not match")]
+    InvalidPublicCertificate(#[source] rustls::Error),
+    #[error(
+        "browsers.certificate carries the name {name}, for which devices need tls.certificate; use a name outside server_name"
+    )]
+    PrivateNameInPublicCertificate { name: String },
 }
 
 impl TlsIdentity {
     pub fn read(files: &TlsFiles) -> Result<Self, TlsConfigError> {
         let mut roots = RootCertStore::empty();
-        for certificate in read_certificates("ca_certificate", &files.ca_certificate)? {
+        for certificate in read_certificates("tls.ca_certificate", &files.ca_certificate)? {
             roots.add(certificate)?;
         }
-        let private_key = read_pem_file(&files.private_key).map_err(pem::Error::Io);
-        let private_key = private_key
-            .and_then(|text| PrivateKeyDer::from_pem_slice(text.as_bytes()))
-            .map_err(|source| TlsConfigError::Read { key: "private_key", path: files.private_key.clone(), source })?;
+        let private_key = read_private_key("tls.private_key", &files.private_key)?;
         // AES-128-GCM has the fewest rounds, and the handshake that it selects hashes with SHA-256.
         let mut provider = aws_lc_rs::default_provider();
         provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
-        let chain = read_certificates("certificate", &files.certificate)?;
+        let chain = read_certificates("tls.certificate", &files.certificate)?;
         Ok(Self { provider: Arc::new(provider), roots: Arc::new(roots), chain, private_key })
     }
 
@@ -111,8 +116,17 @@ impl TlsIdentity {
     }
 
     /// Returns the configuration of the device listener, which asks for no client certificate.
-    pub fn build_device_server_config(&self) -> Result<Arc<ServerConfig>, TlsConfigError> {
-        self.build_server_config(WebPkiClientVerifier::no_client_auth())
+    pub fn build_device_server_config(&self, relay: &RelayConfig) -> Result<Arc<ServerConfig>, TlsConfigError> {
+        let mut config = self.build_server_config(WebPkiClientVerifier::no_client_auth())?;
+        if let (Some(certificate), Some(private_key)) = (&relay.browsers.certificate, &relay.browsers.private_key) {
+            let (server_name, node_name) =
+                (relay.server_name.clone(), build_node_name(relay.node_id, &relay.server_name));
+            let public_key =
+                read_public_certificate([certificate, private_key], [&server_name, &node_name], &self.provider)?;
+            let selector = CertificateSelector { node_key: config.cert_resolver.clone(), public_key, server_name };
+            Arc::make_mut(&mut config).cert_resolver = Arc::new(selector);
+        }
+        Ok(config)
     }
 
     /// Returns the configuration of a listener that requires a certificate from the cluster's authority. The caller
@@ -160,7 +174,7 @@ pub(crate) fn parse_name(name: &str) -> Result<ServerName<'static>, TlsConfigErr
     ServerName::try_from(name.to_owned()).map_err(|_| TlsConfigError::InvalidName { name: name.to_owned() })
 }
 
-fn verify_name(certificate: Option<&CertificateDer<'_>>, name: &str) -> Result<(), TlsConfigError> {
+pub(crate) fn verify_name(certificate: Option<&CertificateDer<'_>>, name: &str) -> Result<(), TlsConfigError> {
     let build_error = || TlsConfigError::MissingName { name: name.to_owned() };
     let certificate = ParsedCertificate::try_from(certificate.ok_or_else(build_error)?)?;
     rustls::client::verify_server_name(&certificate, &parse_name(name)?).map_err(|_| build_error())
@@ -171,7 +185,17 @@ pub(crate) fn read_pem_file(path: &Path) -> std::io::Result<String> {
     Ok(String::from_utf8_lossy(&std::fs::read(path)?).replace('\u{feff}', ""))
 }
 
-fn read_certificates(key: &'static str, path: &Path) -> Result<Vec<CertificateDer<'static>>, TlsConfigError> {
+pub(crate) fn read_private_key(key: &'static str, path: &Path) -> Result<PrivateKeyDer<'static>, TlsConfigError> {
+    read_pem_file(path)
+        .map_err(pem::Error::Io)
+        .and_then(|text| PrivateKeyDer::from_pem_slice(text.as_bytes()))
+        .map_err(|source| TlsConfigError::Read { key, path: path.to_owned(), source })
+}
+
+pub(crate) fn read_certificates(
+    key: &'static str,
+    path: &Path,
+) -> Result<Vec<CertificateDer<'static>>, TlsConfigError> {
     read_pem_file(path)
         .map_err(pem::Error::Io)
         .and_then(|text| CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>())

@@ -99,6 +99,7 @@ pub fn convert_error(error: ClusterError) -> Failure {
 fn start_cluster(arguments: &StartArguments, mut options: ClusterOptions) -> Result<LocalCluster, ClusterError> {
     options.node_count = arguments.nodes.unwrap_or(options.node_count);
     options.spec.retention = arguments.retention.unwrap_or(options.spec.retention);
+    options.spec.browsers.allows_plaintext = true;
     let cluster = LocalCluster::create_or_open(&arguments.dir, options)?;
     check_unchanged("--nodes", arguments.nodes, cluster.nodes().len())?;
     let retention = cluster.cluster_map().retention;

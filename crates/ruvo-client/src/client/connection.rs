@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 
 use parking_lot::Mutex;
@@ -160,7 +161,7 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         if let Some(task) = self.stop_task() {
-            let _ = runtime::block_on(task.join());
+            task.wait_for_end();
         }
     }
 }
@@ -253,7 +254,7 @@ impl Worker {
                 let _ = self.end_session();
                 self.handle.status.lock().failure = Some(error.clone());
                 self.inputs.close();
-                self.shared.publish_events(vec![Event::Stopped(error)]);
+                self.shared.call_listener(self.shared.queue_events(vec![Event::Stopped(error)]));
             }
         }
     }
@@ -264,7 +265,7 @@ impl Worker {
             let waiting_caller_count = Arc::clone(&self.shared.waiting_caller_count);
             let (mut input, mut commands) = (StepInput { waiting_caller_count, ..StepInput::default() }, Vec::new());
             // Lets the runtime poll the socket even if the next step is due at once.
-            tokio::task::yield_now().await;
+            runtime::yield_now().await;
             let sleep = timeout_at.map_or(MAX_SLEEP, |at: Instant| at.saturating_duration_since(Instant::now()));
             let has_input = poll_fn(|context| match self.poll_inputs(context, &mut input, &mut commands) {
                 Poll::Pending if !sleep.is_zero() => Poll::Pending,
@@ -362,9 +363,10 @@ impl Worker {
         self.handle.status.lock().has_incomplete_send =
             self.session.last_sequence() > self.session.completed_sequence();
         let replies = if result.is_ok() { self.take_completed_calls(&device) } else { Vec::new() };
-        let events = device.take_events();
+        shared.is_connected.store(result.is_ok() && self.session.is_established(), Ordering::Relaxed);
+        let events = shared.queue_events(device.take_events());
         parking_lot::MappedMutexGuard::unlock_fair(device);
-        shared.publish_events(events);
+        shared.call_listener(events);
         for (reply, result) in replies {
             let _ = reply.send(result.map(|()| None));
         }
@@ -373,9 +375,10 @@ impl Worker {
 
     fn end_session(&mut self) -> Result<()> {
         let Some(mut device) = self.shared.lock_session_device(self.session_number) else { return Ok(()) };
-        let (result, events) = (device.end_session(), device.take_events());
+        self.shared.is_connected.store(false, Ordering::Relaxed);
+        let (result, events) = (device.end_session(), self.shared.queue_events(device.take_events()));
         drop(device);
-        self.shared.publish_events(events);
+        self.shared.call_listener(events);
         result
     }
 

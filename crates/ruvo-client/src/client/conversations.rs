@@ -11,6 +11,9 @@ use ruvo_protocol::{AccountId, Now};
 use super::Client;
 use crate::{ChangeCursor, Conversation, Delivery, Message, Receipt, Result};
 
+/// The messages of [`Client::read_page`], unless the page must extend over pending ones.
+const PAGE_LENGTH: usize = 256;
+
 impl Client {
     /// Starts the direct conversation with `peer`, unless it exists. Its ID is the same on both sides.
     pub fn open_direct_conversation(&self, peer: AccountId) -> Result<Receipt> {
@@ -101,6 +104,26 @@ impl Client {
         self.query_device(|device| device.read_messages(conversation_id, direction, after, limit))
     }
 
+    /// Like [`Self::read_messages`], for a loop over a whole conversation. Returns a page and the `after` of the next one, if
+    /// there is one. No page continues from a pending message, which moves when it is uploaded, so the loop neither skips nor
+    /// repeats one.
+    pub fn read_page(
+        &self,
+        conversation_id: ConversationId,
+        direction: Direction,
+        after: Option<Position>,
+    ) -> Result<(Vec<Message>, Option<Position>)> {
+        let mut limit = PAGE_LENGTH;
+        loop {
+            let messages = self.read_messages(conversation_id, direction, after, limit)?;
+            let next_position = messages.last().filter(|last| last.time_ms().is_some()).map(|last| last.position);
+            if next_position.is_some() || messages.len() < limit {
+                return Ok((messages, next_position));
+            }
+            limit *= 2;
+        }
+    }
+
     /// Returns the message that an event or a `relates_to` names, or `None` if this device does not show it.
     pub fn get_message(&self, conversation_id: ConversationId, identity: Identity) -> Result<Option<Message>> {
         self.query_device(|device| device.get_message(conversation_id, identity))
@@ -110,6 +133,13 @@ impl Client {
     #[doc(hidden)]
     pub fn create_change_cursor(&self) -> Result<ChangeCursor> {
         self.query_device(|device| device.create_change_cursor())
+    }
+
+    /// Like [`Self::create_change_cursor`], for a cursor that must outlive a crash. It first makes all that the cursor covers
+    /// durable, and queues the events of that in each subscription.
+    #[doc(hidden)]
+    pub fn create_durable_change_cursor(&self) -> Result<ChangeCursor> {
+        self.change_device(crate::device::Device::create_durable_change_cursor)
     }
 
     /// Returns the messages that may have been added, acknowledged, edited or deleted since `cursor`.

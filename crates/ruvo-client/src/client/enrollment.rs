@@ -323,7 +323,7 @@ impl NewDevice {
     async fn open(options: &StoreOptions, config: &ClientConfig, deadline: &Deadline) -> Result<Self> {
         Connector::new(config)?;
         let config = ClientConfig { sign_up_token: None, ..config.clone() };
-        let store = Store::create_or_open_async(resolve_directory(options)?, deadline).await?;
+        let store = Store::create_or_open_async(options.clone(), deadline).await?;
         match Profile::load(&store)?.map(|profile| profile.enrollment) {
             Some(Enrollment::Complete(Membership { address, .. })) => {
                 Err(Error::DeviceExists { directory: options.directory.clone(), account_id: address.account_id })
@@ -428,15 +428,8 @@ async fn fetch_link_record(
     }
 }
 
-/// Returns `options` with an absolute directory. A store uses its path again later, when the working directory may differ.
-fn resolve_directory(options: &StoreOptions) -> Result<StoreOptions> {
-    // Joining makes an empty path the working directory.
-    let directory = std::path::absolute(Path::new(".").join(&options.directory));
-    Ok(StoreOptions { directory: directory.map_err(Error::build_io(&options.directory))?, ..options.clone() })
-}
-
 async fn open_profile(options: &StoreOptions, deadline: &Deadline) -> Result<(Store, Profile)> {
-    let store = Store::open_async(resolve_directory(options)?, deadline).await?;
+    let store = Store::open_async(options.clone(), deadline).await?;
     let profile = Profile::load(&store)?.ok_or_else(|| Error::NoDevice { directory: options.directory.clone() })?;
     Ok((store, profile))
 }

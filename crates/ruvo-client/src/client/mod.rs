@@ -1,6 +1,7 @@
 //! The public API: a device, and the thread that connects it.
 
 mod account;
+#[cfg(not(target_family = "wasm"))]
 mod blocking;
 mod connection;
 mod conversations;
@@ -8,6 +9,7 @@ mod deadline;
 mod devices;
 mod enrollment;
 mod outbox;
+#[cfg(not(target_family = "wasm"))]
 mod peek;
 mod progress;
 mod retirement;
@@ -23,6 +25,7 @@ use connection::{Call, Connection, ConnectionHandle, StartMode};
 pub use deadline::{CancellationGuard, Deadline};
 pub use enrollment::{PendingAccount, PendingRecovery};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+#[cfg(not(target_family = "wasm"))]
 pub use peek::fetch_notification;
 pub use progress::SyncReport;
 use retirement::Retirement;
@@ -74,6 +77,8 @@ struct Shared {
     subscribers: Mutex<Vec<Subscriber>>,
     /// As of the last step or local change.
     progress: Mutex<SyncProgress>,
+    /// Whether the session was logged in at the last step.
+    is_connected: AtomicBool,
 }
 
 impl Client {
@@ -92,6 +97,7 @@ impl Client {
                 listener: Mutex::new(None),
                 subscribers: Mutex::default(),
                 progress: Mutex::new(progress),
+                is_connected: AtomicBool::new(false),
             }),
         })
     }
@@ -129,6 +135,11 @@ impl Client {
     /// until [`Event::Stopped`].
     pub fn connect(&self) -> Result<()> {
         self.open_connection(StartMode::Subscribed, None).map(|connection| connection.subscribe())
+    }
+
+    /// Whether the device is logged in, for a part of the app that has subscribed after [`Event::Connected`].
+    pub fn is_connected(&self) -> bool {
+        self.shared.is_connected.load(Ordering::Relaxed)
     }
 
     /// Checks the connection at once, and replaces it if the relay does not answer. A client that is reconnecting ends
@@ -312,12 +323,12 @@ impl Client {
             if let Ok(progress) = device.measure_progress() {
                 self.shared.progress.lock().pending_count = progress.pending_count;
             }
-            (result, device.take_events())
+            (result, self.shared.queue_events(device.take_events()))
         };
         if let Some(connection) = &*self.connection.lock() {
             connection.handle().wake();
         }
-        self.shared.publish_events(events);
+        self.shared.call_listener(events);
         result
     }
 }
@@ -348,11 +359,18 @@ impl Shared {
         (device.session_number() == session_number).then_some(device)
     }
 
-    fn publish_events(&self, events: Vec<Event>) {
+    /// Call it with the device locked, so that whoever sees a commit finds its events queued. Returns `events`.
+    fn queue_events(&self, events: Vec<Event>) -> Vec<Event> {
+        if !events.is_empty() {
+            self.subscribers.lock().retain(|subscriber| subscriber.publish_events(&events));
+        }
+        events
+    }
+
+    fn call_listener(&self, events: Vec<Event>) {
         if events.is_empty() {
             return;
         }
-        self.subscribers.lock().retain(|subscriber| subscriber.publish_events(&events));
         let listener = self.listener.lock().clone();
         for event in events {
             tracing::debug!(?event);

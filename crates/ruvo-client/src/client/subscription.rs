@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+#[cfg(not(target_family = "wasm"))]
 use super::runtime::{await_with_timeout, block_on};
 use crate::Event;
 use crate::process::ProcessId;
@@ -48,7 +48,8 @@ impl Subscription {
     }
 
     /// Returns the next event, or `None` after `timeout` or once the client is dropped.
-    pub fn wait_for_event(&self, timeout: Duration) -> Option<Event> {
+    #[cfg(not(target_family = "wasm"))]
+    pub fn wait_for_event(&self, timeout: std::time::Duration) -> Option<Event> {
         block_on(await_with_timeout(timeout, self.next_event())).flatten()
     }
 
@@ -76,6 +77,7 @@ impl Subscription {
     }
 }
 
+#[cfg(not(target_family = "wasm"))]
 impl Iterator for Subscription {
     type Item = Event;
 
@@ -126,7 +128,7 @@ mod tests {
     #[test]
     fn full_queue_reports_the_loss_and_keeps_the_latest_events() {
         let (subscription, subscriber) = Subscription::new(ProcessId::current());
-        assert!(subscription.wait_for_event(Duration::ZERO).is_none());
+        assert!(subscription.wait_for_event(std::time::Duration::ZERO).is_none());
         subscriber.publish_events(&vec![Event::Connected; MAX_QUEUE_WEIGHT + 1]);
         subscriber.publish_events(&[Event::Stopped(Error::DeviceRevoked)]);
         drop(subscriber);

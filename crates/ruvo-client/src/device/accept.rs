@@ -396,7 +396,7 @@ pub fn apply_operations(context: &mut Context, operations: Vec<AuthenticOperatio
     for operation in &operations {
         record_shared_failure(context, &operation.operation().header.payload)?;
     }
-    if operations.len() >= MIN_BACKGROUND_DROP_COUNT {
+    if operations.len() >= MIN_BACKGROUND_DROP_COUNT && !cfg!(target_family = "wasm") {
         get_thread_pool().spawn(move || drop(operations));
     }
     Ok(())

@@ -9,6 +9,7 @@ use crate::Result;
 use crate::history_store::SqliteHistoryStore;
 
 /// The state of a store's history at one time. Handles ascend in arrival order, unlike positions.
+#[derive(serde::Deserialize, serde::Serialize)]
 pub struct ChangeCursor {
     last_handle: OperationHandle,
     /// The stored operations that take effect later: those that are buffered or pending.
@@ -32,6 +33,12 @@ impl Device {
         }
         let last_handle = store.find_last_handle().map_err(HistoryError::from)?;
         Ok(ChangeCursor { last_handle, incomplete_handles, edit_targets })
+    }
+
+    pub fn create_durable_change_cursor(&mut self) -> Result<ChangeCursor> {
+        self.commit_transaction().inspect_err(|error| self.failure = Some(error.clone()))?;
+        self.context.store.sync_log()?;
+        self.run_query(|device| device.create_change_cursor())
     }
 
     /// Returns the messages that may have been added, acknowledged, edited or deleted since `cursor`.

@@ -26,6 +26,8 @@ pub fn get_thread_pool() -> &'static ThreadPool {
     let start_pool = || {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let builder = rayon::ThreadPoolBuilder::new().num_threads((core_count - 1).clamp(1, MAX_THREAD_COUNT));
+        // In a browser, the caller does the pool's work.
+        let builder = if cfg!(target_family = "wasm") { builder.use_current_thread() } else { builder };
         builder.thread_name(|index| format!("ruvo-decrypt-{index}")).build().expect("the process can start threads")
     };
     pool.get_or_insert_with(|| (ProcessId::current(), Box::leak(Box::new(start_pool())))).1

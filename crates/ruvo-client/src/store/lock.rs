@@ -13,7 +13,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rusqlite::{Connection, ErrorCode, OpenFlags};
 
-use super::open::{create_private_file, open_private_file};
+use super::files::{create_private_file, open_private_file};
 use crate::process::ProcessId;
 use crate::runtime::sleep;
 use crate::{Deadline, Error, Result};

@@ -1,16 +1,24 @@
 //! The device's directory: a SQLite database, two payload files, and a lock that admits one writer at a time.
 
+#[cfg(not(target_family = "wasm"))]
 mod background;
+#[cfg(target_family = "wasm")]
+mod browser;
+#[cfg(not(target_family = "wasm"))]
 mod file_identity;
+#[cfg(not(target_family = "wasm"))]
+mod files;
 #[cfg(test)]
 mod fixture_tests;
 mod key_check;
+#[cfg(not(target_family = "wasm"))]
 mod lock;
 mod migration;
 mod open;
 mod options;
 mod page_checksums;
 mod payload_file;
+#[cfg(not(target_family = "wasm"))]
 mod salt;
 mod secret_bytes;
 pub(crate) mod tables;
@@ -20,6 +28,10 @@ mod transaction;
 
 use std::cell::RefCell;
 
+#[cfg(target_family = "wasm")]
+pub use browser::set_payload_handles;
+#[cfg(target_family = "wasm")]
+use browser::{background, files, lock};
 pub use options::{StoreKey, StoreOptions};
 pub(crate) use payload_file::Location;
 use payload_file::PayloadFile;

@@ -1,24 +1,19 @@
 //! Creates, locks, opens and closes a store's files.
 
 use std::cell::RefCell;
-use std::fs::{DirBuilder, File};
 use std::io;
-use std::path::Path;
 use std::time::Duration;
 
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, ErrorCode, OpenFlags, ffi};
 
+use super::files::{self, HAS_SHARED_MEMORY};
 use super::key_check::is_schema_readable;
 use super::lock::DirectoryLock;
 use super::migration::OLDEST_FORMAT_VERSION;
 use super::page_checksums::{add_checksums, register_vfs, reserve_checksums};
-use super::salt::{prepare_salt, read_salt};
-use super::{
-    CONTENT_FILE_NAME, DATABASE_FILE_NAME, FORMAT_VERSION, HEADER_FILE_NAME, PayloadFile, Store, StoreOptions,
-};
+use super::{CONTENT_FILE_NAME, FORMAT_VERSION, HEADER_FILE_NAME, PayloadFile, Store, StoreOptions};
 use crate::process::reseed_after_fork;
-use crate::runtime::block_on;
 use crate::{Deadline, Error, Result};
 
 /// How long the owner of a store and a process that only reads it wait for each other.
@@ -49,21 +44,20 @@ pub(super) enum Access {
 
 impl Store {
     /// Opens a store, and first creates it and its directory if necessary.
+    #[cfg(not(target_family = "wasm"))]
     pub fn create_or_open(options: impl Into<StoreOptions>, lock_timeout: impl Into<Deadline>) -> Result<Self> {
-        block_on(Self::create_or_open_async(options.into(), &lock_timeout.into()))
+        crate::runtime::block_on(Self::create_or_open_async(options.into(), &lock_timeout.into()))
     }
 
     pub(crate) async fn create_or_open_async(options: StoreOptions, deadline: &Deadline) -> Result<Self> {
-        let mut builder = DirBuilder::new();
-        #[cfg(unix)]
-        std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
-        builder.recursive(true).create(&options.directory).map_err(Error::build_io(&options.directory))?;
+        files::create_directory(&options.directory)?;
         Self::open_for_writing(options, deadline).await
     }
 
     /// Opens an existing store.
+    #[cfg(not(target_family = "wasm"))]
     pub fn open(options: impl Into<StoreOptions>, lock_timeout: impl Into<Deadline>) -> Result<Self> {
-        block_on(Self::open_async(options.into(), &lock_timeout.into()))
+        crate::runtime::block_on(Self::open_async(options.into(), &lock_timeout.into()))
     }
 
     pub(crate) async fn open_async(options: StoreOptions, deadline: &Deadline) -> Result<Self> {
@@ -89,25 +83,17 @@ impl Store {
     }
 
     async fn open_for_writing(options: StoreOptions, deadline: &Deadline) -> Result<Self> {
+        let options = StoreOptions { directory: files::resolve_directory(&options.directory)?, ..options };
         let lock = DirectoryLock::acquire(&options.directory, deadline).await?;
         reseed_after_fork();
-        // SQLite gives the log the database's permissions, and syncs the directory when it creates the log.
-        let database_path = options.directory.join(DATABASE_FILE_NAME);
-        create_private_file(&database_path)?;
-        // A file that an existing store lacks may only be misplaced. An empty replacement would discard its history.
-        if database_path.metadata().map_err(Error::build_io(&database_path))?.len() == 0 {
-            for name in [HEADER_FILE_NAME, CONTENT_FILE_NAME] {
-                create_private_file(&options.directory.join(name))?;
-            }
-        }
-        prepare_salt(&options)?;
+        files::create_missing_files(&options)?;
         let (mut connection, is_exclusive) = match open_database(&options, Access::ReadWrite) {
             // The history must stay readable on a full disk. iOS ends a suspended app that has such a lock.
             Err(error) if is_log_index_error(&error) && !options.is_suspendable => {
                 tracing::warn!(%error, "cannot create the index of the log; notifications fail until the store is closed");
                 (open_database(&options, Access::Exclusive)?, true)
             }
-            result => (result?, false),
+            result => (result?, !HAS_SHARED_MEMORY),
         };
         if options.key.is_none() && connection.pragma_query_value(None, "page_count", |row| row.get(0)) == Ok(0) {
             reserve_checksums(&connection, c"main")?;
@@ -184,8 +170,7 @@ pub(super) fn open_database(options: &StoreOptions, access: Access) -> Result<Co
 
 /// Returns `None` if the key of `options`, or its lack, is not that of the database.
 fn try_open_database(options: &StoreOptions, access: Access) -> Result<Option<Connection>> {
-    // A relative path could otherwise pass for a URI.
-    let path = Path::new(".").join(&options.directory).join(DATABASE_FILE_NAME);
+    let path = files::get_database_path(options);
     let flags = OpenFlags::SQLITE_OPEN_NO_MUTEX
         | match access {
             Access::ReadOnly => OpenFlags::SQLITE_OPEN_READ_ONLY,
@@ -198,7 +183,7 @@ fn try_open_database(options: &StoreOptions, access: Access) -> Result<Option<Co
     connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     connection.busy_timeout(BUSY_TIMEOUT)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-    let salt = read_salt(&options.directory)?;
+    let salt = files::read_salt(&options.directory)?;
     if let Some(key) = &options.key {
         // SQLCipher would also report a wrong key on standard error.
         connection.execute_batch("PRAGMA cipher_log_level = NONE")?;
@@ -210,7 +195,7 @@ fn try_open_database(options: &StoreOptions, access: Access) -> Result<Option<Co
     } else if salt.is_some() {
         return Ok(None);
     }
-    if access == Access::Exclusive {
+    if access == Access::Exclusive || !HAS_SHARED_MEMORY {
         connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
     }
     // A plaintext header is valid with any key, and only the schema after it is unreadable.
@@ -239,8 +224,7 @@ fn is_log_index_error(error: &Error) -> bool {
 }
 
 fn require_database(options: StoreOptions) -> Result<StoreOptions> {
-    let has_database = options.directory.join(DATABASE_FILE_NAME).exists();
-    if has_database { Ok(options) } else { Err(Error::NoDevice { directory: options.directory }) }
+    if files::has_database(&options) { Ok(options) } else { Err(Error::NoDevice { directory: options.directory }) }
 }
 
 /// Returns `None` for an empty database, and fails for one of an unsupported format.
@@ -262,16 +246,4 @@ fn create_schema(connection: &mut Connection, is_encrypted: bool) -> Result<()> 
     }
     transaction.pragma_update(None, "user_version", OLDEST_FORMAT_VERSION)?;
     Ok(transaction.commit()?)
-}
-
-/// Does not open a file that exists, because closing it would release the locks of this process's connections to it.
-pub(super) fn create_private_file(path: &Path) -> Result<()> {
-    if path.exists() { Ok(()) } else { open_private_file(path).map(drop) }
-}
-
-pub(super) fn open_private_file(path: &Path) -> Result<File> {
-    let mut options = File::options();
-    #[cfg(unix)]
-    std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-    options.create(true).append(true).open(path).map_err(Error::build_io(path))
 }

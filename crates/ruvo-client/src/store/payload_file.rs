@@ -5,16 +5,20 @@
 //! commit, and whatever lies beyond that length belongs to no transaction.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+#[cfg(not(target_family = "wasm"))]
+use aws_lc_rs::aead;
 use bytes::Bytes;
+#[cfg(target_family = "wasm")]
+use ring::aead;
 
 use super::background::BackgroundTask;
+use super::files::{self, File, read_length};
 use crate::{Error, Result};
 
 const LENGTH_BITS: u32 = 20;
@@ -64,9 +68,9 @@ impl PayloadFile {
     /// Opens an existing file, of which the database refers to `committed_length` bytes. A writable file that is shorter
     /// is extended with zeros, so that its lost items are damaged ones.
     pub fn open(path: PathBuf, is_writable: bool, committed_length: u64, key: Option<[u8; 32]>) -> Result<Self> {
-        let open_file = || File::options().read(true).write(is_writable).open(&path).map_err(Error::build_io(&path));
+        let open_file = || files::open_file(&path, is_writable).map_err(Error::build_io(&path));
         let (file, writer) = (open_file()?, Arc::new(open_file()?));
-        let length = file.metadata().map_err(Error::build_io(&path))?.len();
+        let length = read_length(&file).map_err(Error::build_io(&path))?;
         if length < committed_length && is_writable {
             tracing::warn!(path = %path.display(), length, committed_length, "a file of the store is truncated");
             file.set_len(committed_length).map_err(Error::build_io(&path))?;
@@ -177,7 +181,7 @@ impl PayloadFile {
         // The next append changes a part of the last block, which fails if the block is unreadable.
         let last_block = self.committed_length - self.committed_length % BLOCK_BYTES..self.committed_length;
         self.replace_damaged_block(last_block)?;
-        let has_uncommitted_items = self.file.metadata()?.len() > self.committed_length;
+        let has_uncommitted_items = read_length(&self.file)? > self.committed_length;
         if has_uncommitted_items {
             self.file.set_len(self.committed_length)?;
         }

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::Path;
 
-use super::open::open_private_file;
+use super::files::open_private_file;
 use super::{DATABASE_FILE_NAME, StoreOptions};
 use crate::{Error, Result};
 
@@ -28,7 +28,7 @@ pub(super) fn prepare_salt(options: &StoreOptions) -> Result<()> {
 }
 
 /// Returns `None` if the database is not encrypted, or has an encrypted header.
-pub(super) fn read_salt(directory: &Path) -> Result<Option<Vec<u8>>> {
+pub fn read_salt(directory: &Path) -> Result<Option<Vec<u8>>> {
     let path = directory.join(FILE_NAME);
     match std::fs::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),

@@ -37,6 +37,7 @@ impl TransportSettings {
         let counters = SharedCounters::default();
         let server = ServerSettings {
             tls_config: tls.device_server_config.clone(),
+            allows_plaintext: config.browsers.allows_plaintext,
             handshake_timeout: options.handshake_timeout,
             max_buffered_bytes: options.max_buffered_bytes,
             counters: counters.clone(),

@@ -33,6 +33,8 @@ pub struct TlsStream {
     is_readable: bool,
     is_writable: bool,
     has_hung_up: bool,
+    /// Whether the first input may be an HTTP request, which turns TLS off.
+    pub allows_plaintext: bool,
 }
 
 /// The buffers through which all streams of one thread read.
@@ -80,6 +82,7 @@ enum Session {
     Established(RecordLayer),
     /// The change from one to the other failed.
     Failed,
+    Plaintext,
 }
 
 enum HandshakeSession {
@@ -128,6 +131,7 @@ impl TlsStream {
             is_readable: false,
             is_writable: false,
             has_hung_up: false,
+            allows_plaintext: false,
         }
     }
 
@@ -193,6 +197,10 @@ impl TlsStream {
         let read_bytes = self.read_socket(&mut buffers.ciphertext[retained_bytes..][..max_bytes])?;
         let input = &mut buffers.ciphertext[..retained_bytes + read_bytes];
         input[..retained_bytes].copy_from_slice(&self.retained_input);
+        // No TLS record starts like `GET`.
+        if !input.is_empty() && std::mem::take(&mut self.allows_plaintext) && input[0] == b'G' {
+            self.session = Session::Plaintext;
+        }
         let result = self.session.process(input, &mut buffers.plaintext, Outgoing::Nothing, &mut self.output);
         let remainder = &input[result?..];
         if remainder.len() > MAX_RETAINED_INPUT_BYTES {
@@ -323,6 +331,13 @@ impl Session {
                 Ok(0)
             }
             (Self::Failed, _) => Err(StreamError::Closed),
+            (Self::Plaintext, _) => {
+                plaintext.extend_from_slice(input);
+                if let Outgoing::Plaintext(bytes) = outgoing {
+                    output.extend_from_slice(bytes);
+                }
+                Ok(input.len())
+            }
         }
     }
 }

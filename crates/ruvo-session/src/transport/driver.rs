@@ -1,22 +1,15 @@
 //! Executes a session's actions and feeds it frames and timeouts.
 
 use std::future::poll_fn;
-use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use futures_util::{SinkExt, StreamExt};
-use tokio::time::Sleep;
-use tokio_tungstenite::tungstenite::Message;
-use web_time::{Duration, Instant};
+use web_time::Instant;
 
-use super::connector::describe_websocket_error;
-use super::{Connection, Connector, Socket, TransportError};
+use super::{Connection, Connector, Input, OpenLink, Timer, TransportError};
 use crate::{Action, Event, Session};
 
-/// How long [`Driver::close`] waits for the relay.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// With the timeouts that double, the first attempt thus gets 7 times `connect_timeout`.
 const MAX_LATE_ATTEMPT_COUNT: usize = 2;
 
@@ -30,7 +23,7 @@ pub struct Driver {
     /// link or at a busy node, one of them completes before its successor.
     late_attempts: Vec<(String, Attempt)>,
     /// Never later than the session's timeout, but possibly earlier: moving it later would cost more than a wake-up.
-    timer: Option<Pin<Box<Sleep>>>,
+    timer: Option<Timer>,
 }
 
 type Attempt = BoxFuture<'static, Result<Connection, TransportError>>;
@@ -43,17 +36,7 @@ enum Link {
         /// The latest one. Its failure is not reported.
         parallel_attempt: Option<Attempt>,
     },
-    Open {
-        connection: Box<Connection>,
-        must_flush: bool,
-    },
-}
-
-/// What a link has received.
-enum Input {
-    Frame(Bytes),
-    /// Bytes that complete no binary message.
-    Bytes,
+    Open(OpenLink),
 }
 
 impl Driver {
@@ -117,14 +100,8 @@ impl Driver {
         self.late_attempts.clear();
         let link = std::mem::replace(&mut self.link, Link::Closed);
         async move {
-            if was_established && let Link::Open { mut connection, .. } = link {
-                // Dropping a socket with unread data resets it, and the relay could then lose the acknowledgement.
-                let closing = async {
-                    SinkExt::close(&mut *connection).await.ok()?;
-                    while connection.next().await?.is_ok() {}
-                    Some(())
-                };
-                let _ = tokio::time::timeout(CLOSE_TIMEOUT, closing).await;
+            if was_established && let Link::Open(link) = link {
+                link.close().await;
             }
         }
     }
@@ -165,7 +142,7 @@ impl Driver {
 
     /// Makes the first late attempt that succeeds the primary link.
     fn poll_late_attempts(&mut self, session: &mut Session, context: &mut Context<'_>) {
-        if !session.is_connecting() || matches!(self.link, Link::Open { .. }) {
+        if !session.is_connecting() || matches!(self.link, Link::Open(_)) {
             self.late_attempts.clear();
         }
         let mut connected = None;
@@ -176,7 +153,7 @@ impl Driver {
         });
         if let Some((address, connection)) = connected {
             self.late_attempts.clear();
-            self.link = Link::Open { connection: Box::new(connection), must_flush: false };
+            self.link = Link::Open(OpenLink::new(connection));
             session.handle_late_connection(address, Instant::now());
         }
     }
@@ -192,14 +169,14 @@ impl Driver {
     }
 
     fn poll_timer(&mut self, session: &Session, context: &mut Context<'_>) -> Poll<()> {
-        let Some(deadline) = session.poll_timeout().map(tokio::time::Instant::from_std) else {
+        let Some(deadline) = session.poll_timeout() else {
             return Poll::Pending;
         };
-        let timer = self.timer.get_or_insert_with(|| Box::pin(tokio::time::sleep_until(deadline)));
+        let timer = self.timer.get_or_insert_with(|| Timer::start(deadline));
         if deadline < timer.deadline() {
-            timer.as_mut().reset(deadline);
+            timer.reset(deadline);
         }
-        ready!(timer.as_mut().poll(context));
+        ready!(timer.poll_expiry(context));
         self.timer = None;
         Poll::Ready(())
     }
@@ -210,17 +187,15 @@ impl Link {
         Self::Connecting { attempt: start_attempt(connector, address.clone()), address, parallel_attempt: None }
     }
 
-    /// Appends to tungstenite's write buffer, which the session's send window and timeouts bound.
     fn queue_frame(&mut self, frame: Bytes) -> Result<(), String> {
-        let Self::Open { connection, must_flush } = self else { return Err("the connection is not open".to_owned()) };
-        *must_flush = true;
-        connection.start_send_unpin(Message::Binary(frame)).map_err(|error| error.to_string())
+        let Self::Open(link) = self else { return Err("the connection is not open".to_owned()) };
+        link.queue_frame(frame)
     }
 
     /// Keeps a request that the session has abandoned from reaching the relay once the network returns.
     fn discard_output_on_drop(&self) {
-        if let Self::Open { connection, .. } = self {
-            get_socket(connection).discard_output_on_drop();
+        if let Self::Open(link) = self {
+            link.discard_output_on_drop();
         }
     }
 
@@ -238,28 +213,9 @@ impl Link {
                         }
                         _ => ready!(attempt.as_mut().poll(context)).map_err(|error| error.to_string())?,
                     };
-                    *self = Self::Open { connection: Box::new(connection), must_flush: false };
+                    *self = Self::Open(OpenLink::new(connection));
                 }
-                Self::Open { connection, must_flush } => {
-                    // A failed write is not reported, because the relay's last frame may name the cause. The read that
-                    // follows that frame fails too.
-                    *must_flush = *must_flush && connection.poll_flush_unpin(context).is_pending();
-                    let old_bytes = get_socket(connection).received_bytes();
-                    let Poll::Ready(message) = connection.poll_next_unpin(context) else {
-                        let has_input = get_socket(connection).received_bytes() > old_bytes;
-                        return if has_input { Poll::Ready(Ok(Input::Bytes)) } else { Poll::Pending };
-                    };
-                    match message {
-                        Some(Ok(Message::Binary(frame))) => return Poll::Ready(Ok(Input::Frame(frame))),
-                        // The relay is receiving a frame.
-                        Some(Ok(Message::Pong(_))) => return Poll::Ready(Ok(Input::Bytes)),
-                        None | Some(Ok(Message::Close(_))) => {
-                            return Poll::Ready(Err("the relay closed the connection".to_owned()));
-                        }
-                        Some(Ok(_)) => {}
-                        Some(Err(error)) => return Poll::Ready(Err(describe_websocket_error(&error))),
-                    }
-                }
+                Self::Open(link) => return link.poll_input(context),
             }
         }
     }
@@ -267,8 +223,4 @@ impl Link {
 
 fn start_attempt(connector: Connector, address: String) -> Attempt {
     Box::pin(async move { connector.connect(&address).await })
-}
-
-fn get_socket(connection: &Connection) -> &Socket {
-    connection.get_ref().get_ref().0
 }

@@ -4,6 +4,7 @@
 
 mod authentication;
 mod bad_input;
+mod browsers;
 mod held_logins;
 mod listeners;
 mod process;

@@ -6,9 +6,10 @@ use prost::Message as _;
 use ruvo_node::ConnectionId;
 use ruvo_protocol::limits::{MAX_FRAME_BYTES, MAX_LOGIN_FRAME_BYTES};
 use ruvo_protocol::wire::{self, ErrorCode};
+use ruvo_protocol::{HEARTBEAT_FRAGMENT, MAX_FRAGMENT_BYTES, split_frame};
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
-use super::upgrade::accept_upgrade;
+use super::upgrade::{Upgrade, accept_upgrade};
 use super::websocket::{FrameError, Message, MessageDecoder, append_close_frame, append_frame};
 use super::{DeviceCommand, DeviceEvent, DeviceEvents, SocketPermit};
 use crate::transport::tls_stream::{ReadBuffers, StreamError, TlsStream, WriteBuffers};
@@ -33,6 +34,8 @@ pub struct Connection {
     /// The transport's own output, which precedes the frames of the next flush.
     plaintext_output: Vec<u8>,
     is_blocked: bool,
+    /// Whether the device is a browser, which gets fragments instead of frames.
+    uses_fragments: bool,
     /// The input so far, or `None` once the device is logged in.
     login_input_bytes: Option<u32>,
     /// While a message is incomplete, its first input or its last heartbeat.
@@ -78,6 +81,7 @@ impl Connection {
             phase,
             plaintext_output: Vec::new(),
             is_blocked: false,
+            uses_fragments: false,
             login_input_bytes: Some(0),
             heartbeat_at: None,
             rejection: None,
@@ -171,7 +175,10 @@ impl Connection {
             self.heartbeat_at = None;
         } else if self.heartbeat_at.get_or_insert_with(Instant::now).elapsed() >= HEARTBEAT_INTERVAL {
             self.heartbeat_at = Some(Instant::now());
-            append_frame(&mut self.plaintext_output, OpCode::Control(Control::Pong), &[]);
+            match self.uses_fragments {
+                true => append_frame(&mut self.plaintext_output, OpCode::Data(Data::Binary), HEARTBEAT_FRAGMENT),
+                false => append_frame(&mut self.plaintext_output, OpCode::Control(Control::Pong), &[]),
+            }
         }
     }
 
@@ -190,7 +197,9 @@ impl Connection {
             request.extend_from_slice(input);
             match accept_upgrade(request, &mut self.plaintext_output) {
                 Ok(None) => return,
-                Ok(Some(request_bytes)) => input = &input[request_bytes - retained_bytes..],
+                Ok(Some(Upgrade { request_bytes, uses_fragments })) => {
+                    (input, self.uses_fragments) = (&input[request_bytes - retained_bytes..], uses_fragments);
+                }
                 Err(error) => {
                     self.plaintext_output = error.build_response();
                     self.rejection = Some(error.to_string());
@@ -237,7 +246,11 @@ impl Connection {
 
     /// Queues a binary message, unless the connection is closing.
     fn queue_frame(&mut self, frame: &[u8]) {
-        if self.is_open() {
+        if self.is_open() && self.uses_fragments {
+            for fragment in split_frame(frame) {
+                append_frame(&mut self.plaintext_output, OpCode::Data(Data::Binary), &fragment);
+            }
+        } else if self.is_open() {
             append_frame(&mut self.plaintext_output, OpCode::Data(Data::Binary), frame);
         }
     }
@@ -312,6 +325,10 @@ impl Connection {
             self.phase = Phase::Draining;
             self.stream.flush()?
         } else if plaintext.is_empty() {
+            self.stream.flush()?
+        } else if self.uses_fragments && plaintext.len() > MAX_FRAGMENT_BYTES {
+            // A browser sees a fragment only once its TLS record is complete.
+            plaintext.chunks(MAX_FRAGMENT_BYTES).try_for_each(|record| self.stream.encrypt(record))?;
             self.stream.flush()?
         } else {
             self.stream.write(plaintext, ciphertext)?

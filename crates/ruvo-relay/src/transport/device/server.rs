@@ -45,6 +45,8 @@ pub const MAX_SERVER_COUNT: usize = 1 << SERVER_INDEX_BITS;
 #[derive(Clone)]
 pub struct ServerSettings {
     pub tls_config: Reloadable<ServerConfig>,
+    /// Whether a connection may start with its HTTP request, without TLS.
+    pub allows_plaintext: bool,
     pub handshake_timeout: Duration,
     /// The limit for the incomplete input and unwritten output of all connections. Above it, the connections that hold
     /// the most are closed.
@@ -204,6 +206,7 @@ impl DeviceServer {
         let slot_index = entry.key();
         let mut stream = TlsStream::new_server(socket, self.settings.tls_config.load())?;
         stream.restore_input(input);
+        stream.allows_plaintext = self.settings.allows_plaintext;
         stream.register(&self.registry, Token(slot_index))?;
         self.next_serial += 1;
         let prefix = self.next_serial << SERVER_INDEX_BITS | self.server_index as u64;

@@ -17,8 +17,9 @@ use rustls::{
 };
 use ruvo_protocol::limits::{MAX_FRAME_BYTES, MAX_LOGIN_FRAME_BYTES};
 use ruvo_protocol::wire::{self, ErrorCode};
+use ruvo_protocol::{FRAGMENT_SUBPROTOCOL, FragmentAssembler, MAX_FRAGMENT_BYTES};
 use tungstenite::protocol::frame::coding::CloseCode;
-use tungstenite::{Message, WebSocket};
+use tungstenite::{ClientRequestBuilder, Message, WebSocket};
 
 use super::{DeviceCommand, DeviceEvent, DeviceSettings, MIN_BUFFERED_BYTES};
 use crate::TlsFiles;
@@ -516,6 +517,30 @@ fn incomplete_messages_cannot_exceed_max_buffered_bytes() {
                 let _may_be_evicted = client.get_mut().write_all(&frame[..frame.len() - 1_000]);
             }
             assert_eq!([server.receive_event(), server.receive_event()], [DeviceEvent::Closed, DeviceEvent::Closed]);
+        },
+    );
+}
+
+#[test]
+fn plaintext_needs_its_setting_and_a_browser_gets_fragments() {
+    let connect = |server: &EchoServer| {
+        let request = ClientRequestBuilder::new("ws://relay.test/v1".parse().unwrap());
+        let request = request.with_sub_protocol("other").with_sub_protocol(FRAGMENT_SUBPROTOCOL);
+        tungstenite::client(request, TcpStream::connect(server.address).unwrap()).ok().map(|(client, _)| client)
+    };
+    assert!(connect(&EchoServer::start(0, |_| ())).is_none());
+    run_with_settings(
+        |settings| settings.server.allows_plaintext = true,
+        |server| {
+            let (mut client, mut assembler) = (connect(server).unwrap(), FragmentAssembler::default());
+            for frame in [Bytes::from("greeting"), "login".into(), vec![7; 100_000].into()] {
+                if frame != "greeting" {
+                    client.send(Message::Binary(frame.clone())).unwrap();
+                }
+                let fragments = std::iter::repeat_with(|| client.read().unwrap().into_data());
+                let mut fragments = fragments.inspect(|fragment| assert!(fragment.len() <= MAX_FRAGMENT_BYTES));
+                assert_eq!(fragments.find_map(|fragment| assembler.add_fragment(&fragment).unwrap()), Some(frame));
+            }
         },
     );
 }

@@ -1,9 +1,10 @@
 //! The HTTP request that opens a WebSocket, and its response.
 
-use ruvo_protocol::WEBSOCKET_PATH;
+use ruvo_protocol::{FRAGMENT_SUBPROTOCOL, WEBSOCKET_PATH};
 use tungstenite::handshake::machine::TryParse;
 use tungstenite::handshake::server::{Request, create_response, write_response};
-use tungstenite::http::StatusCode;
+use tungstenite::http::header::SEC_WEBSOCKET_PROTOCOL;
+use tungstenite::http::{HeaderValue, StatusCode};
 
 /// The size of the request line and headers.
 pub const MAX_REQUEST_BYTES: usize = 8 << 10;
@@ -19,16 +20,30 @@ pub enum UpgradeError {
     Invalid(#[from] tungstenite::Error),
 }
 
-/// If `input` starts with a complete request, appends the response to `output` and returns the request's length.
-pub fn accept_upgrade(input: &[u8], output: &mut Vec<u8>) -> Result<Option<usize>, UpgradeError> {
+/// An accepted request.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Upgrade {
+    pub request_bytes: usize,
+    /// Whether it has selected [`FRAGMENT_SUBPROTOCOL`].
+    pub uses_fragments: bool,
+}
+
+/// If `input` starts with a complete request, appends the response to `output`.
+pub fn accept_upgrade(input: &[u8], output: &mut Vec<u8>) -> Result<Option<Upgrade>, UpgradeError> {
     let Some((request_bytes, request)) = Request::try_parse(&input[..input.len().min(MAX_REQUEST_BYTES)])? else {
         return if input.len() < MAX_REQUEST_BYTES { Ok(None) } else { Err(UpgradeError::Oversized) };
     };
     if request.uri().path() != WEBSOCKET_PATH {
         return Err(UpgradeError::UnknownPath);
     }
-    write_response(output, &create_response(&request)?)?;
-    Ok(Some(request_bytes))
+    let mut response = create_response(&request)?;
+    let offers = request.headers().get_all(SEC_WEBSOCKET_PROTOCOL).iter().filter_map(|value| value.to_str().ok());
+    let uses_fragments = offers.flat_map(|names| names.split(',')).any(|name| name.trim() == FRAGMENT_SUBPROTOCOL);
+    if uses_fragments {
+        response.headers_mut().insert(SEC_WEBSOCKET_PROTOCOL, HeaderValue::from_static(FRAGMENT_SUBPROTOCOL));
+    }
+    write_response(output, &response)?;
+    Ok(Some(Upgrade { request_bytes, uses_fragments }))
 }
 
 impl UpgradeError {
@@ -59,7 +74,8 @@ mod tests {
             assert_eq!(accept_upgrade(&UPGRADE_REQUEST.as_bytes()[..length], &mut output).unwrap(), None);
         }
         let input = format!("{UPGRADE_REQUEST}first frame");
-        assert_eq!(accept_upgrade(input.as_bytes(), &mut output).unwrap(), Some(UPGRADE_REQUEST.len()));
+        let expected_upgrade = Upgrade { request_bytes: UPGRADE_REQUEST.len(), uses_fragments: false };
+        assert_eq!(accept_upgrade(input.as_bytes(), &mut output).unwrap(), Some(expected_upgrade));
         // The example of RFC 6455, section 1.3.
         assert!(String::from_utf8(output).unwrap().contains("s3pPLMBiTxaQ9kYGzzhZRbK+xOo="));
     }

@@ -131,7 +131,11 @@ impl Router {
         // Boxed, so that a proxied connection's task does not keep the parser's memory.
         let preamble = Box::pin(timeout(*handshake_timeout, read_preamble(&mut socket, options))).await??;
         let client_address = preamble.client_address.unwrap_or(accepted.client_address);
-        let target_id = preamble.server_name.as_ref().and_then(|name| parse_node_name(name, server_name));
+        // A browser names a node as a subdomain of the load balancer.
+        let public_name = options.address.as_deref().and_then(|address| Some(address.rsplit_once(':')?.0));
+        let find_node =
+            |name| [Some(&server_name[..]), public_name].into_iter().find_map(|it| parse_node_name(name, it?));
+        let target_id = preamble.server_name.as_deref().and_then(find_node);
         let Some(target_id) = target_id.filter(|target_id| target_id != node_id) else {
             let socket = mio::net::TcpStream::from_std(socket.into_std()?);
             self.local_sender.send(AcceptedSocket { socket, client_address, input: preamble.tls_input, ..accepted });

@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# Lints the sources, installs the packages $1 (ruvo) and $2 (ruvo-web) outside the checkout, and type-checks and runs the tests
+# there. It needs both packages built in the checkout, and `ruvo`, `chromium` and `openssl` on the PATH.
+set -euo pipefail
+packages=("$(realpath "$1")" "$(realpath "$2")")
+checkout=$(realpath "$(dirname "$0")/../..")
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+
+cd "$checkout"
+(
+    npm run --silent lint
+    # shellcheck source=bindings/web/toolchain.sh
+    source bindings/web/toolchain.sh
+    CLIPPY_CONF_DIR=$checkout/bindings/web cargo clippy --quiet --locked --profile web --target "$WASM_TARGET" \
+        --package ruvo-js -- --deny warnings
+) &
+
+# The lock file gives the tools their versions.
+cp package.json package-lock.json "$work_directory"
+git ls-files --cached --others --exclude-standard -z bindings/javascript/{test,tsconfig.base.json} |
+    xargs --null cp --parents --target-directory "$work_directory"
+cd "$work_directory"
+npm pkg delete workspaces
+npm install --silent --no-audit --no-fund "${packages[@]}"
+npx --no-install tsc --project bindings/javascript/test
+node --test --test-concurrency 3 --test-reporter spec bindings/javascript/test/dist/*.test.js
+wait $!

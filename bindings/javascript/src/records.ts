@@ -1,0 +1,198 @@
+// The values that calls take and return. An absent field of a result is null.
+
+/** A user, as 32 hexadecimal digits. */
+export type AccountId = string;
+/** A direct conversation or a group, as 32 hexadecimal digits. */
+export type ConversationId = string;
+/** An installation, as 32 hexadecimal digits. */
+export type DeviceId = string;
+/** A message among those of its author, as 32 hexadecimal digits. */
+export type MessageId = string;
+/** An opaque position in display order, from which a read continues. */
+export type Position = string;
+/** `forward` is oldest first. */
+export type Direction = "forward" | "backward";
+/** Who shares a value of a conversation's state: all members, or the devices of this account. */
+export type StateScope = "conversation" | "account";
+
+/** Names a message of any author. A {@link Message} is one. */
+export interface MessageReference {
+  author: AccountId;
+  id: MessageId;
+}
+
+/** Typed bytes, which Ruvo does not interpret. */
+export interface Content {
+  /** A media type, or any name that the app chooses. UTF-8 with the type `text/plain` is a text. */
+  contentType: string;
+  /** At most 96 KiB. */
+  body: Uint8Array;
+}
+
+/** Why an operation is held or has failed. */
+export interface Reason {
+  /** A stable identifier, such as `not_member`. */
+  code: string;
+  /** A sentence in English. */
+  description: string;
+}
+
+/** A message as it is displayed. */
+export interface Message extends MessageReference {
+  position: Position;
+  /** The relay's time at upload, or null before the upload. */
+  time: Date | null;
+  /** The latest revision, if it is a text. */
+  text: string | null;
+  /** The latest revision, if it is not a text. */
+  content: Content | null;
+  /** The message that this one answers or reacts to. */
+  relatesTo: MessageReference | null;
+  /** A deleted message has no text and no content. */
+  isDeleted: boolean;
+  isEdited: boolean;
+  isUnread: boolean;
+  isSilent: boolean;
+  /**
+   * `pending` is in this device's outbox. `acknowledged` is durable in every recipient's mailbox, or came from another
+   * device. `delivered` is an own message for which every other recipient account has sent a delivery receipt.
+   */
+  state: "pending" | "acknowledged" | "delivered";
+  /** Why a pending message is held. */
+  holdReason: Reason | null;
+  /** Why an own message did not reach its recipient, whatever its `state`. */
+  failureReason: Reason | null;
+}
+
+/** A conversation as this device knows it. */
+export interface Conversation {
+  id: ConversationId;
+  isGroup: boolean;
+  /** The other account of a direct conversation. */
+  directPeer: AccountId | null;
+  /** The undeleted messages of other accounts that no read marker covers. */
+  unreadCount: number;
+  lastMessage: Message | null;
+  /** Whether operations may be missing. The device keeps asking other devices for them. */
+  hasGap: boolean;
+  /** Whether the account's read markers or account state may be missing, so that messages may count as unread again. */
+  hasPrivateGap: boolean;
+  /** Equal on all devices of the account that show the same history and read state. */
+  digest: string;
+  /** Why the group's unsent operations are held. */
+  holdReason: Reason | null;
+}
+
+/** A current member of a conversation. */
+export interface Member {
+  accountId: AccountId;
+  /** Whether it may change the members and admins. */
+  isAdmin: boolean;
+}
+
+/** A change that is stored locally. `waitForAcknowledgement` waits until the relay has saved it. */
+export interface Receipt {
+  conversationId: ConversationId;
+  /** For a new message, its ID. */
+  messageId: MessageId;
+  /** Identifies the change in the outbox. */
+  handle: string;
+}
+
+/** A device of the account. */
+export interface DeviceInfo {
+  id: DeviceId;
+  /** Whether it is the device that lists it. */
+  isCurrent: boolean;
+  isRevoked: boolean;
+}
+
+/** What a sync did and what remains. */
+export interface SyncReport {
+  /** The operations that were newly applied. */
+  appliedCount: number;
+  /** The own operations that are not acknowledged. */
+  pendingCount: number;
+  /** How many of them are held. */
+  heldCount: number;
+  /** The own operations that have newly failed. */
+  failedCount: number;
+  /** The operations that wait for a dependency. */
+  bufferedCount: number;
+  /** Whether the relay reported missing envelopes. */
+  resyncRequired: boolean;
+}
+
+/** How far the connection's work has come. */
+export interface SyncProgress {
+  /** The envelopes that the mailbox held for the device at its last login. */
+  backlogCount: number;
+  /** How many of them are stored, or have expired. */
+  downloadedCount: number;
+  /** The operations that were applied since the device was opened. */
+  appliedCount: number;
+  /** The own operations from the first that is not acknowledged on. */
+  pendingCount: number;
+}
+
+/** Which of the other accounts that an own message was sent to have received it. */
+export interface Delivery {
+  deliveredAccounts: AccountId[];
+  /** They may have the message and send no receipts. */
+  unconfirmedAccounts: AccountId[];
+}
+
+/** Operations that the device may lack, in known conversations or in unknown ones. */
+export interface Gap {
+  /** Their author, or null for accounts that the device does not know. */
+  accountId: AccountId | null;
+  /** A stable identifier, such as `expiry` or `block`. */
+  cause: string;
+}
+
+/** An own operation that is held or has failed. */
+export interface UndeliveredOperation {
+  conversationId: ConversationId;
+  /** The `messageId` of its receipt. */
+  messageId: MessageId;
+  reason: Reason;
+}
+
+/** A notification. Whatever it reports is already stored. */
+export type RuvoEvent =
+  /** The device logged in. */
+  | { type: "connected" }
+  /** The connection was lost or could not be established. The client reconnects by itself. */
+  | { type: "disconnected"; reason: string }
+  /** The client stopped connecting, because a retry cannot help. `code` is, for example, `device_revoked`. */
+  | { type: "stopped"; code: string; reason: string }
+  /** Its messages, members, read markers or state changed, or one of its own operations was acknowledged. */
+  | { type: "conversationChanged"; conversationId: ConversationId }
+  /** Messages appeared, changed or disappeared. `getMessage` returns each. A message may be reported repeatedly. */
+  | { type: "messagesChanged"; conversationId: ConversationId; messages: MessageReference[] }
+  /** Every message that changed before `cursor` has been reported. `subscribe({ cursor })` continues from here. */
+  | { type: "checkpoint"; cursor: string }
+  /** Events were dropped. The messages among them are reported again; read everything else that the app shows again. */
+  | { type: "lagged" }
+  /** A member reported which of the account's messages it has received. */
+  | { type: "deliveryReceipt"; conversationId: ConversationId; accountId: AccountId }
+  /** `hasGap` or `hasPrivateGap` may have changed for any conversation. */
+  | { type: "gapsChanged" }
+  /** This account or a correspondent added or revoked a device, which changes its safety numbers. */
+  | { type: "devicesChanged"; accountId: AccountId }
+  /** Envelopes expired or were lost before this device received them. It recovers them from other devices. */
+  | { type: "resyncRequired" }
+  /** The store turned out to be a restored backup or a clone. It recovers what the other copy sent and received. */
+  | { type: "restoreDetected" }
+  /** The relay refused an own operation permanently. A message or an edit is undone. */
+  | { type: "operationRefused"; conversationId: ConversationId; reason: string }
+  /** An own operation did not reach its recipients, or they hide it. */
+  | ({ type: "operationFailed" } & UndeliveredOperation)
+  /** A group's unsent operations are held for `reason`, or without one no longer are. */
+  | { type: "holdChanged"; conversationId: ConversationId; reason: Reason | null }
+  /** An envelope was malformed or forged, and was discarded. */
+  | { type: "invalidEnvelope"; sender: AccountId; reason: string }
+  /** An account created two different operations where there can be only one. Every device chooses the same. */
+  | { type: "conflict"; conversationId: ConversationId }
+  /** Another device of the account has the same operations but another digest. Both repair the conversation. */
+  | { type: "digestMismatch"; conversationId: ConversationId };

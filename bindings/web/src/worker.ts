@@ -1,0 +1,141 @@
+// The worker of one client, which serves all clients of its directory while it is the leader. See `protocol.ts`.
+
+import loadModule, { Host, mountStore } from "#wasm";
+
+import { getStoreDirectory, retryWhileInUse, STORES_DIRECTORY } from "./files.js";
+import {
+  type Announcement,
+  buildNames,
+  type Request,
+  type Response,
+  type WorkerCommand,
+  type WorkerFailure,
+} from "./protocol.js";
+
+type Names = ReturnType<typeof buildNames>;
+
+/** No client uses this ID. */
+const CLOSING_CALL_ID = 0xffff_ffff;
+
+/** The requests whose responses promise nothing about the store's future. */
+const QUERY_REQUEST = /^\["(get|list|is|readMessages|readPage|close)/;
+
+const leaderId = crypto.randomUUID();
+const clients = new Map<string, { host: Host; responses: BroadcastChannel }>();
+let isStopped = false;
+/** Contains a file named `leaderId`, unless the browser has deleted the store. */
+let markerDirectory: FileSystemDirectoryHandle;
+
+addEventListener("message", ({ data: command }: MessageEvent<WorkerCommand>) => {
+  if (command.type === "start") {
+    const names = buildNames(command.directory);
+    navigator.locks
+      .request(names.leaderLock, () => serveClients(names))
+      .catch((error: unknown) => {
+        reportFailure("io_failure", `cannot open the store of ${command.directory} in this browser: ${String(error)}`);
+      });
+  } else {
+    isStopped = true;
+    closeIfUnused();
+  }
+});
+
+// A panic leaves the module's memory inconsistent. The store is as after a crash.
+addEventListener("error", (event) => {
+  reportFailure("internal_error", `the SDK has failed: ${event.message}`);
+});
+addEventListener("unhandledrejection", (event) => {
+  reportFailure("internal_error", `the SDK has failed: ${String(event.reason)}`);
+});
+
+/** Never resolves, so that the lock is held until the worker ends. */
+async function serveClients(names: Names): Promise<never> {
+  const announcements = new BroadcastChannel(names.announcementChannel);
+  const announce = () => {
+    announcements.postMessage({ leaderId } satisfies Announcement);
+  };
+  // Clients learn of the new leader before it is ready, so that they send no further call to the previous one.
+  let queuedRequests: Request[] | undefined = [];
+  new BroadcastChannel(names.requestChannel).onmessage = ({ data: request }: MessageEvent<Request>) => {
+    if (request.type === "findLeader") announce();
+    else if (queuedRequests) queuedRequests.push(request);
+    else handleRequest(names, request);
+  };
+  announce();
+  await loadStore(names);
+  for (const request of queuedRequests) handleRequest(names, request);
+  queuedRequests = undefined;
+  return new Promise(() => undefined);
+}
+
+async function loadStore({ store }: Names): Promise<void> {
+  const openFile = async (name: string) => {
+    const file = await (await getStoreDirectory(store)).getFileHandle(name, { create: true });
+    return retryWhileInUse(() => file.createSyncAccessHandle());
+  };
+  const [headers, contents] = await Promise.all([
+    openFile("headers"),
+    openFile("contents"),
+    loadModule(),
+    createMarker(store),
+  ]);
+  await retryWhileInUse(() => mountStore(`${STORES_DIRECTORY}/${store}/database`, headers, contents));
+}
+
+async function createMarker(store: string): Promise<void> {
+  markerDirectory = await (await getStoreDirectory(store)).getDirectoryHandle("leader", { create: true });
+  for await (const name of markerDirectory.keys()) await markerDirectory.removeEntry(name);
+  await markerDirectory.getFileHandle(leaderId, { create: true });
+}
+
+/** Open files stay writable after the user or the browser has deleted the site's data, so a commit proves nothing. */
+async function hasStore(): Promise<boolean> {
+  try {
+    await markerDirectory.getFileHandle(leaderId);
+    return true;
+  } catch (error) {
+    reportFailure(
+      "store_evicted",
+      `the browser has deleted this device, with its history and its outbox: ${String(error)}`,
+    );
+    return false;
+  }
+}
+
+function handleRequest(names: Names, request: Request): void {
+  if (request.type === "findLeader" || request.leaderId !== leaderId) return;
+  const { clientId, callId } = request;
+  const { host, responses } = clients.get(clientId) ?? addClient(names, clientId);
+  if (request.type === "cancel") {
+    host.cancelCall(callId);
+  } else {
+    void host.executeCall(callId, request.request).then(async (response) => {
+      if (!QUERY_REQUEST.test(request.request) && !(await hasStore())) return;
+      if (clients.has(clientId)) responses.postMessage({ leaderId, callId, response } satisfies Response);
+    });
+  }
+}
+
+function addClient(names: Names, clientId: string) {
+  const name = names.buildClientName(clientId);
+  const client = { host: new Host(), responses: new BroadcastChannel(name) };
+  clients.set(clientId, client);
+  // The lock is granted when the client has been closed or its tab has ended.
+  void navigator.locks.request(name, async () => {
+    await client.host.executeCall(CLOSING_CALL_ID, JSON.stringify(["close", []]));
+    clients.delete(clientId);
+    client.host.free();
+    client.responses.close();
+    closeIfUnused();
+  });
+  return client;
+}
+
+function closeIfUnused(): void {
+  if (isStopped && clients.size === 0) close();
+}
+
+function reportFailure(code: string, message: string): void {
+  postMessage({ code, message } satisfies WorkerFailure);
+  close();
+}

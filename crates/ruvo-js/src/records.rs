@@ -1,0 +1,226 @@
+//! The JSON form of the SDK's records and events. `records.ts` declares and documents each.
+
+use ruvo_client::{
+    self as sdk, AccountId, Conflict, ConversationId, DeviceId, FailedOperation, FailureReason, HeldOperation,
+    HoldReason, Identity, MessageState, OperationId,
+};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::error::CallError;
+use crate::values::{Bytes, Date, Opaque, Position};
+
+/// A result of a call.
+pub trait ToJson {
+    fn to_json(self) -> Value;
+}
+
+/// Implements [`ToJson`] for each type by the expression after it.
+macro_rules! define_records {
+    ($($type:ty => |$value:pat_param| $json:expr,)*) => {$(
+        impl ToJson for $type {
+            fn to_json(self) -> Value {
+                let $value = self;
+                $json
+            }
+        }
+    )*};
+}
+
+impl<T: ToJson> ToJson for Option<T> {
+    fn to_json(self) -> Value {
+        self.map_or(Value::Null, T::to_json)
+    }
+}
+
+impl<T: ToJson> ToJson for Vec<T> {
+    fn to_json(self) -> Value {
+        self.into_iter().map(T::to_json).collect()
+    }
+}
+
+define_records! {
+    () => |()| Value::Null,
+    Value => |value| value,
+    bool => |value| value.into(),
+    u64 => |count| count.into(),
+    Bytes => |bytes| json!(bytes),
+    AccountId => |id| json!(id),
+    DeviceId => |id| json!(id),
+    OperationId => |id| json!(id),
+    sdk::LinkCode => |code| code.to_string().into(),
+    sdk::RecoveryKey => |key| key.to_string().into(),
+    sdk::SafetyNumber => |number| number.to_string().into(),
+    HoldReason => |reason| json!({ "code": reason.code(), "description": reason.to_string() }),
+    FailureReason => |reason| json!({ "code": reason.code(), "description": reason.to_string() }),
+    sdk::Receipt => |receipt| json!({
+        "conversationId": receipt.conversation_id,
+        "messageId": receipt.operation_id,
+        "handle": Opaque(&receipt),
+    }),
+    sdk::Conversation => |conversation| json!({
+        "id": conversation.id,
+        "isGroup": conversation.id.is_group(),
+        "directPeer": conversation.direct_peer,
+        "unreadCount": conversation.unread_count,
+        "lastMessage": conversation.last_message.to_json(),
+        "hasGap": conversation.has_gap,
+        "hasPrivateGap": conversation.has_private_gap,
+        "digest": conversation.digest.to_string(),
+        "holdReason": conversation.hold_reason.to_json(),
+    }),
+    sdk::Message => |message| json!({
+        "id": message.id,
+        "author": message.author,
+        "position": Position(message.position),
+        "time": message.time_ms().map(|unix_ms| Date { unix_ms }),
+        "text": message.text(),
+        "content": message.content.as_ref().filter(|content| content.as_text().is_none()).map(|content| json!({
+            "contentType": content.content_type,
+            "body": Bytes { bytes: content.body.to_vec() },
+        })),
+        "relatesTo": message.content.as_ref().and_then(|content| content.relates_to),
+        "isDeleted": message.content.is_none(),
+        "isEdited": message.is_edited,
+        "isUnread": message.is_unread,
+        "isSilent": message.is_silent,
+        "state": match message.state {
+            MessageState::Pending => "pending",
+            MessageState::Acknowledged => "acknowledged",
+            MessageState::Delivered => "delivered",
+        },
+        "holdReason": message.hold_reason.to_json(),
+        "failureReason": message.failure_reason.to_json(),
+    }),
+    sdk::Member => |member| json!({ "accountId": member.account_id, "isAdmin": member.is_admin }),
+    sdk::DeviceInfo => |device| json!({ "id": device.id, "isCurrent": device.is_current, "isRevoked": device.is_revoked }),
+    sdk::Delivery => |delivery| json!({
+        "deliveredAccounts": delivery.delivered_accounts,
+        "unconfirmedAccounts": delivery.unconfirmed_accounts,
+    }),
+    sdk::Gap => |gap| json!({ "accountId": gap.account_id, "cause": gap.cause.code() }),
+    HeldOperation => |held| build_undelivered_operation(held.conversation_id, held.operation_id, held.reason),
+    FailedOperation => |failed| build_undelivered_operation(failed.conversation_id, failed.operation_id, failed.reason),
+    sdk::SyncReport => |report| json!({
+        "appliedCount": report.applied_count,
+        "pendingCount": report.pending_count,
+        "heldCount": report.held_count,
+        "failedCount": report.failed_count,
+        "bufferedCount": report.buffered_count,
+        "resyncRequired": report.resync_required,
+    }),
+    sdk::SyncProgress => |progress| json!({
+        "backlogCount": progress.backlog_count,
+        "downloadedCount": progress.downloaded_count,
+        "appliedCount": progress.applied_count,
+        "pendingCount": progress.pending_count,
+    }),
+}
+
+fn build_undelivered_operation(conversation_id: ConversationId, message_id: OperationId, reason: impl ToJson) -> Value {
+    json!({ "conversationId": conversation_id, "messageId": message_id, "reason": reason.to_json() })
+}
+
+/// Returns `None` for an event without a counterpart in JavaScript.
+pub fn convert_event(event: sdk::Event) -> Option<Value> {
+    use sdk::Event;
+    Some(match event {
+        Event::Connected => json!({ "type": "connected" }),
+        Event::Disconnected(reason) => json!({ "type": "disconnected", "reason": reason.to_string() }),
+        Event::Stopped(error) => {
+            let error = json!(CallError::from(error));
+            json!({ "type": "stopped", "code": error["code"], "reason": error["message"] })
+        }
+        Event::ConversationChanged(id) => json!({ "type": "conversationChanged", "conversationId": id }),
+        Event::MessagesChanged { conversation_id, messages } => {
+            json!({ "type": "messagesChanged", "conversationId": conversation_id, "messages": messages })
+        }
+        Event::DeliveryReceipt { conversation_id, account_id } => {
+            json!({ "type": "deliveryReceipt", "conversationId": conversation_id, "accountId": account_id })
+        }
+        Event::GapsChanged => json!({ "type": "gapsChanged" }),
+        Event::DevicesChanged(account_id) => json!({ "type": "devicesChanged", "accountId": account_id }),
+        Event::Lagged => json!({ "type": "lagged" }),
+        Event::ResyncRequired => json!({ "type": "resyncRequired" }),
+        Event::RestoreDetected => json!({ "type": "restoreDetected" }),
+        Event::OperationRefused { conversation_id, error } => {
+            json!({ "type": "operationRefused", "conversationId": conversation_id, "reason": error.to_string() })
+        }
+        Event::OperationFailed(failed) => {
+            let mut event = failed.to_json();
+            event["type"] = "operationFailed".into();
+            event
+        }
+        Event::HoldChanged { conversation_id, reason } => {
+            json!({ "type": "holdChanged", "conversationId": conversation_id, "reason": reason.to_json() })
+        }
+        Event::InvalidEnvelope { sender, reason } => {
+            json!({ "type": "invalidEnvelope", "sender": sender.account_id, "reason": reason })
+        }
+        Event::Conflict(Conflict::Dot(id, _) | Conflict::Identity(id, _)) => {
+            json!({ "type": "conflict", "conversationId": id })
+        }
+        Event::DigestMismatch(id) => json!({ "type": "digestMismatch", "conversationId": id }),
+        _ => return None,
+    })
+}
+
+/// A text, or typed bytes.
+#[derive(Deserialize)]
+#[serde(
+    untagged,
+    rename_all_fields = "camelCase",
+    expecting = "expected a string, or { contentType, body: Uint8Array }"
+)]
+pub enum Content {
+    Text(String),
+    Typed { content_type: String, body: Bytes },
+}
+
+impl Content {
+    pub fn relate_to(self, relates_to: Option<Identity>) -> sdk::Content {
+        match self {
+            Self::Text(text) => sdk::Content { relates_to, ..sdk::Content::from_text(text) },
+            Self::Typed { content_type, body } => sdk::Content { content_type, body: body.bytes.into(), relates_to },
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Direction {
+    Forward,
+    Backward,
+}
+
+impl From<Direction> for sdk::Direction {
+    fn from(direction: Direction) -> Self {
+        match direction {
+            Direction::Forward => Self::Forward,
+            Direction::Backward => Self::Backward,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum StateScope {
+    Conversation,
+    Account,
+}
+
+impl From<StateScope> for sdk::StateScope {
+    fn from(scope: StateScope) -> Self {
+        match scope {
+            StateScope::Conversation => Self::Conversation,
+            StateScope::Account => Self::Account,
+        }
+    }
+}
+
+/// The part of a receipt that the app passes back.
+#[derive(Deserialize)]
+#[serde(expecting = "a Receipt")]
+pub struct Receipt {
+    pub handle: Opaque<sdk::Receipt>,
+}

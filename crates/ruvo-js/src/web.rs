@@ -1,0 +1,48 @@
+//! The WebAssembly module. One worker serves one directory, with a host for each client of any tab.
+
+use std::rc::Rc;
+
+use sqlite_wasm_vfs::sahpool::{OpfsSAHPoolCfgBuilder, install};
+use wasm_bindgen::prelude::*;
+use web_sys::FileSystemSyncAccessHandle;
+
+use crate::host::Host;
+
+/// Makes the directory `pool_path` of OPFS hold the database and its log, and the two handles the payload files.
+#[wasm_bindgen(js_name = mountStore)]
+pub async fn mount_store(
+    pool_path: String,
+    headers: FileSystemSyncAccessHandle,
+    contents: FileSystemSyncAccessHandle,
+) -> Result<(), JsError> {
+    console_error_panic_hook::set_once();
+    ruvo_client::store::set_payload_handles(headers, contents);
+    install::<sqlite_wasm_rs::WasmOsCallback>(&OpfsSAHPoolCfgBuilder::new().directory(&pool_path).build(), true)
+        .await?;
+    Ok(())
+}
+
+/// See [`Host`].
+#[wasm_bindgen(js_name = Host)]
+pub struct WorkerHost(Rc<Host>);
+
+#[wasm_bindgen(js_class = Host)]
+impl WorkerHost {
+    #[wasm_bindgen(constructor)]
+    pub fn new() -> Self {
+        Self(Rc::default())
+    }
+
+    /// See [`Host::execute_call`].
+    #[wasm_bindgen(js_name = executeCall, unchecked_return_type = "Promise<string>")]
+    pub fn execute_call(&self, call_id: u32, request: String) -> js_sys::Promise {
+        let call = self.0.execute_call(call_id, request);
+        wasm_bindgen_futures::future_to_promise(async move { Ok(call.await.into()) })
+    }
+
+    /// See [`Host::cancel_call`].
+    #[wasm_bindgen(js_name = cancelCall)]
+    pub fn cancel_call(&self, call_id: u32) {
+        self.0.cancel_call(call_id);
+    }
+}
