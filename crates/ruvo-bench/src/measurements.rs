@@ -13,7 +13,7 @@ use crate::schedule::{Audience, TrafficPlan};
 use crate::stall::StallTimelines;
 use crate::usage::Usage;
 
-/// The latency class of operations without a conversation: read markers, preloaded ones and those to idle accounts.
+/// The latency class of operations without a conversation: read markers, receipts, audits, preloaded ones and those to idle accounts.
 pub const UNSIZED_CLASS: u8 = 0;
 /// The latency class of operations to or from a hot account.
 pub const HOT_ACCOUNT_CLASS: u8 = 1;
@@ -30,7 +30,7 @@ pub fn find_latency_class(audience: Audience, population: &Population) -> u8 {
         Audience::Conversation(class_index, _) => FIRST_SIZE_CLASS + class_index,
         Audience::HotPair(account) if population.idle_accounts.contains(&account) => UNSIZED_CLASS,
         Audience::HotPair(_) => HOT_ACCOUNT_CLASS,
-        Audience::OwnAccount | Audience::Backlog(..) => UNSIZED_CLASS,
+        Audience::OwnAccount | Audience::Device(_) | Audience::Backlog(..) => UNSIZED_CLASS,
     }
 }
 

@@ -22,7 +22,7 @@ use self::sources::{Draw, Sources};
 use crate::clock::convert_to_us;
 use crate::permutation::hash_value;
 use crate::population::{AGING_ACCOUNT, AccountNumber, Partition, Population};
-use crate::workload::Workload;
+use crate::workload::{OperationKind, Workload};
 
 /// How many backlog devices one preloaded operation addresses.
 const PRELOAD_FAN_OUT: u32 = 32;
@@ -95,8 +95,8 @@ pub struct Operation {
     pub audience: Audience,
     /// The size of the body.
     pub body_bytes: u32,
-    /// Whether it is an edit or a delete.
-    pub is_revision: bool,
+    /// What it stands for. The relay cannot tell.
+    pub kind: OperationKind,
 }
 
 /// The recipient accounts of an operation.
@@ -108,6 +108,8 @@ pub enum Audience {
     OwnAccount,
     /// The sender's account and this one, one of which is hot.
     HotPair(AccountNumber),
+    /// Only this device: a receipt or an audit.
+    Device(DeviceNumber),
     /// This many backlog accounts, from this one.
     Backlog(u8, AccountNumber),
 }
@@ -120,6 +122,7 @@ impl Audience {
                 (Some(population.size_classes[class as usize].list_members(rank)), 0..0, None)
             }
             Self::OwnAccount => (None, 0..0, Some(population.find_account(sender))),
+            Self::Device(device) => (None, 0..0, Some(population.find_account(device))),
             Self::HotPair(account) => (None, account..account + 1, Some(population.find_account(sender))),
             Self::Backlog(count, first) => (None, first..first + u32::from(count), None),
         };
@@ -133,7 +136,14 @@ impl Audience {
         sender: DeviceNumber,
     ) -> impl Iterator<Item = (AccountNumber, DeviceNumber)> {
         let list_devices = |account| population.list_devices(account).map(move |device| (account, device));
-        self.list_accounts(population, sender).flat_map(list_devices).filter(move |&(_, device)| device != sender)
+        self.list_accounts(population, sender)
+            .flat_map(list_devices)
+            .filter(move |&(_, device)| self.reaches_device(sender, device))
+    }
+
+    /// Whether an operation from `sender` reaches `device` of a recipient account.
+    pub fn reaches_device(self, sender: DeviceNumber, device: DeviceNumber) -> bool {
+        if let Self::Device(recipient) = self { device == recipient } else { device != sender }
     }
 }
 
@@ -196,7 +206,7 @@ impl<'a> Schedule<'a> {
             Phase::Traffic(plan) => self.generate_traffic(plan),
             Phase::Upload => {
                 for (device, audiences) in std::mem::take(&mut self.offline_operations) {
-                    audiences.into_iter().for_each(|audience| self.emit_send(0, device, audience, true));
+                    audiences.into_iter().for_each(|audience| self.emit_send(0, device, audience, OperationKind::Edit));
                 }
             }
         }
@@ -276,7 +286,7 @@ impl<'a> Schedule<'a> {
                 let offset = stream_index * round_count / streams.len() as u64;
                 let count_sends = |round| (round * operation_count + offset) / round_count;
                 if count_sends(round + 1) > count_sends(round) {
-                    self.emit_send(round / batch_size, sender, audience, false);
+                    self.emit_send(round / batch_size, sender, audience, OperationKind::Send);
                 }
             }
         }
@@ -312,18 +322,18 @@ impl<'a> Schedule<'a> {
             }
             self.senders.insert(event.device);
             for audience in self.offline_operations.remove(&event.device).unwrap_or_default() {
-                self.emit_send(event.time_us, event.device, audience, true);
+                self.emit_send(event.time_us, event.device, audience, OperationKind::Edit);
             }
         }
     }
 
     fn generate_operation(&mut self, time_us: u64) {
         let draw = self.sources.draw_operation(&mut self.random, |device| self.senders.contains(&device));
-        let Some(Draw { sender, audience, is_revision }) = draw else { return };
-        self.emit_send(time_us, sender, audience, is_revision);
+        let Some(Draw { sender, audience, kind }) = draw else { return };
+        self.emit_send(time_us, sender, audience, kind);
         let population = self.population;
         let is_offline = |device: &u32| !self.senders.contains(device) && !population.slow_readers.contains_key(device);
-        if is_revision
+        if kind.is_revision()
             && self.random.random_bool(self.workload.traffic.offline_author_fraction)
             && let Some(author) =
                 population.list_devices(population.find_account(sender)).filter(is_offline).choose(&mut self.random)
@@ -332,9 +342,9 @@ impl<'a> Schedule<'a> {
         }
     }
 
-    fn emit_send(&mut self, time_us: u64, device: DeviceNumber, audience: Audience, is_revision: bool) {
-        let body_bytes = self.workload.traffic.body_bytes.sample_value(&mut self.random);
-        let action = Action::Send(Operation { id: self.next_operation_id, audience, body_bytes, is_revision });
+    fn emit_send(&mut self, time_us: u64, device: DeviceNumber, audience: Audience, kind: OperationKind) {
+        let body_bytes = self.workload.traffic.select_body_bytes(kind).sample_value(&mut self.random);
+        let action = Action::Send(Operation { id: self.next_operation_id, audience, body_bytes, kind });
         self.events.push(Event { time_us, device, action });
         self.next_operation_id = self.next_operation_id.saturating_add(self.partition.count);
     }

@@ -148,15 +148,33 @@ pub(crate) struct TrafficSpec {
     pub rate: Vec<(f64, f64)>,
     pub mix: Mix,
     pub body_bytes: Distribution<u32>,
+    read_marker_bytes: Option<Distribution<u32>>,
+    receipt_bytes: Option<Distribution<u32>>,
+    audit_bytes: Option<Distribution<u32>>,
     #[serde(default = "build_default_header_bytes")]
     pub header_bytes: Distribution<u32>,
     #[serde(default = "build_default_reference_age_s")]
     pub reference_age_s: Distribution<f64>,
     #[serde(default)]
     pub offline_author_fraction: f64,
+    #[serde(default)]
+    pub checks_mailbox_for_group_sends: bool,
+    #[serde(default)]
+    pub prekey_claims_per_audit: f64,
 }
 
 impl TrafficSpec {
+    /// Returns the sizes of the bodies of `kind`.
+    pub fn select_body_bytes(&self, kind: OperationKind) -> &Distribution<u32> {
+        let own_bytes = match kind {
+            OperationKind::Send | OperationKind::Edit | OperationKind::Delete => &None,
+            OperationKind::ReadMarker => &self.read_marker_bytes,
+            OperationKind::Receipt => &self.receipt_bytes,
+            OperationKind::Audit => &self.audit_bytes,
+        };
+        own_bytes.as_ref().unwrap_or(&self.body_bytes)
+    }
+
     /// Replaces the contents of `header` with the header of `operation_id` for `recipient`.
     pub fn write_header(&self, operation_id: OperationId, recipient: DeviceNumber, header: &mut Vec<u8>) {
         payload::write_header(
@@ -190,6 +208,16 @@ pub(crate) enum OperationKind {
     Edit,
     Delete,
     ReadMarker,
+    /// For one device of another member.
+    Receipt,
+    /// For one other device of the account.
+    Audit,
+}
+
+impl OperationKind {
+    pub fn is_revision(self) -> bool {
+        matches!(self, Self::Edit | Self::Delete)
+    }
 }
 
 /// The shares of the operation kinds.
@@ -204,6 +232,8 @@ struct MixWeights {
     edit: f64,
     delete: f64,
     read_marker: f64,
+    receipt: f64,
+    audit: f64,
 }
 
 impl TryFrom<MixWeights> for Mix {
@@ -215,6 +245,8 @@ impl TryFrom<MixWeights> for Mix {
             (OperationKind::Edit, weights.edit),
             (OperationKind::Delete, weights.delete),
             (OperationKind::ReadMarker, weights.read_marker),
+            (OperationKind::Receipt, weights.receipt),
+            (OperationKind::Audit, weights.audit),
         ];
         entries.try_into().map(Self)
     }
@@ -442,7 +474,15 @@ impl Workload {
             let max_rate = MAX_RATE.min(MAX_OPERATION_COUNT / ramp.duration_s);
             ramp.rates.iter().try_for_each(|&rate| check_range("a value of ramp.rates", rate, 0.0..=max_rate))?;
         }
-        check_values("traffic.body_bytes", &traffic.body_bytes, MIN_BODY_BYTES as u32..=MAX_BODY_BYTES as u32)?;
+        for (key, kind) in [
+            ("traffic.body_bytes", OperationKind::Send),
+            ("traffic.read_marker_bytes", OperationKind::ReadMarker),
+            ("traffic.receipt_bytes", OperationKind::Receipt),
+            ("traffic.audit_bytes", OperationKind::Audit),
+        ] {
+            check_values(key, traffic.select_body_bytes(kind), MIN_BODY_BYTES as u32..=MAX_BODY_BYTES as u32)?;
+        }
+        check_range("traffic.prekey_claims_per_audit", traffic.prekey_claims_per_audit, 0.0..=1.0)?;
         check_values("traffic.header_bytes", &traffic.header_bytes, 0..=MAX_HEADER_BYTES as u32)?;
         check_values("traffic.reference_age_s", &traffic.reference_age_s, 0.0..=MAX_RETENTION_S)?;
         check_range("traffic.offline_author_fraction", traffic.offline_author_fraction, 0.0..=1.0)?;

@@ -163,7 +163,8 @@ impl SampleTraffic {
             (&self.accounts[author_index].devices[online_index], self.conversation_ids[conversation_index]);
         let traffic = &self.workload.traffic;
         match traffic.mix.0.sample_value(&mut self.random) {
-            OperationKind::Send => {
+            // An app cannot ask for a receipt or an audit.
+            OperationKind::Send | OperationKind::Receipt | OperationKind::Audit => {
                 let result = device.send_text(conversation_id, &format!("message {}", self.operation_count));
                 let sent_at = Instant::now();
                 if let Some(id) = self.count_submission(result)? {
@@ -179,7 +180,7 @@ impl SampleTraffic {
             OperationKind::ReadMarker => {
                 self.count_submission(device.submit(conversation_id, Change::MarkRead))?;
             }
-            kind => {
+            kind @ (OperationKind::Edit | OperationKind::Delete) => {
                 let age = Duration::from_secs_f64(traffic.reference_age_s.sample_value(&mut self.random));
                 let has_offline_author = self.random.random_bool(traffic.offline_author_fraction);
                 let candidates = self.messages.iter().enumerate();

@@ -36,8 +36,7 @@ pub struct Sources<'a> {
 pub struct Draw {
     pub sender: DeviceNumber,
     pub audience: Audience,
-    /// Whether it is an edit or a delete.
-    pub is_revision: bool,
+    pub kind: OperationKind,
 }
 
 impl<'a> Sources<'a> {
@@ -79,15 +78,19 @@ impl<'a> Sources<'a> {
             let (account, audience) = match source {
                 Source::Conversations { class_index, memberships, popularity } => {
                     let (account, rank) = memberships[random.sample(popularity)];
-                    let is_read_marker = kind == OperationKind::ReadMarker;
-                    let has_other_members = population.size_classes[*class_index as usize].member_count > 1;
-                    if population.list_devices(account).len() == 1 && (is_read_marker || !has_other_members) {
-                        return None;
-                    }
-                    (
-                        account,
-                        if is_read_marker { Audience::OwnAccount } else { Audience::Conversation(*class_index, rank) },
-                    )
+                    let class = &population.size_classes[*class_index as usize];
+                    let has_other_devices = population.list_devices(account).len() > 1;
+                    let audience = match kind {
+                        OperationKind::ReadMarker => has_other_devices.then_some(Audience::OwnAccount)?,
+                        OperationKind::Audit => Audience::Device(population.list_devices(account).choose(random)?),
+                        OperationKind::Receipt => {
+                            let author = class.list_members(rank).filter(|&member| member != account).choose(random)?;
+                            Audience::Device(population.list_devices(author).choose(random)?)
+                        }
+                        _ if has_other_devices || class.member_count > 1 => Audience::Conversation(*class_index, rank),
+                        _ => return None,
+                    };
+                    (account, audience)
                 }
                 Source::HotInbound { entry_index } => {
                     let recipient = random.random_range(population.hot_accounts[*entry_index].clone());
@@ -98,9 +101,10 @@ impl<'a> Sources<'a> {
                     (*accounts.choose(random)?, Audience::HotPair(recipient))
                 }
             };
-            let sender = population.list_devices(account).filter(|&device| can_send(device)).choose(random)?;
-            let is_revision = matches!(audience, Audience::Conversation(..)) && kind != OperationKind::Send;
-            Some(Draw { sender, audience, is_revision })
+            let is_sender = |&device: &DeviceNumber| can_send(device) && audience != Audience::Device(device);
+            let sender = population.list_devices(account).filter(is_sender).choose(random)?;
+            let kind = if matches!(audience, Audience::HotPair(_)) { OperationKind::Send } else { kind };
+            Some(Draw { sender, audience, kind })
         })
     }
 }

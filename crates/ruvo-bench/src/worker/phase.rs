@@ -7,7 +7,9 @@ use anyhow::Context;
 use bytes::Bytes;
 use ruvo_checker::payload::Stamp;
 use ruvo_checker::{DeviceNumber, OperationId, Outcome};
-use ruvo_protocol::wire::{DeviceHeader, Recipient, Send};
+use ruvo_protocol::AccountId;
+use ruvo_protocol::wire::{ClaimPrekeys, DeviceHeader, Recipient, Send, request};
+use ruvo_session::Session;
 
 use super::device::{Device, PendingSend};
 use super::event_loop::Worker;
@@ -18,8 +20,10 @@ use crate::latency_groups::{FaultPlan, LatencyGroup};
 use crate::measurements::{
     DISCONNECTED_SENDER_FLAG, Measurements, UNAVAILABLE_SHARD_FLAG, UNSIZED_CLASS, find_latency_class,
 };
-use crate::permutation::hash_value;
-use crate::schedule::{Action, Event, Operation, Phase, list_sends};
+use crate::permutation::{hash_to_fraction, hash_value};
+use crate::population::Population;
+use crate::schedule::{Action, Audience, Event, Operation, Phase, list_sends};
+use crate::workload::{OperationKind, TrafficSpec};
 
 /// The unconfirmed sends in a phase without timing: of all local workers together, and of each remote one.
 const TOTAL_SEND_WINDOW: usize = 1_024;
@@ -287,6 +291,7 @@ impl Worker<'_> {
     fn send_operation(&mut self, index: usize, operation: Operation, scheduled_us: u64) -> anyhow::Result<()> {
         let (population, device) = (self.population, &mut self.devices[index]);
         let sender = device.number;
+        let explicit_devices = matches!(operation.audience, Audience::Device(_));
         let (mut recipients, mut envelope_count) = (Vec::new(), 0);
         let sender_account_id = self.account_keys.find_id(population.find_account(sender));
         let mut has_unavailable_shard = self.phase.faults.is_unavailable(sender_account_id);
@@ -295,10 +300,12 @@ impl Worker<'_> {
             has_unavailable_shard |= self.phase.faults.is_unavailable(account_id);
             let devices = population.list_devices(account);
             let mut headers = Vec::new();
-            for (recipient, device_index) in devices.clone().zip(1..).filter(|&(recipient, _)| recipient != sender) {
+            for (recipient, device_index) in
+                devices.clone().zip(1..).filter(|&(recipient, _)| operation.audience.reaches_device(sender, recipient))
+            {
                 let mut header = Vec::new();
                 self.workload.traffic.write_header(operation.id, recipient, &mut header);
-                if !header.is_empty() {
+                if explicit_devices || !header.is_empty() {
                     headers.push(DeviceHeader { device_index, header: header.into() });
                 }
                 envelope_count += 1;
@@ -307,6 +314,7 @@ impl Worker<'_> {
                 account_id: account_id.to_bytes(),
                 device_list_version: devices.len() as u32,
                 headers,
+                explicit_devices,
                 push_priority: select_push_priority(
                     self.workload.push.as_ref(),
                     operation,
@@ -325,9 +333,36 @@ impl Worker<'_> {
         mask_body(&mut body, &sender_account_id.0);
         let send =
             Send { send_id: compute_send_id(operation.id), ..device.session.build_send(recipients, Bytes::from(body)) };
+        queue_preceding_requests(&mut device.session, operation, &self.workload.traffic, population, sender_account_id);
         device.session.queue_send(send).with_context(|| format!("device {sender} cannot send"))?;
         device.push_send(PendingSend { operation_id: operation.id, envelope_count, scheduled_us });
         self.unconfirmed_send_count += 1;
         Ok(())
+    }
+}
+
+/// Asks what the SDK asks before it sends `operation`. The send does not wait for the answer, so that a device's sends keep
+/// the order of its schedule.
+fn queue_preceding_requests(
+    session: &mut Session,
+    operation: Operation,
+    traffic: &TrafficSpec,
+    population: &Population,
+    sender_account_id: AccountId,
+) {
+    let is_claim_due = || hash_to_fraction(0, operation.id.into()) < traffic.prekey_claims_per_audit;
+    match operation.audience {
+        Audience::Conversation(class_index, _)
+            if traffic.checks_mailbox_for_group_sends
+                && population.size_classes[class_index as usize].member_count > 2 =>
+        {
+            session.check_mailbox();
+        }
+        Audience::Device(recipient) if operation.kind == OperationKind::Audit && is_claim_due() => {
+            let (account_id, device_indexes) =
+                (sender_account_id.to_bytes(), vec![population.find_device_index(recipient)]);
+            session.send_request(request::Kind::ClaimPrekeys(ClaimPrekeys { account_id, device_indexes }));
+        }
+        _ => {}
     }
 }

@@ -40,8 +40,9 @@ impl PushReceiver {
 pub fn select_push_priority(spec: Option<&PushSpec>, operation: Operation, is_own_account: bool) -> PushPriority {
     match spec {
         None => PushPriority::None,
+        Some(_) if matches!(operation.audience, Audience::Device(_)) => PushPriority::None,
         Some(spec) if operation.audience == Audience::OwnAccount && !spec.wakes_for_read_markers => PushPriority::None,
-        Some(_) if is_own_account || operation.is_revision => PushPriority::Normal,
+        Some(_) if is_own_account || operation.kind.is_revision() => PushPriority::Normal,
         Some(_) => PushPriority::High,
     }
 }

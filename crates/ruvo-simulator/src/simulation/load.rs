@@ -9,8 +9,8 @@ use crate::devices::{DeviceTask, LAST_INITIAL_LINK_MS};
 use crate::load::{LoadReport, LoadScenario, LoadSecond, Slowdown};
 
 const SECOND: Duration = Duration::from_secs(1);
-/// After the logins, so that the devices have their standby connections before CPU time is charged.
-const IDLE_TIME: Duration = Duration::from_secs(5);
+/// The devices have their standby connections once none has opened for this long.
+const STANDBY_QUIET_TIME: Duration = Duration::from_secs(3);
 
 impl Simulation {
     pub fn run_load(seed: u64, load: &LoadScenario) -> CheckResult<LoadReport> {
@@ -28,7 +28,7 @@ impl Simulation {
         self.wait_until_complete("setup", |this| {
             Ok(this.devices.find_busy_device().or_else(|| this.cluster.find_busy_node()))
         })?;
-        self.run_until(self.scheduler.now + IDLE_TIME)?;
+        self.wait_for_standby_connections()?;
         let random = &mut self.scheduler.random;
         let draw_speed = |_| 1.0 - (1.0 - load.min_cpu_speed) * random.draw_index(1_001) as f64 / 1e3;
         let speeds: Vec<_> = (0..load.node_count).map(draw_speed).collect();
@@ -57,6 +57,19 @@ impl Simulation {
         self.check_deliveries()?;
         self.add_latencies(&mut seconds, start_time);
         Ok(LoadReport { seconds })
+    }
+
+    /// Nodes space them over up to minutes, in which their handshakes would load the measured traffic.
+    fn wait_for_standby_connections(&mut self) -> CheckResult {
+        let mut previous_count = None;
+        loop {
+            let processes = self.cluster.hosts.iter().flat_map(|host| &host.process);
+            let count: usize = processes.map(|process| process.node.status().standby_connection_count).sum();
+            if previous_count.replace(count) >= Some(count) {
+                return Ok(());
+            }
+            self.run_until(self.scheduler.now + STANDBY_QUIET_TIME)?;
+        }
     }
 
     /// Gives the slow machines their `speeds` back, and slows others.

@@ -414,3 +414,11 @@ fn scaling_script_runs_a_workload_on_three_loopback_hosts() {
     let report = run_scaling_script(&BenchRun::new(SMALL_WORKLOAD), &[""; 3], &[], |_| ());
     assert_positive(&report, &["/relay_cpu_s", "/machines/packets_per_operation"]);
 }
+
+#[test]
+fn receipts_and_audits_reach_one_device() {
+    let keys = "mix = { receipt = 1, audit = 1 }, prekey_claims_per_audit = 0.5, audit_bytes = [[900, 1]]";
+    let report = run_without_violations(&SMALL_WORKLOAD.replace("mix = { send = 0.8, edit = 0.2 }", keys), &[]);
+    assert_positive(&report, &["/operations_per_s"]);
+    assert_eq!(report["envelopes_per_s"], report["operations_per_s"]);
+}
