@@ -2,8 +2,10 @@
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
-    let descriptors =
-        protox::compile(["log.proto", "state.proto", "trims.proto"], ["proto", "../ruvo-protocol/proto"])?;
+    let descriptors = protox::compile(
+        ["log.proto", "runs.proto", "state.proto", "trims.proto"],
+        ["proto", "../ruvo-protocol/proto"],
+    )?;
     prost_build::Config::new()
         .bytes(["."])
         .btree_map(["."])

@@ -9,7 +9,7 @@ use ruvo_fuzz::cluster::{Cluster, START_TIME_MS};
 use ruvo_fuzz::device::{ACCOUNTS, drive_session, issue_token, queue_traffic, start_session};
 use ruvo_fuzz::disk::BACKUP_MAGIC;
 use ruvo_fuzz::node::{CONNECTION_COUNT, PEER_NODE_COUNT, build_peer_channel, start_connected_cluster};
-use ruvo_fuzz::shard::{RESTART_CHANNEL, Replica};
+use ruvo_fuzz::shard::{RESTART_CHANNEL, RUN_TABLE, Replica};
 use ruvo_fuzz::{Script, Step};
 use ruvo_history::MemoryStore;
 use ruvo_history::testing::Simulation;
@@ -176,15 +176,26 @@ fn write_shard_inputs(entries: Vec<Step>) {
         );
         write_input("log_entries", number, steps.clone());
 
-        let mut replica = Replica::load(Default::default()).unwrap();
-        steps.iter().for_each(|step| drop(replica.apply_entry(&step.data)));
-        let mut pairs = Vec::new();
-        let scanned = StateReader::new_standalone(replica.write_checkpoint()).scan(&[0], &[0xff], &mut |key, value| {
-            pairs.extend([Step::new(0, key.to_vec()), Step::new(0, value)]);
-            ControlFlow::Continue(())
-        });
-        scanned.unwrap();
-        write_input("stored_values", number, pairs);
+        for (target, uses_runs) in [("stored_values", false), ("runs", true)] {
+            let mut store = Default::default();
+            for steps in steps.chunks(if uses_runs { 10 } else { usize::MAX }) {
+                let mut replica = Replica::load(store).unwrap();
+                if uses_runs {
+                    replica.enable_runs();
+                }
+                steps.iter().for_each(|step| drop(replica.apply_entry(&step.data)));
+                store = replica.write_checkpoint();
+            }
+            let (state, mut pairs) = (StateReader::new_standalone(store), Vec::new());
+            let scanned = state.scan(&[0], &[RUN_TABLE], &mut |key, value| {
+                pairs.extend([Step::new(0, key.to_vec()), Step::new(0, value)]);
+                ControlFlow::Continue(())
+            });
+            for (key, file) in scanned.and_then(|()| state.list_files(&[0], &[0xff])).unwrap() {
+                pairs.extend([Step::new(0, key), Step::new(0, file.read(0..file.length()).unwrap())]);
+            }
+            write_input(target, number, pairs);
+        }
     }
 }
 

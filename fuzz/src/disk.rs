@@ -9,6 +9,7 @@ use crate::Step;
 use crate::cluster::{bootstrap_disk, build_config, read_start_time};
 use crate::node::PEER_NODE_COUNT;
 
+/// Frames with parts of runs are also accepted after it.
 pub const BACKUP_MAGIC: &[u8] = b"RUVOBK02";
 
 /// Each step is the payload of a record.

@@ -7,8 +7,8 @@ use ruvo_protocol::wire::{Cursor, GetDeviceList};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, NodeId};
 use ruvo_replication::StateReader;
 use ruvo_shard::format::{Origin, ShardRequest, shard_request};
-use ruvo_shard::{ReadStatus, Shard, ShardEvent, ShardOptions};
-use ruvo_storage::{MemoryStore, StorageError, Store};
+use ruvo_shard::{MergeLimits, ReadStatus, Shard, ShardEvent, ShardOptions};
+use ruvo_storage::{FullDiskAction, MemoryStore, StorageError, Store};
 
 use crate::Step;
 use crate::cluster::{CLUSTER_ID, SHARD_RANGES};
@@ -16,6 +16,9 @@ use crate::device::ACCOUNTS;
 
 /// The channel that writes a checkpoint and restarts. Lower channels are entries, and higher ones are epochs.
 pub const RESTART_CHANNEL: u32 = 1;
+
+/// The first byte of a run's key.
+pub const RUN_TABLE: u8 = 20;
 
 /// A mailbox record that contradicts its chunks can require resyncs without end.
 const MAX_RESYNC_COUNT: usize = 100;
@@ -32,7 +35,12 @@ pub fn check_log_entries(steps: &[Step]) {
     for step in steps {
         match step.channel {
             0 => assert_eq!(restarted.apply_entry(&step.data), uninterrupted.apply_entry(&step.data)),
-            RESTART_CHANNEL => restarted = Replica::load(restarted.write_checkpoint()).unwrap(),
+            RESTART_CHANNEL => {
+                restarted = Replica::load(restarted.write_checkpoint()).unwrap();
+                restarted.merge_runs().unwrap();
+                // The first checkpoint has chunks, which the later ones migrate.
+                restarted.enable_runs();
+            }
             epoch => [&mut restarted, &mut uninterrupted]
                 .iter_mut()
                 .for_each(|replica| replica.shard.apply_epoch(epoch.into())),
@@ -42,23 +50,32 @@ pub fn check_log_entries(steps: &[Step]) {
     assert_eq!(restarted.read_state().unwrap(), uninterrupted.read_state().unwrap());
 }
 
-/// Loads and reads a store whose keys and values are alternate steps. Any error is acceptable.
+/// Loads and reads a store whose keys and values are alternate steps. A run's value is its file. Any error is acceptable.
 pub fn check_stored_values(steps: &[Step]) {
     let store = Arc::<MemoryStore>::default();
     let pairs: Vec<[Bytes; 2]> =
         steps.chunks_exact(2).map(|pair| [pair[0].data.clone(), pair[1].data.clone()]).collect();
-    let batch = StateReader::new_standalone(store.clone()).build_batch(Box::new(move |_, writer| {
-        let valid_pairs = pairs.into_iter().filter(|[key, _]| is_valid_key(key));
-        valid_pairs.for_each(|[key, value]| writer.put(&key, value));
+    let batch = StateReader::new_standalone(store.clone()).build_batch(Box::new(move |state, writer| {
+        for [key, value] in pairs.into_iter().filter(|[key, _]| is_valid_key(key)) {
+            if key[0] == RUN_TABLE {
+                let mut file = state.create_file(FullDiskAction::Fail);
+                file.append(&value)?;
+                writer.put_file(&key, file.finish()?);
+            } else {
+                writer.put(&key, value);
+            }
+        }
         Ok(())
     }));
     store.commit(batch.unwrap()).unwrap();
-    let _ = Replica::load(store).and_then(|mut replica| replica.read_state());
+    let Ok(mut replica) = Replica::load(store) else { return };
+    let _ = replica.read_state();
+    let _ = replica.merge_runs().and_then(|()| replica.read_state());
 }
 
-/// Whether `key` has the length of a key of its table: the shard, an account, a chunk, the outbox or a device list.
+/// Whether `key` has the length of a key of its table: the shard, an account, a chunk, a run, the outbox or a device list.
 fn is_valid_key(key: &[u8]) -> bool {
-    matches!((key.first(), key.len()), (Some(1), 1) | (Some(2 | 5), 17) | (Some(3), 29) | (Some(4), 9))
+    matches!((key.first(), key.len()), (Some(1), 9) | (Some(2 | 5 | &RUN_TABLE), 17) | (Some(3), 29) | (Some(4), 9))
 }
 
 impl Replica {
@@ -73,6 +90,20 @@ impl Replica {
         self.shard.take_events(&mut events);
         self.shard.evict_accounts(usize::MAX);
         events
+    }
+
+    pub fn enable_runs(&mut self) {
+        self.shard.enable_runs();
+    }
+
+    /// Runs merges until none is due.
+    pub fn merge_runs(&mut self) -> Result<(), StorageError> {
+        while let Some(job) = self.shard.prepare_merge(MergeLimits { fan_in: 2, max_output_bytes: u64::MAX, is_disk_low: false }) {
+            let outcome = job.run()?;
+            self.shard.complete_merge(&outcome);
+            outcome.commit.map(|commit| commit.run()).transpose()?;
+        }
+        Ok(())
     }
 
     /// Writes a checkpoint, and returns the store.

@@ -39,6 +39,9 @@ pub struct NodeOptions {
     /// The longest time for which a change stays out of the store, and trimmed or expired envelopes stay in it.
     #[serde(with = "humantime_serde")]
     pub max_checkpoint_interval: Duration,
+    /// The number of runs of similar size that are merged, from 2 to 128. A lower one makes a returning device read fewer
+    /// runs, and writes each stored envelope more often.
+    pub merge_fan_in: usize,
     /// The bytes that one connection reads from its mailbox at a time.
     pub page_bytes: usize,
     /// The typical operations that an idle shard admits at once. Under load, its limit follows its completion rate.
@@ -116,6 +119,7 @@ impl Default for NodeOptions {
             checkpoint_bytes: 48 << 20,
             checkpoint_delay: Duration::from_millis(1_500),
             max_checkpoint_interval: Duration::from_secs(30),
+            merge_fan_in: 32,
             page_bytes: 128 << 10,
             send_burst_count: 4_096,
             max_queued_send_bytes: 128 << 20,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use ruvo_protocol::wire::MailboxSenders;
 use ruvo_protocol::{AccountId, DeviceAddress, NodeId, ShardId};
 use ruvo_shard::format::TrimPage;
-use ruvo_shard::{BacklogPages, LoadPriority, LoadedRecords, Page, Peek, WakeUp};
+use ruvo_shard::{BacklogPages, LoadPriority, LoadedRecords, MergeOutcome, Page, Peek, WakeUp};
 use ruvo_storage::Job;
 
 /// A device connection. The runtime chooses the number and never reuses it.
@@ -49,6 +49,8 @@ pub(crate) enum JobOutput {
     TrimPage { node_id: NodeId, page: Box<TrimPage> },
     Records { shard_id: ShardId, priority: LoadPriority, records: LoadedRecords },
     ShardFreed,
+    Merged { shard_id: ShardId, outcome: Box<MergeOutcome> },
+    MergeCommitted,
     MapStored,
     AccountChangesStored,
     BootstrapIdStored(u64),

@@ -57,7 +57,7 @@ pub fn salvage_disk(
         is_excluded: &is_excluded,
         incomplete_shards,
         merge: ruvo_shard::Shard::merge_stored_pair,
-        merge_files: |_, _, _| {},
+        merge_files: ruvo_shard::merge_salvaged_files,
         measure_damage: ruvo_shard::Shard::measure_damage,
         repair: ruvo_shard::repair_state,
         split: ruvo_shard::split_state,

@@ -44,7 +44,7 @@ impl<T: Send + 'static> JobRunner<T> {
                 &durations.store_read,
                 &result_sender,
             )?,
-            merge_sender: spawn_queue("store-merge", JobQueue::Merge, &durations.store_write, &result_sender)?,
+            merge_sender: spawn_queue("store-merge", JobQueue::Merge, &durations.store_merge, &result_sender)?,
             disk_watchdog,
             result_receiver,
         })

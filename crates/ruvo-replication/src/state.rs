@@ -187,6 +187,11 @@ impl StateReader {
         Self::new(store, StateRegion::new_full(0))
     }
 
+    /// Identifies the state on this disk. A snapshot from a peer starts another, and the halves of a split keep it.
+    pub fn state_id(&self) -> u64 {
+        self.region.state_id
+    }
+
     /// Returns the value of `key`.
     pub fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError> {
         if self.region.contains_key(key) { self.view.get(&self.region.build_key(key)) } else { Ok(None) }

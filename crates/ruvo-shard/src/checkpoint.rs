@@ -9,24 +9,40 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use prost::Message;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
 use ruvo_replication::{StateReader, StateWriter};
-use ruvo_storage::StorageError;
+use ruvo_storage::{FullDiskAction, StorageError};
 
 use crate::account::AccountCapture;
 use crate::archived_watermarks::copy_archive;
 use crate::backlog::split_backlogs;
-use crate::chunk::{ChunkChanges, delete_chunks, write_chunk_changes};
+use crate::chunk::{MailboxChanges, delete_chunks, write_chunk_changes};
 use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
-use crate::compact_checkpoint::EnvelopeRun;
-use crate::envelope_log::{EnvelopeLog, UnstoredBytes};
+use crate::envelope_log::{EnvelopeLog, EnvelopeRun, UnstoredBytes};
 use crate::format::{AccountRecord, EnvelopeLogRecord, RetentionRecord, ShardRecord};
-use crate::keys::Table;
+use crate::keys::{Table, parse_run_number};
+use crate::mailbox::Mailbox;
 use crate::record_expiry::reclaim_records;
 use crate::record_overlay::RecordChanges;
+use crate::runs::{
+    FIRST_CHECKPOINT_RUN_NUMBER, MergeSchedule, has_chunks, list_run_files, split_migration, start_migration,
+    write_checkpoint_run,
+};
 use crate::shard::Shard;
-use crate::{CHUNKED_FORMAT_VERSION, FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
+use crate::{CHUNKED_FORMAT_VERSION, COMPACT_FORMAT_VERSION, FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
 
 /// In a step of a checkpoint, this many pending sends count as one more account.
 const PENDING_SENDS_PER_ACCOUNT: usize = 256;
+
+/// How a checkpoint stores its envelopes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum EnvelopeLayout {
+    Run {
+        number: u64,
+    },
+    /// For a cluster that lacks [`crate::RUN_FEATURE_VERSION`].
+    Chunks,
+    /// The same, if the chunks would not fit.
+    Compact,
+}
 
 /// The state of a shard's checkpoint.
 #[derive(Default)]
@@ -48,6 +64,13 @@ pub struct CheckpointProgress {
     retained_account_ids: Vec<AccountId>,
     /// Set by the write if it left expired data in the store.
     has_reclamation_backlog: Arc<AtomicBool>,
+    /// Whether checkpoints write runs. It never changes back.
+    uses_runs: bool,
+    /// The number of the last checkpoint's run, or 0 if none has written runs.
+    pub last_run_number: u64,
+    /// The stored sequences that the checkpoint in progress trims.
+    trim_count: u64,
+    pub merge_schedule: MergeSchedule,
 }
 
 /// The blocking part of a checkpoint, which runs outside the event loop.
@@ -59,12 +82,14 @@ pub struct CheckpointWrite {
     /// Decides which envelopes are deleted. It may be later than the one in `shard`.
     latest_retention: RetentionRecord,
     accounts: Vec<(AccountId, AccountRecord)>,
-    chunks: Vec<(DeviceAddress, ChunkChanges)>,
-    /// The new envelopes if the checkpoint is compact. `chunks` then has only deletions.
-    logged_runs: Option<Vec<(DeviceAddress, EnvelopeRun)>>,
+    /// `None` until the first account is prepared, unless the checkpoint is compact.
+    layout: Option<EnvelopeLayout>,
+    chunks: Vec<(DeviceAddress, MailboxChanges)>,
+    /// The new envelopes, unless they become chunks. `chunks` then has only deletions.
+    new_envelopes: Vec<(DeviceAddress, EnvelopeRun)>,
     is_previous_compact: bool,
     envelope_log: EnvelopeLog,
-    /// Whether every envelope in `chunks` expired before the write, which then omits their contents.
+    /// Whether every new envelope expired before the write, which then omits their contents.
     has_expired: bool,
     revoked_devices: Vec<DeviceAddress>,
     records: Arc<RecordChanges>,
@@ -73,7 +98,25 @@ pub struct CheckpointWrite {
     has_reclamation_backlog: Arc<AtomicBool>,
 }
 
+impl CheckpointProgress {
+    pub fn new(last_run_number: u64) -> Self {
+        Self { uses_runs: last_run_number > 0, last_run_number, ..Self::default() }
+    }
+}
+
 impl Shard {
+    /// Makes all later checkpoints write runs, and merges then migrate the chunks. The cluster must have
+    /// [`crate::RUN_FEATURE_VERSION`].
+    pub fn enable_runs(&mut self) {
+        self.checkpoint.uses_runs = true;
+    }
+
+    /// Whether a checkpoint may be compact. With runs that holds only while the previous one is, since the bound of a run's
+    /// size is then too high.
+    pub fn permits_compact_checkpoint(&self) -> bool {
+        !self.checkpoint.uses_runs || (self.checkpoint.last_run_number == 0 && self.checkpoint.retained_bytes > 0)
+    }
+
     /// An estimate of the memory that the next checkpoint would free; 0 only if there is nothing to write.
     pub fn modified_bytes(&self) -> usize {
         let bytes = self.envelope_log.count_bytes(self.checkpoint.block_count) + self.accounts.modified_bytes();
@@ -94,9 +137,19 @@ impl Shard {
         self.checkpoint.bytes
     }
 
-    /// An upper bound of the disk space for the envelopes that the store lacks. It can be thousands of times their memory.
+    /// An upper bound of the disk space for the envelopes that the store lacks. With chunks, it can be thousands of times
+    /// their memory.
     pub fn get_unstored_bytes(&self) -> UnstoredBytes {
-        let bytes = self.envelope_log.unstored_bytes;
+        let (copies, bound) = (self.envelope_log.unstored_bytes, self.envelope_log.run_size_bound.bytes);
+        self.adjust_unstored_bytes(match self.checkpoint.uses_runs {
+            true => {
+                UnstoredBytes { captured: copies.captured.min(bound.captured), recent: copies.recent.min(bound.recent) }
+            }
+            false => copies,
+        })
+    }
+
+    fn adjust_unstored_bytes(&self, bytes: UnstoredBytes) -> UnstoredBytes {
         match self.checkpoint.compact_bytes {
             Some(compact_bytes) => UnstoredBytes { captured: compact_bytes, recent: bytes.captured + bytes.recent },
             None if self.has_capture_expired() => UnstoredBytes { captured: 0, ..bytes },
@@ -120,7 +173,11 @@ impl Shard {
         self.is_modified = false;
         let envelope_log;
         (envelope_log, self.checkpoint.block_count) = self.envelope_log.seal();
-        self.envelope_log.unstored_bytes = UnstoredBytes { captured: self.get_unstored_bytes().recent, recent: 0 };
+        for bytes in [&mut self.envelope_log.unstored_bytes, &mut self.envelope_log.run_size_bound.bytes] {
+            *bytes = UnstoredBytes { captured: bytes.recent, recent: 0 };
+        }
+        let revoked_mailboxes = self.revoked_mailboxes.iter().map(|(_, mailbox)| mailbox);
+        self.checkpoint.trim_count = revoked_mailboxes.map(Mailbox::count_stored_sequences).sum();
         self.checkpoint.account_ids = self.accounts.begin_checkpoint();
         self.checkpoint.last_period = self.retention.period - u64::from(!self.retention.period_has_envelopes);
         let (progress, shard_keys) = self.outbox.begin_checkpoint(self.range);
@@ -139,6 +196,7 @@ impl Shard {
             feature_version: self.feature_version,
             destination_parts: self.destination_parts.to_records(),
             retention: Some(self.retention.clone()),
+            last_run_number: 0,
         };
         self.checkpoint.captured = Some(CheckpointWrite {
             range: self.range,
@@ -146,8 +204,9 @@ impl Shard {
             shard,
             latest_retention: self.get_latest_retention().clone(),
             accounts: Vec::with_capacity(self.checkpoint.account_ids.len()),
+            layout: None,
             chunks: Vec::new(),
-            logged_runs: None,
+            new_envelopes: Vec::new(),
             is_previous_compact: self.checkpoint.retained_bytes > 0,
             envelope_log,
             has_expired: false,
@@ -163,7 +222,8 @@ impl Shard {
     pub fn make_checkpoint_compact(&mut self, compact_bytes: u64) {
         let write = self.checkpoint.captured.as_mut().expect("begin_checkpoint precedes make_checkpoint_compact");
         assert!(write.accounts.is_empty(), "the write already has {} accounts", write.accounts.len());
-        (write.logged_runs, write.shard.format_version) = (Some(Vec::new()), FORMAT_VERSION);
+        assert_eq!(self.checkpoint.last_run_number, 0, "a shard with runs writes no compact checkpoint");
+        (write.layout, write.shard.format_version) = (Some(EnvelopeLayout::Compact), COMPACT_FORMAT_VERSION);
         self.checkpoint.compact_bytes = Some(compact_bytes);
     }
 
@@ -173,6 +233,15 @@ impl Shard {
         let is_compact = self.checkpoint.compact_bytes.is_some();
         let has_expired = self.has_capture_expired() && !is_compact;
         let write = self.checkpoint.captured.as_mut().expect("begin_checkpoint precedes prepare_checkpoint_write");
+        let layout = *write.layout.get_or_insert_with(|| {
+            if !self.checkpoint.uses_runs {
+                return EnvelopeLayout::Chunks;
+            }
+            let number = self.checkpoint.last_run_number.saturating_add(1).max(FIRST_CHECKPOINT_RUN_NUMBER);
+            (write.shard.format_version, write.shard.last_run_number) = (FORMAT_VERSION, number);
+            self.checkpoint.last_run_number = number;
+            EnvelopeLayout::Run { number }
+        });
         let mut account_count = 0;
         while account_count < max_account_count
             && let Some(account_id) = self.checkpoint.account_ids.pop()
@@ -189,11 +258,12 @@ impl Shard {
                         &mut revoked.expect("a captured device is active or was revoked since").1
                     }
                 };
-                let (mailbox_record, mut changes) = mailbox.plan_checkpoint(tail, is_compact);
+                let (mailbox_record, mut changes) = mailbox.plan_checkpoint(tail, layout);
                 device_record.mailbox = Some(mailbox_record);
-                if let Some(runs) = write.logged_runs.as_mut().filter(|_| changes.new_envelopes.envelope_count > 0) {
-                    runs.push((address, changes.new_envelopes));
-                    self.checkpoint.retained_account_ids.push(account_id);
+                self.checkpoint.trim_count += changes.trim_count;
+                if layout != EnvelopeLayout::Chunks && changes.new_envelopes.envelope_count > 0 {
+                    write.new_envelopes.push((address, changes.new_envelopes));
+                    self.checkpoint.retained_account_ids.extend(is_compact.then_some(account_id));
                     changes.new_envelopes.envelope_count = 0;
                 }
                 if changes.trimmed_ends.is_some() || changes.new_envelopes.envelope_count > 0 {
@@ -218,6 +288,7 @@ impl Shard {
         } else {
             self.envelope_log.release_blocks(block_count);
         }
+        self.checkpoint.merge_schedule.record_write(self.checkpoint.trim_count);
         self.accounts.complete_checkpoint();
         self.records.complete_checkpoint();
     }
@@ -226,10 +297,16 @@ impl Shard {
 impl CheckpointWrite {
     /// Writes the checkpoint on top of `state`. The caller commits `writer` atomically with the applied index.
     pub fn write(mut self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
+        let run_number = self.shard.last_run_number;
+        let is_first_run = run_number == FIRST_CHECKPOINT_RUN_NUMBER;
+        let migration = is_first_run.then(|| start_migration(state, self.range)).transpose()?.flatten();
+        let uses_chunks = run_number == 0 || migration.is_some() || has_chunks(state, self.range)?;
+        split_migration(migration, self.range, self.child_range, state, writer)?;
         // Reclamation sees only the previous checkpoint, so it comes first and the changes below override it.
         if let Some(retention) = &self.shard.retention {
             let has_record_backlog = reclaim_records(state, writer, self.range, retention.get_earliest_time_ms())?;
-            let has_chunk_backlog = sweep_chunks(state, writer, self.range, &self.latest_retention, MAX_STEP_COST)?;
+            let has_chunk_backlog =
+                uses_chunks && sweep_chunks(state, writer, self.range, &self.latest_retention, MAX_STEP_COST)?;
             self.has_reclamation_backlog.store(has_record_backlog || has_chunk_backlog, Ordering::Relaxed);
         }
         if let Some(child_range) = self.child_range {
@@ -242,12 +319,17 @@ impl CheckpointWrite {
         }
         writer.put(&Table::Shard.build_shard_key(self.range, &[]), self.shard.encode_to_vec());
         self.write_envelope_log(writer);
+        if run_number > 0 {
+            self.write_run(run_number, state, writer)?;
+        }
         for (account_id, record) in self.accounts {
             writer.put(&Table::Account.build_account_key(account_id), record.encode_to_vec());
         }
-        write_chunk_changes(state, writer, &Arc::new(self.envelope_log), self.chunks, self.has_expired)?;
-        for device in self.revoked_devices {
-            delete_chunks(state, writer, device, 0..=u64::MAX)?;
+        if uses_chunks {
+            write_chunk_changes(state, writer, &Arc::new(self.envelope_log), self.chunks, self.has_expired)?;
+            for device in self.revoked_devices {
+                delete_chunks(state, writer, device, 0..=u64::MAX)?;
+            }
         }
         for (key, value) in self.records.iter().chain(&self.shard_keys) {
             match value {
@@ -258,17 +340,37 @@ impl CheckpointWrite {
         Ok(())
     }
 
+    /// Writes the new envelopes as the run with `number`. In a split, the child shares all runs.
+    fn write_run(&mut self, number: u64, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
+        let expired_period = if self.has_expired { u64::MAX } else { self.latest_retention.expired_period };
+        let (time_ms, mailboxes) =
+            (self.latest_retention.get_latest_time_ms(), std::mem::take(&mut self.new_envelopes));
+        let file = state.create_file(FullDiskAction::Wait);
+        if let Some(file) = write_checkpoint_run(&self.envelope_log, mailboxes, expired_period, time_ms, file)? {
+            for range in [self.range].into_iter().chain(self.child_range) {
+                writer.put_file(&Table::Run.build_number_key(range, number), file.clone());
+            }
+        }
+        if let Some(child_range) = self.child_range {
+            for (key, file) in list_run_files(state, self.range, 0)? {
+                writer.put_file(&Table::Run.build_number_key(child_range, parse_run_number(&key)), file);
+            }
+        }
+        Ok(())
+    }
+
     fn write_envelope_log(&self, writer: &mut StateWriter) {
         let build_key = |range| Table::EnvelopeLog.build_shard_key(range, &[]);
-        let Some(runs) = &self.logged_runs else {
+        if self.layout != Some(EnvelopeLayout::Compact) {
             if self.is_previous_compact {
                 writer.delete(&build_key(self.range));
             }
             return;
-        };
+        }
         let last = self.child_range.map_or(self.range.last, |child_range| child_range.first - 1);
         for range in [HashRange { last, ..self.range }].into_iter().chain(self.child_range) {
-            let runs = runs.iter().copied().filter(|(device, _)| range.contains(device.account_id.shard_hash()));
+            let runs =
+                self.new_envelopes.iter().copied().filter(|(device, _)| range.contains(device.account_id.shard_hash()));
             let record = EnvelopeLogRecord::build(&self.envelope_log, self.latest_retention.expired_period, runs);
             writer.put(&build_key(range), record.encode_to_vec());
         }

@@ -1,4 +1,5 @@
-//! Chunks: runs of one mailbox's envelopes in the store.
+//! Chunks: consecutive envelopes of one mailbox under one key. Checkpoints write them until the cluster has
+//! [`crate::RUN_FEATURE_VERSION`], and runs then replace them.
 
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
@@ -9,9 +10,9 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{StorageError, write_value_header};
 
 use crate::chunk_view::ChunkView;
-use crate::compact_checkpoint::EnvelopeRun;
-use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress};
+use crate::envelope_log::{EnvelopeLog, EnvelopeRun, EnvelopeView, LogAddress};
 use crate::keys::{build_chunk_key, parse_chunk_sequence};
+use crate::page::PageContents;
 use crate::sender_set::SenderSet;
 
 /// A chunk ends with the envelope that reaches this size.
@@ -23,8 +24,10 @@ pub const CHUNK_ENVELOPES_TAG: u32 = 1;
 /// Periods start at 1, so this one has expired under any retention record, also that of an earlier log position.
 const EXPIRED_PERIOD: u64 = 0;
 
-/// What a checkpoint changes in the chunks of one mailbox.
-pub struct ChunkChanges {
+/// What a checkpoint changes in the stored envelopes of one mailbox.
+pub struct MailboxChanges {
+    /// The stored sequences that it trims.
+    pub trim_count: u64,
     /// The chunks that end in this range are trimmed.
     pub trimmed_ends: Option<RangeInclusive<u64>>,
     pub new_envelopes: EnvelopeRun,
@@ -50,6 +53,29 @@ pub fn scan_chunks(
     result
 }
 
+/// Adds the chunks of `device` that follow `page` to it, ending with the one that reaches `max_bytes`.
+pub fn read_chunks(
+    state: &StateReader,
+    device: DeviceAddress,
+    max_bytes: usize,
+    page: &mut PageContents,
+) -> Result<(), StorageError> {
+    scan_chunks(state, device, page.next_sequence(), |last_sequence, chunk| {
+        let (periods, unread_count) = (&chunk.header.periods, (last_sequence - page.next_sequence()).saturating_add(1));
+        if periods.is_empty() {
+            let mut senders = SenderSet::default();
+            senders.add_header(&chunk.header);
+            page.add_gap(last_sequence, senders);
+        } else if let Some(read_count) = periods.len().checked_sub(unread_count as usize) {
+            let envelopes = chunk.iterate_envelopes().zip(periods).skip(read_count);
+            envelopes.for_each(|(envelope, &period)| page.add_envelope(envelope, period));
+        } else {
+            return ControlFlow::Break(());
+        }
+        if page.size_bytes() < max_bytes { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })
+}
+
 /// Deletes the chunks of `device` that end in `ends`.
 pub fn delete_chunks(
     state: &StateReader,
@@ -73,7 +99,7 @@ pub fn write_chunk_changes(
     state: &StateReader,
     writer: &mut StateWriter,
     log: &Arc<EnvelopeLog>,
-    changes: Vec<(DeviceAddress, ChunkChanges)>,
+    changes: Vec<(DeviceAddress, MailboxChanges)>,
     has_expired: bool,
 ) -> Result<(), StorageError> {
     let address_lists = changes.chunks(CONCURRENT_WALK_COUNT).flat_map(|group| {

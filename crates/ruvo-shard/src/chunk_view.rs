@@ -32,10 +32,6 @@ impl ChunkView {
         Ok(view)
     }
 
-    pub fn size_bytes(&self) -> usize {
-        self.header.sender_ids.len() + self.bytes.len()
-    }
-
     /// Returns the envelopes in order, one per period.
     pub fn iterate_envelopes(&self) -> impl Iterator<Item = EnvelopeView<'_>> {
         let mut input = &self.bytes[..];

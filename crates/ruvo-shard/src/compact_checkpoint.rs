@@ -14,7 +14,7 @@ use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
 
 use crate::chunk::read_stored_envelope;
-use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress};
+use crate::envelope_log::{EnvelopeLog, EnvelopeRun, EnvelopeView};
 use crate::format::{EnvelopeLogRecord, LoggedMailboxRecord, LoggedOperationRecord};
 use crate::keys::{Table, decode_value};
 use crate::mailbox::LoggedOperation;
@@ -22,14 +22,6 @@ use crate::shard::Shard;
 
 /// The feature version from which a node may write a compact checkpoint, which snapshots carry to its peers.
 pub const COMPACT_CHECKPOINT_FEATURE_VERSION: u32 = 3;
-
-/// The last envelopes of one mailbox in the envelope log.
-#[derive(Clone, Copy)]
-pub struct EnvelopeRun {
-    pub envelope_count: u64,
-    pub last_address: LogAddress,
-    pub last_sequence: u64,
-}
 
 impl Shard {
     /// Returns about the size of the envelopes in the checkpoint that has begun, if it were compact. It reads all of them.

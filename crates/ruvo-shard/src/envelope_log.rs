@@ -12,6 +12,8 @@ use ruvo_protocol::limits::compute_credit_bytes;
 use ruvo_protocol::wire::Envelope;
 use ruvo_storage::prefetch;
 
+use crate::runs::RunSizeBound;
+
 /// The capacity of a block, unless one record needs more.
 const BLOCK_BYTES: usize = 256 << 10;
 /// The fixed fields of each kind of record.
@@ -25,10 +27,12 @@ pub struct EnvelopeLog {
     first_block_number: u32,
     sealed_blocks: VecDeque<Arc<Vec<u8>>>,
     open_block: Vec<u8>,
+    /// With a copy of the body in each envelope.
     pub unstored_bytes: UnstoredBytes,
+    pub run_size_bound: RunSizeBound,
 }
 
-/// The disk space that checkpoints need for a shard's untrimmed envelopes, each with a copy of its body.
+/// The disk space that checkpoints need for a shard's untrimmed envelopes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct UnstoredBytes {
     /// For the checkpoint in progress.
@@ -38,8 +42,16 @@ pub struct UnstoredBytes {
 }
 
 /// A record's block number in the high half, and its offset in the low half.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LogAddress(u64);
+
+/// The last envelopes of one mailbox in the log.
+#[derive(Clone, Copy)]
+pub struct EnvelopeRun {
+    pub envelope_count: u64,
+    pub last_address: LogAddress,
+    pub last_sequence: u64,
+}
 
 /// A borrowed [`Envelope`].
 #[derive(Clone, Copy, Default)]
@@ -73,12 +85,21 @@ impl EnvelopeLog {
 
     /// Returns the envelope at `address` and its period.
     pub fn read_envelope(&self, address: LogAddress) -> (EnvelopeView<'_>, u64) {
-        let mut envelope = &self.locate(address)[8..];
-        let mut operation = self.locate(LogAddress(envelope.get_u64_le()));
+        let (operation, period) = self.read_operation(self.locate_operation(address));
+        (EnvelopeView { header: self.read_header(address), ..operation }, period)
+    }
+
+    /// Returns the header of the envelope at `address`.
+    pub fn read_header(&self, address: LogAddress) -> &[u8] {
+        get_slice(&mut &self.locate(address)[2 * 8..])
+    }
+
+    /// Returns the operation at `address` as an envelope without a header, and its period.
+    pub fn read_operation(&self, address: LogAddress) -> (EnvelopeView<'_>, u64) {
+        let mut operation = self.locate(address);
         let (period, sender_device_index) = (operation.get_u64_le(), operation.get_u32_le());
         let [sender_account_id, group_authorization, body] = std::array::from_fn(|_| get_slice(&mut operation));
-        let header = get_slice(&mut envelope);
-        (EnvelopeView { sender_account_id, sender_device_index, body, header, group_authorization }, period)
+        (EnvelopeView { sender_account_id, sender_device_index, body, header: &[], group_authorization }, period)
     }
 
     /// Returns the address of the operation of the envelope at `address`.
@@ -161,7 +182,7 @@ impl EnvelopeLog {
     pub fn clear(&mut self) {
         self.seal_open_block();
         self.release_blocks(self.sealed_blocks.len());
-        self.unstored_bytes = UnstoredBytes::default();
+        (self.unstored_bytes, self.run_size_bound) = Default::default();
     }
 
     fn reserve(&mut self, record_bytes: usize) -> LogAddress {

@@ -46,6 +46,12 @@ pub enum Table {
     ArchivedBranch = 17,
     /// Account: the last `SetAccountState` of an account that does not exist.
     UnknownAccount = 18,
+    /// Shard: `ChunkMigrationRecord`. A state is deleted in the order of its keys, so no step can add a run after that.
+    ChunkMigration = 19,
+    /// Shard, run number: the run's file.
+    Run = 20,
+    /// Shard, any number: a run of another copy, during a salvage.
+    SalvagedRun = 21,
     /// Group, a `GroupKey`: the value that it names.
     Group = 22,
     /// Account, bucket: `GroupHeadBucket`.
@@ -91,6 +97,10 @@ pub fn build_chunk_key(device: DeviceAddress, last_sequence: u64) -> Vec<u8> {
 
 pub fn parse_chunk_sequence(key: &[u8]) -> u64 {
     u64::from_be_bytes(*key.last_chunk().expect("a chunk key ends with a sequence"))
+}
+
+pub fn parse_run_number(key: &[u8]) -> u64 {
+    key.last_chunk().map_or(0, |&bytes| u64::from_be_bytes(bytes))
 }
 
 /// Returns the mailbox of a chunk key.

@@ -36,6 +36,7 @@ mod mailbox;
 mod mailbox_reader;
 mod mailbox_senders;
 mod outbox;
+mod page;
 mod partition;
 mod peek;
 mod prepared_entries;
@@ -46,6 +47,7 @@ mod record_expiry;
 mod record_overlay;
 mod repair;
 mod retention;
+mod runs;
 mod sender_set;
 mod sends;
 mod shard;
@@ -78,6 +80,9 @@ pub use reclamation::ReclamationWrite;
 pub use record_cache::{LoadPriority, LoadedRecords, RecordLoad, RecordPins};
 pub use repair::repair_state;
 pub use retention::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION, SHORT_PERIOD_FEATURE_VERSION};
+pub use runs::{
+    MAX_COPIED_BODY_BYTES, MergeCommit, MergeJob, MergeLimits, MergeOutcome, RUN_FEATURE_VERSION, merge_salvaged_files,
+};
 pub use sends::{check_limit, prepare_send};
 pub use shard::{Shard, ShardEvent, ShardOptions, TraceStep, WakeUp};
 pub use split::split_state;
@@ -89,7 +94,9 @@ pub mod format {
 }
 
 /// The version of the keys and values in the store.
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;
+/// The version of a compact checkpoint, which a build of feature version 3 can read.
+const COMPACT_FORMAT_VERSION: u32 = 6;
 /// The version of a checkpoint that is not compact, which a build of feature version 2 can read.
 const CHUNKED_FORMAT_VERSION: u32 = 5;
 /// The version of a shard that has no branch yet, which a build of feature version 1 can read.

@@ -1,12 +1,14 @@
 //! One device's queue of envelopes.
 
-use crate::chunk::{CHUNK_BYTES, ChunkChanges};
-use crate::compact_checkpoint::EnvelopeRun;
-use crate::envelope_log::{EnvelopeLog, LogAddress, UnstoredBytes};
+use ruvo_protocol::limits::ENVELOPE_OVERHEAD_BYTES;
+
+use crate::checkpoint::EnvelopeLayout;
+use crate::chunk::{CHUNK_BYTES, MailboxChanges};
+use crate::envelope_log::{EnvelopeLog, EnvelopeRun, LogAddress, UnstoredBytes};
 use crate::format::MailboxRecord;
 
 /// The envelopes above `trimmed_sequence` through `last_sequence`. The latest are in the shard's envelope log, and the
-/// others in chunks.
+/// others in the store.
 pub struct Mailbox {
     tail: Tail,
     /// The highest sequence that an applied entry, the loaded checkpoint or another replica has trimmed.
@@ -106,6 +108,16 @@ impl Mailbox {
         self.stored
     }
 
+    /// The untrimmed sequences that the last planned checkpoint has.
+    pub(crate) fn count_stored_sequences(&self) -> u64 {
+        self.stored.last_sequence.saturating_sub(self.stored.trimmed_sequence)
+    }
+
+    /// No run with a lower number has an untrimmed envelope.
+    pub(crate) fn first_run_number(&self) -> u64 {
+        self.stored.first_run_number
+    }
+
     pub(crate) fn created_epoch(&self) -> u64 {
         self.stored.created_epoch
     }
@@ -114,6 +126,8 @@ impl Mailbox {
         let credit_bytes = operation.credit_bytes + header.len() as u64;
         self.unstored_bytes.recent += credit_bytes;
         log.unstored_bytes.recent += credit_bytes;
+        let body_bytes = operation.credit_bytes - ENVELOPE_OVERHEAD_BYTES;
+        log.run_size_bound.add_envelope(operation.address, body_bytes, header.len() as u64);
         self.tail = Tail {
             sequence: self.tail.sequence + 1,
             address: log.append_envelope(self.tail.address, operation.address, header),
@@ -176,7 +190,7 @@ impl Mailbox {
 
     /// Plans a checkpoint of the mailbox as it was at `tail`, but with all trims up to now, and returns its record.
     /// The record counts the trims after `tail` separately, because a recovery may lose their entries.
-    pub(crate) fn plan_checkpoint(&mut self, tail: Tail, is_compact: bool) -> (MailboxRecord, ChunkChanges) {
+    pub(crate) fn plan_checkpoint(&mut self, tail: Tail, layout: EnvelopeLayout) -> (MailboxRecord, MailboxChanges) {
         // Later trims no longer shrink the write.
         self.unstored_bytes.captured = 0;
         let previous = self.stored;
@@ -195,14 +209,26 @@ impl Mailbox {
         let early_trim_count = trimmed_sequence - tail.applied_trim_sequence;
         self.stored = MailboxRecord { trimmed_sequence, early_trim_count, last_sequence: tail.sequence, ..previous };
         (self.stored_address, self.previous_stored_sequence) = (tail.address, previous.last_sequence);
-        if envelope_count > 0 && !is_compact {
-            self.stored.has_single_chunk = !keeps_chunks && tail.recent_bytes < CHUNK_BYTES;
+        match layout {
+            EnvelopeLayout::Run { .. } if envelope_count == 0 && !keeps_chunks => {
+                (self.stored.has_single_chunk, self.stored.first_run_number) = (false, 0);
+            }
+            EnvelopeLayout::Run { number } if envelope_count > 0 => {
+                self.stored.has_single_chunk = false;
+                self.stored.first_run_number = if keeps_chunks { previous.first_run_number } else { number };
+            }
+            EnvelopeLayout::Chunks if envelope_count > 0 => {
+                self.stored.has_single_chunk = !keeps_chunks && tail.recent_bytes < CHUNK_BYTES;
+            }
+            _ => {}
         }
+        let is_compact = layout == EnvelopeLayout::Compact;
         let record = MailboxRecord { logged_count: if is_compact { envelope_count } else { 0 }, ..self.stored };
         if is_compact {
             self.exclude_from_chunks(tail.sequence - envelope_count);
         }
         let new_envelopes = EnvelopeRun { envelope_count, last_address: tail.address, last_sequence: tail.sequence };
-        (record, ChunkChanges { trimmed_ends, new_envelopes })
+        let trim_count = trimmed_sequence.min(previous.last_sequence).saturating_sub(previous.trimmed_sequence);
+        (record, MailboxChanges { trim_count, trimmed_ends, new_envelopes })
     }
 }

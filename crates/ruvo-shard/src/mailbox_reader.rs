@@ -3,17 +3,18 @@
 use std::ops::ControlFlow;
 
 use ruvo_protocol::wire::{Cursor, ResyncReason, ResyncRequired};
-use ruvo_protocol::{ClusterId, DeviceAddress};
+use ruvo_protocol::{ClusterId, DeviceAddress, HashRange};
 use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
 use crate::account_cache::AccountCache;
-use crate::chunk::scan_chunks;
-use crate::chunk_view::ChunkView;
+use crate::chunk::read_chunks;
 use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress};
 use crate::history::PositionStatus;
 use crate::mailbox::Mailbox;
+use crate::page::{PageContents, PageItem};
+use crate::runs::read_runs;
 use crate::sender_set::SenderSet;
 use crate::shard::Shard;
 
@@ -31,6 +32,14 @@ pub struct MailboxReader {
     newest_listed_sequence: u64,
     /// The last sequence that a read has found to be in the store, or 0.
     stored_sequence: u64,
+    first_run: RunHint,
+}
+
+/// In the state with `state_id`, no run with a lower `number` has a reader's next envelope.
+#[derive(Clone, Copy, Default)]
+struct RunHint {
+    state_id: u64,
+    number: u64,
 }
 
 #[derive(Default)]
@@ -56,21 +65,24 @@ pub enum ReadStatus {
 
 /// A blocking read of the store, which runs outside the event loop.
 pub struct PageRead {
+    /// A snapshot, in which `first_run_number` is valid.
     state: StateReader,
+    range: HashRange,
     device: DeviceAddress,
     first_sequence: u64,
+    first_run_number: u64,
     is_required: bool,
     max_bytes: usize,
 }
 
-/// Consecutive chunks, each with its last sequence.
+/// The result of a [`PageRead`].
 pub struct Page {
     first_sequence: u64,
     /// Whether `first_sequence` was known to be in the store, so that its absence proves corruption. It is false if the
     /// connection has replaced the reader that asked for the page.
     is_required: bool,
-    chunks: Vec<(u64, ChunkView)>,
-    size_bytes: usize,
+    state_id: u64,
+    contents: PageContents,
 }
 
 impl Shard {
@@ -136,6 +148,8 @@ impl Shard {
         if flow.is_continue() {
             if reader.next_sequence() <= mailbox.find_released_sequence(&self.envelope_log) {
                 reader.stored_sequence = reader.next_sequence();
+                let (state_id, number) = (self.state.state_id(), mailbox.first_run_number());
+                reader.first_run = RunHint { state_id, number: number.max(reader.first_run.get_number(state_id)) };
                 return Ok(ReadStatus::PageRequired { last_sequence: mailbox.last_sequence() });
             }
             flow = reader.visit_log(mailbox, &self.envelope_log, expired_period, &mut deliver);
@@ -156,7 +170,7 @@ impl Shard {
     }
 
     /// Returns the number of unacknowledged envelopes of the active `device` that have expired. It blocks to read the
-    /// chunks through the first retained envelope.
+    /// store through the first retained envelope.
     pub fn count_expired_envelopes(&mut self, device: DeviceAddress) -> Result<u64, StorageError> {
         let trimmed_sequence = load_mailbox(&mut self.accounts, device)?.trimmed_sequence();
         let mut reader = MailboxReader::new(device, ClusterId([0; 16]), trimmed_sequence);
@@ -172,11 +186,12 @@ impl Shard {
         }
     }
 
-    /// Prepares to read the chunks after the reader's position, ending with the one that reaches `max_bytes`.
+    /// Prepares to read about `max_bytes` after the reader's position, and at least one envelope.
     pub fn prepare_page_read(&self, reader: &MailboxReader, max_bytes: usize) -> PageRead {
-        let (state, first_sequence) = (self.state.clone(), reader.next_sequence());
+        let (state, first_sequence) = (self.state.snapshot(), reader.next_sequence());
         let is_required = first_sequence == reader.stored_sequence;
-        PageRead { state, device: reader.device, first_sequence, is_required, max_bytes }
+        let (device, first_run_number) = (reader.device, reader.first_run.get_number(state.state_id()));
+        PageRead { state, range: self.range, device, first_sequence, first_run_number, is_required, max_bytes }
     }
 
     pub(crate) fn build_cursor(&self, cluster_id: ClusterId, sequence: u64) -> Cursor {
@@ -206,6 +221,7 @@ impl MailboxReader {
             listed_addresses,
             newest_listed_sequence,
             stored_sequence,
+            first_run: RunHint::default(),
         }
     }
 
@@ -225,33 +241,30 @@ impl MailboxReader {
         expired_period: u64,
         deliver: &mut impl FnMut(EnvelopeView<'_>) -> bool,
     ) -> Result<ControlFlow<()>, StorageError> {
-        let device = self.device;
-        let build_error = |sequence| StorageError::corrupt(format!("no chunk of {device} has sequence {sequence}"));
-        if page.chunks.is_empty() {
-            return Err(build_error(page.first_sequence));
+        let (device, contents) = (self.device, &page.contents);
+        if contents.is_empty() {
+            return Err(StorageError::corrupt(format!("the store lacks sequence {} of {device}", page.first_sequence)));
+        } else if contents.next_sequence() - 1 > mailbox_sequence {
+            let sequence = contents.next_sequence() - 1;
+            let detail =
+                format!("the store has sequence {sequence} of {device}, after last_sequence {mailbox_sequence}");
+            return Err(StorageError::corrupt(detail));
         }
-        for &(last_sequence, ref chunk) in &page.chunks {
-            if last_sequence > mailbox_sequence {
-                let detail =
-                    format!("a chunk of {device} ends at {last_sequence}, after last_sequence {mailbox_sequence}");
-                return Err(StorageError::corrupt(detail));
-            }
-            let periods = &chunk.header.periods;
-            if periods.is_empty() {
-                let gap = self.gap.get_or_insert_default();
-                gap.last_sequence = last_sequence;
-                gap.senders.add_header(&chunk.header);
-                continue;
-            }
-            let unread_count = (last_sequence + 1 - self.next_sequence()) as usize;
-            let read_count =
-                periods.len().checked_sub(unread_count).ok_or_else(|| build_error(self.next_sequence()))?;
-            for (envelope, &period) in chunk.iterate_envelopes().zip(periods).skip(read_count) {
-                if self.visit_envelope(envelope, period <= expired_period, deliver).is_break() {
-                    return Ok(ControlFlow::Break(()));
+        for item in contents.iterate_items() {
+            match item {
+                PageItem::Envelope { envelope, period } => {
+                    if self.visit_envelope(envelope, period <= expired_period, deliver).is_break() {
+                        return Ok(ControlFlow::Break(()));
+                    }
+                }
+                PageItem::Gap { last_sequence, senders } => {
+                    let gap = self.gap.get_or_insert_default();
+                    gap.last_sequence = last_sequence;
+                    gap.senders.add_set(senders);
                 }
             }
         }
+        self.first_run = RunHint { state_id: page.state_id, number: contents.last_run_number };
         Ok(ControlFlow::Continue(()))
     }
 
@@ -310,23 +323,40 @@ impl MailboxReader {
     }
 }
 
+impl RunHint {
+    fn get_number(self, state_id: u64) -> u64 {
+        if self.state_id == state_id { self.number } else { 0 }
+    }
+}
+
 impl Page {
-    /// The encoded size of the chunks.
+    /// About its size in memory.
     pub fn size_bytes(&self) -> usize {
-        self.size_bytes
+        self.contents.size_bytes()
     }
 }
 
 impl PageRead {
     /// Reads the page.
     pub fn run(self) -> Result<Page, StorageError> {
-        let mut chunks = Vec::new();
-        let mut page_bytes = 0;
-        scan_chunks(&self.state, self.device, self.first_sequence, |last_sequence, chunk| {
-            page_bytes += chunk.size_bytes();
-            chunks.push((last_sequence, chunk));
-            if page_bytes < self.max_bytes { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        })?;
-        Ok(Page { first_sequence: self.first_sequence, is_required: self.is_required, chunks, size_bytes: page_bytes })
+        let Self { state, range, device, first_sequence, first_run_number, is_required, max_bytes } = self;
+        let mut contents = PageContents::new(first_sequence, true);
+        if is_required {
+            read_stored_envelopes(&state, range, device, first_run_number, max_bytes, &mut contents)?;
+        }
+        Ok(Page { first_sequence, is_required, state_id: state.state_id(), contents })
     }
+}
+
+/// Fills the empty `page` with about `max_bytes` of `device`. It stays empty if the store lacks its first sequence.
+pub(crate) fn read_stored_envelopes(
+    state: &StateReader,
+    range: HashRange,
+    device: DeviceAddress,
+    first_run_number: u64,
+    max_bytes: usize,
+    page: &mut PageContents,
+) -> Result<(), StorageError> {
+    read_runs(state, range, device, first_run_number, max_bytes, page)?;
+    if page.is_empty() { read_chunks(state, device, max_bytes, page) } else { Ok(()) }
 }

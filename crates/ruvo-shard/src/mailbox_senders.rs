@@ -1,27 +1,30 @@
 //! Lists who sent what an account's mailboxes hold, for a device that will never get those envelopes.
 
-use std::ops::ControlFlow;
+use std::ops::RangeInclusive;
 
-use ruvo_protocol::DeviceAddress;
 use ruvo_protocol::wire::{Error, ErrorCode, MailboxSenders};
+use ruvo_protocol::{DeviceAddress, HashRange};
 use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
 
 use crate::Shard;
 use crate::envelope_log::{EnvelopeLog, LogAddress};
-use crate::format::{ChunkHeader, Origin};
+use crate::format::Origin;
 use crate::identity::RequestError;
-use crate::keys::{build_chunk_key, decode_value};
+use crate::mailbox_reader::read_stored_envelopes;
+use crate::page::{PageContents, PageItem};
 use crate::sender_set::SenderSet;
 
-/// The chunk headers that one scan reads. Beyond them, its result is incomplete.
-const MAX_CHUNK_COUNT: usize = 100_000;
+/// The stored envelopes that one scan reads. Beyond them, its result is incomplete.
+const MAX_READ_BYTES: usize = 256 << 20;
+const PAGE_BYTES: usize = 512 << 10;
 
 /// A blocking read of the store and of the envelope log, which runs outside the event loop.
 pub struct SenderScan {
     state: StateReader,
-    /// The mailboxes with unacknowledged envelopes in the store, each with the first of those.
-    first_sequences: Vec<(DeviceAddress, u64)>,
+    range: HashRange,
+    /// The mailboxes with unacknowledged envelopes in the store, each with those sequences and its first run's number.
+    stored_sequences: Vec<(DeviceAddress, RangeInclusive<u64>, u64)>,
     log: EnvelopeLog,
     /// The mailboxes with unacknowledged envelopes in `log`, each with the last of those and their number.
     log_tails: Vec<(LogAddress, u64)>,
@@ -46,7 +49,8 @@ impl Shard {
         let (state, log) = (self.state.snapshot(), &self.envelope_log);
         let mut scan = SenderScan {
             state,
-            first_sequences: Vec::new(),
+            range: self.range,
+            stored_sequences: Vec::new(),
             log: log.snapshot(),
             log_tails: Vec::new(),
             is_incomplete: false,
@@ -59,8 +63,12 @@ impl Shard {
             let last_address = mailbox.walk_back(log, skipped_sequence).next();
             scan.log_tails.extend(last_address.map(|address| (address, mailbox.last_sequence() - skipped_sequence)));
             if trimmed_sequence < released_sequence {
-                scan.first_sequences
-                    .push((DeviceAddress { account_id, device_index: device.index }, trimmed_sequence + 1));
+                let address = DeviceAddress { account_id, device_index: device.index };
+                scan.stored_sequences.push((
+                    address,
+                    trimmed_sequence + 1..=released_sequence,
+                    mailbox.first_run_number(),
+                ));
             }
             scan.is_incomplete |= ![mailbox.created_epoch(), device.sends.epoch].contains(&self.epoch);
         }
@@ -69,29 +77,35 @@ impl Shard {
 }
 
 impl SenderScan {
-    /// Reads the envelopes of the log and the headers of the chunks.
+    /// Reads the envelopes of the log and of the store.
     pub fn run(self) -> Result<MailboxSenders, StorageError> {
         let mut senders = SenderSet::default();
         for address in self.log_tails.into_iter().flat_map(|(last, count)| self.log.walk_back(last, count)) {
             senders.add_sender(self.log.read_envelope(address).0.sender_account_id);
         }
         drop(self.log);
-        let (mut chunk_count, mut result) = (0, Ok(()));
-        for (device, first_sequence) in self.first_sequences {
-            let (start_key, end_key) = (build_chunk_key(device, first_sequence), build_chunk_key(device, u64::MAX));
-            self.state.scan_headers(&start_key, &end_key, &mut |_, header| {
-                chunk_count += 1;
-                result = decode_value(header).map(|header: ChunkHeader| senders.add_header(&header));
-                if result.is_ok() && chunk_count <= MAX_CHUNK_COUNT {
-                    ControlFlow::Continue(())
-                } else {
-                    ControlFlow::Break(())
+        let mut read_bytes = 0;
+        for (device, sequences, mut first_run_number) in self.stored_sequences {
+            let mut next_sequence = *sequences.start();
+            while sequences.contains(&next_sequence) && read_bytes < MAX_READ_BYTES {
+                let mut page = PageContents::new(next_sequence, false);
+                read_stored_envelopes(&self.state, self.range, device, first_run_number, PAGE_BYTES, &mut page)?;
+                if page.is_empty() {
+                    return Err(StorageError::corrupt(format!("the store lacks sequence {next_sequence} of {device}")));
                 }
-            })?;
-            std::mem::replace(&mut result, Ok(()))?;
+                page.iterate_items().for_each(|item| match item {
+                    PageItem::Envelope { envelope, .. } => senders.add_sender(envelope.sender_account_id),
+                    PageItem::Gap { senders: gap_senders, .. } => senders.add_set(gap_senders),
+                });
+                (next_sequence, first_run_number) = (page.next_sequence(), page.last_run_number);
+                read_bytes += page.size_bytes();
+            }
+            senders.is_incomplete |= sequences.contains(&next_sequence);
         }
         let header = senders.into_header(Vec::new());
-        let is_incomplete = self.is_incomplete || header.senders_incomplete || chunk_count > MAX_CHUNK_COUNT;
-        Ok(MailboxSenders { account_ids: header.list_senders(), is_incomplete })
+        Ok(MailboxSenders {
+            account_ids: header.list_senders(),
+            is_incomplete: self.is_incomplete || header.senders_incomplete,
+        })
     }
 }

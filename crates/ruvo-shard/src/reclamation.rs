@@ -1,4 +1,5 @@
-//! Deletes trimmed and expired chunks from the stored checkpoint, while the next one waits for disk space.
+//! Gives the stored checkpoint the later trims while the next one waits for disk space, so that merges can free it. It also
+//! deletes trimmed and expired chunks.
 //!
 //! The store keeps its log position, and gets the trims as early ones. Nothing in memory changes, so the next checkpoint
 //! of each account repeats its deletions.
@@ -12,8 +13,9 @@ use ruvo_storage::StorageError;
 
 use crate::chunk::delete_chunks;
 use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
-use crate::format::{AccountRecord, RetentionRecord};
+use crate::format::{AccountRecord, RetentionRecord, ShardRecord};
 use crate::keys::{Table, decode_value};
+use crate::runs::has_chunks;
 use crate::shard::Shard;
 
 /// The blocking part of a reclamation, which runs outside the event loop.
@@ -25,6 +27,11 @@ pub struct ReclamationWrite {
 }
 
 impl Shard {
+    /// Lets merges use the trims of a reclamation. Call it once that is durable.
+    pub fn complete_reclamation(&mut self) {
+        self.checkpoint.merge_schedule.record_write(u64::MAX);
+    }
+
     /// Call it between [`Self::begin_checkpoint`] and the first [`Self::prepare_checkpoint_write`], which must follow the
     /// commit of the result. A checkpoint that was prepared earlier would lack these trims.
     pub fn prepare_reclamation(&self) -> ReclamationWrite {
@@ -42,11 +49,11 @@ impl ReclamationWrite {
     /// Writes the deletions on top of `state`.
     pub fn write(self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
         // A state without a shard record has no chunks, and must stay empty.
-        if state.get(&Table::Shard.build_shard_key(self.range, &[]))?.is_none() {
-            return Ok(());
+        let Some(shard) = state.get(&Table::Shard.build_shard_key(self.range, &[]))? else { return Ok(()) };
+        if decode_value::<ShardRecord>(shard)?.last_run_number == 0 || has_chunks(state, self.range)? {
+            // The deletions below override the sweep's markers.
+            sweep_chunks(state, writer, self.range, &self.retention, MAX_STEP_COST)?;
         }
-        // The deletions below override the sweep's markers.
-        sweep_chunks(state, writer, self.range, &self.retention, MAX_STEP_COST)?;
         for (account_id, trims) in self.trims {
             let key = Table::Account.build_account_key(account_id);
             let Some(value) = state.get(&key)? else { continue };

@@ -12,6 +12,7 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{StorageError, write_value_header};
 
+use crate::FORMAT_VERSION;
 use crate::backlog::repair_backlogs;
 use crate::device_lists::has_whole_list;
 use crate::format::{AccountRecord, ChunkHeader, EnvelopeLogRecord, MailboxRecord, OutboxRecord, ShardRecord};
@@ -19,6 +20,7 @@ use crate::forwards::parse_sender;
 use crate::groups::{is_head_update, repair_group_heads, repair_group_logs};
 use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
 use crate::outbox::Outbox;
+use crate::runs::{FIRST_CHECKPOINT_RUN_NUMBER, RunRepair};
 
 /// The tables whose keys start with an account ID, other than that of the chunks.
 const ACCOUNT_TABLES: [Table; 10] = [
@@ -66,7 +68,13 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
             pending.parts.push((device.device_index, origin.incarnation, send.send_sequence));
         }
     })?;
-    if !shard.backlogs.is_empty() {
+    let retention = shard.retention.clone().unwrap_or_default();
+    let mut runs = RunRepair::open(state, shard.last_run_number > 0, Some(&retention))?;
+    if runs.is_some() {
+        // The next checkpoint is not the first with runs, since no chunk remains.
+        (shard.format_version, shard.last_run_number) = (FORMAT_VERSION, FIRST_CHECKPOINT_RUN_NUMBER);
+    }
+    if !shard.backlogs.is_empty() || runs.is_some() {
         writer.put(&shard_key, shard.encode_to_vec());
     }
     let (mut account_ids, mut devices) = (BTreeSet::new(), BTreeSet::new());
@@ -81,6 +89,7 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
         let mut pending = pending_sends.remove(&account_id).unwrap_or_default();
         pending.parts.sort_unstable();
         (account.outbox_bytes, account.backlog_bytes) = (pending.outbox_bytes, pending.backlog_bytes);
+        let mut stored_sequences = Vec::new();
         for device in &mut account.devices {
             let address = DeviceAddress { account_id, device_index: DeviceIndex(device.device_index) };
             let mailbox = device.mailbox.get_or_insert_default();
@@ -91,7 +100,12 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
                 last_chunk_sequence = sequence;
                 log.mailboxes.push(logged);
             }
-            repair_mailbox(state, writer, address, mailbox, last_chunk_sequence)?;
+            stored_sequences.push((address.device_index, mailbox.trimmed_sequence, last_chunk_sequence));
+            if runs.is_none() {
+                repair_chunks(state, writer, address, mailbox, last_chunk_sequence)?;
+            }
+            let logged_count = mailbox.last_sequence - last_chunk_sequence;
+            *mailbox = MailboxRecord { has_single_chunk: false, logged_count, first_run_number: 0, ..*mailbox };
             // A lost operation would stay pending forever. Its device sends it again in the new epoch.
             let sends = device.sends.get_or_insert_default();
             let parts = pending.parts.iter().filter(|&&(device_index, incarnation, sequence)| {
@@ -101,10 +115,12 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
             devices.insert(address);
         }
         account.group_sequence = account.group_sequence.max(repair_group_heads(account_id, state, writer)?);
+        runs.as_mut().map(|runs| runs.repair_account(account_id, &stored_sequences)).transpose()?;
         writer.put(key, account.encode_to_vec());
         account_ids.insert(account_id);
         Ok(())
     })?;
+    runs.map(|runs| runs.replace_runs(range, writer)).transpose()?;
     if let Some(log) = stored_log {
         writer.put(&Table::EnvelopeLog.build_shard_key(range, &[]), log.encode_to_vec());
     }
@@ -148,11 +164,11 @@ fn has_identity(state: &StateReader, account_id: AccountId, account: &AccountRec
 }
 
 /// Makes the chunks of `device` cover exactly the sequences of `mailbox` through `last_chunk_sequence`.
-fn repair_mailbox(
+fn repair_chunks(
     state: &StateReader,
     writer: &mut StateWriter,
     device: DeviceAddress,
-    mailbox: &mut MailboxRecord,
+    mailbox: &MailboxRecord,
     last_chunk_sequence: u64,
 ) -> Result<(), StorageError> {
     let mut headers = Vec::new();
@@ -180,7 +196,6 @@ fn repair_mailbox(
     if covered_sequence < last_chunk_sequence {
         writer.put(&build_chunk_key(device, last_chunk_sequence), marker);
     }
-    (mailbox.has_single_chunk, mailbox.logged_count) = (false, mailbox.last_sequence - last_chunk_sequence);
     Ok(())
 }
 

@@ -9,11 +9,11 @@ const MAX_SENDER_COUNT: usize = 10_000;
 const ID_BYTES: usize = size_of::<u128>();
 
 /// A set of account IDs that becomes incomplete above [`MAX_SENDER_COUNT`].
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct SenderSet {
     /// Unordered and with repetitions between the calls of [`Self::normalize`].
     ids: Vec<u128>,
-    is_incomplete: bool,
+    pub is_incomplete: bool,
 }
 
 impl SenderSet {
@@ -33,6 +33,17 @@ impl SenderSet {
     pub fn add_header(&mut self, header: &ChunkHeader) {
         header.sender_ids.chunks(ID_BYTES).for_each(|account_id| self.add_sender(account_id));
         self.is_incomplete |= header.senders_incomplete;
+    }
+
+    pub fn add_set(&mut self, other: &Self) {
+        other.ids.iter().for_each(|id| self.add_sender(&id.to_be_bytes()));
+        self.is_incomplete |= other.is_incomplete;
+    }
+
+    /// Returns the distinct IDs in ascending order, and whether the set is incomplete.
+    pub fn into_ids(mut self) -> (Vec<u128>, bool) {
+        self.normalize();
+        (self.ids, self.is_incomplete)
     }
 
     pub fn count_senders(&mut self) -> usize {

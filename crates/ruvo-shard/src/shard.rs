@@ -194,7 +194,7 @@ impl Shard {
             is_modified: false,
             is_splitting: false,
             has_diverged: false,
-            checkpoint: CheckpointProgress::default(),
+            checkpoint: CheckpointProgress::new(record.last_run_number),
             state,
         };
         stored_log.iter().try_for_each(|record| shard.restore_envelope_log(record))?;

@@ -27,7 +27,7 @@ pub fn split_state(
         shard.events.clear();
     }
     shard.begin_split_checkpoint(child_range);
-    if shard.get_retained_bytes() > 0 {
+    if shard.get_retained_bytes() > 0 && shard.permits_compact_checkpoint() {
         shard.make_checkpoint_compact(shard.measure_compact_checkpoint());
     }
     shard.prepare_checkpoint_write(usize::MAX).expect("the write has every account").write(state, writer)

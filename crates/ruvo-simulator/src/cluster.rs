@@ -447,6 +447,7 @@ impl Cluster {
 fn add_node_counters(node: &Node, scheduler: &mut Scheduler) {
     let status = node.status();
     scheduler.add_count("relayed_messages", status.counters.relayed_message_count);
+    scheduler.add_count("merges", status.counters.merge_count);
     scheduler.add_count("backlog_pages", status.counters.backlog_page_count);
     scheduler.add_count("takeovers", status.counters.takeover_count);
     let counters = status.replication;

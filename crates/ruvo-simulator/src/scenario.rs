@@ -327,6 +327,7 @@ impl Scenario {
             ..default_options
         };
         options.max_queued_send_bytes = options.send_burst_count << 10;
+        options.merge_fan_in = 2 + options.page_bytes % 7;
         let replication = &mut options.replication;
         replication.max_cached_bytes = random.draw_size(256..=1 << 20);
         replication.max_uncommitted_bytes = random.draw_size(256..=1 << 20);

@@ -20,6 +20,7 @@ fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
         "changes.RemoveNode",
         "deferred_sends.DiskFull",
         "deferred_sends.Overloaded",
+        "merges",
         "relayed_messages",
         "resyncs.EpochChanged",
         "resyncs.Expired",

@@ -36,6 +36,9 @@ pub struct Counters {
     /// Times that applying paused because the store was behind.
     #[serde(default)]
     pub apply_pause_count: u64,
+    /// Merges of runs, and steps of the migration from chunks.
+    #[serde(default)]
+    pub merge_count: u64,
     /// Records that other threads read from the store for log entries, logins and queries.
     #[serde(default)]
     pub loaded_record_count: u64,

@@ -77,6 +77,10 @@ impl Node {
                 self.shards().handle_backlog_pages(shard_id, read_id, pages)
             }
             Ok(JobResult(JobOutput::TrimPage { node_id, page })) => self.shards().send_trim_page(node_id, *page),
+            Ok(JobResult(JobOutput::Merged { shard_id, outcome })) => {
+                self.shards().handle_merge_outcome(shard_id, *outcome)
+            }
+            Ok(JobResult(JobOutput::MergeCommitted)) => self.shards().complete_merge(),
             Ok(JobResult(JobOutput::Records { shard_id, priority, records })) => {
                 self.shards().complete_record_load(shard_id, priority, records)
             }
@@ -236,6 +240,7 @@ impl Node {
         self.shards().check_backlogs();
         self.shards().send_due_position_check();
         self.shards().request_trims();
+        self.shards().start_merge();
         if self.shards.is_account_check_due(self.context.now.instant) {
             let has_all_replicas = self.status().ready;
             let result = self.shards().check_restored_accounts(has_all_replicas);

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use ruvo_protocol::ShardId;
 use ruvo_replication::CheckpointPosition;
-use ruvo_shard::COMPACT_CHECKPOINT_FEATURE_VERSION;
+use ruvo_shard::{COMPACT_CHECKPOINT_FEATURE_VERSION, RUN_FEATURE_VERSION};
 
 use super::splits::SplitState;
 use super::{Shards, ShardsView};
@@ -15,7 +15,7 @@ const EVICTION_STEP_COUNT: usize = 512;
 const CHECKPOINT_STEP_COUNT: usize = 512;
 /// That many take about 0.2 ms.
 const MAX_STEP_ACCOUNT_COUNT: usize = 96;
-/// While a checkpoint waits for space, the shard's trimmed and expired chunks are deleted this often.
+/// While a checkpoint waits for space, the stored one gets the shard's trims this often.
 const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
 /// A checkpoint is compact only if that divides the size of its envelopes by this much, since the next one repeats them.
 const MIN_COMPACTION_RATIO: u64 = 2;
@@ -34,7 +34,7 @@ pub enum CheckpointState {
         reclaimed_at: Instant,
         compact_bytes: Option<u64>,
     },
-    /// The checkpoint lacks space, and a write deletes chunks from the previous one.
+    /// The checkpoint lacks space, and a write gives its trims to the previous one.
     Reclaiming {
         began_at: Instant,
         position: CheckpointPosition,
@@ -67,7 +67,8 @@ impl ShardsView<'_> {
         self.state.retention_excess_start = excess_start;
         let remeasured_at = excess_start.map(|start| start + RETENTION_GRACE_PERIOD / 2).filter(|&time| time <= now);
         let is_compaction_enabled = self.context.cluster_map.feature_version >= COMPACT_CHECKPOINT_FEATURE_VERSION;
-        // Taking only the largest shard staggers the checkpoints and makes their chunks large.
+        let uses_runs = self.context.cluster_map.feature_version >= RUN_FEATURE_VERSION;
+        // Taking only the largest shard staggers the checkpoints and makes their runs large.
         let largest_shard = self.state.replicas.iter().filter(|_| modified_bytes >= limit);
         let largest_shard = largest_shard.max_by_key(|(_, replica)| replica.shard.modified_bytes()).map(|(&id, _)| id);
         let is_short_of_memory = total_bytes >= limit * 5 / 2;
@@ -80,6 +81,9 @@ impl ShardsView<'_> {
         for (&shard_id, replica) in &mut self.state.replicas {
             let (shard, is_splitting) = (&mut replica.shard, replica.split.is_applying_paused());
             shard.evict_accounts(EVICTION_STEP_COUNT);
+            if uses_runs {
+                shard.enable_runs();
+            }
             if let CheckpointState::Idle { began_at } = replica.checkpoint
                 && (largest_shard == Some(shard_id)
                     || replica.is_checkpoint_required
@@ -104,9 +108,10 @@ impl ShardsView<'_> {
             {
                 let (budget, copied_bytes) = (self.state.disk_budget.as_ref(), shard.get_unstored_bytes().captured);
                 let lacks_space_for_copies = budget.is_some_and(|budget| !budget.can_write_copies(copied_bytes));
-                let compact_bytes = (is_compaction_enabled && lacks_space_for_copies)
-                    .then(|| *compact_bytes.get_or_insert_with(|| shard.measure_compact_checkpoint()))
-                    .filter(|&bytes| bytes * MIN_COMPACTION_RATIO < copied_bytes);
+                let compact_bytes =
+                    (is_compaction_enabled && lacks_space_for_copies && shard.permits_compact_checkpoint())
+                        .then(|| *compact_bytes.get_or_insert_with(|| shard.measure_compact_checkpoint()))
+                        .filter(|&bytes| bytes * MIN_COMPACTION_RATIO < copied_bytes);
                 let envelope_bytes = compact_bytes.unwrap_or(copied_bytes);
                 // A write that does not fit would block every later one. Until it starts, trims and expiry shrink it.
                 if budget.is_some_and(|budget| !budget.can_write(envelope_bytes)) {
@@ -159,12 +164,15 @@ impl ShardsView<'_> {
     pub fn complete_checkpoint(&mut self, shard_id: ShardId) {
         let replica = self.state.get_replica_mut(shard_id);
         replica.checkpoint = match replica.checkpoint {
-            CheckpointState::Reclaiming { began_at, position } => CheckpointState::Delayed {
-                began_at,
-                position,
-                reclaimed_at: self.context.now.instant,
-                compact_bytes: None,
-            },
+            CheckpointState::Reclaiming { began_at, position } => {
+                replica.shard.complete_reclamation();
+                CheckpointState::Delayed {
+                    began_at,
+                    position,
+                    reclaimed_at: self.context.now.instant,
+                    compact_bytes: None,
+                }
+            }
             CheckpointState::Writing { began_at } => {
                 replica.shard.complete_checkpoint();
                 CheckpointState::Idle { began_at }

@@ -13,6 +13,7 @@ mod forwarding;
 mod group_waits;
 mod leaders;
 mod log_writer;
+mod merges;
 mod peeks;
 mod position_checks;
 mod queries;
@@ -39,6 +40,7 @@ use self::backlogs::BacklogTraffic;
 pub use self::disk::build_disk_error;
 use self::disk_budget::DiskBudget;
 use self::group_waits::GroupWaits;
+use self::merges::Merges;
 use self::position_checks::PositionChecks;
 use self::queries::QueryUsage;
 pub use self::read_checks::ReadWaiter;
@@ -71,6 +73,7 @@ pub struct Shards {
     backlog_traffic: BacklogTraffic,
     /// The free space of this node's disk above the level at which it refuses sends.
     usable_disk_bytes: u64,
+    merges: Merges,
     position_checks: PositionChecks,
     submissions: Submissions,
     query_usage: QueryUsage,
@@ -105,6 +108,7 @@ impl Shards {
             forward_answer_time: Duration::ZERO,
             backlog_traffic: BacklogTraffic::new(context.now.instant),
             usable_disk_bytes: u64::MAX,
+            merges: Merges::default(),
             position_checks: PositionChecks::new(context.now.instant),
             submissions: Submissions::default(),
             query_usage: QueryUsage::default(),

@@ -20,15 +20,17 @@ pub(crate) struct Durations {
     pub wal_write: JobHistogram,
     pub store_write: JobHistogram,
     pub store_read: JobHistogram,
+    pub store_merge: JobHistogram,
 }
 
 impl Default for Durations {
     fn default() -> Self {
         // From 0.25 ms to 4 s.
-        let [round, wal_write, store_write, store_read] =
-            [(); 4].map(|()| Histogram::new(exponential_buckets(0.000_25, 2.0, 15)));
-        let [wal_write, store_write, store_read] = [wal_write, store_write, store_read].map(JobHistogram::new);
-        Self { round, wal_write, store_write, store_read }
+        let [round, wal_write, store_write, store_read, store_merge] =
+            [(); 5].map(|()| Histogram::new(exponential_buckets(0.000_25, 2.0, 15)));
+        let [wal_write, store_write, store_read, store_merge] =
+            [wal_write, store_write, store_read, store_merge].map(JobHistogram::new);
+        Self { round, wal_write, store_write, store_read, store_merge }
     }
 }
 
@@ -66,6 +68,7 @@ pub(super) fn encode_metrics(status: &RelayStatus, durations: &Durations) -> Str
             "One read for a catch-up or a lagging replica",
             &durations.store_read.histogram,
         ),
+        ("store_merge_duration_seconds", "One merge of runs, or a check for one", &durations.store_merge.histogram),
     ] {
         registry.register(name, help, histogram.clone());
     }
@@ -129,6 +132,7 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
         ("forward_timeouts", "Timeouts of batches for another shard", node.forward_timeout_count),
         ("loaded_records", "Records that other threads read for entries, logins and queries", node.loaded_record_count),
         ("blocking_reads", "Records that the event loop had to read from the store itself", node.blocking_read_count),
+        ("merges", "Merges of runs, and steps of the migration from chunks", node.merge_count),
         ("apply_pauses", "Times that applying paused because the store was behind", node.apply_pause_count),
         ("rate_limited", "Sends and requests that were refused for a rate limit", node.rate_limited_count),
         ("delivered_envelopes", "Envelopes written to devices", node.delivered_envelope_count),

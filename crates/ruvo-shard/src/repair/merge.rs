@@ -21,6 +21,7 @@ use crate::envelope_log::EnvelopeView;
 use crate::format::{AccountRecord, ChunkHeader, MailboxRecord};
 use crate::groups::merge_group_pair;
 use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
+use crate::runs::RunRepair;
 use crate::sender_set::SenderSet;
 
 /// A removed account counts like this many lost envelopes.
@@ -80,6 +81,7 @@ impl Shard {
     /// Returns what [`crate::repair_state`] would keep of `state`, and what it would find missing.
     pub fn measure_damage(state: &StateReader) -> Result<StateDamage, StorageError> {
         let (mut damage, log) = (StateDamage::default(), StoredLog::read(state)?);
+        let mut runs = RunRepair::open(state, false, None)?;
         scan_table(state, Table::Account, |key, value| {
             let (account_id, account) = (parse_account_id(key), decode_value::<AccountRecord>(value)?);
             if !has_identity(state, account_id, &account)? {
@@ -87,10 +89,17 @@ impl Shard {
                 return Ok(());
             }
             damage.kept_count += 1;
-            for (device, mailbox) in account.devices.iter().filter_map(|it| Some((it, it.mailbox.as_ref()?))) {
-                let address = DeviceAddress { account_id, device_index: DeviceIndex(device.device_index) };
-                let last_sequence = log.find_last_chunk_sequence(address, mailbox);
-                let gaps = list_gaps(state, address, mailbox.trimmed_sequence + 1..=last_sequence)?;
+            let mailboxes = Vec::from_iter(account.devices.iter().filter_map(|device| {
+                let (device_index, mailbox) = (DeviceIndex(device.device_index), device.mailbox.as_ref()?);
+                let last_sequence = log.find_last_chunk_sequence(DeviceAddress { account_id, device_index }, mailbox);
+                Some((device_index, mailbox.trimmed_sequence, last_sequence))
+            }));
+            if let Some(runs) = &mut runs {
+                return runs.repair_account(account_id, &mailboxes).map(|lost_count| damage.lost_count += lost_count);
+            }
+            for (device_index, trimmed_sequence, last_sequence) in mailboxes {
+                let gaps =
+                    list_gaps(state, DeviceAddress { account_id, device_index }, trimmed_sequence + 1..=last_sequence)?;
                 damage.lost_count += gaps.iter().map(|gap| gap.end() - gap.start() + 1).sum::<u64>();
             }
             Ok(())

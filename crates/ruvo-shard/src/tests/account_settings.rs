@@ -10,7 +10,7 @@ use super::requests::get_error_code;
 use super::*;
 use crate::format::shard_request::Kind;
 use crate::format::{AccountState, Fence, RemovePushToken, SetAccountState};
-use crate::keys::{Table, build_chunk_key};
+use crate::keys::Table;
 use crate::{TraceStep, WakeUp};
 
 const LOWER_HALF: HashRange = HashRange { first: 0, last: u64::MAX / 2 };
@@ -164,22 +164,27 @@ fn blocking_is_limited_and_needs_the_current_incarnation() {
 
 #[test]
 fn deleted_account_loses_its_data_and_cannot_return_but_its_sends_arrive() {
+    [false, true].into_iter().for_each(check_deleted_account);
+}
+
+fn check_deleted_account(uses_runs: bool) {
     let (account, sender) = (TestAccount::find_in_range(LOWER_HALF, 0), TestAccount::find_in_range(LOWER_HALF, 1));
     let recipient = TestAccount::find_in_range(UPPER_HALF, 0);
-    let (mut shard, mut destination) =
-        (TestShard::new(LOWER_HALF, &[&account, &sender]), TestShard::new(UPPER_HALF, &[&recipient]));
+    let (mut shard, mut destination) = (
+        TestShard::new_with_layout(LOWER_HALF, &[&account, &sender], uses_runs),
+        TestShard::new(UPPER_HALF, &[&recipient]),
+    );
     let put_record = || Kind::PutRecoveryRecord(PutRecoveryRecord { record: "record".into() });
     shard.request(account.build_origin(), put_record());
     shard.apply(sender.build_send(1, &[&account], "unread"));
     shard.apply(account.build_send(1, &[&recipient], "goodbye"));
     shard.write_checkpoint();
-    let first_chunk_key = build_chunk_key(account.device, 1);
-    assert!(shard.shard.state.get(&first_chunk_key).unwrap().is_some());
+    assert!(shard.merge_and_count_envelope_bytes() > 0);
 
     assert_eq!(shard.request(account.build_origin(), Kind::DeleteAccount(DeleteAccount {})), None);
     shard.write_checkpoint();
     shard.restart();
-    assert_eq!(shard.shard.state.get(&first_chunk_key).unwrap(), None);
+    assert_eq!(shard.merge_and_count_envelope_bytes(), 0);
     let create =
         CreateAccount { first_entry: Some(account.first_entry.clone()), fallback_key: Some(build_prekey("key")) };
     let recovery_login = Origin { device_index: 0, ..account.build_origin() };

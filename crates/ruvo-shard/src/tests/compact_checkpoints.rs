@@ -34,7 +34,7 @@ impl TestShard {
 /// Returns a shard with a compact checkpoint of one send, the sender, and a recipient in each half.
 fn create_compact_shard() -> (TestShard, TestAccount, [TestAccount; 2]) {
     let (sender, recipients) = (TestAccount::new(200), HALVES.map(|range| TestAccount::find_in_range(range, 0)));
-    let mut fixture = TestShard::new(HashRange::FULL, &[&sender, &recipients[0], &recipients[1]]);
+    let mut fixture = TestShard::new_chunked(HashRange::FULL, &[&sender, &recipients[0], &recipients[1]]);
     fixture.apply(sender.build_send(1, &recipients.each_ref(), build_body(1)));
     fixture.write_compact_checkpoint();
     assert_eq!(fixture.count_stored_bodies(), 1);
@@ -48,7 +48,7 @@ fn mailboxes_are_intact_under_any_order_of_compact_checkpoints_and_restarts() {
     let build_body = |sequence: u64| Bytes::from(vec![sequence as u8; sequence as usize * 7_919 % 50_000]);
     for seed in 0..200 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut fixture = TestShard::new(HashRange::FULL, &accounts.each_ref());
+        let mut fixture = TestShard::new_chunked(HashRange::FULL, &accounts.each_ref());
         fixture.write_checkpoint();
         // `entries` follow the stored checkpoint, and the one in progress has `captured_count` of them.
         let (mut entries, mut captured_count, mut write) = (Vec::new(), None, None);
@@ -136,7 +136,7 @@ fn deletion_and_expiry_end_the_count_of_retained_copies() {
     fixture.finish_checkpoint();
     assert_eq!(fixture.shard.get_unstored_bytes().recent, copy_bytes);
     // The stored checkpoint precedes the deletion.
-    let mut stored = TestShard::load(HashRange::FULL, fixture.store.clone());
+    let mut stored = TestShard::load_with_layout(HashRange::FULL, fixture.store.clone(), false);
     assert!(stored.read_bodies(&recipients[0], 0).unwrap() == [build_body(1)]);
 
     fixture.apply(build_time(100));
@@ -157,7 +157,7 @@ fn offline_split_gives_each_half_a_compact_checkpoint() {
         crate::split_state(HashRange::FULL, Vec::new(), HALVES[1], state, writer)
     }));
     for (range, recipient) in HALVES.into_iter().zip(&recipients) {
-        let mut half = TestShard::load(range, fixture.store.clone());
+        let mut half = TestShard::load_with_layout(range, fixture.store.clone(), false);
         assert_eq!(half.shard.get_unstored_bytes().recent, compute_credit_bytes(&build_body(1), &[]));
         assert!(half.read_bodies(recipient, 0).unwrap() == [build_body(1)]);
     }
@@ -198,7 +198,7 @@ fn salvage_merges_and_ranks_any_mix_of_compact_checkpoints_and_chunks() {
     // Each copy has its first envelopes in chunks, and the others in its log.
     for (chunked_counts, loses_log) in (0..25).flat_map(|it| [false, true].map(|loses| ([it / 5, it % 5], loses))) {
         let [mut base, other] = chunked_counts.map(|chunked_count| {
-            let mut fixture = TestShard::new(HashRange::FULL, &accounts.each_ref());
+            let mut fixture = TestShard::new_chunked(HashRange::FULL, &accounts.each_ref());
             for sequence in 1..=4 {
                 fixture.apply(sender.build_send(sequence, &recipients, sequence.to_string()));
                 if sequence == chunked_count {

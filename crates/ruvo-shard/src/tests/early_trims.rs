@@ -19,7 +19,7 @@ impl Replicas {
     fn new() -> Self {
         let (sender, recipients) = (TestAccount::new(1), [2, 3].map(TestAccount::new));
         let [leader, follower] = [(); 2].map(|()| {
-            let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipients[0], &recipients[1]]);
+            let mut shard = TestShard::new_chunked(HashRange::FULL, &[&sender, &recipients[0], &recipients[1]]);
             shard.apply(command::Kind::StartBranch(1));
             for sequence in 1..=2 {
                 shard.apply(sender.build_send(sequence, &recipients.each_ref(), build_body(sequence)));

@@ -69,7 +69,7 @@ fn an_envelope_that_is_trimmed_during_the_checkpoint_delay_is_never_stored() {
     shard.apply(recipient.build_trim(1));
     let write = shard.shard.prepare_checkpoint_write(usize::MAX).unwrap();
     shard.commit(write);
-    assert_eq!(count_stored_bytes(&shard, Table::Chunk), 0);
+    assert_eq!(count_stored_bytes(&shard, Table::Run), 0);
 }
 
 #[test]
@@ -132,7 +132,7 @@ fn check_sweep(max_cost: usize) {
     let accounts: Vec<_> = (0..40).map(TestAccount::new).collect();
     let accounts: Vec<_> = accounts.iter().collect();
     let (recipients, senders) = accounts.split_at(10);
-    let mut shard = TestShard::new(HashRange::FULL, &accounts);
+    let mut shard = TestShard::new_chunked(HashRange::FULL, &accounts);
     let (step_ms, step_count) = (RETENTION_MS / 20, 200);
     for step in 0..step_count {
         let (send_count, sender_index) = (step / senders.len(), step % senders.len());
@@ -175,7 +175,7 @@ struct ModelEnvelope(AccountId, Bytes, Option<u64>);
 fn check_random_history(seed: u64) {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (senders, recipient) = ([TestAccount::new(1), TestAccount::new(2)], TestAccount::new(3));
-    let mut shard = TestShard::new(HashRange::FULL, &[&senders[0], &senders[1], &recipient]);
+    let mut shard = TestShard::new_chunked(HashRange::FULL, &[&senders[0], &senders[1], &recipient]);
     shard.write_checkpoint();
     let mut model: Vec<ModelEnvelope> = Vec::new();
     let (mut send_counts, mut trimmed_sequence, mut time_ms) = ([0, 0], 0, 0);

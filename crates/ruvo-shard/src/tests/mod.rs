@@ -18,6 +18,7 @@ mod reclamations;
 mod repairs;
 mod requests;
 mod rollbacks;
+mod runs;
 mod splits;
 mod stored_values;
 mod unstored_bytes;
@@ -46,6 +47,7 @@ const RETENTION_MS: u64 = 1_000;
 struct TestShard {
     shard: Shard,
     store: Arc<MemoryStore>,
+    uses_runs: bool,
 }
 
 /// An account with one device.
@@ -114,7 +116,16 @@ fn build_time(time_ms: u64) -> command::Kind {
 
 impl TestShard {
     fn new(range: HashRange, accounts: &[&TestAccount]) -> Self {
-        let mut shard = Self::load(range, Arc::default());
+        Self::new_with_layout(range, accounts, true)
+    }
+
+    /// Creates a shard of a cluster that lacks the feature version of runs.
+    fn new_chunked(range: HashRange, accounts: &[&TestAccount]) -> Self {
+        Self::new_with_layout(range, accounts, false)
+    }
+
+    fn new_with_layout(range: HashRange, accounts: &[&TestAccount], uses_runs: bool) -> Self {
+        let mut shard = Self::load_with_layout(range, Arc::default(), uses_runs);
         for account in accounts {
             let first_entry = Some(account.first_entry.clone());
             let create = CreateAccount { first_entry, fallback_key: Some(build_prekey("fallback")) };
@@ -126,13 +137,21 @@ impl TestShard {
     }
 
     fn load(range: HashRange, store: Arc<MemoryStore>) -> Self {
+        Self::load_with_layout(range, store, true)
+    }
+
+    fn load_with_layout(range: HashRange, store: Arc<MemoryStore>, uses_runs: bool) -> Self {
         let state = StateReader::new_standalone(store.clone());
-        Self { shard: Shard::load(range, state, ShardOptions { account_cache_capacity: 0 }).unwrap(), store }
+        let mut shard = Shard::load(range, state, ShardOptions { account_cache_capacity: 0 }).unwrap();
+        if uses_runs {
+            shard.enable_runs();
+        }
+        Self { shard, store, uses_runs }
     }
 
     /// Loses everything that is not in a checkpoint.
     fn restart(&mut self) {
-        *self = Self::load(self.shard.range, self.store.clone());
+        *self = Self::load_with_layout(self.shard.range, self.store.clone(), self.uses_runs);
     }
 
     fn apply(&mut self, kind: command::Kind) -> Vec<ShardEvent> {

@@ -44,7 +44,7 @@ fn reclamation_deletes_exactly_the_trimmed_chunks_and_survives_restarts() {
     let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
     for seed in 0..50 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut fixture = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+        let mut fixture = TestShard::new_chunked(HashRange::FULL, &[&sender, &recipient]);
         fixture.write_checkpoint();
         // The entries after the stored checkpoint, of which it has `stored_count` sends.
         let (mut entries, mut stored_count, mut send_count, mut trimmed_count) = (Vec::new(), 0, 0, 0);
@@ -90,7 +90,7 @@ fn reclamation_deletes_exactly_the_trimmed_chunks_and_survives_restarts() {
 #[test]
 fn expiry_frees_the_stored_chunks_and_empties_the_waiting_checkpoint() {
     let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
-    let mut fixture = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    let mut fixture = TestShard::new_chunked(HashRange::FULL, &[&sender, &recipient]);
     fixture.apply(sender.build_send(1, &[&recipient], build_body(1)));
     fixture.apply(build_time(100));
     fixture.write_checkpoint();
@@ -118,7 +118,7 @@ fn expiry_frees_the_stored_chunks_and_empties_the_waiting_checkpoint() {
 #[test]
 fn sweep_keeps_a_repaired_gap_after_an_expired_chunk() {
     let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
-    let mut fixture = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    let mut fixture = TestShard::new_chunked(HashRange::FULL, &[&sender, &recipient]);
     for sequence in 1..=3 {
         fixture.apply(sender.build_send(sequence, &[&recipient], build_body(sequence)));
         fixture.apply(build_time(sequence * 100));

@@ -51,7 +51,7 @@ fn repaired_state_delivers_or_reports_each_envelope_and_completes_its_sends() {
     let Fixture { sender, recipient: remote_recipient, source, .. } = Fixture::new(&[]);
     let range = source.shard.range;
     let recipient = TestAccount::find_in_range(range, 1);
-    let mut shard = TestShard::new(range, &[&sender, &recipient]);
+    let mut shard = TestShard::new_chunked(range, &[&sender, &recipient]);
     let mut checkpoints = Vec::new();
     for send_sequence in 1..=ROUND_COUNT {
         shard.apply(sender.build_send(send_sequence, &[&recipient, &remote_recipient], send_sequence.to_string()));
@@ -76,7 +76,7 @@ fn repaired_state_delivers_or_reports_each_envelope_and_completes_its_sends() {
         let repair = Box::new(move |state: &_, writer: &mut _| repair_state(range, state, writer));
         store.commit(StateReader::new_standalone(store.clone()).build_batch(repair).unwrap()).unwrap();
 
-        let mut fixture = Fixture { source: TestShard::load(range, store), ..Fixture::new(&[]) };
+        let mut fixture = Fixture { source: TestShard::load_with_layout(range, store, false), ..Fixture::new(&[]) };
         if let Some(account) = fixture.source.shard.load_account(recipient.id()).unwrap() {
             let mailbox = &account.devices[0].mailbox;
             let (trimmed_sequence, last_sequence) = (mailbox.trimmed_sequence(), mailbox.last_sequence());

@@ -59,8 +59,12 @@ fn a_replaced_incarnation_can_neither_send_nor_return() {
 
 #[test]
 fn revocation_during_a_checkpoint_deletes_the_mailbox_and_rejects_sends() {
+    [false, true].into_iter().for_each(check_revocation_during_a_checkpoint);
+}
+
+fn check_revocation_during_a_checkpoint(uses_runs: bool) {
     let (account, sender) = (TestAccount::new(1), TestAccount::new(2));
-    let mut shard = TestShard::new(HashRange::FULL, &[&account, &sender]);
+    let mut shard = TestShard::new_with_layout(HashRange::FULL, &[&account, &sender], uses_runs);
     shard.apply(sender.build_send(1, &[&account], "message"));
     shard.shard.begin_checkpoint();
     let list = DeviceList::from_verified_entries(account.id(), [&account.first_entry]).unwrap();
@@ -74,10 +78,9 @@ fn revocation_during_a_checkpoint_deletes_the_mailbox_and_rejects_sends() {
     shard.commit(write);
     shard.shard.complete_checkpoint();
 
-    let chunk_key = crate::keys::build_chunk_key(account.device, 1);
-    assert!(shard.shard.state.get(&chunk_key).unwrap().is_some());
+    assert!(shard.merge_and_count_envelope_bytes() > 0);
     shard.write_checkpoint();
-    assert_eq!(shard.shard.state.get(&chunk_key).unwrap(), None);
+    assert_eq!(shard.merge_and_count_envelope_bytes(), 0);
     assert_eq!(shard.apply(account.build_send(1, &[&sender], "from the revoked device")), []);
     shard.apply(sender.build_send(2, &[&account], "with the old device list"));
     assert_eq!(shard.build_ack(&sender).results[0].recipients[0].device_list_version, 2);

@@ -1,12 +1,9 @@
 //! Forwards, mailboxes and reclamation across a split.
 
-use std::ops::ControlFlow;
-
 use ruvo_protocol::NodeId;
 
 use super::*;
 use crate::format::ForwardBatch;
-use crate::keys::Table;
 
 const QUARTER: u64 = 1 << 62;
 const OTHER_RANGE: HashRange = HashRange { first: 0, last: 2 * QUARTER - 1 };
@@ -19,7 +16,7 @@ impl TestShard {
         self.shard.begin_split_checkpoint(HALVES[1]);
         let write = self.shard.prepare_checkpoint_write(usize::MAX).unwrap();
         self.commit(write);
-        HALVES.map(|range| Self::load(range, self.store.clone()))
+        HALVES.map(|range| Self::load_with_layout(range, self.store.clone(), self.uses_runs))
     }
 
     fn build_batch(&mut self, destination: HashRange) -> ForwardBatch {
@@ -79,22 +76,21 @@ fn each_half_forwards_the_pending_sends_of_its_own_accounts() {
 
 #[test]
 fn child_reclaims_the_envelopes_that_it_inherited() {
+    [false, true].into_iter().for_each(check_inherited_envelopes);
+}
+
+fn check_inherited_envelopes(uses_runs: bool) {
     let (sender, recipient) = (TestAccount::find_in_range(HALVES[0], 0), TestAccount::find_in_range(HALVES[1], 0));
-    let mut parent = TestShard::new(PARENT_RANGE, &[&sender, &recipient]);
+    let mut parent = TestShard::new_with_layout(PARENT_RANGE, &[&sender, &recipient], uses_runs);
     parent.apply(sender.build_send(1, &[&recipient], vec![7; 10_000]));
     parent.apply(build_time(1_000));
     let [_, mut child] = parent.split();
-    let count_chunk_bytes = |shard: &mut TestShard| {
+    let count_stored_bytes = |shard: &mut TestShard| {
         (0..3).for_each(|_| shard.write_checkpoint());
-        let (mut byte_count, start, end) = (0, [Table::Chunk as u8], [Table::Chunk as u8 + 1]);
-        let result = shard.shard.state.scan(&start, &end, &mut |_, value| {
-            byte_count += value.len();
-            ControlFlow::Continue(())
-        });
-        result.map(|()| byte_count).unwrap()
+        shard.merge_and_count_envelope_bytes()
     };
-    assert!(count_chunk_bytes(&mut child) > 10_000);
+    assert!(count_stored_bytes(&mut child) > 10_000);
     child.apply(build_time(1_000 + RETENTION_MS + 1));
-    assert!(count_chunk_bytes(&mut child) < 100);
+    assert!(count_stored_bytes(&mut child) < if uses_runs { 300 } else { 100 }, "a run also has an index");
     assert_eq!(child.read_bodies(&recipient, 0).unwrap_err().sender_account_ids, [sender.id().to_bytes()]);
 }

@@ -12,7 +12,7 @@ const RANGE: HashRange = HashRange { first: 0, last: u64::MAX };
 /// Stores one envelope for `TestAccount::new(1)`, edits the value at `key` or its header, and reads the mailbox after a restart.
 fn read_with_edited_value<M: Message + Default>(key: Vec<u8>, edit: impl FnOnce(&mut M)) -> Result<(), StorageError> {
     let (recipient, sender) = (TestAccount::new(1), TestAccount::new(2));
-    let mut fixture = TestShard::new(RANGE, &[&recipient, &sender]);
+    let mut fixture = TestShard::new_chunked(RANGE, &[&recipient, &sender]);
     fixture.apply(sender.build_send(1, &[&recipient], "body"));
     fixture.write_checkpoint();
     let state = fixture.shard.state.clone();
@@ -79,7 +79,7 @@ fn repeated_outbox_position_is_an_error() {
 #[test]
 fn marker_beyond_the_mailbox_is_an_error() {
     let (recipient, sender) = (TestAccount::new(1), TestAccount::new(2));
-    let mut fixture = TestShard::new(RANGE, &[&recipient, &sender]);
+    let mut fixture = TestShard::new_chunked(RANGE, &[&recipient, &sender]);
     fixture.apply(sender.build_send(1, &[&recipient], "body"));
     fixture.write_checkpoint();
     let mut marker = Vec::new();

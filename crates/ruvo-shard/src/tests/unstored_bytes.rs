@@ -12,7 +12,7 @@ fn count_covers_each_untrimmed_copy_and_ends_with_the_last_trim() {
     let [sender, recipients @ ..] = accounts.each_ref();
     for seed in 0..100 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut fixture = TestShard::new(HashRange::FULL, &accounts.each_ref());
+        let mut fixture = TestShard::new_chunked(HashRange::FULL, &accounts.each_ref());
         let (mut sizes, mut trimmed_counts) = (Vec::new(), [0; 2]);
         let (mut stored_count, mut captured_count, mut write) = (0, None, None);
         for _ in 0..100 {
@@ -54,7 +54,7 @@ fn count_covers_each_untrimmed_copy_and_ends_with_the_last_trim() {
 #[test]
 fn trims_shrink_a_checkpoint_that_has_begun() {
     let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
-    let mut fixture = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    let mut fixture = TestShard::new_chunked(HashRange::FULL, &[&sender, &recipient]);
     (1..=4).for_each(|sequence| drop(fixture.apply(sender.build_send(sequence, &[&recipient], "body"))));
     fixture.shard.begin_checkpoint();
     for (sequence, remaining_count) in [(0, 4), (3, 1), (4, 0)] {

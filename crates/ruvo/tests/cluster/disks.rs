@@ -38,6 +38,13 @@ fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     }
 }
 
+/// Returns the file that has the backlog of [`create_backlog`].
+fn find_largest_run(node: &LocalNode) -> PathBuf {
+    let paths = fs::read_dir(node.data_directory()).unwrap().map(|entry| entry.unwrap().path());
+    let paths = paths.filter(|path| path.file_name().unwrap().to_str().unwrap().starts_with("run-"));
+    paths.max_by_key(|path| fs::metadata(path).unwrap().len()).unwrap()
+}
+
 fn swap_disks(first_node: &LocalNode, second_node: &LocalNode) {
     let temporary_path = first_node.data_directory().with_extension("swapped");
     fs::rename(first_node.data_directory(), &temporary_path).unwrap();
@@ -173,11 +180,11 @@ async fn salvage_of_disks_with_damaged_wals_loses_no_envelope() {
 }
 
 /// Returns a stopped cluster whose nodes have quarantined their disks, the sender of its backlog, and the recipient.
-/// Each node's file of values has a flipped bit at its `offsets`.
+/// Each node's run has a flipped bit at its `offsets`.
 async fn quarantine_damaged_disks(offsets: [&[usize]; 3]) -> (TestCluster, Device, Device) {
     let (cluster, sender, recipient) = create_backlog().await;
     for (node, offsets) in cluster.nodes().iter().zip(offsets) {
-        offsets.iter().for_each(|&offset| flip_bit(&node.data_directory().join("values-0000000000000000"), offset));
+        offsets.iter().for_each(|&offset| flip_bit(&find_largest_run(node), offset));
         fs::write(node.data_directory().join("corrupt"), "a read found the damage").unwrap();
     }
     wait_for_quarantines(&cluster);
@@ -450,7 +457,7 @@ fn back_up_damaged_leader(cluster: &TestCluster) -> (&LocalNode, PathBuf) {
     let node_ids = cluster.administrator().fetch_cluster_map().shards[0].replicas.clone();
     // It is the preferred leader.
     let damaged_node = &cluster.nodes()[node_ids[0].0 as usize];
-    flip_bit(&damaged_node.data_directory().join("values-0000000000000000"), 100_000);
+    flip_bit(&find_largest_run(damaged_node), 100_000);
 
     let backup_path = cluster.directory().join("backup");
     wait_until("a backup from the damaged node", || {
@@ -506,7 +513,7 @@ async fn two_damaged_replicas_are_rebuilt_from_the_third() {
     let client = AdminClient::new(&AdminConfig::read(&cluster.admin_config_path()).unwrap(), TIMEOUT).unwrap();
     // Both are preferred to the third as leaders.
     for &index in &indexes[..2] {
-        flip_bit(&cluster.nodes()[index].data_directory().join("values-0000000000000000"), 100_000);
+        flip_bit(&find_largest_run(&cluster.nodes()[index]), 100_000);
         let node = AdminNode::from(&cluster.cluster_map().nodes[index]);
         assert!(verify_backup(&mut client.open_backup(&node, ShardId(0), false).unwrap()).is_err());
     }

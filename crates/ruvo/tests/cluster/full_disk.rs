@@ -20,12 +20,19 @@ use crate::membership::{count_replicas, send_until};
 use crate::operations::try_admin;
 use crate::restarts::Conversation;
 
+/// The last feature version whose checkpoints copy a body for each device, or are compact.
+const CHUNK_FEATURE_VERSION: u32 = 3;
 /// Names the tmpfs, in the process that runs in the mount namespace.
 const MOUNT_PATH_VARIABLE: &str = "RUVO_TEST_MOUNT_PATH";
 
 /// Returns a cluster on a small tmpfs. Outside of its mount namespace, runs the calling test inside and returns `None`.
 fn start_cluster_on_tmpfs(size: &str, node_count: usize) -> Option<TestCluster> {
     start_cluster_with_checkpoints(size, node_count, 4 << 20, Duration::from_secs(1), FEATURE_VERSION)
+}
+
+/// Like [`start_cluster_on_tmpfs`] with three nodes, before their upgrade is finalized.
+fn start_cluster_with_chunks(size: &str) -> Option<TestCluster> {
+    start_cluster_with_checkpoints(size, 3, 4 << 20, Duration::from_secs(1), CHUNK_FEATURE_VERSION)
 }
 
 /// Like [`start_cluster_on_tmpfs`] with three nodes, whose checkpoints wait if their copies do not fit.
@@ -397,7 +404,7 @@ async fn disk_that_a_backlog_fills_recovers_when_the_backlog_is_trimmed() {
 
 #[tokio::test]
 async fn group_messages_whose_copies_exceed_the_disks_are_refused_until_the_trims() {
-    let Some(cluster) = start_cluster_on_tmpfs("500m", 3) else { return };
+    let Some(cluster) = start_cluster_with_chunks("500m") else { return };
     cluster.nodes().iter().for_each(|node| separate_disk(&cluster, node));
     let mut sender = cluster.create_device(cluster.list_shard_ids()[0]).await;
     let mut recipients = create_offline_devices(&cluster, &cluster.list_shard_ids(), 120).await;
@@ -421,7 +428,7 @@ async fn group_messages_whose_copies_exceed_the_disks_are_refused_until_the_trim
 #[tokio::test]
 async fn copies_that_exceed_one_disk_suspend_no_replica_before_their_trims() {
     let Some(cluster) =
-        start_cluster_with_checkpoints("3000m", 3, 48 << 20, Duration::from_secs(3_600), FEATURE_VERSION)
+        start_cluster_with_checkpoints("3000m", 3, 48 << 20, Duration::from_secs(3_600), CHUNK_FEATURE_VERSION)
     else {
         return;
     };
@@ -466,7 +473,7 @@ async fn split_waits_for_the_trims_that_its_checkpoint_needs() {
 
 #[tokio::test]
 async fn copies_that_exceed_the_disks_prevent_no_backup_and_outlast_a_restart() {
-    let Some(cluster) = start_cluster_on_tmpfs("500m", 3) else { return };
+    let Some(cluster) = start_cluster_with_chunks("500m") else { return };
     let (sender, mut recipients) = block_checkpoints(&cluster).await;
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     cluster.run_admin(&["backup", "--output", directory.path().to_str().unwrap()]);
@@ -479,7 +486,7 @@ async fn copies_that_exceed_the_disks_prevent_no_backup_and_outlast_a_restart() 
 
 #[tokio::test]
 async fn follower_whose_copies_exceed_its_disk_applies_traffic_a_split_and_gradual_trims() {
-    let Some(cluster) = start_cluster_on_tmpfs("3000m", 3) else { return };
+    let Some(cluster) = start_cluster_with_chunks("3000m") else { return };
     let node = separate_first_disk(&cluster);
     let (mut sender, mut recipients) = send_excess_copies(&cluster).await;
     let (shard_id, replica_count) = (cluster.list_shard_ids()[0], cluster.get_node_state(0).unwrap().shards.len());
@@ -498,6 +505,45 @@ async fn follower_whose_copies_exceed_its_disk_applies_traffic_a_split_and_gradu
     }
     wait_until("the trims", || cluster.get_node_state(0).is_some_and(|node| node.ready && !node.is_disk_low));
     assert!(!std::fs::read_to_string(node.log_path()).unwrap().contains("the replica is suspended"));
+    check_and_remove_nodes(&cluster);
+}
+
+#[tokio::test]
+async fn group_messages_whose_copies_would_exceed_the_disks_are_stored_once() {
+    let Some(cluster) = start_cluster_on_tmpfs("500m", 3) else { return };
+    cluster.nodes().iter().for_each(|node| separate_disk(&cluster, node));
+    let mut sender = cluster.create_device(cluster.list_shard_ids()[0]).await;
+    let mut recipients = create_offline_devices(&cluster, &cluster.list_shard_ids(), 120).await;
+    // The copies would have 360 MB, and each disk has 256 MiB.
+    sender.body_bytes = 120_000;
+    sender.send_messages(&Vec::from_iter(recipients.iter().map(Device::account_id)), 0..25).await;
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    cluster.run_admin(&["backup", "--output", directory.path().to_str().unwrap()]);
+
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    cluster.apply_to_nodes(LocalNode::start).unwrap();
+    recipients[119].assert_received(sender.account_id(), 0..25).await;
+    assert!(!is_refused_for_disk_space(&sender));
+    for node in cluster.nodes() {
+        assert!(!std::fs::read_to_string(node.log_path()).unwrap().contains("the disk level changed"));
+    }
+    check_and_remove_nodes(&cluster);
+}
+
+#[tokio::test]
+async fn finalized_upgrade_keeps_the_envelopes_of_a_low_disk_and_moves_them_to_runs() {
+    let Some(cluster) = start_cluster_with_chunks("500m") else { return };
+    let (sender, mut recipients) = block_checkpoints(&cluster).await;
+    cluster.run_admin(&["finalize-upgrade"]);
+    acknowledge_envelopes(&mut recipients[..10]).await;
+    wait_until("the migration", || {
+        let mut logs = cluster.nodes().iter().map(|node| std::fs::read_to_string(node.log_path()).unwrap());
+        logs.all(|log| log.contains("moved the shard's last chunks to runs"))
+    });
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    cluster.apply_to_nodes(LocalNode::start).unwrap();
+    recipients[19].assert_received(sender.account_id(), 0..60).await;
+    recipients[999].assert_received(sender.account_id(), 60..61).await;
     check_and_remove_nodes(&cluster);
 }
 

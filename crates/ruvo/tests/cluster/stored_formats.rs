@@ -17,7 +17,7 @@ use ruvo_session::test_identity::TestAccount;
 use tempfile::TempDir;
 
 use crate::device::Device;
-use crate::fixture::{TestCluster, create_options, run_command};
+use crate::fixture::{TestCluster, create_options, run_command, wait_until, write_feature_version};
 
 const NEXT_FIXTURE_NAME: &str = "relay-1.tar.gz";
 const RETENTION: Duration = Duration::from_secs(1_000 * 365 * 24 * 3600);
@@ -104,6 +104,35 @@ async fn earlier_disks_open_with_every_envelope() {
             fs::rename(files.path().join(format!("node-{}/data", node.index())), node.data_directory()).unwrap();
         }
         let cluster = TestCluster::start_cluster(cluster);
+        for mut device in connect_recipients(&cluster, false).await {
+            device.assert_received(TestAccount::derive_account_id(SENDER_SEED), 0..MESSAGE_COUNT).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn envelopes_of_earlier_disks_move_to_runs_once_the_upgrade_is_finalized() {
+    for (files, cluster, _owner) in unpack_fixtures() {
+        let feature_version = read_toml_file::<ClusterMap>(&files.path().join("cluster.toml")).unwrap().feature_version;
+        write_feature_version(&cluster, feature_version);
+        for node in cluster.nodes() {
+            _ = fs::remove_dir_all(node.data_directory());
+            fs::rename(files.path().join(format!("node-{}/data", node.index())), node.data_directory()).unwrap();
+        }
+        let cluster = TestCluster::start_cluster(cluster);
+        let has_runs = |node: &LocalNode| {
+            let mut entries = fs::read_dir(node.data_directory()).unwrap();
+            entries.any(|entry| entry.unwrap().file_name().to_string_lossy().starts_with("run-"))
+        };
+        let write_checkpoints =
+            |name| cluster.run_admin(&["backup", "--output", cluster.directory().join(name).to_str().unwrap()]);
+        write_checkpoints("before");
+        assert_eq!(cluster.nodes().iter().any(has_runs), feature_version >= 4, "0.2.0 cannot open a disk with runs");
+        cluster.run_admin(&["finalize-upgrade"]);
+        write_checkpoints("after");
+        wait_until("the runs", || cluster.nodes().iter().all(has_runs));
+        cluster.apply_to_nodes(LocalNode::kill).unwrap();
+        cluster.start_stopped_nodes();
         for mut device in connect_recipients(&cluster, false).await {
             device.assert_received(TestAccount::derive_account_id(SENDER_SEED), 0..MESSAGE_COUNT).await;
         }

@@ -114,6 +114,16 @@ impl StoredFile {
         Ok(value.expect("a file is decoded as one type"))
     }
 
+    /// Returns a copy in memory whose page with `offset` fails its checksum, to test a salvage.
+    pub fn copy_with_damage(&self, offset: u64) -> Result<Self> {
+        let mut writer = FileWriter::new(None, FullDiskAction::Fail);
+        let start = offset - offset % PAGE_CONTENT_BYTES as u64;
+        writer.append(&self.read(0..start)?)?;
+        writer.append_damaged_page((self.length() - start).min(PAGE_CONTENT_BYTES as u64))?;
+        writer.append(&self.read(writer.length()..self.length())?)?;
+        writer.finish()
+    }
+
     /// Returns the file's ID and length, as the value of its key.
     pub(crate) fn encode_reference(&self) -> Vec<u8> {
         [self.contents.id.to_le_bytes(), self.contents.length.to_le_bytes()].concat()

@@ -1,0 +1,75 @@
+//! Runs the merges of the shards' runs, one at a time and in turns.
+
+use std::ops::Bound;
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::ShardId;
+use ruvo_shard::{MergeLimits, MergeOutcome};
+use ruvo_storage::{Job, JobQueue};
+
+use super::ShardsView;
+use crate::effect::{Effect, JobOutput, JobResult};
+use crate::peer_wire::DiskLevel;
+
+/// A merge may take this fraction of the free space. The rest is left to the WAL and to checkpoints.
+const FREE_SPACE_DIVISOR: u64 = 3;
+/// The wait of a merge that lacks space.
+const RETRY_INTERVAL: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Merges {
+    /// Whether a job or its commit is in progress.
+    is_running: bool,
+    last_shard_id: Option<ShardId>,
+    /// The shards whose last job has lacked space, and when they try again.
+    waiting_ids: Vec<ShardId>,
+    retry_at: Option<Instant>,
+}
+
+impl ShardsView<'_> {
+    /// Starts the job of the next shard that needs one, unless one is in progress.
+    pub fn start_merge(&mut self) {
+        let is_disk_low = self.state.get_node_disk_level(self.context.node_id) != DiskLevel::Normal;
+        let (merges, replicas) = (&mut self.state.merges, &mut self.state.replicas);
+        if merges.is_running {
+            return;
+        }
+        if merges.retry_at.take_if(|time| *time <= self.context.now.instant).is_some() {
+            for shard_id in merges.waiting_ids.drain(..) {
+                replicas.entry(shard_id).and_modify(|replica| replica.shard.retry_merge());
+            }
+        }
+        let free_bytes = self.state.disk_budget.as_ref().map_or(u64::MAX, |budget| budget.projected_bytes);
+        let fan_in = self.context.options.merge_fan_in;
+        let limits = MergeLimits { fan_in, max_output_bytes: free_bytes / FREE_SPACE_DIVISOR, is_disk_low };
+        let start = merges.last_shard_id.map_or(Bound::Unbounded, Bound::Excluded);
+        let job = [start, Bound::Unbounded].into_iter().find_map(|start| {
+            let mut replicas = replicas.range_mut((start, Bound::Unbounded));
+            replicas.find_map(|(&shard_id, replica)| Some((shard_id, replica.shard.prepare_merge(limits)?)))
+        });
+        let Some((shard_id, job)) = job else { return };
+        (merges.is_running, merges.last_shard_id) = (true, Some(shard_id));
+        let job = Job::new(JobQueue::Merge, || job.run());
+        let job = job.map(move |outcome| JobResult(JobOutput::Merged { shard_id, outcome: Box::new(outcome) }));
+        self.context.output.effects.push_back(Effect::RunJob(job));
+    }
+
+    pub fn handle_merge_outcome(&mut self, shard_id: ShardId, outcome: MergeOutcome) {
+        self.state.replicas.entry(shard_id).and_modify(|replica| replica.shard.complete_merge(&outcome));
+        let merges = &mut self.state.merges;
+        if outcome.lacks_space && !merges.waiting_ids.contains(&shard_id) {
+            merges.waiting_ids.push(shard_id);
+            merges.retry_at.get_or_insert(self.context.now.instant + RETRY_INTERVAL);
+        }
+        let Some(commit) = outcome.commit else { return self.complete_merge() };
+        self.context.counters.merge_count += 1;
+        let job = Job::new(JobQueue::StoreWrite, || commit.run()).map(|()| JobResult(JobOutput::MergeCommitted));
+        self.context.output.effects.push_back(Effect::RunJob(job));
+    }
+
+    /// Starts the next job at once, since a backlog of merges must not wait for ticks.
+    pub fn complete_merge(&mut self) {
+        self.state.merges.is_running = false;
+        self.start_merge();
+    }
+}

@@ -1,0 +1,64 @@
+# Mailbox runs
+
+## The problem
+
+Version 0.2.0 stored a mailbox as chunks: one key per mailbox and checkpoint, with large values in a value log. The benchmarks had dense
+mailboxes, which hid what production does. There, an offline mailbox gets 0.4 envelopes per checkpoint, so nearly every envelope is its own key.
+
+| Measured on 0.2.0 | |
+|---|---|
+| A backlog of 300,000 envelopes from 75,000 checkpoints, cold, 0.5 ms per read | 54 s, in 74,000 serial reads. The disk needs 0.5 s |
+| Store writes per byte of payload, with 2 M mailboxes | 11 |
+| One send of 128 KiB to 5,000 accounts | 2 GB on three nodes |
+| Expiry of everything | Wrote 130% of the data |
+
+## Options
+
+| Option | Aged backlog | Writes per payload byte | Verdict |
+|---|---|---|---|
+| Chunks, with 32 parallel reads | 74,000 reads: 25 s at 3,000 IOPS (computed) | 15 | Bound by IOPS |
+| Chunks inside the LSM tree | 0.4 s | 21 | Too many writes |
+| A log of bodies in time order, with pointers | 300,000 reads (computed) | 1, and the index | Needs sorting, which makes it the next one |
+| **Sorted runs, merged by size and age** | 636 reads in a prototype | 2.5 in the prototype | Built |
+
+## Decisions
+
+**A file is the value of a key.** The store, and not the shard, owns the files. A commit gives a key a file, and a reference count in memory
+removes it after the last key and snapshot. Splits, the deletion of a replica, snapshots, backups and salvage then needed almost no new
+logic: they already worked on keys. The alternative, a manifest per shard, would have repeated each of those.
+
+A snapshot of the store must list the files of exactly its commit, and the event loop takes snapshots, so it cannot wait for a commit. Keeping
+the previous snapshot during a commit would have retained one more memtable. Instead a snapshot that is taken during a commit has both lists,
+and reads one changed key to learn which applies.
+
+**Checksums are in the pages of the file**, and not in the run's format. The sender of a snapshot copies byte ranges, and must not pass
+damage on to a new replica. A salvage copies an unreadable page as one with a wrong checksum, so one mechanism also tells the repair what is lost.
+
+**Expired envelopes become gaps in a run**, and not markers in the LSM tree. Expiry is then a merge like any other, and the gaps are written once.
+It has one cost: a disk without a free block cannot expire a run until something else frees a few pages.
+
+**Live bytes are sampled.** The prototype had a footer with each account's sequences, which is as large as the accounts. 128 samples per run
+at even distances estimate the same within a few percent, and a wrong estimate costs only a needless or a late rewrite.
+
+**A merge reads all stored accounts once**, in order, instead of looking each up. That is sequential on a cold disk, and does not depend on
+how accounts are stored.
+
+**A run is as long as a shard's window, up to 1 GiB.** Cutting runs into pieces by account would need less free space for a merge, but 30 times the files.
+
+**Chunks are migrated, not left to expire.** Their markers never expire, so the old reader could otherwise never be removed. A step moves whole
+accounts, so a mailbox has either all of its chunks or none.
+
+**A deleted account's ciphertext stays until the next rewrite, at most 1.2 retention periods.** A shard of 17,000 accounts sees deletions
+and revocations every day. A deadline of a day would rewrite all 30 runs daily, which is ten times all other writes.
+
+**The disk's format version stays 4.** Nothing in the WAL or the manifest changed, and 0.2.0 already refuses a shard of state 7 and a map of
+feature version 4. Backups with runs have version 3, since 0.2.0 would ignore the new fields.
+
+## Wrong guesses
+
+- One rule for all sizes, "32 runs, and 16 times the largest", wrote a production shard 3.8 times in the policy's model: 200 KB, 6 MB, 100 MB,
+  and a day. Runs above 1 MiB now wait for 64 times, and a window that has ended needs twice instead of 1.33 times. That gives 3.0, with up to
+  100 runs instead of 54.
+- `RUVOBK02` and `RUVOBK03` differ in one bit, and the test that flips each bit of a backup found that no checksum covered it.
+- A reader remembers the run at which it continues. A peek outlives the replacement of its replica by a snapshot, whose runs have other
+  numbers, so that hint names its state.
