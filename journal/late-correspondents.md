@@ -14,16 +14,16 @@
 | Keep the own gap open after every loss on the relay | A new correspondent with a gap of its own would wait for this device, and this device for it, so new conversations would have a gap for good |
 | Open the own gap again when a request shows older operations | A request is not signed for the history, so any account could hold the device's groups |
 
+## Two more orders
+
+An independent model tester found two orders that the first fix missed. Both had one cause: the mark depended on the order of events, and on one side.
+
+| Order | Fix | Test |
+|---|---|---|
+| A newly linked device gets the peer's operations before it inherits the recovery | The inheritance also marks the stored conversations | `device_that_is_linked_after_an_incomplete_recovery_keeps_the_gap_of_a_late_correspondent` |
+| A device of the peer never got the conversation, and reports no gap | Each answer tells a correspondent of the incomplete recovery. A peer whose relay has lost envelopes too then marks the conversation, and reports that | `second_device_of_a_late_correspondent_does_not_end_the_gap_of_a_lost_store` |
+
 ## What remains
-
-An independent model tester found an order that the fix misses. A newly linked device gets the peer's operations before its own account has answered it, and so before it inherits the recovery.
-It then marks no conversation, and reports no gap. That closes the peer's gap, whose next answer ends the recovered device's too. Version 624efec has the same result.
-
-Marking the stored conversations at the inheritance would probably fix it. It was found too late for an attempt.
-`device_that_is_linked_after_an_incomplete_recovery_keeps_the_gap_of_a_late_correspondent` is expected to fail.
-
-The tester also found that any device of the peer ends the mark if it reports no gap in this account. One that has never got the conversation has none, although its mailbox was lost too.
-That was also too late for an attempt, and `second_device_of_a_late_correspondent_does_not_end_the_gap_of_a_lost_store` is expected to fail.
 
 The fix has a regression, which the same tester found. The device reports a gap in its whole account, so the correspondent's gap never closes, even if the lost store wrote nothing. It then also shows
 in groups that are created later. About 200 probes had no hold. I kept the fix, because the tester's 21 random runs had 3 silent losses with it and 11 without.

@@ -18,8 +18,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A rollback before `finalize-upgrade` skips messages | Reading | That log has no branches | D `rollback_before_the_upgrade_is_finalized_skips_no_message` |
 | A former member hides its own message | A review | An attempt [kept voided messages for good](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_ignores_the_confirmation_of_a_removed_admin` |
 | A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives: [a proof](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost) | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
-| After a relay restore and a recovery, a newly linked device closes the gap of a correspondent that returns late | A tester | [Narrowed](late-correspondents.md#what-remains) to one order of answers; found too late for an attempt | D `device_that_is_linked_after_an_incomplete_recovery_keeps_the_gap_of_a_late_correspondent` |
-| So does a device of that correspondent that has never got the conversation | A tester | [It reports no gap in an account that it does not know](late-correspondents.md#what-remains); found too late for an attempt | D `second_device_of_a_late_correspondent_does_not_end_the_gap_of_a_lost_store` |
 | A direct conversation that is lost everywhere shows no gap when it is opened again | The simulator | Its next opening looks like its first: [impossible](limits-of-evidence.md#a-conversation-that-is-lost-everywhere). The account shows a gap | D `conversation_that_the_relay_and_every_store_have_lost_shows_a_gap_when_it_is_opened_again` |
 | A retry reaches a member that was removed after its encryption | Reading | The message precedes the removal, so no promise is broken. [An attempt passes the test](removed-recipients.md#an-attempt-for-unaccepted-sends), but renews every session at each such reconnect, and was left out without a test under load | D `retry_of_an_unaccepted_send_omits_a_removed_member` |
 | The relay loses a leaving | The simulator | The device that left looks like any absent one: [a proof and two attempts](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
@@ -73,4 +71,3 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
 | A store that an earlier version has closed does not open without a free inode | A tester | SQLite must create its log, which those versions delete. Not attempted | Only root can mount such a file system |
 | On a node of 0.1.0, a connected device misses its account's block, and sends to a member that the blocked admin has removed | A tester | That node does not announce a changed block. Not attempted | The suites build no earlier version |
-| In a group of three, a removal stays held if its author's own account has a lasting gap | The convergence test; a tester | By reading, `knows_member` and `is_exhausted` omit the target of the pending removal, so its answer does not count. Diagnosed too late to change and review a rule of holds | `devices_also_converge_despite_revocations_and_restores` shows it in about 3% of its runs; no directed test was written |

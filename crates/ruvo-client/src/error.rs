@@ -64,6 +64,10 @@ pub enum Error {
     UnknownAccount { account_id: AccountId },
     #[error("device {device_id} does not belong to this account")]
     UnknownDevice { device_id: DeviceId },
+    #[error(
+        "device {device_id} may have the only copy of a part of the history; sync it and another device of the account in turn, or force the revocation"
+    )]
+    OnlyCopy { device_id: DeviceId },
     #[error(transparent)]
     DeviceList(Arc<DeviceListError>),
     #[error(transparent)]
@@ -159,6 +163,7 @@ impl Error {
             Self::InvalidConfig(_) => "invalid_config",
             Self::UnknownAccount { .. } => "unknown_account",
             Self::UnknownDevice { .. } => "unknown_device",
+            Self::OnlyCopy { .. } => "only_copy",
             Self::DeviceList(error) if **error == DeviceListError::LastDevice => "last_device",
             Self::DeviceList(_) => "invalid_device_change",
             Self::History(error) => classify_history_error(error),

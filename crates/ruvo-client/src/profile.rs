@@ -299,6 +299,11 @@ impl Progress {
         relay_time_ms + self.sync_clock_offset_ms
     }
 
+    /// Whether the relay's `time_ms` precedes the loss at `lost_at`, which is a reading of the sync clock, or 0 without a loss.
+    pub fn is_dated_before(&self, time_ms: Option<u64>, lost_at: u64) -> bool {
+        lost_at > 0 && time_ms.is_some_and(|time_ms| self.read_sync_time(time_ms) <= lost_at)
+    }
+
     /// Keeps the sync clock running after the relay's time has jumped back. No request would be repeated otherwise.
     pub fn correct_sync_clock(&mut self, relay_time_ms: u64) {
         let lead_ms = self.sync_clock.saturating_sub(self.read_sync_time(relay_time_ms));

@@ -47,7 +47,7 @@ impl TestSender {
             key_header: Bytes::new(),
         };
         if is_known {
-            device.store_device_list(sender.history.account_id(), &sender.list_entries).unwrap();
+            device.store_device_list(sender.history.account_id(), 0, &sender.list_entries).unwrap();
         }
         let (peer_keys, prekey) = (device.identity().public_keys(), device.identity().sign_fallback_key());
         assert!(sender.open_channel().create_session(&sender.keys, &peer_keys, &prekey).unwrap());

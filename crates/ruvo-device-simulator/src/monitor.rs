@@ -28,6 +28,8 @@ pub struct Monitor {
     record: Rc<RefCell<Record>>,
     /// The parent directory of all devices' stores.
     directory: PathBuf,
+    /// The `has_gap` of each listed conversation after the last poll.
+    gap_states: RefCell<BTreeMap<ConversationId, bool>>,
 }
 
 impl Monitor {
@@ -41,6 +43,7 @@ impl Monitor {
             events,
             record: Rc::clone(record),
             directory: directory.into(),
+            gap_states: RefCell::default(),
         };
         world::access(|world| world.processes[device].observer = Some(Box::new(move || monitor.update_record())));
     }
@@ -59,7 +62,9 @@ impl Monitor {
                 operation.membership_time = operation.membership_time.min(connected_at);
             }
         }
-        for event in self.events.try_iter() {
+        let events: Vec<_> = self.events.try_iter().collect();
+        self.check_gap_events(client, record, &events)?;
+        for event in events {
             match event {
                 Event::MessagesChanged { messages, .. } => {
                     for identity in messages {
@@ -97,6 +102,28 @@ impl Monitor {
             }
         }
         self.record_missing_copies(client, record)
+    }
+
+    /// Reports each change of `has_gap` that none of `events` announces.
+    fn check_gap_events(&self, client: &Client, record: &mut Record, events: &[Event]) -> Result<()> {
+        // The events of a catch-up follow its commit, and reading a conversation can itself find damage.
+        let progress = client.get_sync_progress();
+        let may_read_damage = record.devices[self.device].is_damaged;
+        if may_read_damage || progress.downloaded_count < progress.backlog_count {
+            self.gap_states.borrow_mut().clear();
+            return Ok(());
+        }
+        let is_announced = |id| {
+            let names_id = |event: &Event| matches!(event, Event::ConversationChanged(it) if *it == id);
+            events.iter().any(|event| matches!(event, Event::GapsChanged) || names_id(event))
+        };
+        for Conversation { id, has_gap, .. } in client.list_conversations()? {
+            if self.gap_states.borrow_mut().insert(id, has_gap) == Some(!has_gap) && !is_announced(id) {
+                let description = format_args!("has_gap of {id} became {has_gap} without an event");
+                record.report_violation("silent_gap_change", self.device, description);
+            }
+        }
+        Ok(())
     }
 
     /// Updates `earlier_copy` of the held changes of members. Once one is sent, its ID no longer identifies that copy.

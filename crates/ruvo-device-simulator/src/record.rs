@@ -68,6 +68,8 @@ pub struct Device {
     pub restore_count: usize,
     /// The operations whose ID was in a damaged header without a second copy: their own, or that of an edit or a delete.
     pub damaged_headers: BTreeSet<OperationNumber>,
+    /// Whether a bit of its files has flipped.
+    pub is_damaged: bool,
     /// Whether it was restored in place, and has not logged in since.
     pub has_undetected_restore: bool,
     /// When its last successful sync began.

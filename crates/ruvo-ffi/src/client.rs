@@ -137,10 +137,12 @@ impl Client {
         self.call_on_thread(timeout, move |client, timeout| client.approve_link(&code, timeout)).await
     }
 
-    /// Revokes a device of the account, which may be this one but not the last.
-    #[uniffi::method(default(timeout = None))]
-    pub async fn revoke_device(&self, device_id: DeviceId, timeout: Option<Timeout>) -> Result<()> {
-        self.call_on_thread(timeout, move |client, timeout| client.revoke_device(device_id, timeout)).await
+    /// Revokes a device of the account, which may be this one but not the last. Without `force`, it fails with `OnlyCopy`
+    /// if that device may have the only copy of a part of the history.
+    #[uniffi::method(default(timeout = None, force = false))]
+    pub async fn revoke_device(&self, device_id: DeviceId, timeout: Option<Timeout>, force: bool) -> Result<()> {
+        let revoke_device = if force { sdk::Client::force_revoke_device } else { sdk::Client::revoke_device };
+        self.call_on_thread(timeout, move |client, timeout| revoke_device(client, device_id, timeout)).await
     }
 
     /// Replaces the account's recovery key, and returns the new one only this once. Devices that the old key has added

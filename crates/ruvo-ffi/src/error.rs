@@ -75,6 +75,8 @@ define_errors! {
     UnknownDevice = "unknown_device",
     /// The account's last device cannot be revoked.
     LastDevice = "last_device",
+    /// The revocation would discard the only copy of a part of the history. Sync both devices, or force it.
+    OnlyCopy = "only_copy",
     /// The device list cannot take the change, for example because it is full.
     InvalidDeviceChange = "invalid_device_change",
     /// The device is revoking itself or deleting its account, and creates no operation until that call fails.

@@ -26,6 +26,11 @@ pub const DEVICE_LIST_ARCHIVE_FEATURE_VERSION: u32 = 4;
 /// The entries of an archived page. It is part of the stored format.
 const PAGE_LENGTH: u32 = 64;
 
+/// Returns the most entries that a shard reads to rebuild a device list of `version`.
+pub fn count_read_list_entries(version: u32, feature_version: u32) -> u32 {
+    if feature_version >= DEVICE_LIST_ARCHIVE_FEATURE_VERSION { version.min(PAGE_LENGTH) } else { version }
+}
+
 impl DeviceListRecord {
     fn archived_version(&self) -> u32 {
         self.archived.as_ref().map_or(0, |summary| summary.version)

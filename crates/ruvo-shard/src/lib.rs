@@ -66,6 +66,7 @@ pub use authorization::{
 pub use backlog::{Backlog, BacklogPages, BacklogRead, Backlogs};
 pub use checkpoint::CheckpointWrite;
 pub use compact_checkpoint::COMPACT_CHECKPOINT_FEATURE_VERSION;
+pub use device_lists::count_read_list_entries;
 pub use early_trims::TrimScan;
 pub use envelope_log::{EnvelopeView, UnstoredBytes};
 pub use history::PositionStatus;

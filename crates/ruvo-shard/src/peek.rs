@@ -1,7 +1,7 @@
 //! Reads one envelope for a notification, with the earlier headers that may hold its key, or the whole earlier envelopes.
 
 use ruvo_protocol::wire::{Envelope, Error, ErrorCode, PeekEnvelope, PeekedEnvelopes};
-use ruvo_protocol::{ClusterId, DeviceAddress};
+use ruvo_protocol::{ClusterId, DeviceAddress, DeviceIndex};
 use ruvo_storage::StorageError;
 
 use crate::envelope_log::EnvelopeView;
@@ -24,6 +24,8 @@ pub struct Peek {
     /// The envelopes so far. Without a `preceding_count`, only those that have a header, without their bodies.
     earlier_envelopes: Vec<Envelope>,
     later_envelope_count: u64,
+    /// The request's `checked_device_index`, unless that is 0.
+    checked_index: Option<DeviceIndex>,
 }
 
 /// The result of [`Shard::advance_peek`].
@@ -48,7 +50,8 @@ impl Peek {
 
 impl Shard {
     /// Starts to look for the requested envelope of `device`. A read-index check must have preceded it.
-    pub fn start_peek(&self, device: DeviceAddress, PeekEnvelope { sequence, preceding_count }: PeekEnvelope) -> Peek {
+    pub fn start_peek(&self, device: DeviceAddress, request: PeekEnvelope) -> Peek {
+        let PeekEnvelope { sequence, preceding_count, checked_device_index } = request;
         let look_back_count = if preceding_count == 0 { LOOK_BACK_COUNT } else { preceding_count };
         let reader = open_reader(device, sequence.saturating_sub(look_back_count).saturating_sub(1));
         Peek {
@@ -60,6 +63,7 @@ impl Shard {
             preceding_bytes: 0,
             earlier_envelopes: Vec::new(),
             later_envelope_count: 0,
+            checked_index: (checked_device_index != 0).then_some(DeviceIndex(checked_device_index)),
         }
     }
 
@@ -72,6 +76,9 @@ impl Shard {
         let Some(device) = account.and_then(|account| account.find_device(peek.device.device_index)) else {
             return Ok(PeekStatus::Completed(Err(build_revoked_error(peek.device))));
         };
+        if let Some(device_index) = peek.checked_index {
+            return self.check_mailbox_loss(peek, DeviceAddress { device_index, ..peek.device }, page);
+        }
         if peek.preceding_count > LOOK_BACK_COUNT {
             return Ok(build_limit_error(format!(
                 "preceding_count {} exceeds {LOOK_BACK_COUNT}",
@@ -111,7 +118,11 @@ impl Shard {
                         retain_key_headers(&mut envelopes, &envelope);
                     }
                     envelopes.push(envelope);
-                    return Ok(PeekStatus::Completed(Ok(PeekedEnvelopes { envelopes, has_preceding_envelopes })));
+                    return Ok(PeekStatus::Completed(Ok(PeekedEnvelopes {
+                        envelopes,
+                        has_preceding_envelopes,
+                        has_lost_envelopes: false,
+                    })));
                 }
                 (None, ReadStatus::PageRequired { .. }) if peek.reader.next_sequence() <= peek.sequence => {
                     return Ok(PeekStatus::PageRequired(self.prepare_page_read(&peek.reader, PAGE_BYTES)));
@@ -125,6 +136,33 @@ impl Shard {
         }
         let message = format!("the mailbox has no envelope with sequence {}", peek.sequence);
         Ok(PeekStatus::Completed(Err(Error::new(ErrorCode::NotFound, message))))
+    }
+
+    /// Continues `peek`, which asks whether the mailbox of `address` has lost an unacknowledged envelope. Envelopes expire
+    /// in order, so the first one decides.
+    fn check_mailbox_loss(
+        &mut self,
+        peek: &mut Peek,
+        address: DeviceAddress,
+        page: Option<Page>,
+    ) -> Result<PeekStatus, StorageError> {
+        let (epoch, account) = (self.epoch, self.accounts.get(address.account_id)?);
+        let device = account.and_then(|account| account.find_device(address.device_index));
+        let device = device.filter(|device| [device.mailbox.created_epoch(), device.sends.epoch].contains(&epoch));
+        let mut has_lost_envelopes = true;
+        if let Some(trimmed_sequence) = device.map(|device| device.mailbox.trimmed_sequence()) {
+            if page.is_none() || peek.reader.delivered_sequence() != trimmed_sequence {
+                peek.reader = open_reader(address, trimmed_sequence);
+            }
+            peek.reader.forget_log_addresses();
+            match self.read_mailbox(&mut peek.reader, page, |_| false)? {
+                ReadStatus::PageRequired { .. } => {
+                    return Ok(PeekStatus::PageRequired(self.prepare_page_read(&peek.reader, PAGE_BYTES)));
+                }
+                status => has_lost_envelopes = matches!(status, ReadStatus::Resync(_)),
+            }
+        }
+        Ok(PeekStatus::Completed(Ok(PeekedEnvelopes { has_lost_envelopes, ..PeekedEnvelopes::default() })))
     }
 }
 

@@ -133,8 +133,9 @@ impl Invocation {
                 client.register_again(&token, self.compute_remaining_time())?;
                 json!({"account_id": client.account_id(), "device_id": client.device_id()})
             }
-            DeviceCommand::RevokeDevice { device_id } => {
-                self.open_client_with_warnings()?.revoke_device(device_id, self.compute_remaining_time())?;
+            DeviceCommand::RevokeDevice { device_id, force } => {
+                let revoke_device = if force { Client::force_revoke_device } else { Client::revoke_device };
+                revoke_device(&self.open_client_with_warnings()?, device_id, self.compute_remaining_time())?;
                 json!({"device_id": device_id})
             }
             DeviceCommand::Block { account_id } | DeviceCommand::Unblock { account_id } => {

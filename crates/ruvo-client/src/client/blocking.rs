@@ -61,6 +61,7 @@ define_blocking_calls! {
 
     approve_link = approve_link_async(&self; code: &LinkCode, timeout: impl Into<Deadline>) -> Result<()>;
     revoke_device = revoke_device_async(&self; device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()>;
+    force_revoke_device = force_revoke_device_async(&self; device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()>;
     replace_recovery_key = replace_recovery_key_async(&self; timeout: impl Into<Deadline>) -> Result<RecoveryKey>;
     compute_safety_number = compute_safety_number_async(
         &self; account_id: AccountId, timeout: impl Into<Deadline>

@@ -1,6 +1,7 @@
 //! Lists, adds and revokes the account's devices, and replaces its recovery key.
 
 use std::future::ready;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -16,7 +17,6 @@ use super::connection::{Call, StartMode};
 use super::{Client, Deadline};
 use crate::crypto::identity::PublicKeys;
 use crate::device::extend_record;
-use crate::directory::verify_list;
 use crate::profile::Membership;
 use crate::recovery::RecoverySecret;
 use crate::{DeviceInfo, Error, LinkCode, RecoveryKey, Result, SafetyNumber};
@@ -74,10 +74,29 @@ impl Client {
     /// This device revokes itself only once its outbox is empty, so release or cancel held operations first, and after a
     /// sync that answers the requests in its mailbox. Creating an operation fails with [`Error::Retiring`] during that
     /// call, and with [`Error::DeviceRevoked`] after its success.
+    ///
+    /// It fails with [`Error::OnlyCopy`] if the revocation would discard the only copy of a part of the history: no other
+    /// device has all that this one has, or this one was linked and still awaits the history of `device_id`.
     pub async fn revoke_device_async(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
-        let deadline = &timeout.into();
+        self.run_revocation(device_id, false, &timeout.into()).await
+    }
+
+    /// Like [`Self::revoke_device`], but discards an only copy.
+    pub async fn force_revoke_device_async(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
+        self.run_revocation(device_id, true, &timeout.into()).await
+    }
+
+    async fn run_revocation(&self, device_id: DeviceId, is_forced: bool, deadline: &Deadline) -> Result<()> {
         if device_id != self.device_id() {
             self.open_connection(StartMode::KeyRetirement, Some(deadline))?;
+            self.fetch_device_list(self.account_id(), deadline).await?;
+            if !is_forced && self.shared.lock_device()?.awaits_history_of(device_id)? {
+                // The answer may be in the mailbox.
+                self.wait_for_call(Call::Sync, deadline).await?;
+                if self.shared.lock_device()?.awaits_history_of(device_id)? {
+                    return Err(Error::OnlyCopy { device_id });
+                }
+            }
             self.append_revocation(device_id, deadline).await?;
             self.wait_for_cutoffs(deadline).await;
             return Ok(());
@@ -86,9 +105,29 @@ impl Client {
             self.wait_for_operations(super::Call::EmptyOutbox, None, deadline).await?;
             // A new device may have asked for operations that only this one has.
             self.wait_for_call(Call::Sync, deadline).await?;
+            // Later, `DeviceRevoked` means success: the relay closes the connection, perhaps before it answers.
+            self.fetch_device_list(self.account_id(), deadline).await?;
+            if !is_forced && self.has_only_copy(deadline).await? {
+                return Err(Error::OnlyCopy { device_id });
+            }
             self.append_revocation(device_id, deadline).await
         })
         .await
+    }
+
+    /// Whether the account has other devices, and each of them lacks a part of this one's history.
+    async fn has_only_copy(&self, deadline: &Deadline) -> Result<bool> {
+        let Some(device_indexes) = self.shared.lock_device()?.list_history_copies()? else { return Ok(false) };
+        for device_index in device_indexes {
+            let request = PeekEnvelope { checked_device_index: device_index.0, ..PeekEnvelope::default() };
+            match self.send_request(request::Kind::PeekEnvelope(request), deadline).await {
+                Ok(Some(response::Kind::PeekedEnvelopes(peeked))) if peeked.has_lost_envelopes => {}
+                // A node before version 0.3.0 cannot tell.
+                Err(Error::Refused(error)) if error.code() == ErrorCode::NotFound => return Ok(false),
+                result => return result.map(|_| false),
+            }
+        }
+        Ok(true)
     }
 
     /// Call it after a login. It does not read the mailbox, which would answer the requests of a device that is about to be
@@ -97,7 +136,10 @@ impl Client {
         let unread_sequence = self.shared.lock_device()?.find_unread_sequence();
         if let Some(sequence) = unread_sequence {
             match self
-                .send_request(request::Kind::PeekEnvelope(PeekEnvelope { sequence, preceding_count: 0 }), deadline)
+                .send_request(
+                    request::Kind::PeekEnvelope(PeekEnvelope { sequence, ..PeekEnvelope::default() }),
+                    deadline,
+                )
                 .await
             {
                 // A subscribed connection may have stored and acknowledged it meanwhile.
@@ -120,8 +162,6 @@ impl Client {
     }
 
     async fn append_revocation(&self, device_id: DeviceId, deadline: &Deadline) -> Result<()> {
-        // After a device revokes itself, the relay closes its connection, perhaps before it answers.
-        self.fetch_device_list(self.account_id(), deadline).await?;
         match self.edit_own_list(deadline)?.revoke_device(device_id).await {
             Ok(()) | Err(Error::DeviceRevoked) if device_id == self.device_id() => {
                 // The revocation has taken effect, even if the store is full.
@@ -156,7 +196,7 @@ impl Client {
     ) -> Result<SafetyNumber> {
         let deadline = &timeout.into();
         let own_list = self.fetch_device_list(self.account_id(), deadline).await?;
-        Ok(SafetyNumber::derive([&own_list, &self.fetch_device_list(account_id, deadline).await?]))
+        Ok(SafetyNumber::derive([&own_list, &*self.fetch_device_list(account_id, deadline).await?]))
     }
 
     /// After [`Error::AccountLost`], creates the account again with all of its devices, using the sign-up `token`. Any
@@ -185,11 +225,19 @@ impl Client {
         })
     }
 
-    /// Stores the relay's list and returns it. It is fetched whole, because the stored one may have forked.
-    async fn fetch_device_list(&self, account_id: AccountId, deadline: &Deadline) -> Result<DeviceList> {
-        let entries = read_list_entries(account_id, self.send_request(build_list_request(account_id), deadline).await)?;
-        self.change_device(|device| device.store_device_list(account_id, &entries))?;
-        Ok(verify_list(account_id, &entries)?)
+    /// Stores the relay's list and returns it. It is fetched whole only if it lacks the last stored entry.
+    async fn fetch_device_list(&self, account_id: AccountId, deadline: &Deadline) -> Result<Arc<DeviceList>> {
+        let stored_list = self.shared.lock_device()?.load_device_list(account_id)?;
+        let mut fetch = ListFetch::new(account_id, stored_list.version().saturating_sub(1));
+        loop {
+            while !fetch.add_page(self.send_request(fetch.build_request(), deadline).await)? {}
+            let first_hash = fetch.entries.first().map(DeviceListEntry::compute_hash);
+            if fetch.known_version == 0 || first_hash.as_ref() == Some(stored_list.head_hash()) {
+                return self
+                    .change_device(|device| device.store_device_list(account_id, fetch.known_version, &fetch.entries));
+            }
+            fetch = ListFetch::new(account_id, 0);
+        }
     }
 
     pub(super) async fn send_request(
@@ -207,7 +255,7 @@ impl Client {
 pub(super) trait ListAccess {
     /// Whether the signer can sign key cutoffs by itself, which an entry that retires a key then promises.
     async fn can_promise_cutoffs(&mut self) -> Result<bool>;
-    async fn fetch_list(&mut self) -> Result<DeviceList>;
+    async fn fetch_list(&mut self) -> Result<Arc<DeviceList>>;
     async fn send_request(&mut self, kind: request::Kind) -> Result<Option<response::Kind>>;
 }
 
@@ -222,7 +270,7 @@ impl ListAccess for OwnList<'_> {
         self.client.can_promise_cutoffs(self.deadline).await
     }
 
-    async fn fetch_list(&mut self) -> Result<DeviceList> {
+    async fn fetch_list(&mut self) -> Result<Arc<DeviceList>> {
         self.client.fetch_device_list(self.client.account_id(), self.deadline).await
     }
 
@@ -353,23 +401,43 @@ impl<A: ListAccess> ListEditor<A> {
     }
 }
 
-/// Returns the request for the whole list of `account_id`.
-pub(super) fn build_list_request(account_id: AccountId) -> request::Kind {
-    request::Kind::GetDeviceList(GetDeviceList { account_id: account_id.to_bytes(), known_version: 0 })
+/// Collects the pages of a device list.
+pub(super) struct ListFetch {
+    account_id: AccountId,
+    known_version: u32,
+    /// The unverified entries after `known_version`.
+    pub entries: Vec<DeviceListEntry>,
 }
 
-/// Returns the unverified entries in the `result` of a [`build_list_request`].
-pub(super) fn read_list_entries(
-    account_id: AccountId,
-    result: Result<Option<response::Kind>>,
-) -> Result<Vec<DeviceListEntry>> {
-    match result {
-        Ok(Some(response::Kind::DeviceList(list))) if list.is_deleted => Err(Error::UnknownAccount { account_id }),
-        Ok(Some(response::Kind::DeviceList(list))) => Ok(list.entries),
-        Ok(_) => Err(Error::InvalidResponse { name: "device list" }),
-        Err(Error::Refused(error)) if error.code() == ErrorCode::UnknownAccount => {
-            Err(Error::UnknownAccount { account_id })
-        }
-        Err(error) => Err(error),
+impl ListFetch {
+    pub fn new(account_id: AccountId, known_version: u32) -> Self {
+        Self { account_id, known_version, entries: Vec::new() }
+    }
+
+    /// Returns the request for the next page.
+    pub fn build_request(&self) -> request::Kind {
+        let (account_id, known_version) = (self.account_id.to_bytes(), self.compute_fetched_version());
+        request::Kind::GetDeviceList(GetDeviceList { account_id, known_version })
+    }
+
+    /// Takes the `result` of [`Self::build_request`], and returns whether it was the last page.
+    pub fn add_page(&mut self, result: Result<Option<response::Kind>>) -> Result<bool> {
+        let account_id = self.account_id;
+        let page = match result {
+            Ok(Some(response::Kind::DeviceList(page))) if !page.is_deleted => page,
+            Ok(Some(response::Kind::DeviceList(_))) => return Err(Error::UnknownAccount { account_id }),
+            Ok(_) => return Err(Error::InvalidResponse { name: "device list" }),
+            Err(Error::Refused(error)) if error.code() == ErrorCode::UnknownAccount => {
+                return Err(Error::UnknownAccount { account_id });
+            }
+            Err(error) => return Err(error),
+        };
+        let is_empty = page.entries.is_empty();
+        self.entries.extend(page.entries);
+        Ok(is_empty || self.compute_fetched_version() >= page.version)
+    }
+
+    fn compute_fetched_version(&self) -> u32 {
+        self.known_version.saturating_add(self.entries.len() as u32)
     }
 }

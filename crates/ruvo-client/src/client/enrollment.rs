@@ -12,13 +12,13 @@ use ruvo_protocol::{ClientConfig, DeviceAddress, DeviceId, DeviceIndex, DeviceLi
 use ruvo_session::transport::Connector;
 use ruvo_session::{Credentials, StopReason};
 
-use super::devices::{ListAccess, ListEditor, build_list_request, read_list_entries};
+use super::devices::{ListAccess, ListEditor, ListFetch};
 use super::runtime::sleep;
 use super::single_request::{SingleResponse, run_single_request};
 use super::{Client, Deadline};
 use crate::crypto::identity::Identity;
 use crate::device::{Device, open_enrollment_gap};
-use crate::directory::{Directory, verify_list};
+use crate::directory::save_verified_list;
 use crate::profile::{Enrollment, Incarnation, Membership, Profile, Progress};
 use crate::recovery::RecoverySecret;
 use crate::store::Store;
@@ -72,7 +72,7 @@ impl PendingAccount {
         let (account_id, recovery_record_key) = (address.account_id, recovery_key.derive_record_key());
         let client = device.complete(Membership { address, recovery_record_key }, |store, _| {
             save_secret(&recovery_key.secret, store)?;
-            Directory::default().append_entries(store, account_id, 0, &[first_entry])
+            save_verified_list(store, account_id, &[first_entry])
         })?;
         Ok((client, recovery_key))
     }
@@ -92,7 +92,7 @@ impl PendingRecovery {
         let account_id = self.membership.address.account_id;
         self.device.complete(self.membership, |store, progress| {
             open_enrollment_gap(store, progress, account_id, true)?;
-            Directory::default().append_entries(store, account_id, 0, &self.list_entries)
+            save_verified_list(store, account_id, &self.list_entries)
         })
     }
 }
@@ -278,13 +278,14 @@ impl Client {
         device.save(Enrollment::Recovering, |_, _| Ok(()))?;
 
         let (account_id, signing_key) = (recovery_key.account_id, recovery_key.secret.derive_signing_key());
+        let public_key = *signing_key.public_key().as_bytes();
         let signer: ruvo_session::Signer = Arc::new(move |text| signing_key.sign(text).to_bytes());
         let login = ruvo_session::Identity { account_id, device_index: 0, signer: Arc::clone(&signer) };
         let mut editor = ListEditor {
             signer_index: None,
             recovery_record_key: recovery_key.derive_record_key(),
             signer,
-            access: RecoveryAccess { config, login, deadline, epoch: None, list_entries: Vec::new() },
+            access: RecoveryAccess { config, login, public_key, deadline, epoch: None, list_entries: Vec::new() },
         };
         let (keys, fallback_key) = (device.identity.public_keys(), device.identity.sign_fallback_key());
         let device_index = match editor.add_device(keys, &fallback_key).await {
@@ -381,6 +382,7 @@ impl NewDevice {
 struct RecoveryAccess<'a> {
     config: &'a ClientConfig,
     login: ruvo_session::Identity,
+    public_key: [u8; 32],
     deadline: &'a Deadline,
     /// That of the last response.
     epoch: Option<u64>,
@@ -393,10 +395,12 @@ impl ListAccess for RecoveryAccess<'_> {
         Ok(false)
     }
 
-    async fn fetch_list(&mut self) -> Result<DeviceList> {
-        let account_id = self.login.account_id;
-        self.list_entries = read_list_entries(account_id, self.send_request(build_list_request(account_id)).await)?;
-        Ok(verify_list(account_id, &self.list_entries)?)
+    async fn fetch_list(&mut self) -> Result<Arc<DeviceList>> {
+        let mut fetch = ListFetch::new(self.login.account_id, 0);
+        while !fetch.add_page(self.send_request(fetch.build_request()).await)? {}
+        let list = DeviceList::from_entries_with_recovery_key(self.login.account_id, &fetch.entries, &self.public_key)?;
+        self.list_entries = fetch.entries;
+        Ok(Arc::new(list))
     }
 
     async fn send_request(&mut self, kind: request::Kind) -> Result<Option<response::Kind>> {

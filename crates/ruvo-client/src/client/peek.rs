@@ -7,7 +7,7 @@ use ruvo_protocol::wire::{Envelope, ErrorCode, PeekEnvelope, PeekedEnvelopes, re
 use ruvo_session::{Credentials, StopReason};
 
 use super::Deadline;
-use super::devices::{build_list_request, read_list_entries};
+use super::devices::ListFetch;
 use super::runtime::block_on;
 use super::single_request::run_single_request;
 use crate::crypto::identity::Identity;
@@ -62,12 +62,18 @@ pub fn fetch_notification(
     let peek_envelope = |sequence, preceding_count| match send_request(request::Kind::PeekEnvelope(PeekEnvelope {
         sequence,
         preceding_count,
+        checked_device_index: 0,
     })) {
         Ok(Some(response::Kind::PeekedEnvelopes(peeked))) => Ok(peeked),
         Ok(_) => Err(Error::InvalidResponse { name: "peeked envelope" }),
         // The app has already received it, or it has expired.
         Err(Error::Refused(error)) if error.code() == ErrorCode::NotFound => Ok(PeekedEnvelopes::default()),
         Err(error) => Err(error),
+    };
+    let fetch_list_entries = |account_id| {
+        let mut fetch = ListFetch::new(account_id, 0);
+        while !fetch.add_page(send_request(fetch.build_request()))? {}
+        Ok(fetch.entries)
     };
 
     let (mut peeked, mut lists) = (peek_envelope(sequence, 0)?, Vec::new());
@@ -106,7 +112,7 @@ pub fn fetch_notification(
             Err(Missing::DeviceList(account_id))
                 if lists.len() < MAX_FETCHED_LIST_COUNT && lists.iter().all(|list| list.account_id() != account_id) =>
             {
-                match read_list_entries(account_id, send_request(build_list_request(account_id))) {
+                match fetch_list_entries(account_id) {
                     Ok(entries) => lists.push(verify_list(account_id, &entries)?),
                     // A relay of version 0.1.0 refuses the request.
                     Err(Error::Refused(_) | Error::UnknownAccount { .. }) => return Ok(Notification::Unavailable),

@@ -39,6 +39,8 @@ pub struct Context {
     pub admin_check_group_ids: BTreeSet<ruvo_history::ConversationId>,
     /// The operations that were refused for lack of a key cutoff, until their gap is opened.
     pub refusals: BTreeSet<super::sync::Refusal>,
+    /// As of the last [`Self::report_verification_change`], or `None` if that is unknown.
+    pub had_unverified_operations: Option<bool>,
     /// Those of the relay's last list of blocked accounts.
     pub change_tags: super::sync::ReceivedChangeTags,
 }
@@ -74,6 +76,26 @@ impl Context {
 
     pub fn report_invalid_envelope(&mut self, sender: DeviceAddress, reason: impl ToString) {
         self.events.push(Event::InvalidEnvelope { sender, reason: reason.to_string() });
+    }
+
+    /// Records that the conversation `id` may lack operations for good.
+    pub fn mark_unrecoverable(&mut self, id: ruvo_history::ConversationId) -> crate::Result<()> {
+        if self.store.gaps().add_unrecoverable(id)? {
+            self.report_gap_change();
+        }
+        Ok(())
+    }
+
+    /// Reports a change of the gaps if operations have begun or ceased to await their verification. No answer completes a
+    /// group meanwhile.
+    pub fn report_verification_change(&mut self) -> crate::Result<()> {
+        let has_unverified = Some(!self.store.unverified().is_empty()?);
+        if std::mem::replace(&mut self.had_unverified_operations, has_unverified) != has_unverified
+            && self.store.gaps().has_repairable()?
+        {
+            self.report_gap_change();
+        }
+        Ok(())
     }
 
     pub fn report_gap_change(&mut self) {

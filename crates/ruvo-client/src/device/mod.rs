@@ -67,7 +67,7 @@ pub use sync::open_enrollment_gap;
 use uplink::UplinkState;
 
 use crate::crypto::identity::Identity;
-use crate::directory::Directory;
+use crate::directory::{Directory, build_list};
 use crate::profile::{Membership, Progress};
 use crate::store::Store;
 use crate::{Event, Result};
@@ -103,6 +103,7 @@ impl Device {
             has_erasures: store.has_pending_erasures()?,
             context: Context {
                 identity: Identity::load(&store)?,
+                had_unverified_operations: Some(!store.unverified().is_empty()?),
                 store,
                 membership,
                 progress,
@@ -173,10 +174,22 @@ impl Device {
         self.context.directory.load_list(&self.context.store, account_id)
     }
 
-    /// Verifies and stores the relay's whole device list of `account_id`.
-    pub fn store_device_list(&mut self, account_id: AccountId, entries: &[DeviceListEntry]) -> Result<()> {
-        self.run_transaction(|device| {
-            device.context.directory.append_entries(&device.context.store, account_id, 0, entries)
+    /// Verifies and stores the relay's `entries` after `known_version`, which reach the end of its device list of
+    /// `account_id`, and returns that list. It is shorter than the stored one if the relay has lost entries.
+    pub fn store_device_list(
+        &mut self,
+        account_id: AccountId,
+        known_version: u32,
+        entries: &[DeviceListEntry],
+    ) -> Result<Arc<DeviceList>> {
+        self.run_transaction(|Self { context: Context { directory, store, .. }, .. }| {
+            directory.append_entries(store, account_id, known_version, entries)?;
+            let (list, version) =
+                (directory.load_relay_list(store, account_id)?, known_version as usize + entries.len());
+            if list.version() as usize == version {
+                return Ok(list);
+            }
+            build_list(account_id, &store.device_lists().load_page(account_id, 0, version)?).map(Arc::new)
         })
     }
 
@@ -236,6 +249,7 @@ impl Device {
         outbox::record_voided_operations(&mut self.context, &changes.voided)?;
         self.sync.record_changes(&mut self.context, &changes.conversations)?;
         self.sync.open_unconfirmed_gaps(&mut self.context)?;
+        self.context.report_verification_change()?;
         for (conversation_id, mut messages) in changes.messages {
             messages.sort_unstable();
             messages.dedup();

@@ -6,10 +6,11 @@ use ruvo_protocol::wire::{AppendDeviceList, DeviceListChange, SignUp, SignUpToke
 use super::Device;
 use super::context::Context;
 use crate::Result;
-use crate::directory::load_entries;
 
 /// The entries that one login offers. With the other fields, it stays within `MAX_LOGIN_FRAME_BYTES`.
 const MAX_OFFERED_BYTES: usize = 2 << 10;
+/// More entries than fit in that size, since each has a signature.
+const MAX_OFFERED_COUNT: usize = MAX_OFFERED_BYTES / 64;
 
 /// The progress of a registration, which takes several logins for a long list.
 #[derive(Default)]
@@ -17,7 +18,7 @@ pub struct Registration {
     /// What the next session's login offers.
     sign_up: Option<Box<SignUp>>,
     /// The version through which entries were offered. No entry is offered twice, since the relay may refuse it.
-    offered_version: usize,
+    offered_version: u32,
     token: Option<SignUpToken>,
     /// The last entry that repeated a revocation in the current session.
     revocation: Option<DeviceListChange>,
@@ -67,20 +68,22 @@ impl Device {
 
     /// Prepares a login that offers the entries after `relay_version`, and returns false if there are no more.
     pub(super) fn offer_entries(&mut self, relay_version: u32, token: Option<SignUpToken>) -> Result<bool> {
-        let entries = load_entries(&self.context.store, self.context.account_id())?;
-        let known_version = self.registration.offered_version.max(relay_version as usize);
-        if known_version >= entries.len() {
+        let (account_id, store) = (self.context.account_id(), &self.context.store);
+        let known_version = self.registration.offered_version.max(relay_version);
+        if known_version >= self.context.directory.load_list(store, account_id)?.version() {
             self.registration = Registration::default();
             return Ok(false);
         }
-        let (first_index, mut byte_count) = (known_version.max(1), 0);
-        let later_entries = entries[first_index..].iter().take_while(|entry| {
+        let (start_version, mut byte_count) = (known_version.max(1), 0);
+        let page = store.device_lists().load_page(account_id, start_version, MAX_OFFERED_COUNT)?;
+        let later_entries = page.into_iter().take_while(|entry| {
             byte_count += entry.encoded_len();
             byte_count <= MAX_OFFERED_BYTES
         });
-        let later_entries: Vec<_> = later_entries.cloned().collect();
-        self.registration.offered_version = first_index + later_entries.len();
-        let (first_entry, fallback_key) = (entries.first().cloned(), Some(self.context.identity.sign_fallback_key()));
+        let later_entries: Vec<_> = later_entries.collect();
+        self.registration.offered_version = start_version + later_entries.len() as u32;
+        let first_entry = store.device_lists().load_page(account_id, 0, 1)?.pop();
+        let fallback_key = Some(self.context.identity.sign_fallback_key());
         self.registration.sign_up = Some(Box::new(SignUp { token, first_entry, fallback_key, later_entries }));
         Ok(true)
     }

@@ -53,12 +53,12 @@ impl Device {
         };
         match (purpose, response) {
             (Purpose::DeviceList(request), response) => {
-                let wire::DeviceListEntries { entries, is_deleted, .. } = match response {
+                let wire::DeviceListEntries { entries, version, is_deleted } = match response {
                     Some(response::Kind::DeviceList(list)) => list,
                     _ => Default::default(),
                 };
                 self.sync.record_account_state(context, request.account_id, is_deleted)?;
-                if context.directory.complete_request(&context.store, request, &entries)? {
+                if context.directory.complete_request(&context.store, request, &entries, version)? {
                     uplink.forget_unreachable_devices(request.account_id);
                 }
                 self.sync.schedule_review();

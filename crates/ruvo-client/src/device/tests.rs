@@ -80,7 +80,7 @@ impl ScriptedDevice {
         let membership = Membership { address, recovery_record_key: [0; 32] };
         Profile { config, enrollment: Enrollment::Complete(membership) }.save(&store).unwrap();
         let mut scripted = Self::open(store, directory);
-        scripted.device.store_device_list(address.account_id, &[entry]).unwrap();
+        scripted.device.store_device_list(address.account_id, 0, &[entry]).unwrap();
         scripted.device.submit([Draft::OpenDirect { peer: address.account_id }], 0).unwrap();
         scripted
     }

@@ -86,13 +86,14 @@ pub fn load_usable_lists(
     Ok(lists)
 }
 
-/// Compares `list`, which has `entries`, with the account's abandoned lists.
-pub fn find_lost_revocations(store: &Store, list: &DeviceList, entries: &[DeviceListEntry]) -> Result<LostRevocations> {
+/// Compares the stored `list` with the account's abandoned lists.
+pub fn find_lost_revocations(store: &Store, list: &DeviceList) -> Result<LostRevocations> {
     let (account_id, mut lost_keys, mut expected_recovery_key) = (list.account_id(), BTreeSet::new(), None);
     for abandoned in
         store.device_lists().load_abandoned(account_id, ListScope::Global)?.iter().filter(|list| list.is_from_relay)
     {
-        let common_count = count_common_entries(&abandoned.entries, entries);
+        let entries = store.device_lists().load_entries(account_id)?;
+        let common_count = count_common_entries(&abandoned.entries, &entries);
         let abandoned_list = build_list(account_id, &abandoned.entries)?;
         let revoked_devices = abandoned_list.devices().iter().filter(|device| device.revoked);
         let mut keys: BTreeSet<[u8; 32]> = revoked_devices.map(|device| device.signing_key).collect();

@@ -10,8 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use forks::LostRevocations;
+use retirements::RetiringEntry;
 use ruvo_protocol::wire::{DeviceListEntry, GetDeviceList};
-use ruvo_protocol::{AccountId, Device, DeviceAddress, DeviceIndex, DeviceList, DeviceListError};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, DeviceListError};
 
 use crate::crypto::{olm, outbound_megolm};
 use crate::store::Store;
@@ -37,13 +38,16 @@ pub struct Directory {
     unavailable_versions: BTreeMap<AccountId, u32>,
     /// The accounts whose known list has grown since [`Self::take_changed_accounts`].
     changed_accounts: BTreeSet<AccountId>,
-    /// The accounts whose next request asks for the whole list, because it may have forked.
-    suspected_accounts: BTreeSet<AccountId>,
+    /// The accounts whose next request does not continue the stored list, each with the version after which it starts:
+    /// 0 if the list may have forked, and the end of the last page while it is compared.
+    next_page_starts: BTreeMap<AccountId, u32>,
     /// When [`Self::compare_list`] last took effect, on the relay's clock.
     comparison_times_ms: BTreeMap<AccountId, u64>,
     refreshes: refreshes::Refreshes,
     /// For each cached list that has any.
     lost_revocations: BTreeMap<AccountId, LostRevocations>,
+    /// For the cached lists whose retirements were loaded.
+    retiring_entries: BTreeMap<AccountId, Arc<Vec<RetiringEntry>>>,
     /// For each supplier, the accounts without a list that [`Self::admit_lookup`] has counted.
     unresolved_accounts: BTreeMap<AccountId, BTreeSet<AccountId>>,
 }
@@ -54,6 +58,9 @@ pub struct ListRequest {
     pub account_id: AccountId,
     known_version: u32,
     required_version: u32,
+    /// Whether the relay's list is known to have the stored entries through `known_version`, so that an invalid answer
+    /// is no sign of a fork.
+    is_continuation: bool,
 }
 
 impl ListRequest {
@@ -68,8 +75,16 @@ impl Directory {
         if let Some(list) = self.cache.get(&account_id) {
             return Ok(Arc::clone(list));
         }
-        let entries = store.device_lists().load_entries(account_id)?;
-        self.cache_list(store, build_list(account_id, &entries)?, &entries)
+        self.cache_list(store, build_list(account_id, &load_entries(store, account_id)?)?)
+    }
+
+    /// Like [`Self::load_list`], without the revocations of abandoned lists: the relay verifies the next entry against it.
+    pub fn load_relay_list(&mut self, store: &Store, account_id: AccountId) -> Result<Arc<DeviceList>> {
+        let list = self.load_list(store, account_id)?;
+        if self.lost_revocations.contains_key(&account_id) {
+            return build_list(account_id, &load_entries(store, account_id)?).map(Arc::new);
+        }
+        Ok(list)
     }
 
     /// Returns what is revoked, but not in the relay's list of the account.
@@ -82,7 +97,7 @@ impl Directory {
         let is_recent = |time_ms: &u64| time_ms.abs_diff(relay_time_ms) < MIN_COMPARISON_INTERVAL_MS;
         if !self.comparison_times_ms.get(&account_id).is_some_and(is_recent) {
             self.comparison_times_ms.insert(account_id, relay_time_ms);
-            self.suspected_accounts.insert(account_id);
+            self.next_page_starts.insert(account_id, 0);
             if let Entry::Vacant(required_version) = self.required_versions.entry(account_id) {
                 required_version.insert(0);
                 self.unrequested_accounts.insert(account_id);
@@ -153,22 +168,35 @@ impl Directory {
     /// Returns the next request to send. [`Self::complete_request`] must follow.
     pub fn poll_request(&mut self, store: &Store) -> Result<Option<ListRequest>> {
         let Some(account_id) = self.unrequested_accounts.pop_first() else { return Ok(None) };
-        let is_suspected = self.suspected_accounts.remove(&account_id);
-        let known_version = if is_suspected { 0 } else { self.load_list(store, account_id)?.version() };
-        Ok(Some(ListRequest { account_id, known_version, required_version: self.required_versions[&account_id] }))
+        let stored_version = self.load_list(store, account_id)?.version();
+        let (page_start, required_version) =
+            (self.next_page_starts.remove(&account_id), self.required_versions[&account_id]);
+        let (known_version, is_continuation) = (page_start.unwrap_or(stored_version), page_start.is_some());
+        Ok(Some(ListRequest { account_id, known_version, required_version, is_continuation }))
     }
 
-    /// Takes the answer to `request`: the entries after its known version, or none if the account does not exist.
-    /// Returns whether the list has changed.
+    /// Takes the answer to `request`: a page of the entries after its known version, or none if the account does not
+    /// exist, and the version of the relay's list. Returns whether the stored list has changed.
     pub fn complete_request(
         &mut self,
         store: &Store,
         request: ListRequest,
         entries: &[DeviceListEntry],
+        relay_version: u32,
     ) -> Result<bool> {
         let (account_id, old_list) = (request.account_id, self.load_list(store, request.account_id)?);
+        let page_end = request.known_version.saturating_add(entries.len() as u32);
         match self.append_entries(store, account_id, request.known_version, entries) {
-            Err(Error::DeviceList(_)) if request.known_version > 0 => drop(self.suspected_accounts.insert(account_id)),
+            Ok(())
+                if !entries.is_empty()
+                    && page_end < relay_version
+                    && page_end <= self.load_list(store, account_id)?.version() =>
+            {
+                self.next_page_starts.entry(account_id).or_insert(page_end);
+            }
+            Err(Error::DeviceList(_)) if request.known_version > 0 && !request.is_continuation => {
+                self.next_page_starts.insert(account_id, 0);
+            }
             Err(Error::DeviceList(error)) => {
                 tracing::warn!(%account_id, %error, "the relay sent an invalid device list")
             }
@@ -177,7 +205,7 @@ impl Directory {
         let list = self.load_list(store, account_id)?;
         let (version, required_version) = (list.version(), self.required_versions[&account_id]);
         let is_outdated = self.outdated_requests.remove(&account_id) || request.required_version < required_version;
-        if (version < required_version && is_outdated) || self.suspected_accounts.contains(&account_id) {
+        if (version < required_version && is_outdated) || self.next_page_starts.contains_key(&account_id) {
             self.unrequested_accounts.insert(account_id);
             return Ok(list != old_list);
         }
@@ -189,8 +217,8 @@ impl Directory {
         Ok(list != old_list)
     }
 
-    /// Verifies and stores the relay's `entries`, which follow `known_version`. If they are its whole list and the stored
-    /// one has others in their position, they replace those.
+    /// Verifies and stores the relay's `entries`, which follow `known_version`. If the stored list has others in their
+    /// position, they replace those and all later ones.
     pub fn append_entries(
         &mut self,
         store: &Store,
@@ -198,29 +226,33 @@ impl Directory {
         known_version: u32,
         entries: &[DeviceListEntry],
     ) -> Result<()> {
-        let old_entries = store.device_lists().load_entries(account_id)?;
-        let Some(known_entries) = old_entries.get(..known_version as usize) else { return Ok(()) };
-        let entries = [known_entries, entries].concat();
-        let common_count = forks::count_common_entries(&old_entries, &entries);
-        if common_count == entries.len() {
+        let old_list = self.load_list(store, account_id)?;
+        let stored_entries = store.device_lists().load_page(account_id, known_version, entries.len())?;
+        let common_count = forks::count_common_entries(&stored_entries, entries);
+        if known_version > old_list.version() || common_count == entries.len() {
             return Ok(());
         }
-        let mut list = build_list(account_id, &entries[..common_count])?;
-        entries[common_count..].iter().try_for_each(|entry| list.append(entry))?;
-        let old_list = self.load_list(store, account_id)?;
-        if common_count < old_entries.len() {
-            let abandoned = AbandonedList { entries: old_entries, is_from_relay: true };
+        let (kept_version, new_entries) = (known_version + common_count as u32, &entries[common_count..]);
+        let list = if kept_version == old_list.version() {
+            let list = Arc::unwrap_or_clone(self.load_relay_list(store, account_id)?).extend(new_entries)?;
+            self.extend_retirements(account_id, new_entries);
+            list
+        } else {
+            let abandoned = AbandonedList { entries: load_entries(store, account_id)?, is_from_relay: true };
+            let list = build_list(account_id, &abandoned.entries[..kept_version as usize])?.extend(new_entries)?;
             if !forks::keep_abandoned_list(store, account_id, ListScope::Global, &abandoned)? {
-                let (entry_version, list_version) = (common_count as u32 + 1, old_list.version());
+                let (entry_version, list_version) = (kept_version + 1, old_list.version());
                 return Err(DeviceListError::Conflict { entry_version, list_version }.into());
             }
             self.unavailable_versions.remove(&account_id);
-        }
-        store.device_lists().save_entries(account_id, &entries, common_count)?;
-        let list = self.cache_list(store, list, &entries)?;
+            self.retiring_entries.remove(&account_id);
+            list
+        };
+        store.device_lists().save_entries(account_id, kept_version, new_entries)?;
+        let list = self.cache_list(store, list)?;
         self.release_lookups(account_id);
         self.changed_accounts.extend((old_list.version() > 0).then_some(account_id));
-        end_lost_sessions(store, &old_list, &list)
+        end_lost_sessions(store, &old_list, &list, kept_version)
     }
 
     pub fn take_changed_accounts(&mut self) -> BTreeSet<AccountId> {
@@ -230,17 +262,13 @@ impl Directory {
     /// Discards what a rolled-back transaction may have changed.
     pub fn clear_cache(&mut self) {
         self.cache.clear();
+        self.retiring_entries.clear();
         self.changed_accounts.clear();
     }
 
-    /// Applies the lost revocations to `list`, which has `entries`, and caches it.
-    fn cache_list(
-        &mut self,
-        store: &Store,
-        mut list: DeviceList,
-        entries: &[DeviceListEntry],
-    ) -> Result<Arc<DeviceList>> {
-        let (account_id, lost_revocations) = (list.account_id(), forks::find_lost_revocations(store, &list, entries)?);
+    /// Applies the lost revocations to the stored `list`, and caches it.
+    fn cache_list(&mut self, store: &Store, mut list: DeviceList) -> Result<Arc<DeviceList>> {
+        let (account_id, lost_revocations) = (list.account_id(), forks::find_lost_revocations(store, &list)?);
         lost_revocations.device_indexes.iter().for_each(|index| list.mark_revoked(*index));
         self.lost_revocations.remove(&account_id);
         if lost_revocations != LostRevocations::default() {
@@ -248,6 +276,7 @@ impl Directory {
         }
         if self.cache.len() >= MAX_CACHED_LIST_COUNT {
             self.cache.clear();
+            self.retiring_entries.clear();
         }
         let list = Arc::new(list);
         self.cache.insert(account_id, Arc::clone(&list));
@@ -256,8 +285,9 @@ impl Directory {
 }
 
 /// Ends every Megolm session whose key a device has that `list` revokes or lacks, and the Olm sessions with the latter.
-fn end_lost_sessions(store: &Store, old_list: &DeviceList, list: &DeviceList) -> Result<()> {
-    for old_device in old_list.devices() {
+/// The lists have the same entries through `kept_version`.
+fn end_lost_sessions(store: &Store, old_list: &DeviceList, list: &DeviceList, kept_version: u32) -> Result<()> {
+    for old_device in old_list.devices().iter().filter(|device| !device.revoked || device.index.0 > kept_version) {
         let address = DeviceAddress { account_id: list.account_id(), device_index: old_device.index };
         let device = list.find_device(old_device.index).filter(|device| device.signing_key == old_device.signing_key);
         if device.is_none() {
@@ -272,8 +302,7 @@ fn end_lost_sessions(store: &Store, old_list: &DeviceList, list: &DeviceList) ->
 
 /// Builds the list of `entries`, which come from the network.
 pub fn verify_list(account_id: AccountId, entries: &[DeviceListEntry]) -> Result<DeviceList, DeviceListError> {
-    let mut list = DeviceList::new(account_id);
-    entries.iter().try_for_each(|entry| list.append(entry)).map(|()| list)
+    DeviceList::new(account_id).extend(entries)
 }
 
 /// Returns the addresses of the devices in `list` that are not revoked.
@@ -286,21 +315,9 @@ pub fn mark_lists_caught_up(store: &Store) -> Result<()> {
     store.device_lists().mark_caught_up()
 }
 
-/// Returns the devices that the stored list revokes after `version`. Index 0 stands for those of abandoned entries.
-pub fn list_revoked_after(store: &Store, account_id: AccountId, version: u32) -> Result<Vec<DeviceIndex>> {
-    let entries = load_entries(store, account_id)?;
-    let old_list = build_list(account_id, &entries[..entries.len().min(version as usize)])?;
-    let is_new_revocation =
-        |device: &&Device| device.revoked && old_list.find_device(device.index).is_none_or(|old| !old.revoked);
-    let mut indexes: Vec<_> = build_list(account_id, &entries)?
-        .devices()
-        .iter()
-        .filter(is_new_revocation)
-        .map(|device| device.index)
-        .collect();
-    let is_later = |abandoned: &AbandonedList| abandoned.entries.len() > version as usize;
-    indexes.extend(store.device_lists().load_all_abandoned(account_id)?.iter().any(is_later).then_some(DeviceIndex(0)));
-    Ok(indexes)
+/// Stores the verified `entries` as the list of an account of which `store` has none.
+pub fn save_verified_list(store: &Store, account_id: AccountId, entries: &[DeviceListEntry]) -> Result<()> {
+    store.device_lists().save_entries(account_id, 0, entries)
 }
 
 /// Returns the signed entries of the stored list.

@@ -1,10 +1,11 @@
 //! The entries of a device list that retire a key: those that revoke a device or replace the recovery key.
 
 use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use prost::Message;
-use ruvo_protocol::wire::DeviceListChange;
+use ruvo_protocol::wire::{DeviceListChange, DeviceListEntry};
 use ruvo_protocol::{AccountId, DeviceIndex, DeviceList};
 
 use super::Directory;
@@ -27,26 +28,55 @@ pub struct RetiringEntry {
 pub struct Retirements {
     pub list: Arc<DeviceList>,
     /// Ascending.
-    entries: Vec<RetiringEntry>,
+    entries: Arc<Vec<RetiringEntry>>,
 }
 
 impl Directory {
     pub fn load_retirements(&mut self, store: &Store, account_id: AccountId) -> Result<Retirements> {
-        let mut entries = Vec::new();
-        for entry in store.device_lists().load_entries(account_id)?.iter().skip(1) {
-            let change = DeviceListChange::decode(entry.change.clone()).unwrap_or_default();
-            if change.revoke_device_index != 0 || !change.recovery_key.is_empty() {
-                entries.push(RetiringEntry {
-                    version: change.version,
-                    hash: entry.compute_hash(),
-                    signer_index: DeviceIndex(change.signer_device_index),
-                    revoked_index: DeviceIndex(change.revoke_device_index),
-                    promises_cutoffs: change.promises_cutoffs,
-                });
-            }
-        }
-        Ok(Retirements { list: self.load_list(store, account_id)?, entries })
+        let list = self.load_list(store, account_id)?;
+        let entries = match self.retiring_entries.entry(account_id) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => entry
+                .insert(Arc::new(select_retiring_entries(&store.device_lists().load_entries(account_id)?).collect())),
+        };
+        Ok(Retirements { list, entries: Arc::clone(entries) })
     }
+
+    /// Returns the devices that the stored list revokes after `version`. Index 0 stands for those of abandoned entries.
+    pub fn list_revoked_after(
+        &mut self,
+        store: &Store,
+        account_id: AccountId,
+        version: u32,
+    ) -> Result<Vec<DeviceIndex>> {
+        let entries = self.load_retirements(store, account_id)?.entries;
+        let later_entries = &entries[entries.partition_point(|entry| entry.version <= version)..];
+        let mut indexes: Vec<_> = later_entries.iter().map(|entry| entry.revoked_index).filter(|it| it.0 > 0).collect();
+        let abandoned_lists = store.device_lists().load_all_abandoned(account_id)?;
+        indexes.extend(abandoned_lists.iter().any(|it| it.entries.len() > version as usize).then_some(DeviceIndex(0)));
+        Ok(indexes)
+    }
+
+    /// Adds `new_entries`, which continue the account's list, to its loaded retirements.
+    pub(super) fn extend_retirements(&mut self, account_id: AccountId, new_entries: &[DeviceListEntry]) {
+        if let Some(entries) = self.retiring_entries.get_mut(&account_id) {
+            Arc::make_mut(entries).extend(select_retiring_entries(new_entries));
+        }
+    }
+}
+
+fn select_retiring_entries(entries: &[DeviceListEntry]) -> impl Iterator<Item = RetiringEntry> {
+    entries.iter().filter_map(|entry| {
+        let change = DeviceListChange::decode(entry.change.clone()).unwrap_or_default();
+        let is_retiring = change.version > 1 && (change.revoke_device_index != 0 || !change.recovery_key.is_empty());
+        is_retiring.then(|| RetiringEntry {
+            version: change.version,
+            hash: entry.compute_hash(),
+            signer_index: DeviceIndex(change.signer_device_index),
+            revoked_index: DeviceIndex(change.revoke_device_index),
+            promises_cutoffs: change.promises_cutoffs,
+        })
+    })
 }
 
 impl Retirements {
@@ -70,7 +100,7 @@ impl Retirements {
     }
 
     pub fn contains_entry(&self, version: u32, hash: [u8; 32]) -> bool {
-        self.entries.iter().any(|entry| (entry.version, entry.hash) == (version, hash))
+        self.entries.binary_search_by_key(&version, |entry| entry.version).is_ok_and(|it| self.entries[it].hash == hash)
     }
 
     /// Whether an active device has signed the cutoff of `row`, for an entry of this list.

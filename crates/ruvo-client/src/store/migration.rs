@@ -16,6 +16,8 @@ const STEPS: &[(u32, Step)] = &[
     (6, super::tables::gaps::migrate),
     (7, |store| Ok(store.connection.execute_batch(include_str!("format_7.sql"))?)),
     (8, |store| Ok(store.connection.execute_batch(include_str!("format_8.sql"))?)),
+    (9, |store| Ok(store.connection.execute_batch(include_str!("format_9.sql"))?)),
+    (9, super::tables::device_lists::move_entries_to_rows),
 ];
 
 impl Store {

@@ -85,6 +85,7 @@ impl Users {
             "account_lost" | "device_unlisted" | "unknown_account" | "unknown_device" => is_relay_restored,
             "device_revoked" => has_second_device(),
             "device_superseded" => state.was_restored || is_relay_restored,
+            "only_copy" => has_second_device(),
             "last_device" => has_feature(Feature::Revocation),
             "link_pending" | "link_expired" => self.apps[device].id.is_none(),
             "not_member" | "not_admin" | "senior_admin" | "members_changed" => has_member_change(),
@@ -272,7 +273,9 @@ impl Users {
         self.log_action(device, format_args!("has a flipped bit in #{number}"));
         bytes[offset] ^= 1;
         fs::write(path, bytes).expect("a store can be written");
-        self.record.borrow_mut().devices[device].damaged_messages.insert(number);
+        let state = &mut self.record.borrow_mut().devices[device];
+        state.is_damaged = true;
+        state.damaged_messages.insert(number);
     }
 
     /// Flips a bit in the last header that contains the ID of an operation: its own, or that of an edit or a delete.
@@ -287,6 +290,7 @@ impl Users {
         bytes[offset] ^= 1;
         fs::write(path, bytes).expect("a store can be written");
         let record = &mut *self.record.borrow_mut();
+        record.devices[device].is_damaged = true;
         let has_second_copy = matches!(
             record.operations[number].action,
             Action::CreateGroup(_)

@@ -79,7 +79,10 @@ impl Users {
         let Some(&device) = devices.choose(&mut self.random).filter(|_| devices.len() > 1) else { return };
         self.log_action(revoker, format_args!("revokes {}", self.record.borrow().devices[device].name));
         let (device_id, timeout) = (self.apps[device].id.expect("the device is enrolled"), self.draw_timeout());
-        let result = self.call(revoker, |client| client.revoke_device(device_id, timeout));
+        let mut result = self.call(revoker, |client| client.revoke_device(device_id, timeout));
+        if matches!(result, Err(Error::OnlyCopy { .. })) {
+            result = self.call(revoker, |client| client.force_revoke_device(device_id, timeout));
+        }
         if result.is_ok() && device == revoker {
             // A device that revokes itself drops nothing.
             self.record.borrow_mut().list_unsettled_operations(device).for_each(Operation::acknowledge);
@@ -101,7 +104,7 @@ impl Users {
             if !info.is_revoked && !kept_ids.contains(&info.id) {
                 self.log_action(revoker, format_args!("revokes the lost device {}", info.id));
                 // The ending tries again.
-                let _ = self.call(revoker, |client| client.revoke_device(info.id, CALL_TIMEOUT));
+                let _ = self.call(revoker, |client| client.force_revoke_device(info.id, CALL_TIMEOUT));
             }
         }
     }

@@ -141,7 +141,7 @@ impl DevicesView<'_> {
     }
 
     /// Returns the number of requests as which `request` counts. One for which the shard rebuilds the account's device
-    /// list counts once per entry.
+    /// list counts once per entry that it reads.
     fn compute_request_weight(&mut self, connection_id: ConnectionId, request: &Request) -> Result<u32, StorageError> {
         let Some(session) = self.state.connections.get_session(connection_id) else { return Ok(1) };
         let (shard_id, device) = (session.shard_id, session.device);
@@ -151,7 +151,8 @@ impl DevicesView<'_> {
             _ => return Ok(1),
         };
         let account = self.shards.get_shard_mut(shard_id).load_account(device.account_id)?;
-        Ok(base_weight + account.map_or(0, Account::device_list_version))
+        let version = account.map_or(0, Account::device_list_version);
+        Ok(base_weight + ruvo_shard::count_read_list_entries(version, self.context.cluster_map.feature_version))
     }
 
     pub(super) fn send_shard_request(

@@ -1,6 +1,6 @@
 //! `PeekEnvelope`.
 
-use ruvo_protocol::wire::{DeviceHeader, ErrorCode, PeekEnvelope};
+use ruvo_protocol::wire::{DeviceHeader, ErrorCode, PeekEnvelope, PeekedEnvelopes};
 
 use super::*;
 use crate::PeekStatus;
@@ -27,18 +27,26 @@ fn send_envelope(
 }
 
 fn peek(shard: &mut TestShard, account: &TestAccount, sequence: u64) -> Result<Vec<String>, ErrorCode> {
-    run_peek(shard, account, PeekEnvelope { sequence, preceding_count: 0 })
+    run_peek(shard, account, PeekEnvelope { sequence, ..PeekEnvelope::default() })
+}
+
+fn complete_peek(
+    shard: &mut TestShard,
+    account: &TestAccount,
+    request: PeekEnvelope,
+) -> Result<PeekedEnvelopes, ErrorCode> {
+    let (mut peek, mut page) = (shard.shard.start_peek(account.device, request), None);
+    loop {
+        match shard.shard.advance_peek(&mut peek, page.take()).unwrap() {
+            PeekStatus::PageRequired(read) => page = Some(read.run().unwrap()),
+            PeekStatus::Completed(result) => return result.map_err(|error| error.code()),
+        }
+    }
 }
 
 /// Returns each envelope as its header and its body, with a slash between them.
 fn run_peek(shard: &mut TestShard, account: &TestAccount, request: PeekEnvelope) -> Result<Vec<String>, ErrorCode> {
-    let (mut peek, mut page) = (shard.shard.start_peek(account.device, request), None);
-    let envelopes = loop {
-        match shard.shard.advance_peek(&mut peek, page.take()).unwrap() {
-            PeekStatus::PageRequired(read) => page = Some(read.run().unwrap()),
-            PeekStatus::Completed(result) => break result.map_err(|error| error.code())?.envelopes,
-        }
-    };
+    let envelopes = complete_peek(shard, account, request)?.envelopes;
     let format_parts = |parts: [&[u8]; 3]| String::from_utf8(parts.concat()).unwrap().trim_end().to_owned();
     Ok(envelopes.iter().map(|envelope| format_parts([&envelope.header, b"/", &envelope.body])).collect())
 }
@@ -88,8 +96,9 @@ fn peek_returns_the_preceding_envelopes_of_all_senders_within_its_limits() {
     send_envelope(&mut shard, &other, 1, &recipient, true);
     (1..=100).for_each(|sequence| send_envelope(&mut shard, &sender, sequence, &recipient, false));
     for _ in 0..2 {
-        let mut peek_with =
-            |sequence, preceding_count| run_peek(&mut shard, &recipient, PeekEnvelope { sequence, preceding_count });
+        let mut peek_with = |sequence, preceding_count| {
+            run_peek(&mut shard, &recipient, PeekEnvelope { sequence, preceding_count, checked_device_index: 0 })
+        };
         assert_eq!(peek_with(3, 256).unwrap(), ["1/1", "/1", "/2"]);
         assert_eq!(peek_with(3, 1).unwrap(), ["/1", "/2"]);
         assert_eq!(peek_with(101, 65).unwrap().len(), 66);
@@ -98,4 +107,28 @@ fn peek_returns_the_preceding_envelopes_of_all_senders_within_its_limits() {
         }
         shard.write_checkpoint();
     }
+}
+
+#[test]
+fn check_of_a_mailbox_reports_only_a_loss_that_its_device_has_not_acknowledged() {
+    let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
+    let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
+    let assert_loss = |shard: &mut TestShard, checked_device_index, expected| {
+        for _ in 0..2 {
+            let request = PeekEnvelope { checked_device_index, ..PeekEnvelope::default() };
+            assert_eq!(complete_peek(shard, &recipient, request).unwrap().has_lost_envelopes, expected);
+            shard.write_checkpoint();
+        }
+    };
+    (1..=100).for_each(|sequence| send_envelope(&mut shard, &sender, sequence, &recipient, false));
+    shard.apply(build_time(1));
+    assert_loss(&mut shard, 1, false);
+    shard.apply(build_time(2 + RETENTION_MS));
+    send_envelope(&mut shard, &sender, 101, &recipient, false);
+    assert_loss(&mut shard, 1, true);
+    shard.apply(recipient.build_trim(100));
+    assert_loss(&mut shard, 1, false);
+    assert_loss(&mut shard, 2, true);
+    shard.shard.apply_epoch(99);
+    assert_loss(&mut shard, 1, true);
 }

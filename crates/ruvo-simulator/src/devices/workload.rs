@@ -137,7 +137,7 @@ impl Devices {
                 let sequence = cursor.map_or(0, |cursor| cursor.sequence) + scheduler.random.draw_size(1..=8);
                 let expectation = Expectation::PeekedEnvelope { mailbox: device.mailbox, sequence };
                 request =
-                    Some((request::Kind::PeekEnvelope(PeekEnvelope { sequence, preceding_count: 0 }), expectation));
+                    Some((request::Kind::PeekEnvelope(PeekEnvelope { sequence, ..Default::default() }), expectation));
             }
             Activity::ChangeDeviceList | Activity::Clone | Activity::DeleteAccount => {}
         }

@@ -69,7 +69,12 @@ pub enum DeviceCommand {
         token: Option<String>,
     },
     /// Revoke one of the account's devices. This device first uploads its outbox.
-    RevokeDevice { device_id: DeviceId },
+    RevokeDevice {
+        device_id: DeviceId,
+        /// Revoke the device although it may have the only copy of a part of the history.
+        #[arg(long)]
+        force: bool,
+    },
     /// Store a new client.toml of the same cluster, after its addresses or its certificate authority have changed.
     UpdateRelay {
         /// The cluster's client.toml.

@@ -243,6 +243,18 @@ fn devices_are_linked_recovered_and_revoked() {
 }
 
 #[test]
+fn device_with_the_only_copy_revokes_itself_only_with_force() {
+    let cluster = TestCluster::start();
+    let (old_phone, account) = CommandDevice::create_account(&cluster);
+    old_phone.run(&["create-conversation", &get_text(&account, "account_id")]);
+    let link = CommandDevice::new(&cluster).run(&["request-link", "--relay", &old_phone.config_path]);
+    old_phone.run(&["approve-link", &get_text(&link, "link_code")]);
+    old_phone.expect_failure(&["revoke-device", &get_text(&account, "device_id")], "only_copy");
+    old_phone.run(&["revoke-device", "--force", &get_text(&account, "device_id")]);
+    old_phone.expect_failure(&["sync"], "device_revoked");
+}
+
+#[test]
 fn command_without_a_new_operation_still_needs_the_relay() {
     let cluster = TestCluster::start();
     let (laptop, account) = CommandDevice::create_account(&cluster);

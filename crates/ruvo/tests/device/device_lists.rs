@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ruvo_client::{Client, Deadline, DeviceId, Error, RecoveryKey};
+use ruvo_protocol::limits::MAX_DEVICE_LIST_PAGE_LENGTH;
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::restores::{back_up_relay, restore_relay};
@@ -187,4 +188,33 @@ fn cancelled_approval_adds_no_device_when_the_relay_returns() {
     cluster.start_stopped_nodes();
     phone.sync_once();
     assert_eq!(list_active_devices(&phone), [phone.device_id()]);
+}
+
+#[test]
+fn account_with_a_list_of_several_pages_is_repaired_and_reached() {
+    let cluster = TestCluster::start_with(|options| options.spec.rate_limits.is_enabled = false);
+    let [phone, friend, stranger] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let conversation_id = phone.open_conversation(&friend);
+    phone.send(conversation_id, "early");
+    friend.sync_once();
+    let stolen = phone.link_device(&cluster);
+    let recovery_key = (0..MAX_DEVICE_LIST_PAGE_LENGTH).map(|_| stolen.replace_recovery_key(TIMEOUT).unwrap()).last();
+    stolen.disconnect();
+
+    phone.revoke_device(stolen.device_id(), TIMEOUT).unwrap();
+    assert!(matches!(stolen.sync(TIMEOUT), Err(Error::DeviceRevoked)));
+    let (laptop, tablet) = (phone.link_device(&cluster), SdkDevice::recover_account(&cluster, &recovery_key.unwrap()));
+    phone.replace_recovery_key(TIMEOUT).unwrap();
+    tablet.upload(tablet.open_direct_conversation(friend.account_id()));
+    run_sync_rounds(&[&phone, &laptop, &tablet, &friend]);
+    tablet.send(conversation_id, "late");
+    let stranger_id = stranger.open_conversation(&tablet);
+    stranger.send(stranger_id, "first contact");
+    run_sync_rounds(&[&phone, &laptop, &tablet, &friend]);
+    assert_converged(&[&phone, &laptop, &tablet], conversation_id, &["early", "late"]);
+    assert_eq!(friend.read_texts(conversation_id), ["early", "late"]);
+    assert_converged(&[&phone, &laptop, &tablet], stranger_id, &["first contact"]);
+    let numbers = [(&laptop, &stranger), (&stranger, &laptop)]
+        .map(|(device, peer)| device.compute_safety_number(peer.account_id(), TIMEOUT).unwrap());
+    assert_eq!(numbers[0], numbers[1]);
 }

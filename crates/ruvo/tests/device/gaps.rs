@@ -109,7 +109,7 @@ fn conversation_in_a_revoked_mailbox_is_a_gap_until_its_author_answers() {
     let id = friend.open_conversation(&old_device);
     friend.send(id, "unread");
     let new_device = old_device.link_device(&cluster);
-    new_device.revoke_device(old_device.device_id(), TIMEOUT).unwrap();
+    new_device.force_revoke_device(old_device.device_id(), TIMEOUT).unwrap();
     new_device.sync_once();
     assert!(has_gap_of(&new_device, &friend));
 

@@ -270,3 +270,20 @@ fn hold_of_a_message_that_ends_does_not_end_that_of_a_later_add() {
     assert_eq!(admin.sync_once().pending_count, 0);
     assert_add_waits_for_new_title(&cluster, &admin, &[&blocker], &witness, group_id);
 }
+
+#[test]
+fn answer_of_the_member_that_a_pending_removal_names_ends_the_hold_in_a_group_of_three() {
+    let cluster = start_cluster_with_short_retention();
+    let [phone, removed, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = create_group(&phone, &[&removed, &member], 0);
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone, &removed, &member]);
+    phone.send(phone.open_conversation(&phone), "note");
+    wait_for_expiry();
+    run_sync_rounds(&[&laptop, &removed, &member]);
+
+    laptop.submit(group_id, Change::RemoveMembers(vec![removed.account_id()])).unwrap();
+    run_sync_rounds(&[&laptop, &removed, &member]);
+    assert_eq!(laptop.sync_once().held_count, 0);
+    assert_eq!(member.list_members(group_id).unwrap().len(), 2);
+}

@@ -39,6 +39,7 @@ mod lost_removals;
 mod merging;
 mod missing_cutoffs;
 mod omitted_members;
+mod only_copies;
 mod outbox;
 mod privacy;
 mod push;

@@ -96,3 +96,77 @@ fn message_of_a_lost_store_stays_a_gap_for_a_correspondent_that_the_restored_rel
         assert_converged(&[&new_friend, successor], new_id, &["after the recovery"]);
     }
 }
+
+#[test]
+fn device_that_is_linked_after_an_incomplete_recovery_keeps_the_gap_of_a_late_correspondent() {
+    let cluster = TestCluster::start();
+    let (lost, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
+    let friend = SdkDevice::create_account(&cluster);
+    back_up_relay(&cluster);
+    let conversation_id = lost.open_conversation(&friend);
+    lost.send(conversation_id, "lost");
+    friend.send(friend.open_conversation(&lost), "by the friend");
+    restore_relay(&cluster);
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered]);
+    let linked = recovered.link_device(&cluster);
+
+    for device in [&friend, &linked, &friend, &recovered, &linked] {
+        device.sync_once();
+    }
+    run_sync_rounds(&[&friend, &recovered, &linked]);
+    assert_eq!(friend.read_texts(conversation_id), ["by the friend"]);
+    assert_eq!([&friend, &recovered, &linked].map(|device| device.has_gap(conversation_id)), [true; 3]);
+}
+
+#[test]
+fn second_device_of_a_late_correspondent_does_not_end_the_gap_of_a_lost_store() {
+    let cluster = TestCluster::start();
+    let (friend, (lost, recovery_key)) =
+        (SdkDevice::create_account(&cluster), SdkDevice::create_recoverable_account(&cluster));
+    let second = friend.link_device(&cluster);
+    run_sync_rounds(&[&friend, &second]);
+    back_up_relay(&cluster);
+    let conversation_id = friend.open_conversation(&lost);
+    friend.send(conversation_id, "by the friend");
+    lost.send(lost.open_conversation(&friend), "lost");
+    restore_relay(&cluster);
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered]);
+
+    for device in [&friend, &recovered, &second, &recovered, &friend, &second, &friend, &second, &recovered] {
+        device.sync_once();
+    }
+    run_sync_rounds(&[&friend, &recovered, &second]);
+    assert_eq!(recovered.read_texts(conversation_id), ["by the friend"]);
+    assert_eq!([&friend, &recovered, &second].map(|device| device.has_gap(conversation_id)), [true; 3]);
+}
+
+#[test]
+fn correspondent_that_returns_after_its_second_device_was_answered_never_lacks_the_gap() {
+    let cluster = TestCluster::start();
+    let (friend, (lost, recovery_key)) =
+        (SdkDevice::create_account(&cluster), SdkDevice::create_recoverable_account(&cluster));
+    let second = friend.link_device(&cluster);
+    run_sync_rounds(&[&friend, &second]);
+    back_up_relay(&cluster);
+    let conversation_id = friend.open_conversation(&lost);
+    friend.send(conversation_id, "by the friend");
+    lost.send(lost.open_conversation(&friend), "lost");
+    restore_relay(&cluster);
+    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
+    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&recovered]);
+
+    // Neither of them has an operation from before the loss.
+    recovered.send(recovered.open_conversation(&second), "after the recovery");
+    run_sync_rounds(&[&second, &recovered]);
+    for device in [&friend, &second].repeat(3).into_iter().chain([&recovered, &friend, &second].repeat(3)) {
+        device.sync_once();
+        let has_earlier_message = device.read_texts(conversation_id).contains(&"by the friend".to_owned());
+        assert!(device.has_gap(conversation_id) || !has_earlier_message);
+    }
+    assert_eq!([&friend, &recovered, &second].map(|device| device.has_gap(conversation_id)), [true; 3]);
+}

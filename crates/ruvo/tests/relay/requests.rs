@@ -183,7 +183,7 @@ fn peeks_that_skip_many_envelopes_are_refused_beyond_the_budget() {
     for _ in 0..3_000 {
         sender.send_body(recipient.account_id, b"");
     }
-    let peek = request::Kind::PeekEnvelope(wire::PeekEnvelope { sequence: 1, preceding_count: 0 });
+    let peek = request::Kind::PeekEnvelope(wire::PeekEnvelope { sequence: 1, ..Default::default() });
     send_requests(&mut recipient, &peek, MAX_PENDING_REQUEST_COUNT);
     let codes: Vec<_> = (0..MAX_PENDING_REQUEST_COUNT).filter_map(|_| receive_response(&mut recipient).err()).collect();
     assert!(codes.contains(&ErrorCode::Overloaded), "{codes:?}");

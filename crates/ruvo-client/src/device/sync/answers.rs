@@ -8,7 +8,6 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::parse_ids;
-use crate::directory::list_revoked_after;
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::group_answers::Coverage;
 use crate::store::tables::sync_peers::{Peer, Peers};
@@ -100,7 +99,8 @@ impl GapRow {
         let mut authors = if let Some(device_index) = self.device_index {
             vec![build_address(device_index)]
         } else if let Some(list) = context.directory.resolve_list(&context.store, self.account_id, min_version)? {
-            let revoked_indexes = list_revoked_after(&context.store, self.account_id, self.caught_up_version)?;
+            let revoked_indexes =
+                context.directory.list_revoked_after(&context.store, self.account_id, self.caught_up_version)?;
             context.list_peers(&list).into_iter().chain(revoked_indexes.into_iter().map(build_address)).collect()
         } else {
             return Ok(None);

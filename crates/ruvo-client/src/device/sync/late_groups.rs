@@ -31,7 +31,7 @@ impl HistorySync {
             let headers = operations.iter().map(|operation| &operation.operation().header);
             headers
                 .filter(|header| reveals_membership(header, context.account_id(), counts_adds))
-                .filter(|header| is_dated_before(context, header, lost_at))
+                .filter(|header| context.progress.is_dated_before(header.time_ms(), lost_at))
                 .map(|header| header.payload.conversation_id)
                 .collect()
         };
@@ -43,7 +43,7 @@ impl HistorySync {
             for id in store_loss_ids {
                 // A lost or restored device may have had the only copy of a message. A member's complete answer ends that.
                 if context.history.run(&context.store, |history| Ok(history.has_unknown_members(id)?))? {
-                    context.store.gaps().add_unrecoverable(id)?;
+                    context.mark_unrecoverable(id)?;
                 }
             }
         }
@@ -63,7 +63,7 @@ fn list_groups_with_lost_members(
     let headers = operations.iter().map(|operation| &operation.operation().header);
     let adds = headers.filter(|header| {
         matches!(&header.payload.action, Action::ChangeMembers { add_members, .. } if !add_members.is_empty())
-            && is_dated_before(context, header, context.progress.unknown_senders_at)
+            && context.progress.is_dated_before(header.time_ms(), context.progress.unknown_senders_at)
     });
     let mut group_ids = Vec::new();
     // An account that joins later gets the earlier adds too, and has lost nothing of their members.
@@ -72,11 +72,6 @@ fn list_groups_with_lost_members(
         group_ids.extend(members.iter().any(|member| member.account_id == context.account_id()).then_some(id));
     }
     Ok(group_ids)
-}
-
-/// Whether `header` precedes the loss at `lost_at`, which is a reading of the sync clock, or 0 without a loss.
-pub(super) fn is_dated_before(context: &Context, header: &Header, lost_at: u64) -> bool {
-    lost_at > 0 && header.time_ms().is_some_and(|time_ms| context.progress.read_sync_time(time_ms) <= lost_at)
 }
 
 /// Whether `header` shows that `account_id` was in its group. Unless `counts_adds` is true, only its removal does, which the

@@ -32,6 +32,7 @@ mod gap_view;
 mod gaps;
 mod group_answers;
 mod group_suppliers;
+mod history_copies;
 mod holes;
 mod late_correspondents;
 mod late_groups;

@@ -8,7 +8,7 @@ use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::gap_view::GapView;
 use super::group_suppliers::{find_answered_suppliers, has_pending_offer};
-use super::late_correspondents::record_incomplete_recovery;
+use super::late_correspondents::{inherit_incomplete_recovery, record_incomplete_recovery};
 use super::review::is_waiting_for_own_devices;
 use super::send_counts::has_unmatched_send_id;
 use super::{ANSWER_TIMEOUT_MS, HistorySync, advance_sync_clock, compute_past_time, resolve_peers};
@@ -210,7 +210,7 @@ fn inherit_remaining_losses(context: &mut Context, gap: GapRow, peers: &Peers) -
     let reports: Vec<_> = gap.list_complete_answers(peers, gap.account_id).map(|peer| &peer.reported_gaps).collect();
     context.progress.has_lost_private_operations = reports.iter().all(|report| report.has_lost_private_operations);
     if context.progress.incomplete_recovery.is_none() && reports.iter().all(|report| report.has_incomplete_recovery) {
-        record_incomplete_recovery(context);
+        inherit_incomplete_recovery(context, gap, peers, &reports)?;
     }
     inherit_unrecoverable_conversations(context, &reports)
 }
@@ -230,7 +230,7 @@ pub(super) fn inherit_supplier_losses(context: &mut Context, gap: GapRow, peers:
 fn inherit_unrecoverable_conversations(context: &mut Context, reports: &[&ReportedGaps]) -> Result<()> {
     let lost_ids = reports.iter().map(|report| parse_ids(&report.unrecoverable_conversation_ids).collect());
     let lost_ids = lost_ids.reduce(|first: BTreeSet<ConversationId>, second| &first & &second);
-    lost_ids.into_iter().flatten().try_for_each(|id| context.store.gaps().add_unrecoverable(id))
+    lost_ids.into_iter().flatten().try_for_each(|id| context.mark_unrecoverable(id))
 }
 
 /// Records what stays missing when `gap` closes without a complete answer, because its only copy may have been on a
@@ -245,6 +245,11 @@ fn record_losses(context: &mut Context, gap: GapRow, peers: &Peers) -> Result<()
         record_incomplete_recovery(context);
         // The conversation with the own account also stands for the unknown groups that have no other member.
         lost_ids.insert(ConversationId::derive_direct(gap.account_id, gap.account_id));
+    } else if context.progress.incomplete_recovery.is_none() {
+        let reports: Vec<_> = gap.list_answers(peers, gap.account_id).map(|peer| &peer.reported_gaps).collect();
+        if reports.iter().any(|report| report.has_incomplete_recovery) {
+            inherit_incomplete_recovery(context, gap, peers, &reports)?;
+        }
     }
     let view = GapView::load(context)?;
     context.history.run(&context.store, |history| {
@@ -253,5 +258,5 @@ fn record_losses(context: &mut Context, gap: GapRow, peers: &Peers) -> Result<()
         }
         Ok(())
     })?;
-    lost_ids.into_iter().try_for_each(|id| context.store.gaps().add_unrecoverable(id))
+    lost_ids.into_iter().try_for_each(|id| context.mark_unrecoverable(id))
 }

@@ -10,7 +10,7 @@ use super::gap_view::GapView;
 use super::group_answers::record_group_answer;
 use super::group_suppliers::select_filter;
 use super::holes::has_all_adds;
-use super::late_correspondents::find_missed_recovery;
+use super::late_correspondents::{has_reported_incomplete_recovery, report_direct_conversation};
 use super::member_changes::{assumes_no_leaving, compute_coverage};
 use super::send_counts::list_lost_change_tags;
 use crate::Result;
@@ -136,8 +136,15 @@ fn list_supplied_accounts(context: &Context, max_count: usize) -> Result<Vec<byt
     if lost_at == 0 {
         return Ok(Vec::new());
     }
-    let account_ids = context.store.gaps().list_supplied_accounts(lost_at)?.into_iter().take(max_count);
-    Ok(account_ids.chain([context.account_id()]).map(AccountId::to_bytes).collect())
+    let mut account_ids = Vec::new();
+    for account_id in context.store.gaps().list_supplied_accounts(lost_at)?.into_iter().take(max_count) {
+        // The requester may have an earlier operation, which shows that such an answer was incomplete.
+        if !has_reported_incomplete_recovery(context, account_id)? {
+            account_ids.push(account_id.to_bytes());
+        }
+    }
+    account_ids.push(context.account_id().to_bytes());
+    Ok(account_ids)
 }
 
 /// Returns up to `max_count` groups that the reported gaps do not affect. A new device inherits those gaps.
@@ -183,10 +190,7 @@ fn report_to_correspondent(
     if (has_own_gap && !group_ids.is_empty()) || known_ids.any(|id: ConversationId| group_ids.contains(&id)) {
         report.account_ids.push(own_account_id.to_bytes());
     }
-    if let Some(recovery) = find_missed_recovery(context, requester, request)? {
-        report.account_ids.push(own_account_id.to_bytes());
-        report.is_restored |= recovery.is_restored;
-    }
+    report_direct_conversation(context, requester, request, &mut report)?;
     report.account_ids.sort();
     report.account_ids.dedup();
 

@@ -10,6 +10,7 @@ use ruvo_protocol::{AccountId, DeviceAddress};
 use super::cutoffs::encode_known_cutoffs;
 use super::damage::{omit_reported_dots, record_reported_damage};
 use super::group_suppliers::select_filter;
+use super::late_correspondents::review_direct_conversation;
 use super::late_groups::Source;
 use super::{GapView, HistorySync, Reachability, check_reachability, compute_past_time};
 use crate::Result;
@@ -145,12 +146,8 @@ impl HistorySync {
                 omit_reported_dots(context, id, complete.request_id)?;
             }
         }
-        if peer.account_id != context.account_id() && !gaps.includes(context.account_id()) {
-            // The direct peer has returned everything that this account sent to it.
-            context
-                .store
-                .gaps()
-                .delete_unrecoverable(ConversationId::derive_direct(context.account_id(), peer.account_id))?;
+        if peer.account_id != context.account_id() {
+            review_direct_conversation(context, peer, &gaps)?;
         }
         if gaps.is_restored && !old_gaps.is_restored && context.store.gaps().find(peer.account_id)?.is_some() {
             // This device's own answer may complete the peer's recovery. Asking again now saves a round.

@@ -11,6 +11,7 @@ use super::cutoffs::send_queued_cutoffs;
 use super::damage::report_damage;
 use super::group_answers::estimate_request_time_ms;
 use super::group_suppliers::select_filter;
+use super::history_copies::record_supplied_device;
 use super::report::report_gaps;
 use super::{HistorySync, Reachability, check_reachability};
 use crate::crypto::outbound_megolm;
@@ -135,6 +136,7 @@ impl HistorySync {
                     }
                     Transfer::Completion(complete) => {
                         uplink.send_olm_message(context, peer, device_message::Kind::SyncComplete(complete))?;
+                        record_supplied_device(context, peer)?;
                     }
                 }
                 context.store.sync_transfers().advance(id, next_cursor)?;

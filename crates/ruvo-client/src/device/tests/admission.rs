@@ -48,7 +48,7 @@ impl Fixture {
 
     fn revoke_author(&mut self) {
         let entries = self.extend_author_list(&Identity::generate(0), true);
-        self.scripted.device.store_device_list(self.author.history.account_id(), &entries).unwrap();
+        self.scripted.device.store_device_list(self.author.history.account_id(), 0, &entries).unwrap();
     }
 
     /// Records that the author's messages have expired, so that the device may lack any of them.
@@ -157,7 +157,7 @@ fn only_a_member_supplies_the_group_operations_of_an_abandoned_list() {
     let (mut fixture, keys) = (Fixture::new(), Identity::generate(0));
     let (id, list, entries) =
         (fixture.group_id, build_fork(&fixture, &keys), fixture.extend_author_list(&Identity::generate(0), true));
-    fixture.scripted.device.store_device_list(fixture.author.history.account_id(), &entries).unwrap();
+    fixture.scripted.device.store_device_list(fixture.author.history.account_id(), 0, &entries).unwrap();
     fixture.author.history.local_device.address.device_index = DeviceIndex(2);
     let message = sign_operation(&fixture.author.history.send_text(id, "text", 1), &keys);
     let envelopes = vec![fixture.stranger.encrypt_device_message(list.clone()), fixture.stranger.encrypt(&message)];
@@ -302,7 +302,7 @@ fn admin_supplies_the_control_operations_of_its_abandoned_list() {
     let mut fixture = Fixture::new();
     let (admin, abandoned_keys) = (get_address(&fixture.author), Identity::generate(0));
     let entries = fixture.extend_author_list(&Identity::generate(0), false);
-    fixture.scripted.device.store_device_list(admin.account_id, &entries).unwrap();
+    fixture.scripted.device.store_device_list(admin.account_id, 0, &entries).unwrap();
     fixture.author.history.local_device.address.device_index = DeviceIndex(2);
     let members = vec![fixture.scripted.device.context.account_id()];
     let (id, creation) = fixture.author.history.publish_draft(Draft::CreateGroup { members }, 2);
@@ -322,7 +322,7 @@ fn admin_cannot_plant_a_change_that_later_members_cannot_verify() {
     let mut fixture = Fixture::new();
     let (id, admin) = (fixture.group_id, get_address(&fixture.author));
     let entries = fixture.extend_author_list(&Identity::generate(0), false);
-    fixture.scripted.device.store_device_list(admin.account_id, &entries).unwrap();
+    fixture.scripted.device.store_device_list(admin.account_id, 0, &entries).unwrap();
     fixture.author.history.local_device.address.device_index = DeviceIndex(2);
     let add = fixture.author.history.publish(id, Change::AddMembers(vec![fixture.stranger.history.account_id()]), 2);
     fixture.supply_operations(admin, &[sign_operation(&add[0], &fixture.stranger.keys)]);

@@ -1,4 +1,5 @@
-//! `device_lists` and `abandoned_device_lists`: the verified entries of each account's list, and of its other branches.
+//! `device_lists`, `device_list_entries` and `abandoned_device_lists`: the verified entries of each account's list, and of
+//! its other branches.
 
 use prost::Message;
 use ruvo_history::ConversationId;
@@ -55,19 +56,51 @@ pub fn create_abandoned_lists(store: &Store) -> Result<()> {
     Ok(store.connection().execute_batch(sql)?)
 }
 
+/// A step of the migration to format 9.
+pub fn move_entries_to_rows(store: &Store) -> Result<()> {
+    let sql = "SELECT account_id, entries FROM device_lists";
+    let lists: Vec<(AccountId, Vec<u8>)> = store.query_all(sql, (), |row| Ok((read_account_id(row)?, row.get(1)?)))?;
+    for (account_id, entries) in lists {
+        store.device_lists().insert_entries(account_id, 0, &decode_entries(entries)?)?;
+    }
+    Ok(store.connection().execute_batch("ALTER TABLE device_lists DROP COLUMN entries")?)
+}
+
 impl DeviceListTable<'_> {
     /// Returns no entries for an unknown account.
     pub fn load_entries(&self, account_id: AccountId) -> Result<Vec<DeviceListEntry>> {
-        let sql = "SELECT entries FROM device_lists WHERE account_id = ?";
-        decode_entries(self.0.query_optional(sql, [account_id.0], |row| row.get(0))?.unwrap_or_default())
+        self.load_page(account_id, 0, u32::MAX as usize)
     }
 
-    /// Stores `entries`, of which the first `kept_count` were stored before.
-    pub fn save_entries(&self, account_id: AccountId, entries: &[DeviceListEntry], kept_count: usize) -> Result<()> {
-        let sql = "INSERT INTO device_lists (account_id, version, entries) VALUES (?, ?, ?)
-            ON CONFLICT DO UPDATE SET version = excluded.version, entries = excluded.entries,
-                caught_up_version = min(caught_up_version, ?)";
-        self.0.execute(sql, (account_id.0, entries.len(), encode_entries(entries), kept_count)).map(drop)
+    /// Returns up to `max_count` entries after `known_version`.
+    pub fn load_page(
+        &self,
+        account_id: AccountId,
+        known_version: u32,
+        max_count: usize,
+    ) -> Result<Vec<DeviceListEntry>> {
+        let sql = "SELECT entry FROM device_list_entries WHERE account_id = ? AND version > ? AND version <= ? ORDER BY version";
+        let parameters = (account_id.0, known_version, u64::from(known_version) + max_count as u64);
+        let rows: Vec<_> = self.0.query_all(sql, parameters, |row| row.get(0))?;
+        rows.into_iter().map(|entry| decode_message("device list entry", entry)).collect()
+    }
+
+    /// Replaces the stored entries after `kept_version` with `entries`.
+    pub fn save_entries(&self, account_id: AccountId, kept_version: u32, entries: &[DeviceListEntry]) -> Result<()> {
+        let sql = "INSERT INTO device_lists (account_id, version) VALUES (?, ?)
+            ON CONFLICT DO UPDATE SET version = excluded.version, caught_up_version = min(caught_up_version, ?)";
+        self.0.execute(sql, (account_id.0, kept_version as usize + entries.len(), kept_version))?;
+        let sql = "DELETE FROM device_list_entries WHERE account_id = ? AND version > ?";
+        self.0.execute(sql, (account_id.0, kept_version))?;
+        self.insert_entries(account_id, kept_version, entries)
+    }
+
+    fn insert_entries(&self, account_id: AccountId, kept_version: u32, entries: &[DeviceListEntry]) -> Result<()> {
+        for (version, entry) in (kept_version + 1..).zip(entries) {
+            let sql = "INSERT INTO device_list_entries (account_id, version, entry) VALUES (?, ?, ?)";
+            self.0.execute(sql, (account_id.0, version, entry.encode_to_vec()))?;
+        }
+        Ok(())
     }
 
     /// Records that the device has received everything from the devices that the stored lists revoke.

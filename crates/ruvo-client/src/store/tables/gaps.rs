@@ -179,8 +179,10 @@ impl GapTable<'_> {
         self.0.query_all("SELECT account_id FROM correspondents WHERE supplied_at >= ?", [opened_at], read_account_id)
     }
 
-    pub fn add_unrecoverable(&self, id: ConversationId) -> Result<()> {
-        self.0.execute("REPLACE INTO unrecoverable_conversations (conversation_id) VALUES (?)", [id.0]).map(drop)
+    /// Returns whether `id` is new.
+    pub fn add_unrecoverable(&self, id: ConversationId) -> Result<bool> {
+        let sql = "INSERT OR IGNORE INTO unrecoverable_conversations (conversation_id) VALUES (?)";
+        Ok(self.0.execute(sql, [id.0])? > 0)
     }
 
     pub fn delete_unrecoverable(&self, id: ConversationId) -> Result<()> {

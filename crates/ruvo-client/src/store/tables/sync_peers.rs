@@ -71,6 +71,13 @@ impl PeerTable<'_> {
         Ok((answered_at, decode_message("sync peer", gaps)?))
     }
 
+    /// Returns the gaps in the last answer of each device of `account_id`.
+    pub fn list_answers(&self, account_id: AccountId) -> Result<Vec<ReportedGaps>> {
+        let sql = "SELECT reported_gaps FROM sync_peers WHERE account_id = ? AND answered_at > 0";
+        let rows: Vec<_> = self.0.query_all(sql, [account_id.0], |row| row.get(0))?;
+        rows.into_iter().map(|gaps| decode_message("sync peer", gaps)).collect()
+    }
+
     /// Makes a request to `peer` due. It replaces an unsent one, but does not turn it into a reply.
     pub fn schedule_request(&self, peer: DeviceAddress, requested_at: u64, state: RequestState) -> Result<()> {
         self.0.execute(

@@ -16,7 +16,7 @@ use crate::sdk_device::{
 fn check_retirement(final_code: &str, retire: impl Fn(&SdkDevice, Deadline) -> Result<(), Error> + Sync) {
     let cluster = TestCluster::start();
     let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let _phone = laptop.link_device(&cluster);
+    laptop.link_device(&cluster).sync_once();
     let id = laptop.open_conversation(&friend);
     let mut expected_texts = Vec::new();
     let mut send_text = || laptop.send_text(id, "text").map(|_| expected_texts.push("text")).map_err(|it| it.code());

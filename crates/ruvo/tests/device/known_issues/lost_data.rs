@@ -1,7 +1,7 @@
 //! Acknowledged operations that are lost or hidden without a gap.
 
 use super::shows_text_or_gap;
-use crate::fixture::{TIMEOUT, TestCluster};
+use crate::fixture::TestCluster;
 use crate::omitted_members::release_message_after_withheld_add;
 use crate::relay_rollbacks::{roll_back_disks, save_disks};
 use crate::restores::{back_up_relay, restore_relay};
@@ -73,53 +73,4 @@ fn conversation_that_the_relay_and_every_store_have_lost_shows_a_gap_when_it_is_
     assert!(!restored_friend.list_gaps().unwrap().is_empty());
     let is_correct = shows_text_or_gap(&restored_friend, conversation_id, "lost");
     assert!(is_correct, "the reopened conversation lacks its first message without a gap");
-}
-
-#[test]
-#[should_panic(expected = "the linked device has closed the correspondent's gap")]
-fn device_that_is_linked_after_an_incomplete_recovery_keeps_the_gap_of_a_late_correspondent() {
-    let cluster = TestCluster::start();
-    let (lost, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
-    let friend = SdkDevice::create_account(&cluster);
-    back_up_relay(&cluster);
-    let conversation_id = lost.open_conversation(&friend);
-    lost.send(conversation_id, "lost");
-    friend.send(friend.open_conversation(&lost), "by the friend");
-    restore_relay(&cluster);
-    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
-    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
-    run_sync_rounds(&[&recovered]);
-    let linked = recovered.link_device(&cluster);
-
-    for device in [&friend, &linked, &friend, &recovered, &linked] {
-        device.sync_once();
-    }
-    run_sync_rounds(&[&friend, &recovered, &linked]);
-    assert_eq!(friend.read_texts(conversation_id), ["by the friend"]);
-    assert!(friend.has_gap(conversation_id), "the linked device has closed the correspondent's gap");
-}
-
-#[test]
-#[should_panic(expected = "the correspondent's second device has ended the gap")]
-fn second_device_of_a_late_correspondent_does_not_end_the_gap_of_a_lost_store() {
-    let cluster = TestCluster::start();
-    let (friend, (lost, recovery_key)) =
-        (SdkDevice::create_account(&cluster), SdkDevice::create_recoverable_account(&cluster));
-    let second = friend.link_device(&cluster);
-    run_sync_rounds(&[&friend, &second]);
-    back_up_relay(&cluster);
-    let conversation_id = friend.open_conversation(&lost);
-    friend.send(conversation_id, "by the friend");
-    lost.send(lost.open_conversation(&friend), "lost");
-    restore_relay(&cluster);
-    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
-    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
-    run_sync_rounds(&[&recovered]);
-
-    for device in [&friend, &recovered, &second, &recovered, &friend, &second, &friend, &second, &recovered] {
-        device.sync_once();
-    }
-    run_sync_rounds(&[&friend, &recovered, &second]);
-    assert_eq!(recovered.read_texts(conversation_id), ["by the friend"]);
-    assert!(recovered.has_gap(conversation_id), "the correspondent's second device has ended the gap");
 }

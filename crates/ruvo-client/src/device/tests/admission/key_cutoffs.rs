@@ -7,7 +7,7 @@ impl Fixture {
     /// Lets a second device of the author revoke the first one and promise cutoffs. Returns its keys and the list.
     fn revoke_with_promise(&mut self) -> (Identity, Vec<DeviceListEntry>) {
         let (keys, entries) = self.sign_revocation();
-        self.scripted.device.store_device_list(self.author.history.account_id(), &entries).unwrap();
+        self.scripted.device.store_device_list(self.author.history.account_id(), 0, &entries).unwrap();
         (keys, entries)
     }
 
@@ -135,7 +135,7 @@ fn promise_ends_when_its_device_is_revoked() {
         ..verify_list(account_id, &entries).unwrap().prepare_change(Some(DeviceIndex(2)))
     };
     entries.push(change.sign(|text| keys.sign_text(text)));
-    fixture.scripted.device.store_device_list(account_id, &entries).unwrap();
+    fixture.scripted.device.store_device_list(account_id, 0, &entries).unwrap();
     fixture.open_author_gap();
     assert_eq!(fixture.supply_from_member(&messages), ["text"]);
 }
