@@ -23,7 +23,9 @@ export async function startCluster() {
   const relayDirectory = join(directory, "relay");
   const runCommand = <T>(name: string, ...parameters: string[]) =>
     runRuvo<T>("cluster", name, "--dir", relayDirectory, ...parameters);
+  const cleanups: (() => Promise<void>)[] = [];
   after(async () => {
+    await Promise.all(cleanups.map((cleanUp) => cleanUp()));
     await runCommand("stop", "--simulate-reboot");
     await rm(directory, { recursive: true, maxRetries: 5 });
   });
@@ -34,6 +36,8 @@ export async function startCluster() {
     configPath,
     config: await readFile(configPath, "utf8"),
     runCommand,
+    /** Runs `cleanUp` before the directories are removed. */
+    addCleanup: (cleanUp: () => Promise<void>) => cleanups.push(cleanUp),
     createDirectory: () => join(directory, randomUUID()),
   };
 }

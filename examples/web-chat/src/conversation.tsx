@@ -1,0 +1,237 @@
+import { Fragment } from "preact";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
+import type { AccountId, Message } from "ruvo-web";
+
+import { getErrorCode } from "./device.js";
+import { DetailsDialog } from "./members.js";
+import { concernsConversation, type TitledConversation, useModel, useQuery } from "./model.js";
+import { ActionButton, describeError } from "./widgets.js";
+
+const PAGE_LENGTH = 50;
+const STATE_LABELS = { pending: "Waiting to be sent", acknowledged: "Sent", delivered: "Delivered" };
+const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { dateStyle: "short", timeStyle: "short" });
+
+export function describeContent({ text, content }: Message): string {
+  return (
+    text ?? (content ? `A message of the type ${content.contentType}, which this chat cannot show` : "Deleted message")
+  );
+}
+
+function getKey({ author, id }: Message): string {
+  return author + id;
+}
+
+export function ConversationView(props: {
+  conversation: TitledConversation;
+  contactIds: AccountId[];
+  onBack: () => void;
+}) {
+  const { conversation } = props;
+  const { id, title, isGroup, hasGap, holdReason, unreadCount } = conversation;
+  const { client } = useModel();
+  const [limit, setLimit] = useState(PAGE_LENGTH);
+  const page = useQuery((client) => client.readMessages(id, "backward", { limit }), concernsConversation(id), [limit]);
+  const members = useQuery((client) => client.listMembers(id), concernsConversation(id));
+  const failures = useQuery((client) => client.listFailedOperations(id), concernsConversation(id));
+  const messages = page?.filter((message) => !message.isSilent).toReversed();
+  const firstUnreadKey = useReadMarker(id, messages);
+  const [editedMessage, setEditedMessage] = useState<Message>();
+  const [hasDetails, setHasDetails] = useState(false);
+  const isFormerMember =
+    isGroup && members?.length !== 0 && members?.every((member) => member.accountId !== client.accountId);
+  const lastFailure = failures?.at(-1);
+
+  return (
+    <main class="conversation">
+      <header>
+        <button class="back" onClick={props.onBack}>
+          Back
+        </button>
+        <h2 dir="auto">{title}</h2>
+        <button onClick={() => setHasDetails(true)}>{isGroup ? `Members (${members?.length ?? 0})` : "Contact"}</button>
+      </header>
+      {hasGap && (
+        <div class="banner" role="status">
+          Messages may be missing here. This device keeps asking for them.
+        </div>
+      )}
+      {holdReason && (
+        <div class="banner" role="status">
+          Your messages are held. {describeError(holdReason.description)}
+          <ActionButton
+            action={() => client.releaseHeldOperations(id)}
+            question="A removed member may read them. Send anyway?"
+          >
+            Send anyway
+          </ActionButton>
+          <ActionButton action={() => client.cancelHeldOperations(id)} question="Discard the held messages?">
+            Discard
+          </ActionButton>
+        </div>
+      )}
+      {lastFailure && (
+        <div class="banner failure" role="alert">
+          Changes of yours that were not delivered: {failures?.length}. {describeError(lastFailure.reason.description)}
+        </div>
+      )}
+      <div class="history" tabIndex={0} role="log" aria-label="Messages">
+        <ol>
+          {page?.length === limit && (
+            <li class="buttons">
+              <button onClick={() => setLimit(limit + PAGE_LENGTH)}>Show earlier messages</button>
+              {unreadCount > 0 && <ActionButton action={() => client.markRead(id)}>Mark all as read</ActionButton>}
+            </li>
+          )}
+          {messages?.map((message) => (
+            <Fragment key={getKey(message)}>
+              {getKey(message) === firstUnreadKey && <li class="read-marker">New messages</li>}
+              <MessageView conversation={conversation} message={message} onEdit={() => setEditedMessage(message)} />
+            </Fragment>
+          ))}
+        </ol>
+      </div>
+      {isFormerMember ? (
+        <p class="hint">You are no longer a member of this group.</p>
+      ) : (
+        <Composer conversationId={id} editedMessage={editedMessage} onEditEnd={() => setEditedMessage(undefined)} />
+      )}
+      {hasDetails && members && <DetailsDialog {...props} members={members} onClose={() => setHasDetails(false)} />}
+    </main>
+  );
+}
+
+/** Marks the shown messages as read while the page is visible. Returns the key of the first that was unread when it was opened or hidden. */
+function useReadMarker(conversationId: string, messages: Message[] | undefined): string | undefined {
+  const model = useModel();
+  const [firstUnreadKey, setFirstUnreadKey] = useState<string>();
+  const isFirstLook = useRef(true);
+  useEffect(() => {
+    const markRead = () => {
+      isFirstLook.current ||= document.hidden;
+      if (!messages || document.hidden) return;
+      const unreadMessages = messages.filter((message) => message.isUnread);
+      if (isFirstLook.current) setFirstUnreadKey(unreadMessages.map(getKey)[0]);
+      isFirstLook.current = false;
+      if (unreadMessages.length === 0 || model.stop) return;
+      model.client
+        .markMessagesRead(conversationId, unreadMessages)
+        .catch((error: unknown) => model.reportFailure(error));
+    };
+    markRead();
+    document.addEventListener("visibilitychange", markRead);
+    return () => document.removeEventListener("visibilitychange", markRead);
+  }, [messages?.map((message) => message.isUnread && getKey(message)).join()]);
+  return firstUnreadKey;
+}
+
+function MessageView({
+  conversation,
+  message,
+  onEdit,
+}: {
+  conversation: TitledConversation;
+  message: Message;
+  onEdit: () => void;
+}) {
+  const model = useModel();
+  const { author, time, failureReason, holdReason, isDeleted } = message;
+  const isOwn = author === model.client.accountId;
+  const state = failureReason
+    ? `Not delivered: ${failureReason.description}`
+    : holdReason
+      ? "Held"
+      : STATE_LABELS[message.state];
+  const details = [time && TIME_FORMAT.format(time), message.isEdited && "Edited", isOwn && !isDeleted && state];
+  return (
+    <li class={["message", isOwn ? "own" : "", message.state, failureReason ? "failed" : ""].join(" ")}>
+      {conversation.isGroup && !isOwn && <b dir="auto">{model.getName(author)}</b>}
+      <p dir="auto" class={message.text === null ? "placeholder" : ""}>
+        {describeContent(message)}
+      </p>
+      <footer>
+        <small>{details.filter(Boolean).join(" · ")}</small>
+        <span>
+          {isOwn && message.text !== null && <button onClick={onEdit}>Edit</button>}
+          {isOwn && !isDeleted && (
+            <ActionButton
+              action={() => model.client.deleteMessage(conversation.id, message.id)}
+              question="Delete this message for everyone?"
+            >
+              Delete
+            </ActionButton>
+          )}
+        </span>
+      </footer>
+    </li>
+  );
+}
+
+/** The unsent text of each conversation, for as long as the page is open. */
+const drafts = new Map<string, string>();
+
+function Composer({
+  conversationId,
+  editedMessage,
+  onEditEnd,
+}: {
+  conversationId: string;
+  editedMessage: Message | undefined;
+  onEditEnd: () => void;
+}) {
+  const { client } = useModel();
+  const input = useRef<HTMLTextAreaElement>(null);
+  const [error, setError] = useState<string>();
+  useLayoutEffect(() => {
+    if (input.current) input.current.value = editedMessage?.text ?? drafts.get(conversationId) ?? "";
+    input.current?.focus();
+  }, [editedMessage]);
+
+  const submitText = () => {
+    const element = input.current;
+    const text = element?.value ?? "";
+    if (!element || !text.trim()) return;
+    element.value = "";
+    setError(undefined);
+    if (!editedMessage) drafts.delete(conversationId);
+    const change = editedMessage
+      ? client.editText(conversationId, editedMessage.id, text)
+      : client.sendText(conversationId, text);
+    change.then(onEditEnd, (error: unknown) => {
+      // The user may already have typed the next message.
+      element.value = [text, element.value].filter(Boolean).join("\n");
+      const isTooLong = getErrorCode(error) === "limit_exceeded";
+      setError(isTooLong ? "This message is too long. The limit is 96 KiB." : describeError(error));
+    });
+  };
+  const handleKey = (event: KeyboardEvent) => {
+    if (event.key === "Escape") onEditEnd();
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    submitText();
+  };
+  return (
+    <div class="composer">
+      {error && (
+        <p class="error" role="alert">
+          {error}
+        </p>
+      )}
+      <textarea
+        ref={input}
+        dir="auto"
+        rows={1}
+        aria-label={editedMessage ? "Edited message" : "Message"}
+        placeholder="Write a message"
+        onKeyDown={handleKey}
+        onInput={(event) => {
+          setError(undefined);
+          if (!editedMessage) drafts.set(conversationId, event.currentTarget.value);
+        }}
+      />
+      {editedMessage && <button onClick={onEditEnd}>Cancel</button>}
+      <button class="primary" onClick={submitText}>
+        {editedMessage ? "Save" : "Send"}
+      </button>
+    </div>
+  );
+}

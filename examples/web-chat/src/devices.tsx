@@ -1,0 +1,71 @@
+import { useState } from "preact/hooks";
+
+import { setUnsavedKey } from "./device.js";
+import { RecoveryKey } from "./enrollment.js";
+import { useModel, useQuery } from "./model.js";
+import { ActionButton, Dialog, Field, Form } from "./widgets.js";
+
+export function DevicesDialog({ scannedCode, onClose }: { scannedCode: string | undefined; onClose: () => void }) {
+  const { client } = useModel();
+  const devices = useQuery(
+    (client) => client.listDevices(),
+    ({ type }) => ["devicesChanged", "connected"].includes(type),
+  );
+  const [recoveryKey, setRecoveryKey] = useState<string>();
+  const [isApproved, setApproved] = useState(false);
+  const approveLink = async (getValues: (name: string) => string[]) => {
+    setApproved(false);
+    await client.approveLink(getValues("code").join());
+    setApproved(true);
+  };
+  const replaceKey = async () => {
+    // After a failure, the old key may no longer work.
+    setUnsavedKey(true);
+    setRecoveryKey(await client.replaceRecoveryKey());
+  };
+  if (recoveryKey) {
+    return (
+      <Dialog title="Save your recovery key" onClose={onClose}>
+        <RecoveryKey recoveryKey={recoveryKey} onSaved={onClose} />
+      </Dialog>
+    );
+  }
+  return (
+    <Dialog title="Devices" onClose={onClose}>
+      <h3>Link a new device</h3>
+      <p>
+        On it, choose <b>Link this device</b>. It can then read all of your messages, so approve only a code that you
+        see on your own screen.
+      </p>
+      <Form submitLabel="Approve" onSubmit={approveLink}>
+        <Field label="Link code" name="code" value={isApproved ? "" : scannedCode} />
+      </Form>
+      {isApproved && <p role="status">The device is linked. Keep this page open while it copies the history.</p>}
+      <h3>Your devices</h3>
+      <ul class="rows">
+        {devices?.map(({ id, isCurrent, isRevoked }, index) => (
+          <li key={id}>
+            <span>
+              Device {index + 1} <small>{id.slice(0, 8)}</small>
+            </span>
+            {isCurrent && <small>This device</small>}
+            {isRevoked && <small>Revoked</small>}
+            {!isCurrent && !isRevoked && (
+              <ActionButton
+                label={`Revoke device ${index + 1}`}
+                action={() => client.revokeDevice(id)}
+                question={`Revoke device ${index + 1}? It will get no further messages.`}
+              >
+                Revoke
+              </ActionButton>
+            )}
+          </li>
+        ))}
+      </ul>
+      <h3>Recovery key</h3>
+      <ActionButton action={replaceKey} question="Replace the recovery key? The old one will stop working.">
+        Replace the recovery key
+      </ActionButton>
+    </Dialog>
+  );
+}
