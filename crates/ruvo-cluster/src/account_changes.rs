@@ -1,5 +1,6 @@
 //! The workstation's record of suspensions, resumptions and deletions. Each backup has a copy, which stays up to date, so
-//! that a restore reverts none of them.
+//! that a restore reverts none of them. No evidence proves that a change is not from a test cluster, so a restore repeats a
+//! deletion only as a suspension.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
@@ -70,11 +71,10 @@ struct Origin {
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Relation {
-    /// The directory that took the backup administers it, and no node answers at the backup's addresses.
-    Moved,
     /// A copy of that directory administers it, and a node serves at the backup's addresses.
     Test,
     #[default]
+    #[serde(alias = "moved")]
     Unknown,
 }
 
@@ -186,7 +186,6 @@ impl Administrator {
         let is_ready = nodes.iter().filter_map(|node| former_nodes[&node.admin_address]).max();
         let backup_id = read_json_file::<Option<DirectoryId>>(&backup.join(WORKSTATION_NAME));
         match (backup_id, DirectoryId::read(self.get_record_directory()), is_ready) {
-            (Ok(Some(backup_id)), Ok(own_id), None) if backup_id == own_id => Relation::Moved,
             (Ok(Some(backup_id)), Ok(own_id), Some(true)) if backup_id != own_id => Relation::Test,
             _ => Relation::Unknown,
         }
@@ -211,9 +210,8 @@ pub(crate) fn select_account_changes(
         recorded.origin = None;
     }
     let has_unknown_relation = |change_id| {
-        recorded_changes
-            .iter()
-            .any(|it| it.change.change_id == change_id && it.get_relation() == Some(Relation::Unknown))
+        let mut changes = recorded_changes.iter().filter(|it| it.get_relation() == Some(Relation::Unknown));
+        changes.any(|it| [it.change.change_id, it.change.make_reversible().change_id].contains(&change_id))
     };
     let changes = recorded_changes.iter().filter(|it| !it.is_foreign_to(cluster_map)).filter_map(|it| {
         match (it.get_relation(), it.change.state) {
@@ -222,18 +220,14 @@ pub(crate) fn select_account_changes(
                 Some(it.change)
             }
             (Some(Relation::Test), _) => None,
-            // These nodes may have been a test cluster, and a deletion cannot be undone.
-            (Some(Relation::Unknown), AccountState::Deleted) => {
-                Some(AccountStateChange { state: AccountState::Suspended, ..it.change })
-            }
-            _ => Some(it.change),
+            _ => Some(it.change.make_reversible()),
         }
     });
     let changes = Vec::from_iter(changes);
     let account_ids = BTreeSet::from_iter(changes.iter().map(|change| change.account_id));
-    // A node repeats only an account's last change, and only after one that it knows to be earlier. A deletion would be the last.
-    let predecessors = (earlier_changes.iter().map(|it| it.change))
-        .filter(|change| change.state != AccountState::Deleted && account_ids.contains(&change.account_id));
+    // A node repeats only an account's last change, and only after one that it knows to be earlier.
+    let predecessors = earlier_changes.iter().map(|it| it.change.make_reversible());
+    let predecessors = predecessors.filter(|change| account_ids.contains(&change.account_id));
     Ok((predecessors.chain(changes).collect(), recorded_changes.iter().filter(|it| it.origin.is_some()).count()))
 }
 

@@ -26,15 +26,29 @@ impl Administrator {
     /// Sets the state of `account_id`, and returns the change once its shard has committed it. The change is logged even if the
     /// account has that state, so that an earlier call that timed out cannot take effect afterwards.
     pub fn set_account_state(&self, account_id: AccountId, state: AccountState) -> Result<AccountStateChange> {
+        self.commit_account_state(account_id, state, false)
+    }
+
+    /// Resumes `account_id`, even if a restore has suspended it instead of repeating its deletion.
+    pub fn undo_deletion(&self, account_id: AccountId) -> Result<AccountStateChange> {
+        self.commit_account_state(account_id, AccountState::Active, true)
+    }
+
+    fn commit_account_state(
+        &self,
+        account_id: AccountId,
+        state: AccountState,
+        undoes_deletion: bool,
+    ) -> Result<AccountStateChange> {
         let mut cluster_map = self.fetch_current_map()?;
         if cluster_map.feature_version < ACCOUNT_STATE_FEATURE_VERSION {
             return Err(ClusterError::UnfinalizedUpgrade { feature_version: ACCOUNT_STATE_FEATURE_VERSION });
         }
-        let (started_at, change_id) = (Instant::now(), rand::random_range(1..=u64::MAX));
+        let (started_at, change_id) = (Instant::now(), rand::random_range(1..u64::MAX / 2));
         let mut change =
             AccountStateChange { account_id, state, change_id, previous_change_id: 0, includes_unknown: false };
         loop {
-            let obstacle = match self.advance_change(&cluster_map, &mut change) {
+            let obstacle = match self.advance_change(&cluster_map, &mut change, undoes_deletion) {
                 Ok(None) => return Ok(change),
                 Ok(Some(obstacle)) => obstacle,
                 Err(error @ (ClusterError::NoLeader { .. } | ClusterError::Admin(AdminError::Connection { .. }))) => {
@@ -53,7 +67,12 @@ impl Administrator {
     }
 
     /// Returns `None` if `change` is committed. Otherwise submits it as the account's next one, and returns what it waits for.
-    fn advance_change(&self, cluster_map: &ClusterMap, change: &mut AccountStateChange) -> Result<Option<String>> {
+    fn advance_change(
+        &self,
+        cluster_map: &ClusterMap,
+        change: &mut AccountStateChange,
+        undoes_deletion: bool,
+    ) -> Result<Option<String>> {
         let account_id = change.account_id;
         let (leader, account) = match self.read_account(cluster_map, account_id) {
             // A restore has lost it, and its devices can register it again. Any other unknown ID is a typing error.
@@ -72,6 +91,13 @@ impl Administrator {
         }
         if account.state == Some(AccountState::Deleted) || account.state_change_id == change.change_id {
             return Ok(None);
+        }
+        // A suspension would hide the deletion from a later resumption.
+        if AccountStateChange::is_unconfirmed_deletion(account.state_change_id)
+            && change.state != AccountState::Deleted
+            && !undoes_deletion
+        {
+            return Err(ClusterError::UnconfirmedDeletion { account_id });
         }
         (change.previous_change_id, change.includes_unknown) =
             (account.state_change_id, account.device_list_version == 0);

@@ -17,7 +17,7 @@ use ruvo_relay::{CertificateAuthority, Credential, format_error_chain, read_toml
 use ruvo_replication::{RecoveryPlan, RecoveryScope};
 
 use crate::error::{ClusterError, Result};
-use crate::forks::Ancestry;
+use crate::forks::{Ancestry, Children, KeptHistory, ParentRecovery};
 use crate::health::{ClusterSurvey, list_leader_conflicts};
 use crate::polling::list_neighbors;
 use crate::status::query_nodes;
@@ -129,15 +129,15 @@ impl Administrator {
         node_ids: &[NodeId],
         dry_run: bool,
     ) -> Result<Vec<(NodeId, RecoveryPlan)>> {
-        self.recover_shard_in_scope(shard_id, node_ids, None, dry_run)
+        self.recover_forked_shard(shard_id, node_ids, None, dry_run)
     }
 
-    /// Like [`Self::recover_shard`]. `scope` is required, and only permitted, if the shard and a child have different histories.
-    pub fn recover_shard_in_scope(
+    /// Like [`Self::recover_shard`]. `kept_history` is required, and only permitted, if the shard and a child have different histories.
+    pub fn recover_forked_shard(
         &self,
         shard_id: ShardId,
         node_ids: &[NodeId],
-        scope: Option<RecoveryScope>,
+        kept_history: Option<KeptHistory>,
         dry_run: bool,
     ) -> Result<Vec<(NodeId, RecoveryPlan)>> {
         let survey = self.survey_cluster(None)?;
@@ -161,36 +161,46 @@ impl Administrator {
         let default_scope = advisor.select_recovery_scope(shard_id);
         // An earlier release has no scopes.
         let has_scopes = cluster_map.feature_version >= BRANCH_FEATURE_VERSION;
-        let mut ancestry = Ancestry::Unknown;
+        let mut children = Children::new();
         if has_scopes
             && default_scope == RecoveryScope::OwnRange
             && let Ok(plans) = self.request_recovery(&nodes, shard_id, None, true)
             && let Some((_, best_plan)) = plans.iter().max_by_key(|(_, plan)| plan.last_position)
         {
-            ancestry = self.check_ancestry(cluster_map, shard_id, best_plan.source);
+            children = self.compare_children(cluster_map, shard_id, best_plan.source);
         }
-        let forked_id = match ancestry {
-            Ancestry::Forked(child_id) | Ancestry::Unreachable(child_id) => Some(child_id),
-            Ancestry::Ancestor | Ancestry::Unknown => group.and_then(|group| advisor.find_forked_child(group)),
+        let worst_child = children.iter().map(|(&child_id, &ancestry)| (ancestry, child_id)).min();
+        let ancestry = worst_child.map_or(Ancestry::Unknown, |(ancestry, _)| ancestry);
+        let forked_id = match worst_child {
+            Some((Ancestry::Forked | Ancestry::Unreachable, child_id)) => Some(child_id),
+            _ => group.and_then(|group| advisor.find_forked_child(group)),
         };
-        let scope = match (forked_id, scope) {
-            (Some(child_id), None) if ancestry == Ancestry::Unreachable(child_id) => {
-                let choices = survey.describe_forked_child(shard_id, child_id);
-                return refuse(format!(
-                    "start a node with a replica of shard {child_id}, and repeat this. Otherwise, {choices}"
-                ));
+        let fork =
+            forked_id.map(|child_id| (child_id, ParentRecovery::plan(cluster_map, shard_id, child_id, &children)));
+        let scope = match (fork, kept_history) {
+            (Some((child_id, recovery)), None) if ancestry != Ancestry::Ancestor => {
+                let advice = (ancestry == Ancestry::Unreachable)
+                    .then(|| format!("start a node with a replica of shard {child_id}, and repeat this. Otherwise, "));
+                let reasons =
+                    [Some(survey.describe_forked_child(shard_id, child_id)), recovery.describe_unproved_children()];
+                return refuse(advice.unwrap_or_default() + &reasons.into_iter().flatten().join(". "));
             }
-            (Some(child_id), None) if ancestry != Ancestry::Ancestor => {
-                return refuse(survey.describe_forked_child(shard_id, child_id));
+            (Some((child_id, recovery)), Some(KeptHistory::Parent { superseded_ids })) => {
+                if survey.lacks_child_range(shard_id, child_id) {
+                    return refuse(survey.describe_forked_child(shard_id, child_id));
+                }
+                let is_confirmed = recovery.unproved_ids.iter().all(|child_id| superseded_ids.contains(child_id));
+                match recovery.describe_unproved_children().filter(|_| !is_confirmed) {
+                    Some(reasons) => return refuse(reasons),
+                    None => recovery.scope,
+                }
             }
-            (Some(child_id), Some(RecoveryScope::FormerRange)) if survey.lacks_child_range(shard_id, child_id) => {
-                return refuse(survey.describe_forked_child(shard_id, child_id));
-            }
+            (Some(_), Some(KeptHistory::Child)) => RecoveryScope::OwnRange,
             (None, Some(_)) => return refuse("no child is from another history, so omit --keep".to_owned()),
-            _ => scope.unwrap_or(default_scope),
+            (_, None) => default_scope,
         };
         let plans = self.request_recovery(&nodes, shard_id, has_scopes.then_some(scope), dry_run)?;
-        if (scope == RecoveryScope::FormerRange || !has_scopes) && !dry_run {
+        if (scope != RecoveryScope::OwnRange || !has_scopes) && !dry_run {
             self.wait_until_children_retired(&survey, &plans, forked_id.is_some())?;
         }
         Ok(plans)

@@ -49,6 +49,11 @@ pub enum ClusterError {
     #[error("account {account_id} was deleted")]
     DeletedAccount { account_id: AccountId },
     #[error(
+        "account {account_id} was deleted after the backup, and the restore has suspended it instead. Confirm that with \
+         `delete-account`, or run `resume-account --undo-deletion` if only a test cluster deleted it"
+    )]
+    UnconfirmedDeletion { account_id: AccountId },
+    #[error(
         "the command needs feature version {feature_version}; upgrade all nodes and run `ruvo admin finalize-upgrade`"
     )]
     UnfinalizedUpgrade { feature_version: u32 },

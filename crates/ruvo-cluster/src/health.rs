@@ -79,6 +79,8 @@ pub struct ClusterHealth {
     pub versions: BTreeMap<String, usize>,
     /// Whether the cluster has the feature version of this build.
     pub is_upgrade_finalized: bool,
+    /// The accounts that a restore has suspended instead of repeating their deletion: up to 100 from each node.
+    pub unconfirmed_deletions: BTreeSet<ruvo_protocol::AccountId>,
     /// The shards, and the controller, that have two leaders.
     pub critical_problems: Vec<Problem<ShardId>>,
     /// The shards that refuse sends, grouped by what they wait for.
@@ -145,6 +147,7 @@ impl ClusterSurvey {
             connection_count: statuses.iter().map(|status| status.node.connection_count).sum(),
             versions: statuses.iter().map(|status| status.version.clone()).counts().into_iter().collect(),
             is_upgrade_finalized: self.cluster_map.feature_version >= ruvo_protocol::FEATURE_VERSION,
+            unconfirmed_deletions: statuses.iter().flat_map(|it| &it.node.unconfirmed_deletions).copied().collect(),
             critical_problems,
             shard_problems: group_problems(outages),
             controller_problem,

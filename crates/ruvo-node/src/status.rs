@@ -28,6 +28,9 @@ pub struct NodeStatus {
     /// Whether it has changes of accounts from a restore that their shards may still lack. `None` from an earlier release.
     #[serde(default)]
     pub has_restored_changes: Option<bool>,
+    /// Up to 100 accounts that a restore has suspended instead of repeating their deletion.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unconfirmed_deletions: Vec<ruvo_protocol::AccountId>,
     /// Identifies the run of `--bootstrap` and the recoveries of the controller from which its cluster descends, once it knows that.
     pub history_id: Option<u64>,
     /// The nodes from another history of the cluster that it has met.

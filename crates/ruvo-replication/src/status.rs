@@ -132,6 +132,13 @@ pub enum RecoveryScope {
     OwnRange,
     /// Those of that log, which supersedes the children. It suits children that have no data.
     FormerRange,
+    /// Like `FormerRange`, but only the hashes below a child that continues.
+    FormerRangeBefore {
+        /// That child.
+        child: ShardId,
+        /// Its first hash.
+        first_hash: u64,
+    },
 }
 
 /// What a forced recovery does. It always starts a new epoch.

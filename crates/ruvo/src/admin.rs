@@ -16,7 +16,7 @@ use humantime::parse_duration;
 use ruvo_cluster::{Administrator, ClusterError, NodeResults, provision_cluster};
 use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_protocol::{AccountId, NodeId, ShardId};
-use ruvo_relay::admin::AccountState;
+use ruvo_relay::admin::{AccountState, AccountStateChange};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -86,6 +86,9 @@ enum AdminCommand {
     ResumeAccount {
         /// The account's ID.
         account: AccountId,
+        /// Also if a restore has suspended it instead of repeating its deletion.
+        #[arg(long)]
+        undo_deletion: bool,
     },
     /// Delete an account with its mailboxes and keys, for good.
     DeleteAccount {
@@ -134,7 +137,10 @@ enum AdminCommand {
         nodes: Vec<u32>,
         /// Which of them serves the accounts that the shard and a child from another history both have.
         #[arg(long)]
-        keep: Option<recovery::KeptHistory>,
+        keep: Option<recovery::KeptShard>,
+        /// With `--keep parent`: the children without a proved conflict whose hashes it may take back too.
+        #[arg(long, num_args = 1.., value_name = "SHARD", value_parser = parse_shard_id, requires = "keep")]
+        supersede: Vec<ShardId>,
         /// Only show what would happen.
         #[arg(long)]
         dry_run: bool,
@@ -166,13 +172,16 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
         AdminCommand::InspectShard { shard } => print_shard(&open_administrator()?, shard, output),
         AdminCommand::InspectMailbox { account } => print_mailboxes(&open_administrator()?, account, output),
         AdminCommand::SuspendAccount { account } => {
-            set_account_state(&open_administrator()?, account, AccountState::Suspended, output)
+            change_account(&open_administrator()?, |it| it.set_account_state(account, AccountState::Suspended), output)
         }
-        AdminCommand::ResumeAccount { account } => {
-            set_account_state(&open_administrator()?, account, AccountState::Active, output)
+        AdminCommand::ResumeAccount { account, undo_deletion: false } => {
+            change_account(&open_administrator()?, |it| it.set_account_state(account, AccountState::Active), output)
+        }
+        AdminCommand::ResumeAccount { account, undo_deletion: true } => {
+            change_account(&open_administrator()?, |it| it.undo_deletion(account), output)
         }
         AdminCommand::DeleteAccount { account } => {
-            set_account_state(&open_administrator()?, account, AccountState::Deleted, output)
+            change_account(&open_administrator()?, |it| it.set_account_state(account, AccountState::Deleted), output)
         }
         AdminCommand::TraceMessage { trace_id } => trace::print_trace(&open_administrator()?, trace_id, output),
         AdminCommand::Backup { output: directory } => {
@@ -188,8 +197,8 @@ pub fn run_command(arguments: AdminArguments, output: Output) -> Result<(), Fail
             output
                 .print_result(&result, || format!("Node {node} copies the replica again; `status` shows its progress."))
         }
-        AdminCommand::RecoverShard { shard, nodes, keep, dry_run } => {
-            recovery::recover_shard(&open_administrator()?, shard, &nodes, keep, dry_run, output)
+        AdminCommand::RecoverShard { shard, nodes, keep, supersede, dry_run } => {
+            recovery::recover_shard(&open_administrator()?, shard, &nodes, keep, supersede, dry_run, output)
         }
         AdminCommand::DiscardHistory { nodes, shards } => {
             recovery::discard_history(&open_administrator()?, &nodes, &shards, output)
@@ -236,13 +245,12 @@ fn print_shard(administrator: &Administrator, shard_id: ShardId, output: Output)
     })
 }
 
-fn set_account_state(
+fn change_account(
     administrator: &Administrator,
-    account_id: AccountId,
-    state: AccountState,
+    commit_change: impl FnOnce(&Administrator) -> Result<AccountStateChange, ClusterError>,
     output: Output,
 ) -> Result<(), Failure> {
-    let change = administrator.set_account_state(account_id, state).map_err(convert_error)?;
+    let change @ AccountStateChange { account_id, state, .. } = commit_change(administrator).map_err(convert_error)?;
     print_warnings("a restore may revert this change", administrator.record_account_change(change));
     output.print_result(&json!({ "account_id": account_id, "state": state }), || {
         format!("Account {account_id} is {}", format_cell(&json!(state)))

@@ -27,6 +27,8 @@ pub struct RestoredNode {
     pub has_current_map: bool,
     /// The recorded changes of accounts that were made at other addresses than the backup's.
     pub foreign_change_count: usize,
+    /// The deletions since the backup, which become suspensions until the operator confirms them.
+    pub unconfirmed_deletion_count: usize,
 }
 
 /// The files of a backup that one node needs.
@@ -67,7 +69,10 @@ pub fn restore_node(directory: &Path, config: &RelayConfig, timeout: Duration) -
     let plan = current_plan.map_or_else(|| plan_restore(known_map), Ok)?;
     let (account_changes, foreign_change_count) = select_account_changes(directory, &plan.cluster_map)?;
     let shards = plan.load_shards(directory, &manifest, &account_changes, config)?;
-    Ok(RestoredNode { shards, has_current_map, foreign_change_count })
+    let last_change_ids = BTreeMap::from_iter(account_changes.iter().map(|it| (it.account_id, it.change_id)));
+    let unconfirmed_deletion_count =
+        last_change_ids.into_values().filter(|&id| AccountStateChange::is_unconfirmed_deletion(id)).count();
+    Ok(RestoredNode { shards, has_current_map, foreign_change_count, unconfirmed_deletion_count })
 }
 
 /// Returns `known_map` with the changes that running nodes have, unless none answers with a map that continues it.

@@ -46,17 +46,9 @@ impl ClusterSurvey {
                  from shard {child_id}. The other side's data moves to a superseded-shard-* file"
             ),
         };
-        let child_ids = self.list_covered_children(shard_id).filter(|ids| ids.len() > 1 && ids.contains(&child_id));
-        let warning = child_ids.map_or_else(String::new, |ids| {
-            format!(
-                ". `--keep parent` supersedes all of shards {}, also one without a conflict, and so loses what each has \
-                 acknowledged since its split",
-                ids.iter().join(", ")
-            )
-        });
         format!(
             "shard {child_id} may have split off in another history than its copies, so both may have envelopes of the same \
-             accounts. {choices}{warning}"
+             accounts. {choices}"
         )
     }
 
@@ -76,7 +68,7 @@ impl ClusterSurvey {
                 }
                 let result = match advisor.select_recovery_scope(shard.shard_id) {
                     RecoveryScope::OwnRange => "resumes only this shard from that copy",
-                    RecoveryScope::FormerRange => "returns the whole former range to that copy",
+                    _ => "returns the whole former range to that copy",
                 };
                 format!(
                     "every copy is from before shard {child_id} split off. Restore a later backup, or run {command}, \

@@ -66,6 +66,7 @@ fn build_status(node_id: NodeId) -> RelayStatus {
             is_map_unconfirmed: false,
             missing_replica_count: 0,
             has_restored_changes: Some(false),
+            unconfirmed_deletions: Vec::new(),
             silent_followers: Vec::new(),
             responsive_followers: Vec::new(),
             counters: Default::default(),
@@ -520,21 +521,5 @@ fn restart_is_approved_after_four_surveys_during_which_the_map_changes() {
         });
         let blockers = survey.unwrap().find_restart_blockers(&[NodeId(0)].into());
         assert_eq!((survey_count, blockers.is_empty()), (expected_survey_count, is_approved), "{blockers:?}");
-    }
-}
-
-#[test]
-fn advice_for_a_fork_names_every_child_that_the_parent_would_supersede() {
-    let mut survey = build_survey(3);
-    let names_children =
-        |survey: &ClusterSurvey| survey.describe_forked_child(ShardId(0), ShardId(1)).contains("all of shards 1, 2");
-    for (last_index, is_expected) in [(1, false), (2, true)] {
-        let last = survey.cluster_map.find_range(survey.cluster_map.shards[last_index].first_hash).last;
-        get_status(&mut survey, 0)
-            .node
-            .shards
-            .iter_mut()
-            .for_each(|it| it.state_range.iter_mut().for_each(|it| it.last = last));
-        assert_eq!(names_children(&survey), is_expected);
     }
 }

@@ -69,6 +69,7 @@ impl Node {
             is_map_unconfirmed: !self.control.is_stored_map_confirmed(),
             missing_replica_count,
             has_restored_changes: Some(self.shards.has_restored_changes()),
+            unconfirmed_deletions: self.shards.list_unconfirmed_deletions(),
             history_id: self.context.cluster_map.find_history_id().or(self.context.output.bootstrap_id),
             bootstrap_conflict: self.control.describe_conflict(&self.context.cluster_map),
             awaited_node: self.control.find_awaited_node(&self.context),

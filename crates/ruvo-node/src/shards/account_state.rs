@@ -9,6 +9,9 @@ use super::ShardsView;
 
 /// The feature version that has [`AccountStateChange::includes_unknown`].
 pub const UNKNOWN_ACCOUNT_FEATURE_VERSION: u32 = 3;
+/// The first 40 bits of the ID of a suspension that stands for a deletion.
+const UNCONFIRMED_DELETION_PREFIX: u64 = 0xff_ffff_ffff;
+const ID_SUFFIX_BITS: u32 = 24;
 
 /// It has taken effect once [`crate::AccountStatus::state_change_id`] is `change_id`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +27,23 @@ pub struct AccountStateChange {
     /// Whether it also applies if the account does not exist, and then decides whether the account may be created.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub includes_unknown: bool,
+}
+
+impl AccountStateChange {
+    /// Returns what a restore repeats. A deletion may be from a test cluster and cannot be undone, so it becomes a suspension
+    /// that waits for the operator. Its ID shows that in the account's replicated state.
+    pub fn make_reversible(self) -> Self {
+        let change_id = (UNCONFIRMED_DELETION_PREFIX << ID_SUFFIX_BITS) | (self.change_id % (1 << ID_SUFFIX_BITS));
+        match self.state {
+            AccountState::Deleted => Self { state: AccountState::Suspended, change_id, ..self },
+            _ => self,
+        }
+    }
+
+    /// Whether [`Self::make_reversible`] has derived `change_id` from a deletion.
+    pub fn is_unconfirmed_deletion(change_id: u64) -> bool {
+        change_id >> ID_SUFFIX_BITS == UNCONFIRMED_DELETION_PREFIX
+    }
 }
 
 impl ShardsView<'_> {

@@ -1,4 +1,4 @@
-//! Repeats the suspensions, resumptions and deletions that a restore has reverted.
+//! Repeats the suspensions and resumptions that a restore has reverted, and reports the deletions that wait for the operator.
 //!
 //! They pass through the log like the operator's commands. Changing the restored state itself would make it differ
 //! from other replicas at the same position. A restored node refuses the logins of an account that lacks its change. As
@@ -13,8 +13,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::{AccountId, NodeId, ShardId};
-use ruvo_shard::ACCOUNT_STATE_FEATURE_VERSION;
 use ruvo_shard::format::AccountState;
+use ruvo_shard::{ACCOUNT_STATE_FEATURE_VERSION, Shard};
 use ruvo_storage::{Job, JobQueue, StorageError, Store, WriteBatch};
 
 use super::{AccountStateChange, Shards, ShardsView, UNKNOWN_ACCOUNT_FEATURE_VERSION};
@@ -27,6 +27,7 @@ const CHANGES_KEY: &[u8] = b"account-changes";
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a clock reading proves that its sender is upgraded. The end of an idle connection is not reported.
 const UPGRADE_PROOF_LIFETIME: Duration = Duration::from_secs(10);
+const MAX_LISTED_DELETION_COUNT: usize = 100;
 
 /// The last known change of one account.
 struct LastChange {
@@ -36,6 +37,8 @@ struct LastChange {
     /// Whether it is from a peer's message. Until a restart, it is then passed on only to a peer that connects, so
     /// that it cannot circulate forever.
     is_from_peer: bool,
+    /// Whether it is a committed suspension that stands for a deletion. It is then kept only for the node's status.
+    awaits_confirmation: bool,
 }
 
 /// The changes that a restored node has yet to see committed.
@@ -51,7 +54,7 @@ pub struct RestoredAccounts {
     has_warned: bool,
 }
 
-/// Makes the node with `store` repeat those of `changes` that its shards lack.
+/// Makes the node with `store` repeat those of `changes` that its shards lack. Pass only reversible ones.
 pub fn write_account_changes(store: &dyn Store, changes: &[AccountStateChange]) -> Result<(), StorageError> {
     let mut batch = WriteBatch::new();
     batch.put(CHANGES_KEY, ruvo_controller::encode_json(&changes));
@@ -134,7 +137,14 @@ impl Shards {
     }
 
     pub fn has_restored_changes(&self) -> bool {
-        self.restored_accounts.is_some()
+        self.restored_accounts.iter().flat_map(|it| it.changes.values()).any(|last| !last.awaits_confirmation)
+    }
+
+    /// Lists the first accounts of the local replicas that are suspended until the operator confirms their deletion.
+    pub fn list_unconfirmed_deletions(&self) -> Vec<AccountId> {
+        let changes = self.restored_accounts.iter().flat_map(|accounts| accounts.changes.values());
+        let changes = changes.filter(|last| last.awaits_confirmation).take(MAX_LISTED_DELETION_COUNT);
+        changes.map(|last| last.change.account_id).collect()
     }
 
     pub fn is_account_check_due(&self, now: Instant) -> bool {
@@ -151,15 +161,21 @@ impl Shards {
             return Ok(None);
         };
         let shard = &mut self.replicas.get_mut(&shard_id).expect("the caller has found the replica").shard;
-        let account = shard.load_account(account_id)?.map(|it| (Some(it.state()), it.state_change_id()));
-        let (state, previous_change_id) = match account {
-            Some(account) => account,
-            None => {
-                shard.read_unknown_account_state(account_id)?.map_or((None, 0), |it| (Some(it.state()), it.change_id))
-            }
-        };
-        let change = AccountStateChange { previous_change_id, includes_unknown: account.is_none(), ..last.change };
+        let includes_unknown = shard.load_account(account_id)?.is_none();
+        let (state, previous_change_id) = read_last_change(shard, account_id)?;
+        let change = AccountStateChange { previous_change_id, includes_unknown, ..last.change };
         Ok(last.is_missing(state, previous_change_id).then_some(change))
+    }
+
+    /// Notes and returns whether the account's last change in the replica of `shard_id` stands for a deletion.
+    fn check_unconfirmed_deletion(&mut self, shard_id: ShardId, account_id: AccountId) -> Result<bool, StorageError> {
+        let (state, change_id) = read_last_change(self.get_shard_mut(shard_id), account_id)?;
+        let is_unconfirmed =
+            state == Some(AccountState::Suspended) && AccountStateChange::is_unconfirmed_deletion(change_id);
+        if let Some(last) = self.restored_accounts.as_mut().and_then(|it| it.changes.get_mut(&account_id)) {
+            last.awaits_confirmation = is_unconfirmed;
+        }
+        Ok(is_unconfirmed)
     }
 
     fn list_restored_accounts(&self) -> impl Iterator<Item = AccountId> {
@@ -233,6 +249,7 @@ impl ShardsView<'_> {
                         Some(change) => {
                             refused_count += usize::from(!self.submit_state_change(change, feature_version))
                         }
+                        None if self.state.check_unconfirmed_deletion(shard_id, account_id)? => {}
                         None => completed_ids.push(account_id),
                     }
                 }
@@ -269,9 +286,17 @@ impl ShardsView<'_> {
     }
 }
 
+/// Returns the state of `account_id` and the ID of its last change. An unknown account without a change has no state.
+fn read_last_change(shard: &mut Shard, account_id: AccountId) -> Result<(Option<AccountState>, u64), StorageError> {
+    Ok(match shard.load_account(account_id)? {
+        Some(account) => (Some(account.state()), account.state_change_id()),
+        None => shard.read_unknown_account_state(account_id)?.map_or((None, 0), |it| (Some(it.state()), it.change_id)),
+    })
+}
+
 impl LastChange {
     fn new(change: AccountStateChange, is_from_peer: bool) -> Self {
-        Self { change, earlier_ids: [0].into(), is_from_peer }
+        Self { change, earlier_ids: [0].into(), is_from_peer, awaits_confirmation: false }
     }
 
     /// Whether an account with `state` and `change_id` precedes this change. An unknown one has no state.

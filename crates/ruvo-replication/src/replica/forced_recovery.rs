@@ -38,6 +38,10 @@ impl Replica {
             let scoped_configuration = match scope {
                 // A new, empty state has no hashes to take back.
                 RecoveryScope::FormerRange if target == last_position => committed.build_without_splits_after(target),
+                RecoveryScope::FormerRangeBefore { child, first_hash } if target == last_position => {
+                    let former = committed.build_without_splits_after(target);
+                    former.as_ref().unwrap_or(committed).build_lost_split(child, first_hash, target).or(former)
+                }
                 // Only the controller may know of this split.
                 _ => next_shard.and_then(|(child, first_hash)| committed.build_lost_split(child, first_hash, target)),
             };

@@ -53,14 +53,19 @@ pub fn create_backup(administrator: &Administrator, directory: &Path, output: Ou
 }
 
 pub fn restore_backup(directory: &Path, config_path: &Path, timeout: Duration, output: Output) -> Result<(), Failure> {
-    let restored @ RestoredNode { shards, has_current_map, foreign_change_count } =
+    let restored @ RestoredNode { shards, has_current_map, foreign_change_count, unconfirmed_deletion_count } =
         &restore_node(directory, &RelayConfig::read(config_path)?, timeout)?;
     if *foreign_change_count > 0 {
         eprintln!(
             "warning: {foreign_change_count} entries of account-changes.json have an `origin` at other addresses than the \
-             backup's. Only those of this cluster's addresses are repeated: none with the `relation` \"test\", and with \"unknown\" a \
-             suspension for each deletion. If they are from a test cluster, resume those accounts; otherwise repeat the last \
-             command of each account in that file"
+             backup's. Only those of this cluster's addresses are repeated, and none with the `relation` \"test\". If they are from a \
+             test cluster, resume those accounts; otherwise repeat the last command of each account in that file"
+        );
+    }
+    if *unconfirmed_deletion_count > 0 {
+        eprintln!(
+            "warning: {unconfirmed_deletion_count} accounts were deleted after the backup, possibly by a test cluster. They are \
+             suspended instead. `ruvo admin status` lists them until you confirm or undo each deletion"
         );
     }
     output.print_result(restored, || {

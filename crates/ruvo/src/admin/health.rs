@@ -95,6 +95,14 @@ fn format_status(survey: &ClusterSurvey, health: &ClusterHealth) -> String {
     if !health.is_upgrade_finalized {
         lines.push("upgrade  not finalized: once every node is upgraded, run `ruvo admin finalize-upgrade`".to_owned());
     }
+    if !health.unconfirmed_deletions.is_empty() {
+        lines.push(
+            "restore  has suspended these accounts instead of repeating their deletion. Confirm each with `ruvo admin delete-account`, \
+             or run `ruvo admin resume-account --undo-deletion` if only a test cluster deleted it:"
+                .to_owned(),
+        );
+        lines.extend(health.unconfirmed_deletions.iter().map(|account_id| format!("  {account_id}")));
+    }
     let mut problems = format_problems(&health.critical_problems, format_shard_ids);
     problems.extend(format_problems(&health.shard_problems, format_shard_ids));
     problems.extend(health.controller_problem.iter().map(|description| format!("  the controller: {description}")));

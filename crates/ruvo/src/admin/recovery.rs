@@ -2,7 +2,7 @@
 
 use anyhow::anyhow;
 use itertools::Itertools;
-use ruvo_cluster::{Administrator, RecoveryScope};
+use ruvo_cluster::{Administrator, KeptHistory};
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_relay::admin::DiscardedHistory;
 use serde_json::json;
@@ -11,8 +11,8 @@ use crate::cluster::convert_error;
 use crate::output::{Failure, Output};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-pub enum KeptHistory {
-    /// The recovered shard takes them back, and supersedes the child.
+pub enum KeptShard {
+    /// The recovered shard takes them back, and supersedes the child. Its other children continue.
     Parent,
     /// The child keeps them.
     Child,
@@ -22,16 +22,17 @@ pub fn recover_shard(
     administrator: &Administrator,
     shard_id: ShardId,
     nodes: &[u32],
-    kept_history: Option<KeptHistory>,
+    kept_shard: Option<KeptShard>,
+    superseded_ids: Vec<ShardId>,
     dry_run: bool,
     output: Output,
 ) -> Result<(), Failure> {
-    let scope = kept_history.map(|kept_history| match kept_history {
-        KeptHistory::Parent => RecoveryScope::FormerRange,
-        KeptHistory::Child => RecoveryScope::OwnRange,
+    let kept_history = kept_shard.map(|kept_shard| match kept_shard {
+        KeptShard::Parent => KeptHistory::Parent { superseded_ids },
+        KeptShard::Child => KeptHistory::Child,
     });
     let (node_ids, plans): (Vec<_>, Vec<_>) = administrator
-        .recover_shard_in_scope(shard_id, &to_node_ids(nodes), scope, dry_run)
+        .recover_forked_shard(shard_id, &to_node_ids(nodes), kept_history, dry_run)
         .map_err(convert_error)?
         .into_iter()
         .unzip();

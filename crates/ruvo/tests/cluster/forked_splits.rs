@@ -1,5 +1,6 @@
 //! A shard has split in one history, and has acknowledged sends for the same accounts in another.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ruvo_cluster::LocalNode;
@@ -150,12 +151,67 @@ async fn parent_that_has_split_too_is_not_offered_for_the_accounts_of_the_other_
     cluster.wait_until_ready(TIMEOUT).unwrap();
 }
 
+#[tokio::test]
+async fn parent_that_is_kept_supersedes_only_its_forked_child() {
+    let cluster = TestCluster::start_with(|options| options.spec.policy.is_balancing_enabled = false);
+    let backup_paths = ["early", "late", "first-split", "second-split"].map(|name| cluster.directory().join(name));
+    let [early_backup, late_backup, first_backup, second_backup] =
+        backup_paths.each_ref().map(|it| it.to_str().unwrap());
+    let last_hash = cluster.cluster_map().find_range(0).last;
+    let mut forked_recipient = create_device_in_range(&cluster, last_hash / 4 + 2..last_hash / 2).await;
+    let mut intact_recipient = create_device_in_upper_half(&cluster).await;
+    let mut sender = cluster.create_device(ShardId(1)).await;
+    forked_recipient.disconnect().await;
+    intact_recipient.disconnect().await;
+    let back_up = |backup_path| cluster.run_admin(&["backup", "--output", backup_path]);
+    let split_parent = || {
+        let child_id = ShardId(cluster.run_admin(&["split-shard", "0"])["child_shard_id"].as_u64().unwrap() as u32);
+        cluster.run_admin(&["status", "--wait", "2m"]);
+        child_id
+    };
+    let restore_with_parent = |backup_path, parent_backup_path| {
+        std::fs::copy(format!("{parent_backup_path}/shard-0"), format!("{backup_path}/shard-0")).unwrap();
+        cluster.apply_to_nodes(LocalNode::kill).unwrap();
+        restore_backup(&cluster, cluster.nodes(), backup_path);
+        cluster.start().unwrap();
+        cluster.wait_for_advice("recover-shard 0");
+    };
+    back_up(early_backup);
+    sender.send_messages(&[forked_recipient.account_id()], 0..MESSAGE_COUNT).await;
+    back_up(late_backup);
+    let intact_id = split_parent();
+    sender.send_messages(&[intact_recipient.account_id()], 0..MESSAGE_COUNT).await;
+    back_up(first_backup);
+
+    restore_with_parent(first_backup, early_backup);
+    cluster.run_admin(&["recover-shard", "0"]);
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    let forked_id = split_parent();
+    back_up(second_backup);
+    restore_with_parent(second_backup, late_backup);
+    let (exit_code, result) = try_admin(&cluster, &["recover-shard", "0"]);
+    assert!(exit_code == 1 && result.to_string().contains(&format!("shard {forked_id} may have split")), "{result}");
+    cluster.run_admin(&["recover-shard", "0", "--keep", "parent"]);
+    cluster.run_admin(&["status", "--wait", "2m"]);
+
+    let cluster_map = cluster.administrator().fetch_cluster_map();
+    assert_eq!([forked_id, intact_id].map(|shard_id| cluster_map.find_group(shard_id).is_some()), [false, true]);
+    for recipient in [&mut forked_recipient, &mut intact_recipient] {
+        recipient.allows_epoch_change = true;
+        recipient.catch_up().await;
+        assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..MESSAGE_COUNT));
+    }
+}
+
 /// Returns a device whose account a split of shard 0 gives to the child.
 async fn create_device_in_upper_half(cluster: &TestCluster) -> Device {
     let range = cluster.cluster_map().find_range(0);
-    let is_in_upper_half =
-        |seed: &u128| (range.last / 2 + 1..range.last).contains(&TestAccount::derive_account_id(*seed).shard_hash());
-    let account = TestAccount::new((1_000..).find(is_in_upper_half).unwrap());
+    create_device_in_range(cluster, range.last / 2 + 1..range.last).await
+}
+
+async fn create_device_in_range(cluster: &TestCluster, hashes: Range<u64>) -> Device {
+    let is_in_range = |seed: &u128| hashes.contains(&TestAccount::derive_account_id(*seed).shard_hash());
+    let account = TestAccount::new((1_000..).find(is_in_range).unwrap());
     Device::sign_up(cluster.client_config(), account).await
 }
 

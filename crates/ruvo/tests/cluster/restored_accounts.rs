@@ -1,5 +1,6 @@
-//! The operator's suspensions and deletions outlast the restore of an earlier backup.
+//! The operator's suspensions outlast the restore of an earlier backup, and a deletion does as a suspension until it is confirmed.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use ruvo_cluster::{ClusterOptions, LocalCluster, LocalNode};
@@ -32,6 +33,21 @@ fn assert_state(cluster: &TestCluster, account_id: AccountId, expected_state: &s
     assert_eq!(cluster.run_admin(&["inspect-mailbox", &account_id.to_string()])["state"], expected_state);
 }
 
+/// Asserts that `account_id` is suspended, that only an explicit command ends that, and that `status` asks for it.
+fn assert_unconfirmed_deletion(cluster: &TestCluster, account_id: AccountId) {
+    wait_until("status to list the deletion", || list_unconfirmed_deletions(cluster).contains(&account_id));
+    for command in ["resume-account", "suspend-account"] {
+        let (exit_code, result) = try_admin(cluster, &[command, &account_id.to_string()]);
+        assert!(exit_code == 1 && result.to_string().contains("--undo-deletion"), "{result}");
+    }
+    assert_state(cluster, account_id, "suspended");
+}
+
+fn list_unconfirmed_deletions(cluster: &TestCluster) -> BTreeSet<AccountId> {
+    serde_json::from_value(try_admin(cluster, &["status"]).1["health"]["unconfirmed_deletions"].take())
+        .unwrap_or_default()
+}
+
 /// Asserts that the first login of `device` that gets a final answer is refused with `expected_code`.
 async fn assert_refused(mut device: Device, expected_code: &str) {
     let event = device.attempt_login().await;
@@ -39,7 +55,7 @@ async fn assert_refused(mut device: Device, expected_code: &str) {
 }
 
 #[tokio::test]
-async fn deletion_of_an_account_outlasts_a_restore() {
+async fn restore_repeats_each_change_and_a_deletion_once_it_is_confirmed() {
     let cluster = TestCluster::start();
     let mut account_ids = Vec::new();
     for shard_id in 0..3 {
@@ -53,9 +69,40 @@ async fn deletion_of_an_account_outlasts_a_restore() {
         run_account_command(&cluster, command, account_id);
     }
     restore_all_nodes(&cluster, &backup_path);
+    assert_unconfirmed_deletion(&cluster, account_ids[0]);
+    kill_nodes(cluster.nodes());
+    cluster.start_stopped_nodes();
+    assert_unconfirmed_deletion(&cluster, account_ids[0]);
+    run_account_command(&cluster, "delete-account", account_ids[0]);
     for (state, &account_id) in ["deleted", "suspended", "active"].into_iter().zip(&account_ids) {
         assert_state(&cluster, account_id, state);
     }
+    wait_until("status to list no deletion", || {
+        try_admin(&cluster, &["status"]).1["health"]["unconfirmed_deletions"] == serde_json::json!([])
+    });
+}
+
+#[tokio::test]
+async fn deletion_in_a_test_cluster_at_the_same_addresses_loses_no_envelope() {
+    let cluster = TestCluster::start();
+    let (mut sender, mut recipient) =
+        (cluster.create_device(ShardId(0)).await, cluster.create_device(ShardId(1)).await);
+    let account_id = recipient.account_id();
+    recipient.disconnect().await;
+    sender.send_messages(&[account_id], 0..5).await;
+    let backup_path = cluster.directory().join("backup");
+    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
+    run_account_command(&cluster, "delete-account", account_id);
+    // The directory then equals the original, of which the test has used a copy.
+    std::fs::remove_file(cluster.directory().join("account-changes.json")).unwrap();
+    restore_all_nodes(&cluster, &backup_path);
+    assert_unconfirmed_deletion(&cluster, account_id);
+
+    cluster.run_admin(&["resume-account", &account_id.to_string(), "--undo-deletion"]);
+    restore_all_nodes(&cluster, &backup_path);
+    recipient.allows_epoch_change = true;
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..5));
 }
 
 #[tokio::test]
@@ -94,7 +141,7 @@ async fn deletion_outlasts_the_restore_of_a_moved_backup_with_the_workstations_r
     run_account_command(&cluster, "delete-account", account_id);
     copy_file(cluster.directory(), &moved_path, "account-changes.json");
     restore_all_nodes(&cluster, &moved_path);
-    assert_state(&cluster, account_id, "deleted");
+    assert_unconfirmed_deletion(&cluster, account_id);
 }
 
 #[tokio::test]
@@ -152,7 +199,7 @@ async fn restore_from_before_the_upgrade_repeats_the_changes_also_for_nodes_with
     cluster.start_stopped_nodes();
 
     assert_refused(sign_up(1), "AccountSuspended").await;
-    assert_refused(sign_up(2), "AccountDeleted").await;
+    assert_refused(sign_up(2), "AccountSuspended").await;
     sign_up(3).catch_up().await;
 }
 
@@ -192,12 +239,12 @@ async fn restore_from_before_the_upgrade_logs_no_change_while_a_node_may_run_the
             let account = client.inspect_account(&(&cluster_map.nodes[index]).into(), deleted_id).ok().flatten();
             account.is_some_and(|account| {
                 assert_eq!(account.state_change_id, 0, "the log has an entry on which version 0.1.0 exits");
-                account.state == Some(AccountState::Deleted) && !account.mailboxes.is_empty()
+                account.state == Some(AccountState::Suspended) && !account.mailboxes.is_empty()
             })
         });
     }
     cluster.start_stopped_nodes();
-    assert_refused(sign_up(seeds[0]), "AccountDeleted").await;
+    assert_refused(sign_up(seeds[0]), "AccountSuspended").await;
 }
 
 #[tokio::test]
@@ -263,6 +310,8 @@ async fn deletion_of_a_lost_account_waits_for_the_upgrade_across_a_move_and_a_ba
     replace_first_nodes(&mut cluster).await;
     cluster.run_admin(&["finalize-upgrade"]);
     wait_until("the deletion to commit", || count_committed(&cluster) == 1);
+    assert_state(&cluster, account_id, "suspended");
+    run_account_command(&cluster, "delete-account", account_id);
     assert_state(&cluster, account_id, "deleted");
 }
 
@@ -355,7 +404,8 @@ async fn change_in_a_cluster_at_other_addresses_does_not_reach_the_original() {
     sites.delete_from_original_directory();
     restore_all_nodes(&sites.original, &sites.backup_path);
     assert_state(&sites.original, sites.account_id, "active");
-    sites.assert_state_after_standby_restore("deleted");
+    sites.assert_state_after_standby_restore("suspended");
+    assert_unconfirmed_deletion(&sites.standby, sites.account_id);
 }
 
 #[tokio::test]
@@ -379,23 +429,7 @@ async fn deletion_in_a_cluster_that_may_be_a_test_is_repeated_as_a_suspension() 
             sites.delete_from_original_directory();
         }
         sites.assert_state_after_standby_restore("suspended");
-        run_account_command(&sites.standby, "resume-account", sites.account_id);
+        sites.standby.run_admin(&["resume-account", &sites.account_id.to_string(), "--undo-deletion"]);
         sites.assert_state_after_standby_restore("active");
-    }
-}
-
-/// An open bug. See `journal/open-relay-bugs.md`.
-mod known_issues {
-    use super::*;
-
-    #[tokio::test]
-    #[should_panic(expected = "the deletion is not final")]
-    async fn deletion_outlasts_a_restore_if_the_cluster_and_its_workstation_have_moved() {
-        let sites = TwoSites::restore_at_standby().await;
-        kill_nodes(sites.original.nodes());
-        run_account_command(&sites.standby, "delete-account", sites.account_id);
-        restore_at_other_addresses(&sites.standby, &sites.backup_path);
-        let state = &sites.standby.run_admin(&["inspect-mailbox", &sites.account_id.to_string()])["state"];
-        assert_eq!(state, "deleted", "the deletion is not final");
     }
 }
