@@ -74,6 +74,10 @@ pub struct NodeOptions {
     /// bottleneck and a link carries several messages in that time. See `journal/forwarding-at-scale.md`.
     #[serde(with = "humantime_serde")]
     pub peer_batch_delay: Duration,
+    /// The longest time for which a command waits for others to share its commit. A delivery between two shards waits twice.
+    /// With 0, a delivery is about this much faster, and a moderately loaded node takes up to twice the CPU time.
+    #[serde(with = "humantime_serde")]
+    pub max_commit_interval: Duration,
     /// The latest steps of traced sends that the node remembers. Each takes 72 bytes.
     pub trace_capacity: usize,
     /// What one account may submit.
@@ -132,6 +136,7 @@ impl Default for NodeOptions {
             first_start_delay: IgnoredSetting,
             routing: Routing::Auto,
             peer_batch_delay: Duration::ZERO,
+            max_commit_interval: Duration::from_millis(16),
             trace_capacity: 1 << 18,
             rate_limits: RateLimits::default(),
             load_balancer_address: None,

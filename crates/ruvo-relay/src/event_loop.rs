@@ -86,6 +86,7 @@ impl EventLoop {
             }
             let node_deadline = self.node.poll_timeout();
             let deadline = handover_deadline.map_or(node_deadline, |deadline| deadline.min(node_deadline));
+            self.runtime.transport.poller.input_deadline = self.node.find_input_deadline();
             let pause_end = self.runtime.transport.end_round(Some(deadline));
             while let Some(result) = self.runtime.jobs.wait_for_result(pause_end) {
                 self.node.acknowledge_job(result, &mut self.runtime, now)?;

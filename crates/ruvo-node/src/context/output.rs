@@ -20,6 +20,9 @@ pub const MAX_PEER_FRAME_BYTES: usize = 16 << 20;
 const FRAME_BYTES: usize = 1 << 20;
 /// Device frames are cut from shared buffers of this size.
 const DEVICE_BUFFER_BYTES: usize = 64 << 10;
+/// A device frame of this size is part of a bulk transfer, which is presumed to last for this many more ticks.
+const MIN_BULK_FRAME_BYTES: usize = 64 << 10;
+const BULK_TRANSFER_TICK_COUNT: u8 = 2;
 
 /// The tag of the repeated field of `ServerFrame` and of `PeerFrame`.
 const MESSAGES_TAG: u32 = 1;
@@ -47,6 +50,7 @@ pub struct Output {
     device_frame: BytesMut,
     /// The encoded envelopes of the `Deliver` that is being built.
     envelopes: Vec<u8>,
+    remaining_bulk_tick_count: u8,
 }
 
 /// The messages of a frame, which is encoded once its size is known. Growing a buffer of this size in place makes the
@@ -74,7 +78,16 @@ impl Output {
             batch_deadline,
             device_frame,
             envelopes,
+            remaining_bulk_tick_count: 0,
         }
+    }
+
+    pub fn has_recent_bulk_frame(&self) -> bool {
+        self.remaining_bulk_tick_count > 0
+    }
+
+    pub fn count_tick(&mut self) {
+        self.remaining_bulk_tick_count = self.remaining_bulk_tick_count.saturating_sub(1);
     }
 
     /// Sends a message on the link to `node_id`, at the end of this round.
@@ -151,6 +164,9 @@ impl Output {
             return;
         }
         let frame: Bytes = self.device_frame.split().freeze();
+        if frame.len() >= MIN_BULK_FRAME_BYTES {
+            self.remaining_bulk_tick_count = BULK_TRANSFER_TICK_COUNT;
+        }
         self.effects.push_back(Effect::SendToDevice { connection_id, frame });
         if self.device_frame.capacity() < DEVICE_BUFFER_BYTES / 16 {
             self.device_frame = BytesMut::with_capacity(DEVICE_BUFFER_BYTES);

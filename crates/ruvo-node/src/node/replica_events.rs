@@ -107,6 +107,9 @@ impl Node {
                     self.devices().handle_push_token_change(device, token)
                 }
                 ShardEvent::SendAccepted { device, send_sequence } => {
+                    if is_leader {
+                        self.shards.record_accepted_send(device.account_id);
+                    }
                     self.devices().handle_send_accepted(shard_id, device, send_sequence);
                 }
                 ShardEvent::SendCompleted { device, send_sequence } => {

@@ -121,6 +121,16 @@ impl Node {
         if has_work { self.context.now.instant } else { self.find_timer_deadline() }
     }
 
+    /// Returns until when only a job's result or a replication peer's frame needs a round. Other input mostly waits for the
+    /// next commit anyway, so the runtime may leave it unread. A bulk transfer cannot wait, since credit paces it.
+    pub fn find_input_deadline(&self) -> Instant {
+        if self.context.output.has_recent_bulk_frame() {
+            self.context.now.instant
+        } else {
+            self.shards.find_next_commit_time()
+        }
+    }
+
     fn find_timer_deadline(&self) -> Instant {
         let deadline = self.next_tick_at.min(self.context.replication.poll_timeout());
         let page_deadline = self.devices.find_page_deadline(self.context.now.instant);
@@ -233,6 +243,7 @@ impl Node {
     }
 
     fn run_tick(&mut self) {
+        self.context.output.count_tick();
         self.devices().update_send_windows();
         self.devices().check_sending_connections();
         self.shards().sweep_routes();

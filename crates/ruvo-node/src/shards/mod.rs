@@ -6,6 +6,7 @@ mod account_state;
 mod backlog_budget;
 mod backlogs;
 mod checkpoints;
+mod commit_interval;
 mod disk;
 mod disk_budget;
 mod early_trims;
@@ -110,7 +111,7 @@ impl Shards {
             usable_disk_bytes: u64::MAX,
             merges: Merges::default(),
             position_checks: PositionChecks::new(context.now.instant),
-            submissions: Submissions::default(),
+            submissions: Submissions::new(context.options.max_commit_interval, context.now.instant),
             query_usage: QueryUsage::default(),
             group_waits: GroupWaits::default(),
             record_loads: RecordLoads::default(),

@@ -5,10 +5,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_replication::ProposeError;
 use ruvo_shard::format::{Command, command};
 
+use super::commit_interval::CommitInterval;
+use super::forwarding::PROGRESS_DELAY;
 use super::{Shards, ShardsView};
 use crate::peer_wire::{Submit, peer_message};
 use crate::routing::RouteKey;
@@ -25,8 +27,8 @@ const MAX_SPARE_BUFFER_COUNT: usize = 8;
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(2);
 
 /// The commands that have not yet been proposed or sent to a leader.
-#[derive(Default)]
 pub struct Submissions {
+    commit_interval: CommitInterval,
     queues: BTreeMap<RouteKey, Queue>,
     /// Empty, and kept for their capacity. Growing a new buffer in each round would take new pages from the kernel.
     spare_buffers: Vec<Vec<u8>>,
@@ -42,6 +44,11 @@ struct Queue {
 }
 
 impl Submissions {
+    pub fn new(max_commit_interval: Duration, now: Instant) -> Self {
+        let commit_interval = CommitInterval::new(max_commit_interval, now);
+        Self { commit_interval, queues: BTreeMap::new(), spare_buffers: Vec::new() }
+    }
+
     /// Queues a command that may wait until `deadline` for others to share its entry.
     pub fn submit(&mut self, key: RouteKey, kind: command::Kind, deadline: Instant) {
         assert!(
@@ -114,6 +121,16 @@ impl Shards {
     pub fn find_submission_deadline(&self) -> Option<Instant> {
         self.submissions.next_deadline()
     }
+
+    /// Returns the time before which no command is proposed, unless a queue exceeds one entry.
+    pub fn find_next_commit_time(&self) -> Instant {
+        self.submissions.commit_interval.find_next_commit_time()
+    }
+
+    /// Counts a send that a led shard has accepted.
+    pub fn record_accepted_send(&mut self, sender: AccountId) {
+        self.submissions.commit_interval.record_send(sender);
+    }
 }
 
 impl ShardsView<'_> {
@@ -130,16 +147,37 @@ impl ShardsView<'_> {
         }
     }
 
-    /// Proposes or sends each queue that is due.
+    /// Sends each queue that is due to its leader. The queues of led shards are proposed together, once in each commit interval.
     pub fn flush_submissions(&mut self) {
-        let mut queues = std::mem::take(&mut self.state.submissions.queues);
-        queues.retain(|&key, queue| queue.deadline > self.context.now.instant || !self.flush_queue(key, queue));
+        if self.state.submissions.queues.is_empty() {
+            return;
+        }
+        let (now, mut queues) = (self.context.now.instant, std::mem::take(&mut self.state.submissions.queues));
+        let next_commit_at = self.state.find_next_commit_time();
+        let starts_commit = |queue: &Queue| queue.deadline <= now && (next_commit_at <= now || queue.batches.len() > 1);
+        let is_commit_due =
+            queues.iter().any(|(key, queue)| starts_commit(queue) && self.state.find_led_shard(key.0).is_some());
+        if is_commit_due {
+            self.state.submissions.commit_interval.record_commit(now);
+        }
+        // A command that would soon need a commit of its own joins this one.
+        let horizon = if is_commit_due { now + PROGRESS_DELAY } else { now };
+        queues.retain(|&key, queue| {
+            if queue.deadline > horizon {
+                return true;
+            }
+            match self.state.find_led_shard(key.0) {
+                Some(_) if !is_commit_due => queue.deadline = next_commit_at,
+                None if queue.deadline > now => {}
+                led_shard => return !self.flush_queue(key, led_shard, queue),
+            }
+            true
+        });
         self.state.submissions.queues = queues;
     }
 
     /// Returns whether the queue is now empty.
-    fn flush_queue(&mut self, key: RouteKey, queue: &mut Queue) -> bool {
-        let led_shard = self.state.find_led_shard(key.0);
+    fn flush_queue(&mut self, key: RouteKey, led_shard: Option<ShardId>, queue: &mut Queue) -> bool {
         while let Some(commands) = queue.pop_batch(&mut self.state.submissions.spare_buffers) {
             let Some(shard_id) = led_shard else {
                 let submit = peer_message::Kind::Submit(Submit { first_hash: key.0, commands });

@@ -14,21 +14,28 @@ const WAKER_TOKEN: Token = Token(usize::MAX);
 /// The events that one round takes. Taking one only marks its socket, so a peer is not delayed by a crowd of devices.
 const MAX_EVENT_COUNT: usize = 4_096;
 
-const RUNNING: u8 = 0;
-const NOTIFIED: u8 = 1;
-const WAITING: u8 = 2;
+/// The bits of [`Notifier::state`]. The first two say that a message was sent, and the others what the thread waits for.
+const HAS_MESSAGE: u8 = 1;
+const HAS_URGENT_MESSAGE: u8 = 2;
+const AWAITS_ANY: u8 = 4;
+const AWAITS_URGENT: u8 = 8;
 
-/// The epoll instance of one thread.
+/// The epoll instances of one thread.
 pub struct Poller {
     poll: Poll,
+    /// Has the urgent sockets a second time. Its events only end a wait.
+    urgent_poll: Poll,
     events: Events,
     notifier: Arc<Notifier>,
     pacer: RoundPacer,
+    /// Until this time, only urgent sockets and channels end [`Self::wait`].
+    pub input_deadline: Instant,
 }
 
 /// Wakes a [`Poller`], with a system call only if it is waiting.
 struct Notifier {
     waker: Waker,
+    urgent_waker: Waker,
     state: AtomicU8,
 }
 
@@ -36,18 +43,24 @@ struct Notifier {
 pub struct WakingSender<T> {
     sender: mpsc::Sender<T>,
     notifier: Arc<Notifier>,
+    is_urgent: bool,
 }
 
 impl Poller {
     pub fn new(max_flush_interval: Duration) -> io::Result<Self> {
-        let poll = Poll::new()?;
-        let waker = Waker::new(poll.registry(), WAKER_TOKEN)?;
-        let notifier = Arc::new(Notifier { waker, state: AtomicU8::new(RUNNING) });
+        let (poll, urgent_poll) = (Poll::new()?, Poll::new()?);
+        let notifier = Arc::new(Notifier {
+            waker: Waker::new(poll.registry(), WAKER_TOKEN)?,
+            urgent_waker: Waker::new(urgent_poll.registry(), WAKER_TOKEN)?,
+            state: AtomicU8::new(0),
+        });
         Ok(Self {
             poll,
+            urgent_poll,
             events: Events::with_capacity(MAX_EVENT_COUNT),
             notifier,
             pacer: RoundPacer::new(max_flush_interval, Instant::now()),
+            input_deadline: Instant::now(),
         })
     }
 
@@ -55,10 +68,21 @@ impl Poller {
         self.poll.registry()
     }
 
-    /// Creates a channel to this thread, which must empty it after each [`Self::wait`]. Its users bound it.
+    /// A socket is urgent if it is registered here as well as with [`Self::registry`].
+    pub fn urgent_registry(&self) -> &Registry {
+        self.urgent_poll.registry()
+    }
+
+    /// Creates an urgent channel to this thread, which must empty it after each [`Self::wait`]. Its users bound it.
     pub fn create_channel<T>(&self) -> (WakingSender<T>, mpsc::Receiver<T>) {
         let (sender, receiver) = mpsc::channel();
-        (WakingSender { sender, notifier: self.notifier.clone() }, receiver)
+        (WakingSender { sender, notifier: self.notifier.clone(), is_urgent: true }, receiver)
+    }
+
+    /// Like [`Self::create_channel`], for messages that can wait until [`Self::input_deadline`].
+    pub fn create_input_channel<T>(&self) -> (WakingSender<T>, mpsc::Receiver<T>) {
+        let (sender, receiver) = self.create_channel();
+        (WakingSender { is_urgent: false, ..sender }, receiver)
     }
 
     /// Returns the end of the pause with which [`Self::wait`] begins. The time after the first call counts as idle.
@@ -75,22 +99,23 @@ impl Poller {
             std::thread::sleep(pause_end - now);
             now = Instant::now();
         }
+        let (state, events) = (&self.notifier.state, &mut self.events);
         let mut timeout = deadline.map(|deadline| deadline.saturating_duration_since(now));
-        let state = &self.notifier.state;
-        if timeout != Some(Duration::ZERO)
-            && state.compare_exchange(RUNNING, WAITING, Ordering::AcqRel, Ordering::Acquire).is_err()
-        {
+        if now < self.input_deadline && timeout != Some(Duration::ZERO) {
+            let urgent_timeout = timeout.into_iter().fold(self.input_deadline - now, Duration::min);
+            let is_urgent = state.fetch_or(AWAITS_URGENT, Ordering::AcqRel) & HAS_URGENT_MESSAGE != 0 || {
+                poll_events(&mut self.urgent_poll, events, Some(urgent_timeout))?;
+                !events.is_empty()
+            };
+            state.fetch_and(!AWAITS_URGENT, Ordering::AcqRel);
+            now = Instant::now();
+            timeout = if is_urgent { Some(now) } else { deadline }.map(|end| end.saturating_duration_since(now));
+        }
+        if timeout != Some(Duration::ZERO) && state.fetch_or(AWAITS_ANY, Ordering::AcqRel) & HAS_MESSAGE != 0 {
             timeout = Some(Duration::ZERO);
         }
-        // SIGCONT interrupts the call. The input that arrived while the process was stopped must be seen before any
-        // timeout is.
-        while let Err(error) = self.poll.poll(&mut self.events, timeout) {
-            if error.kind() != io::ErrorKind::Interrupted {
-                return Err(error);
-            }
-            timeout = Some(Duration::ZERO);
-        }
-        state.swap(RUNNING, Ordering::AcqRel);
+        poll_events(&mut self.poll, events, timeout)?;
+        state.swap(0, Ordering::AcqRel);
         now = Instant::now();
         self.pacer.start_round(now);
         Ok(now)
@@ -106,20 +131,68 @@ impl<T> WakingSender<T> {
     /// Sends `message`, and returns false if the receiving thread has ended.
     pub fn send(&self, message: T) -> bool {
         let is_sent = self.sender.send(message).is_ok();
-        if self.notifier.state.swap(NOTIFIED, Ordering::AcqRel) == WAITING {
-            self.notifier.waker.wake().expect("a write to an open eventfd succeeds");
-        }
+        let Notifier { waker, urgent_waker, state } = &*self.notifier;
+        let previous_state = state
+            .fetch_or(if self.is_urgent { HAS_MESSAGE | HAS_URGENT_MESSAGE } else { HAS_MESSAGE }, Ordering::AcqRel);
+        let result = if previous_state & (AWAITS_ANY | HAS_MESSAGE) == AWAITS_ANY {
+            waker.wake()
+        } else if self.is_urgent && previous_state & (AWAITS_URGENT | HAS_URGENT_MESSAGE) == AWAITS_URGENT {
+            urgent_waker.wake()
+        } else {
+            Ok(())
+        };
+        result.expect("a write to an open eventfd succeeds");
         is_sent
     }
 }
 
 impl<T> Clone for WakingSender<T> {
     fn clone(&self) -> Self {
-        Self { sender: self.sender.clone(), notifier: self.notifier.clone() }
+        Self { sender: self.sender.clone(), notifier: self.notifier.clone(), is_urgent: self.is_urgent }
+    }
+}
+
+/// SIGCONT interrupts the call. The input that arrived while the process was stopped must be seen before any timeout is.
+fn poll_events(poll: &mut Poll, events: &mut Events, mut timeout: Option<Duration>) -> io::Result<()> {
+    loop {
+        match poll.poll(events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => timeout = Some(Duration::ZERO),
+            result => return result,
+        }
     }
 }
 
 /// Returns the earliest of `deadlines`.
 pub fn find_earliest(deadlines: impl IntoIterator<Item = Option<Instant>>) -> Option<Instant> {
     deadlines.into_iter().flatten().min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LONG_DELAY: Duration = Duration::from_secs(60);
+    const SHORT_DELAY: Duration = Duration::from_millis(50);
+
+    #[test]
+    fn only_an_urgent_message_ends_a_wait_before_the_input_deadline() {
+        let mut poller = Poller::new(Duration::ZERO).unwrap();
+        let ((urgent_sender, _urgent_receiver), (input_sender, _input_receiver)) =
+            (poller.create_channel(), poller.create_input_channel());
+        for send_delay in [Duration::ZERO, SHORT_DELAY / 2] {
+            for (sender, input_delay) in [(&urgent_sender, LONG_DELAY), (&input_sender, SHORT_DELAY)] {
+                let started_at = Instant::now();
+                poller.input_deadline = started_at + input_delay;
+                let ended_at = std::thread::scope(|scope| {
+                    scope.spawn(|| {
+                        std::thread::sleep(send_delay);
+                        assert!(sender.send(()));
+                    });
+                    poller.wait(Some(started_at + LONG_DELAY)).unwrap()
+                });
+                assert!(ended_at < started_at + LONG_DELAY, "the message did not end the wait");
+                assert_eq!(ended_at < poller.input_deadline, sender.is_urgent);
+            }
+        }
+    }
 }

@@ -2,10 +2,12 @@
 
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use mio::event::Event;
 use mio::net::TcpStream;
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;
@@ -144,6 +146,16 @@ impl TlsStream {
     /// Registers the socket once, for both directions: the kernel reports a writable edge only after a short write.
     pub fn register(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// Registers the socket with a second epoll instance, or ends that.
+    pub fn set_urgent(&self, registry: &Registry, is_urgent: bool) -> io::Result<()> {
+        let mut source = SourceFd(&self.socket.as_raw_fd());
+        if is_urgent {
+            registry.register(&mut source, Token(0), Interest::READABLE | Interest::WRITABLE)
+        } else {
+            registry.deregister(&mut source)
+        }
     }
 
     pub fn record_event(&mut self, event: &Event) {

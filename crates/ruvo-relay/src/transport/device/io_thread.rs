@@ -71,7 +71,7 @@ impl IoThread {
         let poller = Poller::new(max_flush_interval)?;
         let server = DeviceServer::new(settings, server_index, poller.registry())?;
         let (command_sender, command_receiver) = poller.create_channel();
-        let (event_sender, event_receiver) = node_poller.create_channel();
+        let (event_sender, event_receiver) = node_poller.create_input_channel();
         let queue_sizes = Arc::<QueueSizes>::default();
         let mut io_loop = IoLoop { poller, server, command_receiver, event_sender, queue_sizes: queue_sizes.clone() };
         spawn_thread(&format!("io-{server_index}"), move || while io_loop.run_round() {})?;

@@ -43,6 +43,8 @@ pub struct Link {
     /// Set once this node has sent its hello.
     pub peer_chain: Option<PeerChain>,
     pub is_active: bool,
+    /// Whether its socket is in [`super::Peers::urgent_registry`].
+    pub is_urgent: bool,
     /// It was reported as disconnected for its silence, but is still open.
     pub is_suspended: bool,
     decoder: FrameDecoder,
@@ -105,6 +107,7 @@ impl Link {
             node_id,
             peer_chain: None,
             is_active: false,
+            is_urgent: false,
             is_suspended: false,
             decoder: FrameDecoder::default(),
             last_progress: None,

@@ -79,6 +79,8 @@ pub struct Peers {
     /// The version of `settings.verifier` that accepts all links.
     applied_verifier: Arc<dyn ClientCertVerifier>,
     registry: Registry,
+    /// Has the links to persistent peers, whose frames a commit waits for.
+    urgent_registry: Registry,
     listener: Listener,
     resolver: Resolver,
     /// The peers that are persistent, connected or being dialed.
@@ -119,6 +121,7 @@ impl Peers {
             applied_verifier: settings.verifier.load(),
             settings,
             registry: poller.registry().try_clone()?,
+            urgent_registry: poller.urgent_registry().try_clone()?,
             listener: Listener::new(socket, poller.registry(), PEER_LISTENER_TOKEN)?,
             resolver: Resolver::spawn(poller)?,
             peers: BTreeMap::new(),
@@ -279,6 +282,10 @@ impl Peers {
             link.is_active = false;
             let peer = link.node_id.filter(|_| link.is_established()).and_then(|node_id| self.peers.get_mut(&node_id));
             let is_on_demand = peer.as_ref().is_some_and(|peer| !peer.is_persistent);
+            let is_urgent = peer.is_some() && !is_on_demand;
+            if is_urgent != link.is_urgent && link.stream.set_urgent(&self.urgent_registry, is_urgent).is_ok() {
+                link.is_urgent = is_urgent;
+            }
             let mut empty_queue = FrameQueue::default();
             let queue = peer.map_or(&mut empty_queue, |peer| &mut peer.queue);
             let result = link.flush(queue, &mut self.write_buffers, &self.settings.counters.peer_write_count);
