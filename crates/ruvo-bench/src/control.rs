@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::latency_groups::FaultPlan;
 use crate::measurements::Measurements;
 use crate::population::{Partition, SlowReaders};
-use crate::schedule::Phase;
+use crate::schedule::{EnvelopeCounts, Phase};
 
 /// What a worker needs before its first command.
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,7 +48,7 @@ pub enum Command {
     CreateAccounts,
     /// Logs in the devices that start online. The reply is [`Reply::ExcludedDevices`].
     Connect,
-    /// Computes the worker's part of the phase with this index. The reply is [`Reply::AwaitedCounts`].
+    /// Computes the worker's part of the phase with this index. The reply is [`Reply::EnvelopeCounts`].
     Prepare { phase_index: usize, phase: Phase, excluded_devices: BTreeSet<DeviceNumber> },
     /// Executes the prepared phase and waits until it has settled. The reply is [`Reply::Measurements`].
     Execute { start_us: u64, awaited_envelope_count: u64, faults: FaultPlan },
@@ -68,8 +68,7 @@ pub enum Reply {
     Done,
     /// The devices that could not sign up or log in, and that take no part in the traffic.
     ExcludedDevices(Vec<DeviceNumber>),
-    /// Per generator, the worker's envelopes for devices that stay online through the end of the phase.
-    AwaitedCounts(Vec<u64>),
+    EnvelopeCounts(EnvelopeCounts),
     Measurements(Box<Measurements>),
     /// A send that completes during a drain may reach a mailbox after its device has caught up.
     Drained {

@@ -28,7 +28,7 @@ use ruvo_relay::admin::{AdminClient, AdminConfig};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tempfile::TempDir;
 
-use self::capacity::confirm_capacity;
+use self::capacity::{WholeRun, confirm_capacity};
 use self::fault_plan::validate_external_faults;
 use self::local_relay::LocalRelay;
 use self::machines::DEVICE_HOST_INDEX;
@@ -128,12 +128,15 @@ impl Run<'_> {
             }
             Ok(estimate)
         })?;
-        confirm_capacity(estimate, workload.max_rate(), |rate| {
+        let (mut report, capacity) = confirm_capacity(estimate, workload.max_rate(), |rate| {
             let mut workload = workload.clone();
             workload.replace_rate(rate)?;
             workload.ramp = None;
-            self.measure_workload(workload)
-        })
+            let report = self.measure_workload(workload)?;
+            Ok(WholeRun { step: report.capacity_step, has_violation: report.find_violation().is_some(), report })
+        })?;
+        report.capacity = Some(capacity);
+        Ok(report)
     }
 
     fn create_directory(&self) -> anyhow::Result<TempDir> {

@@ -74,6 +74,7 @@ pub(crate) struct TrafficOutcome {
     pub relay_counters: Option<Counters>,
     /// By the name of the nodes' thread.
     pub delayed_read_counts: Counters,
+    pub offline_payload_bytes: u64,
     /// Ordered by node and time.
     pub node_samples: Vec<NodeSample>,
     pub faults: Vec<FaultOutcome>,
@@ -122,6 +123,7 @@ struct TrafficReport {
     relay_memory: Option<RelayMemory>,
     relay_counters: Option<Counters>,
     delayed_read_counts: Counters,
+    offline_payload_bytes: u64,
     time_budget: Option<TimeBudget>,
     steps: Vec<StepReport>,
     backlogs: Vec<BacklogReport>,
@@ -237,6 +239,7 @@ impl TrafficReport {
             relay_memory: outcome.relay_memory,
             relay_counters,
             delayed_read_counts: outcome.delayed_read_counts,
+            offline_payload_bytes: outcome.offline_payload_bytes,
             time_budget: TimeBudget::new(&outcome.node_samples, 0.0..=plan.duration_s, operations_per_s),
             steps,
             backlogs: backlogs.collect(),

@@ -155,6 +155,15 @@ pub fn list_sends(events: &[Event]) -> impl Iterator<Item = (&Event, Operation)>
     })
 }
 
+/// The envelopes of a phase, including its warm-up.
+#[derive(Serialize, Deserialize)]
+pub struct EnvelopeCounts {
+    /// Per generator, those for devices that stay online through the end of the phase.
+    pub awaited_counts: Vec<u64>,
+    /// The bodies and the mean headers of the others.
+    pub offline_payload_bytes: u64,
+}
+
 /// Generates the events of successive phases.
 pub struct Schedule<'a> {
     workload: &'a Workload,
@@ -221,17 +230,22 @@ impl<'a> Schedule<'a> {
         self.presence.find_last_return_us(device).filter(|_| !self.population.slow_readers.contains_key(&device))
     }
 
-    /// Returns, per generator, how many envelopes of `events` it waits for. They are those of the last generated phase.
-    pub fn count_awaited_envelopes(&self, events: &[Event], excluded_devices: &BTreeSet<DeviceNumber>) -> Vec<u64> {
-        let mut counts = vec![0; self.partition.count as usize];
+    /// Divides the envelopes of `events`, which are those of the last generated phase.
+    pub fn count_envelopes(&self, events: &[Event], excluded_devices: &BTreeSet<DeviceNumber>) -> EnvelopeCounts {
+        let (mut counts, mut offline_payload_bytes) = (vec![0; self.partition.count as usize], 0.0);
+        let header_bytes = self.workload.traffic.header_bytes.entries().iter();
+        let mean_header_bytes: f64 = header_bytes.map(|&(size, share)| f64::from(size) * share).sum();
         for (event, operation) in list_sends(events).filter(|(event, _)| !excluded_devices.contains(&event.device)) {
             for (account, device) in operation.audience.list_recipients(self.population, event.device) {
                 let is_awaited = self.find_awaited_from_us(device).is_some_and(|from_us| from_us <= event.time_us)
                     && !excluded_devices.contains(&device);
                 counts[self.partition.find_owner(account) as usize] += u64::from(is_awaited);
+                if !is_awaited {
+                    offline_payload_bytes += f64::from(operation.body_bytes) + mean_header_bytes;
+                }
             }
         }
-        counts
+        EnvelopeCounts { awaited_counts: counts, offline_payload_bytes: offline_payload_bytes as u64 }
     }
 
     fn list_presence_events(&self) -> Vec<Event> {

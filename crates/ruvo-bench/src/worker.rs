@@ -147,7 +147,7 @@ async fn execute_command(worker: &mut Worker<'_>, command: Command) -> anyhow::R
             Reply::ExcludedDevices(worker.ledger.excluded_devices.keys().copied().collect())
         }
         Command::Prepare { phase_index, phase, excluded_devices } => {
-            Reply::AwaitedCounts(worker.prepare_phase(phase_index, phase, &excluded_devices)?)
+            Reply::EnvelopeCounts(worker.prepare_phase(phase_index, phase, &excluded_devices)?)
         }
         Command::Execute { start_us, awaited_envelope_count, faults } => {
             Reply::Measurements(Box::new(worker.execute_phase(start_us, awaited_envelope_count, faults).await?))

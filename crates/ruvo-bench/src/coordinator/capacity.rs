@@ -4,7 +4,7 @@
 //! and each of those has a new cluster and so an equal store.
 
 use crate::print_message;
-use crate::report::{CapacityReport, CapacityStep, Report};
+use crate::report::{CapacityReport, CapacityStep};
 
 /// A probe is a short run without faults, backlogs or mass disconnects.
 pub const PROBE_WARMUP_S: f64 = 1.0;
@@ -56,8 +56,7 @@ impl Search {
 /// Why the whole runs end early.
 enum Stop {
     Error(anyhow::Error),
-    /// The last run has failed for another reason than its rate, such as a violated promise.
-    FailedRun,
+    Violation,
 }
 
 /// Returns the estimate of the capacity, and the probes that gave it.
@@ -73,29 +72,35 @@ pub fn estimate_capacity(
     Ok((rate, steps))
 }
 
-/// Returns the report of the passing run with the highest rate, or else of the last run.
-pub fn confirm_capacity(
+/// A whole run, and its `report`.
+pub struct WholeRun<T> {
+    pub report: T,
+    pub step: CapacityStep,
+    pub has_violation: bool,
+}
+
+/// Returns the report of a run with a violation, or of the passing run with the highest rate, or else of the last run.
+pub fn confirm_capacity<T>(
     (estimated_rate, mut steps): (f64, Vec<CapacityStep>),
     max_rate: f64,
-    mut run_workload: impl FnMut(f64) -> anyhow::Result<Report>,
-) -> anyhow::Result<Report> {
-    let mut selected_run: Option<(Report, CapacityStep)> = None;
+    mut run_workload: impl FnMut(f64) -> anyhow::Result<WholeRun<T>>,
+) -> anyhow::Result<(T, CapacityReport)> {
+    let mut selected_run: Option<(T, CapacityStep)> = None;
     let rate_limits = [estimated_rate * MIN_RUN_FRACTION, max_rate];
     let result = RUN_SEARCH.find_rate(estimated_rate * FIRST_RUN_FRACTION, rate_limits, |rate| {
-        let report = run_workload(rate).map_err(Stop::Error)?;
-        let (step, has_failed) = (report.capacity_step, report.find_violation().is_some());
-        if has_failed || step.is_within_capacity || selected_run.as_ref().is_none_or(|run| !run.1.is_within_capacity) {
+        let WholeRun { report, step, has_violation } = run_workload(rate).map_err(Stop::Error)?;
+        if has_violation || step.is_within_capacity || selected_run.as_ref().is_none_or(|run| !run.1.is_within_capacity)
+        {
             selected_run = Some((report, step));
         }
         let is_within_capacity = record_step(&mut steps, step);
-        if has_failed { Err(Stop::FailedRun) } else { Ok(is_within_capacity) }
+        if has_violation { Err(Stop::Violation) } else { Ok(is_within_capacity) }
     });
     if let Err(Stop::Error(error)) = result {
         return Err(error);
     }
-    let (mut report, step) = selected_run.expect("a search has a step");
-    report.capacity = Some(CapacityReport { rate: step.rate, is_confirmed: step.is_within_capacity, steps });
-    Ok(report)
+    let (report, step) = selected_run.expect("a search has a step");
+    Ok((report, CapacityReport { rate: step.rate, is_confirmed: step.is_within_capacity, steps }))
 }
 
 /// Returns whether `step` was within capacity.
@@ -108,6 +113,20 @@ fn record_step(steps: &mut Vec<CapacityStep>, step: CapacityStep) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reported_run_is_the_highest_that_passed_unless_one_has_a_violation() {
+        for (capacity, violation_rate, expected_rate, is_confirmed) in
+            [(1_000.0, 0.0, 997.0, true), (1_000.0, 1_045.0, 1_045.0, false), (0.0, 0.0, 250.0, false)]
+        {
+            let run_workload = |rate: f64| {
+                let step = CapacityStep { rate, is_within_capacity: rate <= capacity, ..CapacityStep::default() };
+                Ok(WholeRun { report: rate, step, has_violation: rate == violation_rate })
+            };
+            let (reported_rate, report) = confirm_capacity((1_000.0, Vec::new()), 1e5, run_workload).unwrap();
+            assert_eq!((reported_rate, report.rate, report.is_confirmed), (expected_rate, expected_rate, is_confirmed));
+        }
+    }
 
     #[test]
     fn search_ends_just_below_the_capacity() {

@@ -16,7 +16,7 @@ use crate::control::{Command, Reply};
 use crate::latency_groups::FaultPlan;
 use crate::measurements::Measurements;
 use crate::report::{CapacityStep, Counters, RampReport, RelayMemory, TrafficOutcome, build_step_reports};
-use crate::schedule::{Phase, TrafficPlan};
+use crate::schedule::{EnvelopeCounts, Phase, TrafficPlan};
 use crate::usage::{ProcessMonitor, Usage};
 
 /// The time for all local workers, and for all remote ones, to receive the command that starts a phase.
@@ -76,20 +76,22 @@ impl Coordinator<'_> {
     }
 
     /// Returns how many envelopes each worker must wait for.
-    fn prepare_phase(&mut self, phase: Phase) -> anyhow::Result<Vec<u64>> {
+    fn prepare_phase(&mut self, phase: Phase) -> anyhow::Result<EnvelopeCounts> {
+        let mut offline_payload_bytes = 0;
         let (phase_index, mut awaited_counts) = (self.phase_count, vec![0; self.workers.worker_count()]);
         self.phase_count += 1;
         self.broadcast_command(
             Command::Prepare { phase_index, phase, excluded_devices: self.excluded_devices.clone() },
             |worker| {
-                let Reply::AwaitedCounts(counts) = worker.reply else {
-                    bail!("expected AwaitedCounts from a generator")
+                let Reply::EnvelopeCounts(counts) = worker.reply else {
+                    bail!("expected EnvelopeCounts from a generator")
                 };
-                awaited_counts.iter_mut().zip(counts).for_each(|(sum, count)| *sum += count);
+                awaited_counts.iter_mut().zip(counts.awaited_counts).for_each(|(sum, count)| *sum += count);
+                offline_payload_bytes += counts.offline_payload_bytes;
                 Ok(())
             },
         )?;
-        Ok(awaited_counts)
+        Ok(EnvelopeCounts { awaited_counts, offline_payload_bytes })
     }
 
     /// Returns the merged measurements, and how many workers were interrupted.
@@ -122,7 +124,7 @@ impl Coordinator<'_> {
     }
 
     pub fn run_untimed_phase(&mut self, phase: Phase) -> anyhow::Result<()> {
-        let awaited_counts = self.prepare_phase(phase)?;
+        let awaited_counts = self.prepare_phase(phase)?.awaited_counts;
         self.execute_phase(self.clock.read_us(), &awaited_counts, &FaultPlan::default(), || ()).map(drop)
     }
 
@@ -150,7 +152,8 @@ impl Coordinator<'_> {
     }
 
     fn run_traffic(&mut self, plan: TrafficPlan) -> anyhow::Result<TrafficOutcome> {
-        let awaited_counts = self.prepare_phase(Phase::Traffic(plan.clone()))?;
+        let EnvelopeCounts { awaited_counts, offline_payload_bytes } =
+            self.prepare_phase(Phase::Traffic(plan.clone()))?;
         let (clock, relay, has_remote_workers) = (self.clock, self.relay, self.has_remote_workers);
         let (planned_faults, worker_plan) = if plan.has_events { self.plan_faults() } else { Default::default() };
         let injector = relay
@@ -236,6 +239,7 @@ impl Coordinator<'_> {
             relay_counters,
             delayed_read_counts,
             node_samples,
+            offline_payload_bytes,
             faults,
             start_unix_s,
             device_packet_count: packet_counts.last().zip(packet_counts.first()).map(|(last, first)| last - first),

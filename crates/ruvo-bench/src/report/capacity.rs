@@ -19,13 +19,13 @@ pub(crate) struct CapacityReport {
 }
 
 /// A probe or a whole run.
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize)]
 pub(crate) struct CapacityStep {
     pub rate: f64,
-    duration_s: f64,
-    delivery_p99_ms: f64,
-    refused_count: u64,
-    generator_lag_p99_ms: f64,
+    pub duration_s: f64,
+    pub delivery_p99_ms: f64,
+    pub refused_count: u64,
+    pub generator_lag_p99_ms: f64,
     pub is_within_capacity: bool,
 }
 

@@ -102,7 +102,7 @@ fn presence_continues_across_phases_and_determines_the_awaited_envelopes() {
                 }
             }
             assert_eq!(
-                schedule.count_awaited_envelopes(&events, &BTreeSet::new()),
+                schedule.count_envelopes(&events, &BTreeSet::new()).awaited_counts,
                 [awaited_counts.iter().sum::<u64>()]
             );
         }

@@ -22,7 +22,7 @@ use crate::measurements::{
 };
 use crate::permutation::{hash_to_fraction, hash_value};
 use crate::population::Population;
-use crate::schedule::{Action, Audience, Event, Operation, Phase, list_sends};
+use crate::schedule::{Action, Audience, EnvelopeCounts, Event, Operation, Phase, list_sends};
 use crate::workload::{OperationKind, TrafficSpec};
 
 /// The unconfirmed sends in a phase without timing: of all local workers together, and of each remote one.
@@ -69,7 +69,7 @@ impl Worker<'_> {
         phase_index: usize,
         phase: Phase,
         excluded_devices: &BTreeSet<DeviceNumber>,
-    ) -> anyhow::Result<Vec<u64>> {
+    ) -> anyhow::Result<EnvelopeCounts> {
         if phase_index == self.phase_events.len() {
             self.skip_past_events()?;
             self.phase_events.push(self.schedule.generate_phase(&phase)?);
@@ -77,7 +77,7 @@ impl Worker<'_> {
             self.add_record(Record::PhasePrepared(phase));
         }
         let events = self.phase_events.get(phase_index).context("an earlier phase is missing")?;
-        let counts = self.schedule.count_awaited_envelopes(events, excluded_devices);
+        let counts = self.schedule.count_envelopes(events, excluded_devices);
         let list_accounts =
             |(event, operation): (&Event, Operation)| operation.audience.list_accounts(self.population, event.device);
         for account in list_sends(events).flat_map(list_accounts) {
