@@ -66,6 +66,9 @@ pub struct NodeInfo {
     pub node_id: NodeId,
     /// The failure domain. A shard's replicas are in distinct zones where the topology permits.
     pub zone: String,
+    /// The set of zones that may fail together, or empty. No region has a shard's majority where the topology permits.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub region: String,
     /// The `host:port` at which devices connect.
     pub device_address: String,
     /// The `host:port` at which other nodes connect.
@@ -186,8 +189,8 @@ impl ClusterMap {
             controller_epoch: 0,
             recoveries: Vec::new(),
             retention_version: 0,
-            controller: plan_controller(&nodes, policy.controller_replica_count),
-            shards: plan_shards(&nodes, policy.shards_per_node),
+            controller: plan_controller(&nodes, &policy),
+            shards: plan_shards(&nodes, &policy),
             nodes,
             policy,
         }
@@ -297,10 +300,10 @@ impl ClusterMap {
 }
 
 impl NodeInfo {
-    /// Returns an active node with the addresses for devices, peers and operators.
+    /// Returns an active node without a region, with the addresses for devices, peers and operators.
     pub fn new(node_id: NodeId, zone: String, [device_address, peer_address, admin_address]: [String; 3]) -> Self {
-        let (state, is_dead, version) = Default::default();
-        Self { node_id, zone, device_address, peer_address, admin_address, state, is_dead, version }
+        let (region, state, is_dead, version) = Default::default();
+        Self { node_id, zone, region, device_address, peer_address, admin_address, state, is_dead, version }
     }
 
     /// Returns the host of `peer_address`, which identifies the node's machine.

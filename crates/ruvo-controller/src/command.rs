@@ -7,7 +7,9 @@ use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_map::check_retention;
-use crate::{ClusterMap, ClusterMapError, MapDelta, NodeInfo, NodeState, Policy, REPLICA_COUNT};
+use crate::{
+    ClusterMap, ClusterMapError, MapDelta, NodeInfo, NodeState, Policy, REPLICA_COUNT, VOTER_COUNT_FEATURE_VERSION,
+};
 
 /// One change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +74,8 @@ pub enum CommandError {
     OldNode { node_id: NodeId, feature_version: u32 },
     #[error("each node has its own retention until the upgrade is finalized; run `ruvo admin finalize-upgrade` first")]
     RetentionNotShared,
+    #[error("{setting} needs every node to be upgraded; run `ruvo admin finalize-upgrade` first")]
+    UpgradeNotFinalized { setting: &'static str },
     #[error(transparent)]
     InvalidPolicy(#[from] ClusterMapError),
 }
@@ -85,7 +89,13 @@ impl Command {
             Self::SetNodeState { node_ids, state } => set_node_state(map, node_ids, *state, &mut delta)?,
             &Self::SplitShard { shard_id, last_hash } => split_shard(map, shard_id, last_hash, &mut delta)?,
             &Self::RaiseFeatureVersion { feature_version } => {
-                delta.feature_version = feature_version.max(map.feature_version)
+                delta.feature_version = feature_version.max(map.feature_version);
+                // Earlier releases have stored their default, with which one dead node stops a cluster after a power loss.
+                if (map.feature_version + 1..=feature_version).contains(&VOTER_COUNT_FEATURE_VERSION)
+                    && map.policy.controller_replica_count == REPLICA_COUNT
+                {
+                    delta.policy.controller_replica_count = Policy::default().controller_replica_count;
+                }
             }
             Self::SetRetention { .. } if map.feature_version < BRANCH_FEATURE_VERSION => {
                 return Err(CommandError::RetentionNotShared);
@@ -99,6 +109,9 @@ impl Command {
             }
             Self::SetPolicy { policy } => {
                 policy.validate()?;
+                if policy.find_min_feature_version() > map.feature_version.max(map.policy.find_min_feature_version()) {
+                    return Err(CommandError::UpgradeNotFinalized { setting: "that number of replicas" });
+                }
                 delta.policy = policy.clone();
             }
         }

@@ -42,6 +42,9 @@ pub enum Message {
         nonce: u64,
         /// Whether the answer may confirm an epoch other than a shard's first one.
         is_recovery: bool,
+        /// Whether it only confirms majorities that have kept their disks in a reboot.
+        #[serde(default)]
+        is_reboot: bool,
     },
     /// To any node, which answers at once with the version of its own map.
     QueryVersion {

@@ -4,26 +4,28 @@ use std::collections::BTreeMap;
 
 use ruvo_protocol::{NodeId, ShardId};
 
-use crate::{CONTROLLER_SHARD_ID, NodeInfo, ShardInfo};
+use crate::failure_domain::{compute_replica_count, count_conflicts};
+use crate::{CONTROLLER_SHARD_ID, NodeInfo, Policy, ShardInfo};
 
-/// The replicas of each shard.
+/// The fewest replicas of a shard or of the controller.
 pub const REPLICA_COUNT: usize = 3;
 
 /// Divides the hash space into `shards_per_node` equal shards per node, each with that node as its preferred leader.
 ///
 /// Nodes are arranged in a ring that spreads each zone evenly. A shard's replicas are its leader and the nearest nodes
-/// in other zones and on other machines, so a node replicates with a few neighbors only, whatever the size of the cluster.
-pub fn plan_shards(nodes: &[NodeInfo], shards_per_node: usize) -> Vec<ShardInfo> {
+/// in other failure domains, so a node replicates with a few neighbors only, whatever the size of the cluster.
+pub fn plan_shards(nodes: &[NodeInfo], policy: &Policy) -> Vec<ShardInfo> {
     let ring = build_ring(nodes);
+    let replica_count = compute_replica_count(policy.shard_replica_count, &ring);
     let reversed_ring: Vec<_> = ring.iter().rev().copied().collect();
-    let shard_count = ring.len() * shards_per_node;
+    let shard_count = ring.len() * policy.shards_per_node;
     (0..shard_count)
         .map(|index| {
             let (round, leader_index) = (index / ring.len(), index % ring.len());
             // Alternating the direction gives the same copysets, and spreads a failed node's shards over four nodes.
             let mut replicas = match round % 2 {
-                0 => select_replicas(&ring, leader_index, REPLICA_COUNT),
-                _ => select_replicas(&reversed_ring, ring.len() - 1 - leader_index, REPLICA_COUNT),
+                0 => select_replicas(&ring, leader_index, replica_count),
+                _ => select_replicas(&reversed_ring, ring.len() - 1 - leader_index, replica_count),
             };
             if round % 4 >= 2 {
                 replicas[1..].reverse();
@@ -35,22 +37,16 @@ pub fn plan_shards(nodes: &[NodeInfo], shards_per_node: usize) -> Vec<ShardInfo>
 }
 
 /// Places the controller on the first nodes of the ring.
-pub fn plan_controller(nodes: &[NodeInfo], replica_count: usize) -> ShardInfo {
-    ShardInfo::new(CONTROLLER_SHARD_ID, 0, select_replicas(&build_ring(nodes), 0, replica_count))
+pub fn plan_controller(nodes: &[NodeInfo], policy: &Policy) -> ShardInfo {
+    let ring = build_ring(nodes);
+    let replica_count = compute_replica_count(policy.controller_replica_count, &ring);
+    ShardInfo::new(CONTROLLER_SHARD_ID, 0, select_replicas(&ring, 0, replica_count))
 }
 
-/// Returns how many of `replicas` are on the machine of `node`, and how many are in its zone. Fewer is safer.
-pub fn count_conflicts<'a>(node: &NodeInfo, replicas: impl IntoIterator<Item = &'a NodeInfo>) -> (usize, usize) {
-    replicas.into_iter().fold((0, 0), |(machine_count, zone_count), replica| {
-        let is_same_machine = replica.get_machine() == node.get_machine();
-        (machine_count + usize::from(is_same_machine), zone_count + usize::from(replica.zone == node.zone))
-    })
-}
-
-/// Orders `nodes` so that each zone, and each machine within its zone, recurs at regular intervals.
+/// Orders `nodes` so that each region, each zone within its region, and each machine within its zone recurs at regular intervals.
 fn build_ring(nodes: &[NodeInfo]) -> Vec<&NodeInfo> {
     let by_machine = spread_evenly(nodes.iter().collect(), NodeInfo::get_machine);
-    spread_evenly(by_machine, |node| &node.zone)
+    spread_evenly(spread_evenly(by_machine, |node| &node.zone), |node| &node.region)
 }
 
 fn spread_evenly<'a>(nodes: Vec<&'a NodeInfo>, get_key: fn(&'a NodeInfo) -> &'a str) -> Vec<&'a NodeInfo> {
@@ -79,7 +75,7 @@ fn select_replicas(ring: &[&NodeInfo], leader_index: usize, replica_count: usize
     let mut replicas: Vec<&NodeInfo> = Vec::new();
     while replicas.len() < replica_count
         && let Some(index) =
-            (0..candidates.len()).min_by_key(|&index| count_conflicts(candidates[index], replicas.clone()))
+            (0..candidates.len()).min_by_key(|&index| count_conflicts(candidates[index], replicas.iter().copied()))
     {
         replicas.push(candidates.remove(index));
     }

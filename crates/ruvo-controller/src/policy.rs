@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterMapError;
+use crate::{ClusterMapError, REPLICA_COUNT};
 
 const MAX_SHARDS_PER_NODE: usize = 256;
+
+/// From this version on, a survey may lack an answer, so that five or seven voters tolerate more than three.
+pub const VOTER_COUNT_FEATURE_VERSION: u32 = 4;
 
 /// When the controller replaces nodes, splits shards and moves replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,7 +17,11 @@ const MAX_SHARDS_PER_NODE: usize = 256;
 pub struct Policy {
     /// The widest shards are split until there are this many for each active node.
     pub shards_per_node: usize,
-    /// The replicas of the controller's own Raft group: 3 or 5.
+    /// The replicas of each shard, where the topology permits: 3 or 5. With 5, a shard serves after any reboots while one
+    /// replica is dead, at 5/3 of the disk space and more CPU time, which is why the default is 3 (`journal/five-voters.md`).
+    #[serde(skip_serializing_if = "is_min_replica_count")]
+    pub shard_replica_count: usize,
+    /// The same for the controller's own Raft group: 3, 5 or 7.
     pub controller_replica_count: usize,
     /// How long a node must be silent or withdrawn before its replicas are rebuilt on other nodes.
     #[serde(with = "humantime_serde")]
@@ -35,7 +42,8 @@ impl Default for Policy {
     fn default() -> Self {
         Self {
             shards_per_node: 2,
-            controller_replica_count: 3,
+            shard_replica_count: REPLICA_COUNT,
+            controller_replica_count: 7,
             dead_node_timeout: Duration::from_secs(5 * 60),
             max_shard_bytes: 16 << 30,
             hot_shard_load: 8_000,
@@ -46,6 +54,12 @@ impl Default for Policy {
 }
 
 impl Policy {
+    /// Returns the lowest feature version at which every node accepts these settings.
+    pub fn find_min_feature_version(&self) -> u32 {
+        let is_new = self.shard_replica_count != REPLICA_COUNT || self.controller_replica_count > 5;
+        if is_new { VOTER_COUNT_FEATURE_VERSION } else { 1 }
+    }
+
     /// Checks that each setting is in its range.
     pub fn validate(&self) -> Result<(), ClusterMapError> {
         let check = |key, is_valid: bool, expectation| match is_valid {
@@ -53,10 +67,16 @@ impl Policy {
             false => Err(ClusterMapError::InvalidPolicy { key, expectation }),
         };
         check("shards_per_node", (1..=MAX_SHARDS_PER_NODE).contains(&self.shards_per_node), "1 to 256")?;
-        check("controller_replica_count", [3, 5].contains(&self.controller_replica_count), "3 or 5")?;
+        check("controller_replica_count", [3, 5, 7].contains(&self.controller_replica_count), "3, 5 or 7")?;
+        check("shard_replica_count", [3, 5].contains(&self.shard_replica_count), "3 or 5")?;
         check("dead_node_timeout", self.dead_node_timeout >= Duration::from_secs(1), "at least 1s")?;
         check("max_shard_bytes", self.max_shard_bytes >= 1 << 20, "at least 1048576")?;
         check("hot_shard_load", self.hot_shard_load >= 1, "at least 1")?;
         check("load_interval", self.load_interval >= Duration::from_secs(1), "at least 1s")
     }
+}
+
+/// Earlier releases refuse the key.
+fn is_min_replica_count(count: &usize) -> bool {
+    *count == REPLICA_COUNT
 }

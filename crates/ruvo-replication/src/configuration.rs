@@ -153,6 +153,11 @@ impl Configuration {
         incoming.iter().chain(self.voters.iter().filter(|node| !incoming.contains(node))).copied().map(NodeId)
     }
 
+    /// Lists the sets of which a quorum needs a majority: the previous and the next voters in a joint configuration.
+    pub fn list_quorum_sets(&self) -> impl Iterator<Item = Vec<NodeId>> {
+        self.list_voter_sets().take(1 + usize::from(self.is_joint))
+    }
+
     /// Lists the members that are not voters.
     pub fn list_learners(&self) -> impl Iterator<Item = NodeId> {
         to_nodes(&self.learners).filter(|&node| !self.has_voter(node))
@@ -224,6 +229,11 @@ impl Configuration {
     /// The voters after the change that is under way. Empty if there is none.
     pub(crate) fn list_next_voters(&self) -> impl Iterator<Item = NodeId> {
         to_nodes(&self.next_voters)
+    }
+
+    /// Lists the voters, and then the next voters if a change is under way.
+    pub(crate) fn list_voter_sets(&self) -> impl Iterator<Item = Vec<NodeId>> {
+        [&self.voters, &self.next_voters].into_iter().filter(|set| !set.is_empty()).map(|set| to_nodes(set).collect())
     }
 
     /// Whether a change of voters is under way.

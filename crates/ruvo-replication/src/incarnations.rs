@@ -69,7 +69,7 @@ pub(crate) struct IncarnationHeader {
     contender_id: Option<u32>,
     #[prost(message, optional, tag = "4")]
     pub notice: Option<ContentionNotice>,
-    /// The numbers of the other members of each shard for which the message can make the receiver a voter.
+    /// The numbers of the other members of each shard for which the message can make the receiver a voter or the leader.
     #[prost(btree_map = "uint32, fixed64", tag = "5")]
     member_numbers: BTreeMap<u32, u64>,
     #[prost(message, optional, tag = "6")]
@@ -234,6 +234,13 @@ impl Incarnations {
         let number = base.saturating_add(random.random_range(1..CLAIM_RANGE));
         (self.table.own, self.is_dirty) = (Incarnation { number, is_claimed: true }, true);
         self.table.is_inherited = false;
+    }
+
+    /// Starts to replace the claim `number` with the next one, which still fences no disk that has claimed since.
+    pub fn renew_claim(&mut self, number: u64) {
+        if self.table.own == (Incarnation { number, is_claimed: true }) {
+            (self.table.own.number, self.is_dirty) = (number.saturating_add(1), true);
+        }
     }
 
     /// Gives up the claim. With `keeps_number`, the peers still fence this disk if another one has claimed since.

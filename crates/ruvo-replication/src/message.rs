@@ -50,7 +50,7 @@ pub(crate) struct ShardMessage {
     /// `None` if a later release added the kind of message.
     #[prost(
         oneof = "Body",
-        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33"
+        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33, 34"
     )]
     pub body: Option<Body>,
 }
@@ -137,6 +137,9 @@ pub(crate) enum Body {
     /// Replaces the `RecoveryRequest` to the holder of a ticket.
     #[prost(message, tag = "33")]
     Redemption(Redemption),
+    /// Precedes the requests of a survey that lacks a voter. The receiver moves to the message's term, despite its lease.
+    #[prost(message, tag = "34")]
+    SurveyFence(()),
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -345,10 +348,11 @@ pub(crate) struct SnapshotChunk {
 }
 
 impl Body {
-    /// Whether it can end the receiver's recovery or change its shard's members.
+    /// Whether it can end the receiver's recovery, elect the receiver, or change its shard's members.
     pub fn affects_voters(&self) -> bool {
         match self {
             Self::Append(append) => append.entries.iter().any(|entry| entry.control.is_some()),
+            Self::VoteResponse(response) => response.is_granted && !response.is_pre_vote,
             Self::RecoveryResponse(_) | Self::SnapshotChunk(_) => true,
             _ => false,
         }

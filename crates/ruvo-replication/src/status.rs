@@ -106,6 +106,8 @@ pub struct ConfirmationRequest {
     pub shard: ShardId,
     /// Whether the recovery may lose entries. Only the answer to such a request permits that.
     pub starts_generation: bool,
+    /// Whether a majority has only rebooted. The answer to such a request permits nothing else.
+    pub is_reboot: bool,
     pub(crate) nonce: u64,
 }
 

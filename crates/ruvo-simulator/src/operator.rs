@@ -27,6 +27,7 @@ pub enum Change {
     RemoveNode,
     SplitShard,
     ResizeController,
+    ResizeShards,
     FinalizeUpgrade,
 }
 
@@ -143,8 +144,12 @@ impl Operator {
             }
             Change::FinalizeUpgrade => (map.feature_version < FEATURE_VERSION && cluster.is_connected())
                 .then_some(Command::RaiseFeatureVersion { feature_version: FEATURE_VERSION }),
+            Change::ResizeShards => {
+                let shard_replica_count = if map.policy.shard_replica_count == 3 { 5 } else { 3 };
+                Some(Command::SetPolicy { policy: Policy { shard_replica_count, ..map.policy.clone() } })
+            }
             Change::ResizeController => {
-                let controller_replica_count = if map.policy.controller_replica_count == 3 { 5 } else { 3 };
+                let controller_replica_count = random.choose(&[3, 5, 7]);
                 Some(Command::SetPolicy { policy: Policy { controller_replica_count, ..map.policy.clone() } })
             }
         }

@@ -93,13 +93,14 @@ const CORRELATED_DISK_FAULT_WEIGHTS: [(Fault, u32); 6] = [
     (Fault::WipeDisk, 2),
 ];
 
-const CHANGE_WEIGHTS: [(Change, u32); 6] = [
+const CHANGE_WEIGHTS: [(Change, u32); 7] = [
     (Change::AddNode, 4),
     (Change::DrainNode, 4),
     (Change::ResumeNode, 2),
     (Change::RemoveNode, 2),
     (Change::SplitShard, 5),
     (Change::ResizeController, 1),
+    (Change::ResizeShards, 1),
 ];
 
 /// The fixed parameters of one seed. Durations other than `fault_duration` are means.
@@ -174,7 +175,7 @@ impl Scenario {
         let severity = random.choose_weighted(&SEVERITY_WEIGHTS).expect("the weights are positive");
         let mut scenario = Self::generate_with_severity(severity, random);
         if scenario.cluster_map.feature_version > BRANCH_FEATURE_VERSION && random.draw_bool(0.15) {
-            scenario.cluster_map.feature_version = BRANCH_FEATURE_VERSION;
+            lower_feature_version(&mut scenario.cluster_map, BRANCH_FEATURE_VERSION);
             scenario.change_weights.extend((severity < Severity::DataLoss).then_some((Change::FinalizeUpgrade, 6)));
         }
         scenario
@@ -204,7 +205,7 @@ impl Scenario {
         let replaces_nodes = has_changes && random.draw_bool(replacement_probability);
         let (node_count, shards_per_node) = match replaces_nodes {
             true => random.choose(&[(3, 1), (3, 1), (4, 1)]),
-            false => random.choose(&[(3, 1), (3, 1), (3, 1), (3, 1), (3, 2), (4, 1), (5, 1), (6, 1), (9, 1)]),
+            false => random.choose(&[(3, 1), (3, 1), (3, 1), (3, 1), (3, 2), (4, 1), (5, 1), (5, 1), (6, 1), (9, 1)]),
         };
         let spare_count = match (has_changes, replaces_nodes) {
             (false, _) => 0,
@@ -216,6 +217,8 @@ impl Scenario {
             shards_per_node,
             is_balancing_enabled: has_changes && random.draw_bool(if replaces_nodes { 0.5 } else { 1.0 }),
             max_shard_bytes: SMALL_SHARD_BYTES,
+            shard_replica_count: random.choose(&[3, 5]),
+            controller_replica_count: random.choose(&[3, 7]),
             ..Policy::default()
         };
         if has_changes && random.draw_bool(0.5) {
@@ -240,7 +243,7 @@ impl Scenario {
         }
         // An old disk would take the cluster back to a version that does not promise to notice that.
         if severity < Severity::DataLoss && random.draw_bool(0.15) {
-            cluster_map.feature_version = 1;
+            lower_feature_version(&mut cluster_map, 1);
             change_weights.push((Change::FinalizeUpgrade, 6));
         }
         let mut activity_weights = draw_weights(&ACTIVITY_WEIGHTS, 0.2, random);
@@ -357,6 +360,13 @@ impl Scenario {
         };
         SignUpToken::issue(&claims, &self.operator_key)
     }
+}
+
+/// Makes `map` the first one of an earlier release, whose groups all have three replicas.
+fn lower_feature_version(map: &mut ClusterMap, feature_version: u32) {
+    let policy = Policy { shard_replica_count: 3, controller_replica_count: 3, ..map.policy.clone() };
+    let first_map = ClusterMap::new(map.cluster_id, map.retention, map.token_public_key, map.nodes.clone(), policy);
+    *map = ClusterMap { feature_version, ..first_map };
 }
 
 pub fn build_node_info(index: u32) -> NodeInfo {

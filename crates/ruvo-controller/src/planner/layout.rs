@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use ruvo_protocol::{NodeId, ShardId};
 
+use crate::failure_domain::{Conflicts, compute_replica_count, count_conflicts};
 use crate::liveness::Liveness;
-use crate::placement::count_conflicts;
-use crate::{CONTROLLER_SHARD_ID, ClusterMap, MapDelta, NodeInfo, ShardInfo, ShardReport};
+use crate::{CONTROLLER_SHARD_ID, ClusterMap, MapDelta, NodeInfo, NodeState, ShardInfo, ShardReport};
 
-/// Moves avoid giving a node more replication peers than this. Each peer costs heartbeats and makes batches smaller, and
-/// each further copyset makes it likelier that several failures at once stop some shard.
-pub const MAX_PEER_COUNT: usize = 10;
+/// Moves avoid giving a node more replication peers than this many disjoint copysets have. Each peer costs heartbeats and
+/// makes batches smaller, and each further copyset makes it likelier that several failures at once stop some shard.
+const MAX_COPYSET_COUNT: usize = 5;
 /// The replicas that one node receives at a time.
 const MAX_INCOMING_COUNT: usize = 2;
 /// The cluster moves one replica at a time for this many nodes, and at least `MIN_MOVE_COUNT`.
@@ -35,6 +35,7 @@ pub struct Layout<'a> {
     pub mean_load: f64,
     pub delta: MapDelta,
     move_count: usize,
+    max_peer_count: usize,
 }
 
 pub struct NodeLoad<'a> {
@@ -58,6 +59,8 @@ pub struct Group<'a> {
     pub info: &'a ShardInfo,
     /// The node indexes of the desired replicas.
     pub members: Vec<usize>,
+    /// The number of replicas that it should have.
+    pub replica_count: usize,
     /// Its share of the hash space.
     pub range_share: f64,
     /// Its share of the cluster's work: the mean of its shares of the hash space and of the load.
@@ -87,6 +90,11 @@ impl<'a> Layout<'a> {
             peers: BTreeMap::new(),
             incoming_count: 0,
         };
+        // A dead node counts, so that an outage deletes no replica.
+        let lasting_nodes = Vec::from_iter(map.nodes.iter().filter(|node| node.state == NodeState::Active));
+        let [shard_replica_count, controller_replica_count] =
+            [map.policy.shard_replica_count, map.policy.controller_replica_count]
+                .map(|max_count| compute_replica_count(max_count, &lasting_nodes));
         let build_group = |info: &'a ShardInfo| {
             let range = map.find_group_range(info);
             let is_shard = info.shard_id != CONTROLLER_SHARD_ID;
@@ -98,6 +106,7 @@ impl<'a> Layout<'a> {
                 awaits_split: info.parent_version.is_some()
                     || (info.is_splitting && info.target.is_none() && !is_split_postponed),
                 members: info.get_desired_replicas().iter().map(|&node_id| find_node_index(map, node_id)).collect(),
+                replica_count: if is_shard { shard_replica_count } else { controller_replica_count },
                 range_share,
                 weight: range_share,
                 report: reports
@@ -114,6 +123,7 @@ impl<'a> Layout<'a> {
             mean_load: 0.0,
             delta: MapDelta::start(map),
             move_count: 0,
+            max_peer_count: MAX_COPYSET_COUNT * (shard_replica_count - 1),
         };
         layout.weigh_groups();
         layout.estimate_group_sizes();
@@ -159,8 +169,8 @@ impl<'a> Layout<'a> {
         &self.nodes[find_node_index(self.map, node_id)]
     }
 
-    /// Returns how many of `members` share the machine and the zone of `node_index`.
-    pub fn count_conflicts(&self, node_index: usize, members: &[usize]) -> (usize, usize) {
+    /// Returns how many of `members` share each failure domain of `node_index`.
+    pub fn count_conflicts(&self, node_index: usize, members: &[usize]) -> Conflicts {
         count_conflicts(self.nodes[node_index].info, members.iter().map(|&index| self.nodes[index].info))
     }
 
@@ -169,7 +179,7 @@ impl<'a> Layout<'a> {
         let is_new_peer = |index: usize, peer: usize| index != peer && !self.nodes[index].peers.contains_key(&peer);
         let all_members = || members.iter().copied().chain([node_index]);
         let count_new = |index: usize| all_members().filter(|&peer| is_new_peer(index, peer)).count();
-        let exceeds_limit = |index: usize| self.nodes[index].peers.len() + count_new(index) > MAX_PEER_COUNT;
+        let exceeds_limit = |index: usize| self.nodes[index].peers.len() + count_new(index) > self.max_peer_count;
         (count_new(node_index), all_members().any(|index| count_new(index) > 0 && exceeds_limit(index)))
     }
 

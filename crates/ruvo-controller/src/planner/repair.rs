@@ -1,7 +1,10 @@
 //! Moves that safety or the operator requires: off dead, draining and evicted nodes, and into distinct failure domains.
 
+use std::collections::BTreeMap;
+
 use super::layout::{Layout, NodeLoad, find_node_index};
-use crate::{CONTROLLER_SHARD_ID, NodeState, REPLICA_COUNT};
+use crate::failure_domain::Conflicts;
+use crate::{FailureDomain, NodeState};
 
 /// If more than one in this many nodes is dead, the likely cause is a partition or the outage of a zone. Rebuilding so
 /// much would overload the rest, so only the operator starts it, by draining those nodes.
@@ -9,7 +12,7 @@ const NODES_PER_DEAD_NODE: usize = 5;
 /// A new replication peer counts like this fraction of the group's weight, which favors existing copysets.
 const NEW_PEER_COST: f64 = 0.5;
 
-/// Replaces one dead or draining member of each group that has one, and resizes the controller's group.
+/// Replaces one dead or draining member of each group that has one, and resizes the groups.
 pub fn replace_unwanted_replicas(layout: &mut Layout) {
     let dead_count = layout.map.list_members().filter(|node| node.is_dead && node.state == NodeState::Active).count();
     let replaces_dead_nodes = dead_count <= compute_max_failed_count(layout);
@@ -33,17 +36,18 @@ pub fn replace_unwanted_replicas(layout: &mut Layout) {
         let unwanted_members = group.members.iter().copied().filter(is_unwanted);
         match unwanted_members.min_by_key(|&member| (!is_joining(member), !layout.nodes[member].info.is_dead)) {
             Some(member) if is_joining(member) => cancel_move(layout, group_index, member),
+            _ if group.info.target.is_none() && group.members.len() > group.replica_count => {
+                shrink_group(layout, group_index);
+            }
             Some(member) if group.info.target.is_none() || layout.nodes[member].info.is_dead => {
                 let other_members = group.list_other_members(member);
-                let active_count = layout.map.nodes.iter().filter(|node| node.is_active()).count();
-                if other_members.len() >= active_count.max(REPLICA_COUNT) {
-                    // The cluster has become too small for a controller with five replicas.
-                    layout.set_members(group_index, other_members);
-                } else if let Some(receiver) = select_receiver(layout, group_index, &other_members) {
+                if let Some(receiver) = select_receiver(layout, group_index, &other_members) {
                     layout.set_members(group_index, layout.groups[group_index].replace_member(member, receiver));
                 }
             }
-            None if group.info.target.is_none() => resize_group(layout, group_index),
+            None if group.info.target.is_none() && group.members.len() < group.replica_count => {
+                grow_group(layout, group_index);
+            }
             _ => {}
         }
     }
@@ -78,9 +82,9 @@ pub fn replace_evicted_replicas(layout: &mut Layout) {
     }
 }
 
-/// Moves a replica that shares a machine or a zone with another one of its group, if some node shares fewer.
+/// Moves a replica that shares a failure domain with another one of its group, if some node shares fewer.
 pub fn separate_replicas(layout: &mut Layout) {
-    let min_conflicts = find_min_conflicts(layout);
+    let mut min_conflicts = BTreeMap::new();
     for group_index in 0..layout.groups.len() {
         if !layout.can_move() || !layout.is_healthy(group_index) {
             continue;
@@ -90,7 +94,8 @@ pub fn separate_replicas(layout: &mut Layout) {
         let (conflicts, member) =
             group.members.iter().copied().map(count_conflicts).max().expect("a group has members");
         let other_members = group.list_other_members(member);
-        if conflicts > min_conflicts
+        let replica_count = group.members.len();
+        if conflicts > *min_conflicts.entry(replica_count).or_insert_with(|| find_min_conflicts(layout, replica_count))
             && let Some(receiver) = select_receiver(layout, group_index, &other_members)
             && layout.count_conflicts(receiver, &other_members) < conflicts
         {
@@ -114,19 +119,35 @@ fn cancel_move(layout: &mut Layout, group_index: usize, member: usize) {
     layout.set_members(group_index, members);
 }
 
-/// Adds or removes one member if the group has the wrong number.
-fn resize_group(layout: &mut Layout, group_index: usize) {
+/// Removes the surplus members: first those that do not serve, then those that share the most failure domains.
+fn shrink_group(layout: &mut Layout, group_index: usize) {
     let group = &layout.groups[group_index];
-    let is_controller = group.info.shard_id == CONTROLLER_SHARD_ID;
-    let replica_count = if is_controller { layout.map.policy.controller_replica_count } else { REPLICA_COUNT };
     let mut members = group.members.clone();
-    if members.len() > replica_count {
-        members.pop();
-        layout.set_members(group_index, members);
-    } else if members.len() < replica_count
-        && let Some(receiver) = select_receiver(layout, group_index, &members)
-    {
+    while members.len() > group.replica_count {
+        let rank_member = |&member: &usize| {
+            let node = &layout.nodes[member];
+            (!node.info.is_active(), !node.is_available, layout.count_conflicts(member, &members))
+        };
+        // Of equal members, the least preferred one goes.
+        let surplus_member = members.iter().copied().max_by_key(rank_member);
+        members.retain(|&member| Some(member) != surplus_member);
+    }
+    layout.set_members(group_index, members);
+}
+
+/// Adds all missing members at once, unless the group would then tolerate fewer losses. Four replicas in three zones do.
+fn grow_group(layout: &mut Layout, group_index: usize) {
+    let mut members = layout.groups[group_index].members.clone();
+    while members.len() < layout.groups[group_index].replica_count {
+        let Some(receiver) = select_receiver(layout, group_index, &members) else { return };
         members.push(receiver);
+    }
+    let tolerates_loss = |domain: FailureDomain, members: &[usize]| {
+        domain.is_loss_tolerable(members.len(), &Vec::from_iter(members.iter().map(|&it| layout.nodes[it].info)))
+    };
+    let is_kept =
+        |domain| tolerates_loss(domain, &members) || !tolerates_loss(domain, &layout.groups[group_index].members);
+    if FailureDomain::ALL.into_iter().all(is_kept) {
         layout.set_members(group_index, members);
     }
 }
@@ -159,18 +180,18 @@ fn select_receiver(layout: &mut Layout, group_index: usize, other_members: &[usi
         };
         let candidates = (0..layout.nodes.len())
             .filter(|index| layout.nodes[*index].accepts_replicas() && !group.members.contains(index))
-            .filter(|&index| layout.nodes[index].has_space_for(group));
+            .filter(|index| layout.nodes[*index].has_space_for(group) && !other_members.contains(index));
         let best =
             candidates.map(rank_node).min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
         best.map(|(_, _, index)| index).filter(|&index| layout.nodes[index].can_receive_now())
     })
 }
 
-/// Returns the conflicts of the last replica in the safest placement of a shard that the topology permits.
-fn find_min_conflicts(layout: &Layout) -> (usize, usize) {
+/// Returns the conflicts of the last of `replica_count` replicas in the safest placement that the topology permits.
+fn find_min_conflicts(layout: &Layout, replica_count: usize) -> Conflicts {
     let mut members = Vec::new();
-    let mut conflicts = (0, 0);
-    while members.len() < REPLICA_COUNT {
+    let mut conflicts = Conflicts::default();
+    while members.len() < replica_count {
         let candidates =
             (0..layout.nodes.len()).filter(|index| layout.nodes[*index].accepts_replicas() && !members.contains(index));
         let Some(best) = candidates.map(|index| (layout.count_conflicts(index, &members), index)).min() else { break };

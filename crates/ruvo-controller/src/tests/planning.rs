@@ -43,8 +43,17 @@ impl Model {
         for group in self.map.list_groups() {
             let nodes = || group.replicas.iter().map(|&node_id| self.map.find_node(node_id).unwrap());
             assert!(group.is_settled() && nodes().all(NodeInfo::is_active), "{group:?}");
-            assert_eq!(nodes().map(|node| &node.zone).unique().count(), zone_count, "{group:?}");
-            assert!(nodes().map(NodeInfo::get_machine).all_unique(), "{group:?}");
+            let used_zone_count = nodes().map(|node| &node.zone).unique().count();
+            if group.replicas.len() == REPLICA_COUNT {
+                assert_eq!(used_zone_count, zone_count, "{group:?}");
+                assert!(nodes().map(NodeInfo::get_machine).all_unique(), "{group:?}");
+            } else {
+                let active_nodes = self.map.nodes.iter().filter(|node| node.is_active()).collect_vec();
+                for domain in FailureDomain::ALL {
+                    let is_tolerated = domain.is_loss_tolerable(group.replicas.len(), &nodes().collect_vec());
+                    assert_eq!(is_tolerated, domain.is_loss_tolerable(REPLICA_COUNT, &active_nodes), "{group:?}");
+                }
+            }
         }
     }
 }
@@ -74,8 +83,20 @@ fn ranges_cover_the_hash_space() {
 
 #[test]
 fn cluster_grows_from_3_to_3000_nodes_in_balance() {
-    let mut model = Model::new(build_map(3, 3, 1));
-    for node_count in [6, 9, 30, 33, 300, 3000] {
+    // Only the last, tenfold step has imbalances for which moves may exceed the peer limit.
+    check_growth(3, &[6, 9, 30, 33, 300, 3000], |node_count| if node_count < 3000 { 10 } else { 14 });
+}
+
+#[test]
+fn cluster_grows_in_balance_although_seven_controller_nodes_are_each_others_peers() {
+    check_growth(7, &[6, 9, 30, 33, 300], |_| 10 + 6);
+}
+
+fn check_growth(controller_replica_count: usize, node_counts: &[u32], get_max_peer_count: fn(u32) -> usize) {
+    let mut map = build_map(3, 3, 1);
+    map.policy.controller_replica_count = controller_replica_count;
+    let mut model = Model::new(map);
+    for &node_count in node_counts {
         model.moved_replica_count = 0;
         model.add_nodes(node_count, 1);
         model.assert_separated(3);
@@ -86,8 +107,7 @@ fn cluster_grows_from_3_to_3000_nodes_in_balance() {
         );
         assert_eq!(model.map.shards.len(), 2 * node_count as usize);
         assert!(replica_imbalance < 1.4 && leader_imbalance < 2.1);
-        // Only the last, tenfold step has imbalances for which moves may exceed the peer limit.
-        assert!(peer_count <= if node_count < 3000 { 10 } else { 14 });
+        assert!(peer_count <= get_max_peer_count(node_count));
     }
 }
 
@@ -271,13 +291,72 @@ fn split_command_takes_effect_once() {
 }
 
 #[test]
-fn controller_group_grows_to_five() {
+fn controller_group_shrinks_to_five() {
     let mut model = Model::new(build_map(9, 3, 1));
     let policy = Policy { controller_replica_count: 5, ..model.map.policy.clone() };
     model.run_command(Command::SetPolicy { policy }).unwrap();
     model.run_until_settled();
     let zone_sizes = model.map.controller.replicas.iter().map(|node_id| node_id.0 % 3).counts();
     assert_eq!(zone_sizes.into_values().sorted().collect_vec(), [1, 2, 2]);
+}
+
+#[test]
+fn groups_have_as_many_replicas_as_the_nodes_permit() {
+    let mut model = Model::new(build_map(3, 3, 1));
+    let policy = Policy { shard_replica_count: 5, ..model.map.policy.clone() };
+    model.run_command(Command::SetPolicy { policy }).unwrap();
+    let assert_counts = |model: &Model, shard_count: usize, controller_count: usize| {
+        assert!(model.map.shards.iter().all(|shard| shard.replicas.len() == shard_count));
+        assert_eq!(model.map.controller.replicas.len(), controller_count);
+        model.assert_separated(3);
+    };
+    for (node_count, shard_count, controller_count) in [(4, 3, 3), (5, 5, 5), (6, 5, 5), (7, 5, 7), (30, 5, 7)] {
+        model.add_nodes(node_count, 1);
+        assert_counts(&model, shard_count, controller_count);
+    }
+    assert!(model.measure_imbalance(5) < 1.3);
+    for (first_index, shard_count, controller_count) in [(6, 5, 5), (4, 3, 3)] {
+        let node_ids = (first_index..30).map(NodeId).collect();
+        model.run_command(Command::SetNodeState { node_ids, state: NodeState::Draining }).unwrap();
+        model.run_until_settled();
+        assert_counts(&model, shard_count, controller_count);
+    }
+}
+
+#[test]
+fn five_replicas_never_put_a_majority_into_a_zone_that_three_would_survive() {
+    let mut map = build_map(5, 3, 1);
+    map.nodes[4].zone = map.nodes[0].zone.clone();
+    let policy = Policy { shard_replica_count: 5, ..map.policy };
+    let mut model = Model::new(ClusterMap::new(map.cluster_id, map.retention, [0; 32], map.nodes, policy));
+    model.run_until_settled();
+    assert!(model.map.list_groups().all(|group| group.replicas.len() == 3));
+    model.assert_separated(3);
+}
+
+#[test]
+fn dead_node_of_five_costs_no_further_replica() {
+    let mut model = Model::new(build_map(5, 3, 1));
+    model.stopped_nodes.insert(NodeId(4));
+    model.run_until_settled();
+    assert_eq!(model.map.controller.replicas.len(), 5);
+}
+
+#[test]
+fn finalized_upgrade_gives_the_controller_seven_replicas() {
+    let map = build_map(9, 3, 1);
+    let policy = Policy { controller_replica_count: 3, ..map.policy };
+    let map = ClusterMap::new(map.cluster_id, map.retention, [0; 32], map.nodes, policy);
+    let mut map = ClusterMap { feature_version: 3, ..map };
+    let command = Command::SetPolicy { policy: Policy { shard_replica_count: 5, ..map.policy.clone() } };
+    assert!(matches!(command.build_delta(&map), Err(CommandError::UpgradeNotFinalized { .. })));
+    assert!(!String::from_utf8(encode_json(&map.policy)).unwrap().contains("shard_replica_count"));
+
+    map.apply_delta(Command::RaiseFeatureVersion { feature_version: 4 }.build_delta(&map).unwrap().unwrap());
+    let mut model = Model::new(map);
+    model.run_until_settled();
+    assert_eq!(model.map.controller.replicas.len(), 7);
+    model.assert_separated(3);
 }
 
 #[test]

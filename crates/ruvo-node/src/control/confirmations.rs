@@ -3,7 +3,7 @@
 //!
 //! | Group | Authority |
 //! |---|---|
-//! | A shard | A linearizable read of the controller, which starts after the replica has asked. The leader first asks every node for a newer map |
+//! | A shard | A linearizable read of the controller, which starts after the replica has asked. The leader first asks every node for a newer map. After a reboot, up to a third of them may stay silent |
 //! | The controller | A majority of its disks, `--bootstrap` or `restore`, once every node has answered without a newer map |
 
 use std::collections::BTreeSet;
@@ -25,10 +25,17 @@ use crate::timing::{CONFIRMATION_RETRY_INTERVAL, MAP_READ_TIMEOUT};
 /// Added to that for each node, since all of them may ask the controller, and the controller asks all of them.
 const RETRY_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 
+/// The confirmation of a reboot waits this much longer than one retry interval for the silent nodes.
+const REBOOT_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// It then continues if at most one in this many nodes is silent. To hide a move, all others would need old disks.
+const NODES_PER_SILENT_NODE: usize = 3;
+
 /// The questions that are under way.
 #[derive(Default)]
 pub struct Confirmations {
-    /// For the shards, to the controller's leader.
+    /// For the shards whose majority has only rebooted, to the controller's leader.
+    reboot_read: Option<MapQuery>,
+    /// The same for the other shards, which may wait for more nodes.
     read: Option<MapQuery>,
     /// For the controller's group, to every node.
     poll: Option<MapQuery>,
@@ -41,6 +48,8 @@ struct MapQuery {
     requests: Vec<ConfirmationRequest>,
     /// Whether one of those shards may have lost entries.
     is_recovery: bool,
+    /// Whether the leader's poll has had a read for more than a reboot.
+    has_strict_read: bool,
     started_at: Instant,
     retry_at: Instant,
     answered_nodes: BTreeSet<NodeId>,
@@ -50,7 +59,7 @@ struct MapQuery {
 
 impl Confirmations {
     pub fn handle_answer(&mut self, source: NodeId, nonce: u64, version: u64) {
-        let queries = [&mut self.read, &mut self.poll, &mut self.leader_poll];
+        let queries = [&mut self.reboot_read, &mut self.read, &mut self.poll, &mut self.leader_poll];
         for query in queries.into_iter().flatten().filter(|query| query.nonce == nonce) {
             query.record_answer(source, version);
         }
@@ -75,15 +84,18 @@ impl Confirmations {
 
     /// Returns a node without whose answer the controller's group does not start, or its leader confirms nothing.
     pub fn find_awaited_node(&self, map: &ClusterMap, now: Instant) -> Option<NodeId> {
-        let leader_poll = self.leader_poll.as_ref().filter(|it| !it.is_expired(map, now) && it.may_miss_majority(map));
+        let leader_poll = self
+            .leader_poll
+            .as_ref()
+            .filter(|it| !it.is_expired(map, now) && !it.has_enough_answers(!it.has_strict_read, map, now));
         self.poll.as_ref().or(leader_poll)?.list_silent_nodes(map).next()
     }
 }
 
 impl MapQuery {
     fn new(requests: Vec<ConfirmationRequest>, nonce: u64, now: Instant) -> Self {
-        let answered_nodes = BTreeSet::new();
-        Self { nonce, requests, is_recovery: false, started_at: now, retry_at: now, answered_nodes, version: 0 }
+        let (is_recovery, has_strict_read, answered_nodes, version) = Default::default();
+        Self { nonce, requests, is_recovery, has_strict_read, started_at: now, retry_at: now, answered_nodes, version }
     }
 
     fn record_answer(&mut self, source: NodeId, version: u64) {
@@ -93,6 +105,14 @@ impl MapQuery {
 
     fn list_silent_nodes(&self, map: &ClusterMap) -> impl Iterator<Item = NodeId> {
         map.list_members().map(|node| node.node_id).filter(|node_id| !self.answered_nodes.contains(node_id))
+    }
+
+    /// Whether the leader may answer a read. The shard's own survey then waits for the nodes that matter to it.
+    fn has_enough_answers(&self, is_reboot: bool, map: &ClusterMap, now: Instant) -> bool {
+        let has_waited = now >= self.started_at + compute_retry_interval(map) + REBOOT_GRACE_PERIOD;
+        let has_few_silent_nodes =
+            || self.list_silent_nodes(map).count() * NODES_PER_SILENT_NODE <= map.list_members().count();
+        !self.may_miss_majority(map) || (is_reboot && has_waited && has_few_silent_nodes())
     }
 
     /// Whether the silent nodes could be a shard's majority. With enough zones, no zone has two of its replicas.
@@ -144,14 +164,18 @@ impl ControlView<'_> {
     /// Asks for confirmations, and passes on those that are complete. The replicas must have observed the present map.
     pub(super) fn advance_confirmations(&mut self) {
         let requests = self.context.replication.list_confirmation_requests();
-        let (controller_requests, shard_requests) = requests.partition(|it| it.shard == CONTROLLER_SHARD_ID);
-        self.advance_read(shard_requests);
+        let (controller_requests, shard_requests): (_, Vec<_>) =
+            requests.partition(|it| it.shard == CONTROLLER_SHARD_ID);
+        let (reboot_requests, other_requests) = shard_requests.into_iter().partition(|it| it.is_reboot);
+        self.advance_read(reboot_requests, true);
+        self.advance_read(other_requests, false);
         self.advance_poll(controller_requests);
     }
 
-    fn advance_read(&mut self, mut requests: Vec<ConfirmationRequest>) {
-        let (map, now, read) =
-            (&self.context.cluster_map, self.context.now.instant, &mut self.state.confirmations.read);
+    fn advance_read(&mut self, mut requests: Vec<ConfirmationRequest>, is_reboot: bool) {
+        let (map, now, confirmations) =
+            (&self.context.cluster_map, self.context.now.instant, &mut self.state.confirmations);
+        let read = if is_reboot { &mut confirmations.reboot_read } else { &mut confirmations.read };
         read.take_if(|read| requests.is_empty() || now >= read.started_at + MAP_READ_TIMEOUT);
         if let Some(read) = read.take_if(|read| !read.answered_nodes.is_empty() && read.version <= map.version) {
             requests.retain(|request| !read.requests.contains(request));
@@ -168,7 +192,7 @@ impl ControlView<'_> {
         });
         if read.start_attempt(map, now) {
             let is_recovery = read.is_recovery;
-            self.state.outbox.push((leader_id, Message::ReadMap { nonce: read.nonce, is_recovery }));
+            self.state.outbox.push((leader_id, Message::ReadMap { nonce: read.nonce, is_recovery, is_reboot }));
         }
     }
 
@@ -199,12 +223,13 @@ impl ControlView<'_> {
     /// Returns whether the controller's leader may answer a shard's read, and otherwise asks the silent nodes.
     ///
     /// A quorum on old disks passes every read, and only the nodes to which the shard has moved since can tell.
-    pub(super) fn advance_leader_poll(&mut self) -> bool {
+    pub(super) fn advance_leader_poll(&mut self, is_reboot: bool) -> bool {
         let (map, now, poll) =
             (&self.context.cluster_map, self.context.now.instant, &mut self.state.confirmations.leader_poll);
         poll.take_if(|poll| poll.is_expired(map, now));
         let poll = poll.get_or_insert_with(|| MapQuery::new(Vec::new(), self.context.rng.random(), now));
-        let is_complete = !poll.may_miss_majority(map) && poll.version <= map.version;
+        poll.has_strict_read |= !is_reboot;
+        let is_complete = poll.has_enough_answers(is_reboot, map, now) && poll.version <= map.version;
         if !is_complete {
             poll.query_silent_nodes(map, now, &mut self.state.outbox);
         }
@@ -283,6 +308,25 @@ mod tests {
                 confirmations.handle_gossip(*node_id, &old_answer, &map);
             }
             assert_eq!(confirmations.find_awaited_node(&map, now), awaited_id);
+        }
+    }
+
+    #[test]
+    fn only_a_reboot_is_confirmed_without_a_third_of_the_nodes() {
+        let nodes = build_nodes(9, |index| index % 3);
+        let map = ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(1), [0; 32], nodes, Policy::default());
+        let start = Instant::now();
+        let end = start + compute_retry_interval(&map) + REBOOT_GRACE_PERIOD;
+        for (silent_count, is_reboot, now, is_expected) in [
+            (1, false, start, true),
+            (2, true, start, false),
+            (3, true, end, true),
+            (4, true, end, false),
+            (2, false, end, false),
+        ] {
+            let mut poll = MapQuery::new(Vec::new(), 1, start);
+            (silent_count..9).for_each(|index| poll.record_answer(NodeId(index), 0));
+            assert_eq!(poll.has_enough_answers(is_reboot, &map, now), is_expected, "{silent_count}, {is_reboot}");
         }
     }
 

@@ -100,8 +100,8 @@ impl ControlView<'_> {
 
     /// Starts a linearizable read. `source` repeats its request until the nodes have answered the leader's poll and,
     /// if `is_recovery`, the map has the recovery's record.
-    pub(super) fn handle_map_read(&mut self, source: NodeId, nonce: u64, is_recovery: bool) {
-        if self.state.find_controller().is_some() && !self.advance_leader_poll() {
+    pub(super) fn handle_map_read(&mut self, source: NodeId, nonce: u64, is_recovery: bool, is_reboot: bool) {
+        if self.state.find_controller().is_some() && !self.advance_leader_poll(is_reboot) {
             return;
         }
         let Some(replica) = &mut self.state.replica else { return };

@@ -28,7 +28,9 @@ impl ControlView<'_> {
                     self.announce_map_version(source);
                 }
             }
-            Ok(Message::ReadMap { nonce, is_recovery }) => self.handle_map_read(source, nonce, is_recovery),
+            Ok(Message::ReadMap { nonce, is_recovery, is_reboot }) => {
+                self.handle_map_read(source, nonce, is_recovery, is_reboot)
+            }
             Ok(Message::QueryVersion { nonce }) => {
                 control
                     .outbox

@@ -173,6 +173,14 @@ impl Replica {
         self.step_raft(Message { reject: !is_granted, ..build_raft_message(message_type, from, term) }, context);
     }
 
+    /// Starts this replica's campaign again if it counts a vote of `node`, whose later incarnation may have forgotten that.
+    pub fn discard_vote(&mut self, node: NodeId, context: &mut Context) {
+        if node != self.node_id() && self.raft.has_vote_of(node) {
+            self.step_down(self.raft.term(), context);
+            self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
+        }
+    }
+
     pub(super) fn is_preferred_to_self(&self, node: NodeId) -> bool {
         self.list_preferred_voters().any(|voter| voter == node)
     }

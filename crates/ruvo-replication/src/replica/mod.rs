@@ -8,6 +8,7 @@ mod forced_recovery;
 mod leader;
 mod lost_history;
 mod membership;
+mod partial_survey;
 mod persistence;
 mod preservation;
 mod raft_adapter;
@@ -111,6 +112,8 @@ pub(crate) struct Replica {
     reported_can_lead: (u64, bool),
     reads: ReadQueue,
     recovery: Recovery,
+    /// The node's claim when the replica last opened or left Raft. It may have forgotten promises of that incarnation.
+    forgotten_claim: Option<u64>,
     /// The replicas that must follow this one's forced recovery, until the shard has a leader.
     forced_recovery_notices: Vec<(NodeId, ForcedRecovery)>,
     /// Whether a local replica of an ancestor has recovered this one's hashes. It then stays out of Raft.
@@ -168,6 +171,7 @@ impl Replica {
             reported_can_lead: (0, false),
             reads: ReadQueue::default(),
             recovery: Recovery::new(hard_state.condition(), hard_state.fences),
+            forgotten_claim: context.incarnations.find_claim(),
             forced_recovery_notices: Vec::new(),
             is_range_recovered: false,
             restart_check: None,
@@ -243,6 +247,8 @@ impl Replica {
                 }
             }
             Body::Resumption(resumption) => self.handle_resumption(from, resumption, context),
+            Body::SurveyFence(()) if is_member => self.handle_survey_fence(term, context),
+            Body::SurveyFence(()) => {}
             Body::Vacancy(nonce) => self.handle_vacancy(from, nonce, context),
             Body::ForcedRecovery(notice) => self.follow_forced_recovery(term, notice, context),
             Body::Conflict(configuration) => self.handle_conflict(from, &configuration, context),

@@ -232,6 +232,11 @@ impl RaftCore {
         self.raft.state
     }
 
+    /// Whether this is a candidate that counts a vote of `node`.
+    pub fn has_vote_of(&self, node: NodeId) -> bool {
+        self.role() == StateRole::Candidate && self.raft.prs().votes().get(&to_raft_id(node)) == Some(&true)
+    }
+
     pub fn leader(&self) -> Option<NodeId> {
         (self.raft.leader_id != raft::INVALID_ID).then(|| to_node_id(self.raft.leader_id))
     }

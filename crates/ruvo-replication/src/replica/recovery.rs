@@ -6,6 +6,8 @@
 //! 3. The best log is its target. It follows a leader, but does not campaign and votes for no log below the target.
 //! 4. Once its durable log reaches the target, it is intact.
 //!
+//! With five or more voters, the survey may [lack an answer](super::partial_survey).
+//!
 //! If a whole quorum may have forgotten an entry, the fence starts a new generation, whose leader starts a new epoch.
 //! That needs a [`Confirmation`] or an operator. If a learner then has the best log, it leads until a voter has that.
 //! `docs/replication.md` has the decision table and the safety argument.
@@ -30,7 +32,9 @@ pub(super) struct Recovery {
     target: Option<LogPosition>,
     /// The learner whose log is the target, if no voter's reaches it.
     nominee: Option<NodeId>,
-    survey: Option<Survey>,
+    pub survey: Option<Survey>,
+    /// The ticks for which its surveys could have ended without a silent voter.
+    partial_ticks: u32,
     leaderless_ticks: u32,
     /// Whether a report has shown this bootstrapped replica that the shard has had a leader.
     has_seen_entries: bool,
@@ -46,6 +50,7 @@ impl Recovery {
             target: None,
             nominee: None,
             survey: None,
+            partial_ticks: 0,
             leaderless_ticks: 0,
             has_seen_entries: false,
             loss_term: None,
@@ -80,10 +85,6 @@ impl Recovery {
         self.survey.as_ref().map(|survey| survey.recovery_id)
     }
 
-    pub fn end_survey(&mut self) {
-        self.survey = None;
-    }
-
     pub fn remove_expired_reports(&mut self) {
         self.survey.iter_mut().for_each(Survey::remove_expired_reports);
     }
@@ -100,9 +101,10 @@ impl Replica {
             RecoveryWaitReason::LostSplit { .. }
             | RecoveryWaitReason::UnmergedSalvage
             | RecoveryWaitReason::Conflict => None,
-            _ => {
+            reason => {
                 let starts_generation = self.collect_reports()?.starts_generation();
-                Some(ConfirmationRequest { shard: self.shard, starts_generation, nonce: survey.nonce })
+                let is_reboot = reason == RecoveryWaitReason::UnconfirmedReboot && !starts_generation;
+                Some(ConfirmationRequest { shard: self.shard, starts_generation, is_reboot, nonce: survey.nonce })
             }
         }
     }
@@ -129,6 +131,7 @@ impl Replica {
     /// Stores `condition`, and ignores Raft until a survey ends.
     pub(super) fn leave_raft(&mut self, condition: ReplicaCondition, context: &mut Context) {
         (self.recovery.condition, self.recovery.target) = (self.recovery.condition.max(condition), None);
+        self.forgotten_claim = context.incarnations.find_claim();
         self.reads.verify_state();
         self.step_down(self.raft.term(), context);
         self.require_write(context);
@@ -192,6 +195,8 @@ impl Replica {
         }
         self.recovery.leaderless_ticks = self.recovery.leaderless_ticks.saturating_add(1);
         self.recovery.survey.iter_mut().for_each(Survey::tick);
+        let is_partial = self.collect_reports().is_some_and(|result| result.find_grace_ticks().is_some());
+        self.recovery.partial_ticks = self.recovery.partial_ticks.saturating_add(is_partial.into());
         if let Some(learner) = self.recovery.nominee.filter(|_| !self.recovery.is_isolated()) {
             self.send_configuration(learner, context);
             self.send_when_durable(learner, Body::Nomination(()), context);
@@ -216,6 +221,9 @@ impl Replica {
             // The only log that is left may be older than the configuration, and must campaign in it.
             self.send_configuration(node, context);
             self.send_resumption(node, context);
+            if survey.fence_term.is_some() {
+                self.send_now(node, Body::SurveyFence(()), context);
+            }
             self.send_now(node, self.shutdown.build_request(node, survey.nonce, survey.recovery_id), context);
         }
     }
@@ -345,7 +353,7 @@ impl Replica {
         self.evaluate_survey(context);
     }
 
-    fn evaluate_survey(&mut self, context: &mut Context) {
+    pub(super) fn evaluate_survey(&mut self, context: &mut Context) {
         let is_member = self.find_removal().is_none() && !self.recovery.has_conflict() && !self.is_range_recovered;
         let Some(result) = self.collect_reports().filter(|_| is_member) else { return };
         if let Some(proof) = self.shutdown.proof.as_ref().filter(|proof| result.accepts_shutdown_proof(proof)) {
@@ -355,7 +363,8 @@ impl Replica {
             }
             return;
         }
-        match result.decide() {
+        let (decision, is_partial) = (result.decide(self.recovery.partial_ticks), result.has_silent_voter());
+        match decision {
             Decision::AwaitAnswers => self.set_wait_reason(None),
             Decision::AwaitData if self.recovery.leaderless_ticks == SURVEY_INTERVAL_TICKS => {
                 tracing::error!(shard = %self.shard, "every replica is empty: restore a backup or force a recovery");
@@ -373,15 +382,30 @@ impl Replica {
             Decision::CatchUp { source, target, starts_generation } => {
                 let (highest_term, is_candidate) = (result.find_highest_term(), result.is_candidate(source));
                 let has_unverified_majority = result.has_unverified_majority();
+                let has_target = |node: &NodeId| result.reports.get(node).is_some_and(|it| it.last_position == target);
+                let is_first_candidate = self.membership.active.list_voters().find(has_target) == Some(self.node_id());
+                if is_partial && !self.require_new_claim(context) {
+                    return;
+                }
                 let Some(claim) = self.require_stored_claim(context) else { return };
+                if is_partial && !self.require_stored_fence(highest_term, context) {
+                    return;
+                }
+                // The voters have stored the replica's present term, so it needs no higher fence and no further election.
+                let highest_term = if is_partial { self.raft.term() - 1 } else { highest_term };
                 self.recovery.fences.has_unverified_majority |= has_unverified_majority;
                 self.adopt_fence(highest_term, target, starts_generation, context);
-                if has_unverified_majority {
+                // A silent voter lacks the claim, although its later entries are from this history.
+                if has_unverified_majority && !is_partial {
                     // The fence's write has not started yet.
                     let fences = &mut self.recovery.fences;
                     fences.resumption = Some(Resumption { claim, fence_term: fences.recovery_term });
                 }
                 self.nominate_if_learner(source, is_candidate);
+                // The election timer would leave the first turns to the silent voters.
+                if is_partial && is_first_candidate {
+                    self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
+                }
             }
         }
     }

@@ -109,7 +109,7 @@ impl Replica {
         tracing::info!(shard = %self.shard, holders = ?tickets.keys(), "leaving a proof that the disk is current");
         self.shutdown.proof = Some(ShutdownProof { tickets, has_rebooted: false });
         (self.shutdown.has_written_proof, self.restart_check) = (true, None);
-        self.recovery.end_survey();
+        self.recovery.survey = None;
         self.leave_raft(ReplicaCondition::Recovering, context);
         false
     }

@@ -17,6 +17,14 @@ const REPORT_LIFETIME_TICKS: u32 = 20;
 /// From this version on, the controller answers every request for a confirmation, and learners accept a nomination.
 const RECOVERY_EVIDENCE_FEATURE_VERSION: u32 = 2;
 
+/// From this version on, votes carry incarnations, and voters store the fence of a survey that lacks an answer.
+const PARTIAL_SURVEY_FEATURE_VERSION: u32 = 4;
+
+/// How long a survey waits for a silent voter although a majority is covered. A complete survey is a round trip shorter.
+const COVERED_GRACE_TICKS: u32 = 3;
+/// The same without such a majority. A further answer makes up for a further old disk.
+const UNCOVERED_GRACE_TICKS: u32 = 20;
+
 /// One round of questions to the other replicas.
 pub(super) struct Survey {
     pub nonce: u64,
@@ -34,8 +42,14 @@ pub(super) struct Survey {
     confirmation: Option<Confirmation>,
     /// Whether `confirmation` was requested for a new generation.
     may_start_generation: bool,
+    /// Whether it was requested for a reboot only.
+    is_reboot_confirmation: bool,
     /// Whether the cluster has [`RECOVERY_EVIDENCE_FEATURE_VERSION`].
     is_upgraded: bool,
+    /// Whether it has [`PARTIAL_SURVEY_FEATURE_VERSION`].
+    may_be_partial: bool,
+    /// The term that each voter must have stored before its report counts, if the survey lacks an answer.
+    pub fence_term: Option<u64>,
     elapsed_ticks: u32,
     pub wait_reason: Option<RecoveryWaitReason>,
 }
@@ -106,7 +120,10 @@ impl Survey {
         Self {
             nonce,
             is_upgraded,
+            may_be_partial: feature_version >= PARTIAL_SURVEY_FEATURE_VERSION,
+            fence_term: None,
             may_start_generation,
+            is_reboot_confirmation: request.is_some_and(|request| request.is_reboot),
             recovery_id,
             configuration,
             reports,
@@ -135,8 +152,13 @@ impl Survey {
 
     /// Forgets the reports of the nodes that have not stored `claim`, and returns whether there were any.
     pub fn remove_reports_without_claim(&mut self, claim: u64) -> bool {
+        self.remove_reports(|report| report.requester_incarnation.is_some_and(|number| number != claim))
+    }
+
+    /// Forgets the reports that satisfy `is_outdated`, and returns whether there were any.
+    pub fn remove_reports(&mut self, is_outdated: impl Fn(&Report) -> bool) -> bool {
         let report_count = self.reports.len();
-        self.reports.retain(|_, report| report.requester_incarnation.is_none_or(|number| number == claim));
+        self.reports.retain(|_, report| !is_outdated(report));
         self.reports.len() < report_count
     }
 
@@ -202,7 +224,8 @@ impl Report {
 }
 
 impl SurveyResult<'_> {
-    pub fn decide(&self) -> Decision {
+    /// `partial_ticks` is the time for which [`Self::find_grace_ticks`] has had a result.
+    pub fn decide(&self, partial_ticks: u32) -> Decision {
         let Some((source, best_position)) = self.find_source() else {
             return Decision::AwaitAnswers;
         };
@@ -211,7 +234,7 @@ impl SurveyResult<'_> {
         let is_covered = |report: &Report| report.is_covered_by(best_position);
         let is_voter = self.voters.contains(&self.node_id);
         let is_complete = if is_voter {
-            self.list_missing_nodes().next().is_none()
+            self.list_missing_nodes().next().is_none() || self.find_grace_ticks().is_some_and(|it| partial_ticks >= it)
         } else {
             // No candidate can count a learner's promises, so it need not wait for the dead voter that it replaces.
             configuration.has_member(self.node_id) && self.has_quorums(is_covered)
@@ -231,7 +254,7 @@ impl SurveyResult<'_> {
             || !configuration.is_initial()
             || confirmation.is_some_and(|confirmation| confirmation.has_started);
         let is_bootstrapped = own_report.condition == ReplicaCondition::Bootstrapped;
-        let has_uncovered_majority = self.could_commit_alone(|report| !is_covered(report));
+        let has_uncovered_majority = self.could_commit_with_silent_voters(|report| !is_covered(report));
         // No entry or split is committed without one of that majority, so they were bootstrapped a second time.
         let has_bootstrapped_majority =
             self.could_commit_alone(|report| report.condition == ReplicaCondition::Bootstrapped && !is_covered(report));
@@ -264,7 +287,10 @@ impl SurveyResult<'_> {
         // A bootstrapped disk may replace one that knew of a move, and the rest of its majority may be old.
         let may_have_moved =
             has_uncovered_majority && self.reports.values().any(|it| !is_covered(it) && !it.has_kept_disk());
-        if !is_controller && (starts_generation || may_have_moved) && !is_confirmed {
+        if !is_controller
+            && (starts_generation || may_have_moved)
+            && (!is_confirmed || self.survey.is_reboot_confirmation)
+        {
             Decision::Wait(RecoveryWaitReason::UnconfirmedMap)
         } else if !is_controller && has_uncovered_majority && self.survey.is_upgraded && !is_confirmed {
             Decision::Wait(RecoveryWaitReason::UnconfirmedReboot)
@@ -302,7 +328,27 @@ impl SurveyResult<'_> {
 
     /// Whether a majority has rebooted, and nothing shows that its disks are the latest.
     pub fn has_unverified_majority(&self) -> bool {
-        self.could_commit_alone(|report| report.condition == ReplicaCondition::Recovering)
+        let has_rebooted = |report: &Report| report.condition == ReplicaCondition::Recovering;
+        match self.has_silent_voter() {
+            true => self.could_commit_with_silent_voters(has_rebooted),
+            false => self.could_commit_alone(has_rebooted),
+        }
+    }
+
+    /// Whether this replica is a voter, and another one has not answered.
+    pub fn has_silent_voter(&self) -> bool {
+        self.voters.contains(&self.node_id) && self.voters.iter().any(|node| !self.reports.contains_key(node))
+    }
+
+    /// If the survey can end without its silent voters, returns how long it first waits for them.
+    pub fn find_grace_ticks(&self) -> Option<u32> {
+        let (_, best_position) = self.find_source()?;
+        let can_end = self.has_silent_voter()
+            && self.list_missing_nodes().all(|node| self.voters.contains(&node))
+            && self.tolerates_unknown_voters(best_position)
+            && !self.may_lack_entries(best_position);
+        let is_covered = self.has_quorums(|report| report.is_covered_by(best_position));
+        can_end.then_some(if is_covered { COVERED_GRACE_TICKS } else { UNCOVERED_GRACE_TICKS })
     }
 
     /// Lists the nodes that the survey asks.
@@ -349,8 +395,23 @@ impl SurveyResult<'_> {
         let is_uncovered = |report: &Report| !report.is_covered_by(best_position);
         let has_lost_disk = self.reports.values().any(|it| is_uncovered(it) && it.condition == ReplicaCondition::Lost);
         let generation = extract_generation(self.find_highest_term());
-        (has_lost_disk && self.could_commit_alone(is_uncovered))
+        (has_lost_disk && self.could_commit_alone(is_uncovered) && !self.tolerates_unknown_voters(best_position))
             || self.loss_term.is_some_and(|term| extract_generation(term) == generation)
+    }
+
+    /// Whether each quorum has a voter whose entries reach `best_position`, even if one more disk is old than is known.
+    ///
+    /// A voter is unknown if it is silent, or has lost its disk and is not covered.
+    fn tolerates_unknown_voters(&self, best_position: LogPosition) -> bool {
+        let mut voter_sets = self.configurations.iter().flat_map(Configuration::list_voter_sets);
+        self.survey.may_be_partial
+            && voter_sets.all(|voters| {
+                let reports = || voters.iter().filter_map(|node| self.reports.get(node));
+                let covered_count = reports().filter(|it| it.is_covered_by(best_position)).count();
+                let known_count = reports().filter(|it| it.is_covered_by(best_position) || it.has_kept_disk()).count();
+                let quorum = raft::majority(voters.len());
+                covered_count >= quorum || known_count > quorum || known_count == voters.len()
+            })
     }
 
     /// Whether another incomplete state may have what that at `best_position` lacks, and no operator has chosen that one.
@@ -388,6 +449,12 @@ impl SurveyResult<'_> {
     /// Whether the nodes whose reports satisfy `is_included` could have committed entries without any other.
     fn could_commit_alone(&self, is_included: impl Fn(&Report) -> bool) -> bool {
         let is_included = |node| self.reports.get(&node).is_some_and(&is_included);
+        self.configurations.iter().any(|configuration| configuration.could_commit_alone(is_included))
+    }
+
+    /// Like [`Self::could_commit_alone`], but includes the voters that have not answered.
+    fn could_commit_with_silent_voters(&self, is_included: impl Fn(&Report) -> bool) -> bool {
+        let is_included = |node| self.reports.get(&node).is_none_or(&is_included);
         self.configurations.iter().any(|configuration| configuration.could_commit_alone(is_included))
     }
 }

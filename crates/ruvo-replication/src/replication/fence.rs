@@ -35,7 +35,10 @@ impl Replication {
         }
         for (member, number) in header.into_iter().flat_map(|header| header.list_numbers(node)) {
             if self.context.incarnations.raise_peer_number(member, number) {
-                self.update_all_replicas(|replica, context| replica.repeat_recovery_request(member, context));
+                self.update_all_replicas(|replica, context| {
+                    replica.repeat_recovery_request(member, context);
+                    replica.discard_vote(member, context);
+                });
             }
         }
         self.context.incarnations.check_header(node, header)

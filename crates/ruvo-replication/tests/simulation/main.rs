@@ -16,6 +16,7 @@ mod known_issues;
 mod large_values;
 mod moves;
 mod old_disks;
+mod partial_surveys;
 mod process;
 mod random_faults;
 mod restored_children;

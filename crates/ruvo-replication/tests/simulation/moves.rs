@@ -120,12 +120,13 @@ fn a_group_grows_to_five_and_shrinks_only_to_healthy_voters() {
 }
 
 #[test]
-fn a_rebooted_voter_of_five_waits_for_a_dead_one_until_that_is_removed() {
+fn before_feature_version_4_a_rebooted_voter_of_five_waits_for_a_dead_one_until_that_is_removed() {
     let mut cluster = start_sparse_cluster(1, Options::default());
     set_target(&mut cluster, SHARD, &[0, 1, 2, 3, 4]);
     cluster.run_until(5000, |cluster| cluster.is_converged());
     cluster.stop_node(4, true);
     cut_power(&mut cluster, &[3]);
+    cluster.update_node(3, |process, _| process.replication.set_feature_version(3));
     cluster.run_for(3000);
     // Node 4 may be a candidate that holds a vote which node 3 has forgotten.
     assert_eq!(cluster.get_status(3, SHARD).unwrap().waiting_for, Some(NodeId(4)));
@@ -220,6 +221,7 @@ fn a_survey_discards_the_answers_from_before_a_change_of_voters() {
     cluster.propose(SHARD, 0);
     cluster.run_until(500, |cluster| count_committed(cluster) == 21);
     [0, 2].into_iter().for_each(|node| cluster.stop_node(node, false));
+    cluster.partition_nodes(&[2], &[4]);
     cluster.machines[2].disk.restore_image(&image);
     cluster.start_node_without_map(2);
     cluster.run_for(500);

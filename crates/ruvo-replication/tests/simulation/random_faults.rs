@@ -69,7 +69,7 @@ fn run_seeds(regression_seeds: &[u64], changes_shards: bool) {
 fn run_seed(seed: u64, changes_shards: bool) -> Vec<History> {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
     let &(node_count, replica_count) =
-        [(3, 3), (3, 3), (3, 3), (4, 3), (5, 5), (2, 2), (1, 1)].choose(&mut random).unwrap();
+        [(3, 3), (3, 3), (3, 3), (4, 3), (5, 5), (5, 5), (6, 5), (7, 7), (2, 2), (1, 1)].choose(&mut random).unwrap();
     let node_count = node_count + if changes_shards { random.random_range(0..=3) } else { 0 };
     let mut choose_size = |sizes: &[u64]| *sizes.choose(&mut random).unwrap();
     let options = Options {
@@ -91,10 +91,10 @@ fn run_seed(seed: u64, changes_shards: bool) -> Vec<History> {
     let fault_probability = *[0.005, 0.02, 0.08].choose(&mut random).unwrap();
     let change_probability = if changes_shards { *[0.003, 0.01, 0.05].choose(&mut random).unwrap() } else { 0.0 };
     let (maps, images) = (vec![cluster.map.clone()], vec![Vec::new(); node_count]);
-    // A bootstrapped replica starts as after a reboot.
-    let damages = (0..node_count).map(|node| (node, (Damage::Reboot, 0))).collect();
-    let shutdown_images = BTreeMap::new();
-    let mut run = Run { cluster, random, replica_count, changes_shards, maps, images, shutdown_images, damages };
+    let damages = (0..node_count).map(|node| (node, (Damage::Bootstrap, 0))).collect();
+    let (shutdown_images, absence) = Default::default();
+    let mut run =
+        Run { cluster, random, replica_count, changes_shards, maps, images, shutdown_images, damages, absence };
     while run.cluster.time_ms < FAULT_PHASE_MS {
         run.generate_load();
         run.update_damages();
@@ -102,7 +102,7 @@ fn run_seed(seed: u64, changes_shards: bool) -> Vec<History> {
             run.inject_fault();
         }
         let node = run.random.random_range(0..node_count);
-        if run.random.random_bool(0.05) {
+        if run.random.random_bool(0.05) && (node != run.absence.0 || run.cluster.time_ms >= run.absence.1) {
             run.start_node(node);
         }
         if run.random.random_bool(change_probability) {
@@ -128,11 +128,15 @@ struct Run {
     shutdown_images: BTreeMap<usize, DiskImage>,
     /// The nodes that have not recovered yet, and when that was last seen.
     damages: BTreeMap<usize, (Damage, u64)>,
+    /// A node that stays stopped, and until when.
+    absence: (usize, u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Damage {
     Reboot,
+    /// The first start. Its disk may replace a used one, so a lost disk beside a majority of these starts an epoch.
+    Bootstrap,
     DetectedLoss,
     /// An old disk after a reboot, which the node cannot tell from a current one.
     UndetectedLoss,
@@ -214,7 +218,7 @@ impl Run {
         let Self { cluster, random, .. } = self;
         let node_count = cluster.machines.len();
         let (node, peer) = (random.random_range(0..node_count), random.random_range(0..node_count));
-        match random.random_range(0..27) {
+        match random.random_range(0..29) {
             0 | 1 => cluster.stop_node(node, random.random()),
             2 | 3 => cluster.machines[node].fail_after(random.random_range(0..20)),
             4 => cluster.machines[node].paused_until_ms = cluster.time_ms + random.random_range(0..3000),
@@ -233,6 +237,10 @@ impl Run {
             17 => (0..node_count).for_each(|node| self.cut_power(node)),
             18..=21 => self.damage_disk(node),
             22 if cluster.checker.permits_epoch_change => self.force_recoveries(node),
+            27 | 28 => {
+                cluster.stop_node(node, random.random());
+                self.absence = (node, cluster.time_ms + random.random_range(2000..15_000));
+            }
             24..=26 => self.shut_down_node(node, peer),
             _ if random.random_bool(0.3) => {
                 cluster.update_node(node, |process, _| process.replication.begin_shutdown());
@@ -264,7 +272,7 @@ impl Run {
     }
 
     fn cut_power(&mut self, node: usize) {
-        if self.cluster.checker.permits_epoch_change || !self.has_other_damage(node, Damage::DetectedLoss) {
+        if self.cluster.checker.permits_epoch_change || self.tolerates_damage(node, Damage::Reboot) {
             self.cluster.stop_node(node, false);
             self.cluster.machines[node].disk.lose_power();
             self.record_damage(node, Damage::Reboot);
@@ -273,7 +281,7 @@ impl Run {
 
     fn damage_disk(&mut self, node: usize) {
         let permits_loss = self.cluster.checker.permits_epoch_change;
-        let is_tolerated = self.replica_count > 1 && !self.has_other_damage(node, Damage::Reboot);
+        let is_tolerated = self.tolerates_damage(node, Damage::DetectedLoss);
         // Only a node that has started since its last reboot has a sync counter.
         if self.cluster.machines[node].process.is_none() || !(permits_loss || is_tolerated) {
             return;
@@ -304,6 +312,18 @@ impl Run {
         for shard in self.cluster.list_local_shards(node) {
             self.cluster.force_recovery(node, shard, scope, false);
         }
+    }
+
+    /// Whether every shard must keep its epoch if `node` also has `damage`: while a minority of its voters is damaged at all,
+    /// or if one more old disk would still leave the lost ones a minority.
+    fn tolerates_damage(&self, node: usize, damage: Damage) -> bool {
+        let other_damages = self.damages.iter().filter(|&(&other, _)| other != node).map(|(_, &(damage, _))| damage);
+        let own_damage = self.damages.get(&node).map_or(damage, |&(previous, _)| previous.max(damage));
+        let damages = Vec::from_iter(other_damages.chain([own_damage]));
+        let loss_count = damages.iter().filter(|&&damage| damage >= Damage::DetectedLoss).count();
+        let minority_count = self.replica_count / 2;
+        let has_spare_voter = loss_count < minority_count && !damages.contains(&Damage::Bootstrap);
+        loss_count == 0 || has_spare_voter || damages.len() <= minority_count
     }
 
     fn has_other_damage(&self, node: usize, min_damage: Damage) -> bool {

@@ -33,7 +33,7 @@ pub fn assert_recovery_waits(cluster: &mut Cluster, node: usize) {
     assert!(status.condition != ReplicaCondition::Intact && status.waiting_for.is_some(), "{status:?}");
 }
 
-fn start_from_image(cluster: &mut Cluster, node: usize, image: &DiskImage) {
+pub fn start_from_image(cluster: &mut Cluster, node: usize, image: &DiskImage) {
     reboot_nodes(cluster, &[node]);
     cluster.machines[node].disk.restore_image(image);
     cluster.start_node(node);

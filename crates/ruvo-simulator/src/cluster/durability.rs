@@ -8,7 +8,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_controller::{ClusterMap, REPLICA_COUNT};
+use ruvo_controller::ClusterMap;
 use ruvo_node::ShardStatus;
 use ruvo_protocol::{HashRange, NodeId, ShardId, extract_generation};
 use ruvo_replication::ReplicaCondition;
@@ -34,6 +34,8 @@ pub struct ReplicaView {
     pub status: ShardStatus,
     /// The range of its newest committed configuration.
     pub range: HashRange,
+    /// The sets of which a commit needs a majority in that configuration.
+    pub voter_sets: Vec<Vec<NodeId>>,
     /// The bootstrap of the node's map.
     pub bootstrap_id: Option<u64>,
     /// The last node in that map.
@@ -190,9 +192,10 @@ impl DurabilityOracle {
         self.ranges.values().any(|model| model.has_voter(node_id))
     }
 
-    /// Whether every range keeps a majority of its replicas if the node's disk is damaged too.
-    pub fn tolerates_damage(&self, node_id: NodeId) -> bool {
-        self.ranges.values().all(|model| !model.has_majority(|id| id == node_id || model.damages.contains_key(&id)))
+    /// Whether every range must keep its entries if the node's disk has `damage` too.
+    pub fn tolerates_damage(&self, node_id: NodeId, damage: Damage) -> bool {
+        let find_damage = |model: &RangeModel, id| if id == node_id { Some(damage) } else { model.find_damage(id) };
+        self.ranges.values().all(|model| !model.exceeds_tolerance(|id| find_damage(model, id)))
     }
 
     /// Records that the node's disk now has the replicas in `views`.
@@ -207,7 +210,7 @@ impl DurabilityOracle {
             let is_bootstrapped = |id| model.find_damage(id) == Some(Damage::Bootstrapped);
             model.risk.has_second_bootstrap |= is_majority(&model.first_voters, is_bootstrapped);
             // A voter that has forgotten its acknowledgements elects a leader that lacks them.
-            let is_lost = model.has_majority(|id| model.damages.contains_key(&id))
+            let is_lost = model.exceeds_tolerance(|id| model.find_damage(id))
                 || (damage == Damage::OldSnapshot && model.has_voter(node_id));
             // The image may be from a lost history, whose later configuration or term then applies.
             let has_later_term =
@@ -384,7 +387,7 @@ impl DurabilityOracle {
             let has_view = |voter: &NodeId| views.iter().any(|(node_id, _)| node_id == voter);
             let voters = &leader.status.voters;
             let has_one_history =
-                voters.len() == REPLICA_COUNT && voters.iter().all(has_view) && views.iter().all(is_following);
+                leader.voter_sets.len() == 1 && voters.iter().all(has_view) && views.iter().all(is_following);
             model.has_outdated_quorum &= !has_one_history;
             if has_one_history && model.is_at_risk() {
                 model.adopt_configuration(leader);
@@ -400,7 +403,7 @@ impl DurabilityOracle {
     }
 
     /// Old disks can restore a quorum of a former configuration, which nothing tells of the later ones. After a reboot
-    /// it asks all of its voters first, so one of them that knows more is enough.
+    /// it asks its voters first, so one that knows more is enough, unless it is the silent one of five.
     fn find_outdated_quorums(&mut self) {
         for (&hash, model) in self.ranges.iter_mut().filter(|_| self.may_lose_data) {
             let is_outdated = |node_id| match model.find_damage(node_id) {
@@ -416,9 +419,10 @@ impl DurabilityOracle {
                 let voters = &view.status.voters;
                 let witness_count =
                     voters.iter().filter(|&&id| !is_outdated(id) && !model.damages.contains_key(&id)).count();
-                voters.iter().filter(|&&id| is_outdated(id)).count() > REPLICA_COUNT / 2
+                voters.iter().filter(|&&id| is_outdated(id)).count() > view.count_voters() / 2
                     && (voters.iter().any(|&id| is_reverted(id))
-                        || (model.damages.contains_key(&node_id) && witness_count == 0))
+                        || (model.damages.contains_key(&node_id)
+                            && witness_count <= count_unasked_voters(view.count_voters())))
             });
             let is_undetected = |id| model.undetected_ids.contains(&id) && model.damages.contains_key(&id);
             // A bootstrapped disk may as well be from the first bootstrap.
@@ -429,7 +433,9 @@ impl DurabilityOracle {
             let is_undetectable = model.damages.iter().any(|(&node_id, &(damage, _))| {
                 find_view(&self.views, node_id, hash).filter(|_| is_undetected(node_id)).is_some_and(|view| {
                     damage == Damage::OldSnapshot
-                        || view.status.voters.iter().filter(|&&id| looks_current(id)).count() > REPLICA_COUNT / 2
+                        || view.status.voters.iter().filter(|&&id| looks_current(id)).count()
+                            + count_unasked_voters(view.count_voters())
+                            > view.count_voters() / 2
                 })
             });
             model.has_outdated_quorum |= has_outdated_quorum;
@@ -460,6 +466,11 @@ impl ReplicaView {
         (self.status.shard_id, replica.term, replica.leader)
             == (leader.status.shard_id, leader_replica.term, Some(leader_id))
             && (replica.commit_index <= leader_replica.last_index || replica.last_term == replica.term)
+    }
+
+    /// Returns the size of the smaller set of voters.
+    fn count_voters(&self) -> usize {
+        self.voter_sets.iter().map(Vec::len).min().unwrap_or(0)
     }
 
     fn is_caught_up(&self, commit_index: u64) -> bool {
@@ -498,7 +509,7 @@ impl RangeModel {
     /// Whether the node has the history that must survive the present risk.
     fn has_survivor(&self, node_id: NodeId) -> bool {
         self.has_surviving_majority()
-            && !self.has_majority(|id| self.damages.contains_key(&id))
+            && !self.exceeds_tolerance(|id| self.find_damage(id))
             && self.survivor_ids.contains(&node_id)
     }
 
@@ -512,6 +523,15 @@ impl RangeModel {
 
     fn has_majority(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
         self.voter_sets.iter().any(|voters| is_majority(voters, &is_included))
+    }
+
+    /// Whether a majority of the disks is damaged, or the old ones are a majority together with a silent voter of five.
+    fn exceeds_tolerance(&self, find_damage: impl Fn(NodeId) -> Option<Damage>) -> bool {
+        self.has_majority(|id| find_damage(id).is_some())
+            || self.voter_sets.iter().any(|voters| {
+                let old_count = voters.iter().filter(|&&id| find_damage(id).is_some_and(Damage::is_rollback)).count();
+                old_count + count_unasked_voters(voters.len()) > voters.len() / 2
+            })
     }
 
     /// Starts the risk if `view` is the leader of a second history that the injected damage explains.
@@ -593,14 +613,11 @@ impl RangeModel {
         Ok(())
     }
 
-    /// The voters of a joint configuration start with the next ones, and the previous ones are already known.
     fn adopt_configuration(&mut self, view: &ReplicaView) {
         let identity = (view.status.shard_id, view.range, view.status.configuration_version);
         if identity != (self.shard_id, self.shard_range, self.version) || self.is_at_risk() {
             (self.shard_id, self.shard_range, self.version) = identity;
-            let voters = &view.status.voters;
-            self.voter_sets.truncate(usize::from(voters.len() > REPLICA_COUNT));
-            self.voter_sets.push(voters.iter().copied().take(REPLICA_COUNT).collect());
+            self.voter_sets.clone_from(&view.voter_sets);
         }
     }
 }
@@ -612,6 +629,11 @@ fn find_view(views: &[Vec<ReplicaView>], node_id: NodeId, hash: u64) -> Option<&
 /// A node has several replicas of one hash only if they are from different histories.
 fn list_views(views: &[Vec<ReplicaView>], node_id: NodeId, hash: u64) -> impl Iterator<Item = &ReplicaView> {
     views[node_id.0 as usize].iter().filter(move |view| (view.range.first..=view.range.last).contains(&hash))
+}
+
+/// Returns how many of `voter_count` voters may be silent in a survey after a reboot.
+fn count_unasked_voters(voter_count: usize) -> usize {
+    voter_count.saturating_sub(voter_count / 2 + 2)
 }
 
 fn is_majority(voters: &[NodeId], is_included: impl Fn(NodeId) -> bool) -> bool {

@@ -142,7 +142,9 @@ impl Cluster {
             }
             is_reached |= self.monitor.record_status(node_id, &status, point);
             let confirming_ids = if is_confirmed { map.controller.replicas.clone() } else { Vec::new() };
+            let configuration = process.node.configuration(status.shard_id);
             views.extend(status.range.map(|range| ReplicaView {
+                voter_sets: configuration.list_quorum_sets().collect(),
                 status,
                 range,
                 bootstrap_id,

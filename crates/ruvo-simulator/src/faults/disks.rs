@@ -58,7 +58,10 @@ impl FaultInjector {
                         _ if fault == Fault::RevertMachine => {
                             severity == Severity::MajorityPerShard && !cluster.oracle.is_voter(node_id)
                         }
-                        Severity::MajorityPerShard => cluster.oracle.tolerates_damage(node_id),
+                        Severity::MajorityPerShard => {
+                            let damage = if fault == Fault::RollBackDisk { Damage::OldImage } else { Damage::Empty };
+                            cluster.oracle.tolerates_damage(node_id, damage)
+                        }
                         Severity::EpochChange => !is_other_damaged,
                         Severity::Minority => !is_other_damaged && !is_other_rebooted,
                     }

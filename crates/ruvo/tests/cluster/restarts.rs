@@ -10,7 +10,7 @@ use ruvo_protocol::AccountId;
 use ruvo_relay::RelayConfig;
 
 use crate::device::Device;
-use crate::fixture::{TestCluster, wait_until};
+use crate::fixture::{TestCluster, wait_for_value, wait_until};
 
 type Fault = fn(&LocalNode) -> Result<(), ClusterError>;
 
@@ -212,6 +212,39 @@ async fn nodes_reboot_after_clean_shutdowns_while_the_third_is_dead() {
         node.simulate_reboot().unwrap();
         node.start().unwrap();
     }
+    conversation.send_messages(100).await;
+    conversation.assert_delivered().await;
+}
+
+#[tokio::test]
+async fn shards_with_five_replicas_serve_after_a_power_loss_that_two_nodes_do_not_survive() {
+    let cluster = TestCluster::start_with(|options| (options.node_count, options.spec.policy.shards_per_node) = (9, 1));
+    let mut conversation = Conversation::create(&cluster).await;
+    cluster.run_admin(&["set-policy", "shard_replica_count=5"]);
+    conversation.send_messages(100).await;
+    let map = wait_for_value("five replicas of each shard", || {
+        let map: ClusterMap = serde_json::from_value(cluster.run_admin(&["get-map"])).unwrap();
+        map.shards.iter().all(|shard| shard.replicas.len() == 5 && shard.is_settled()).then_some(map)
+    });
+    cluster.start_stopped_nodes();
+    conversation.send_messages(100).await;
+
+    // Both are voters of the controller, and in different zones.
+    let dead_ids = [map.controller.replicas[0], map.controller.replicas[1]];
+    cluster.apply_to_nodes(LocalNode::simulate_reboot).unwrap();
+    let is_alive = |index: usize| dead_ids.iter().all(|id| id.0 as usize != index);
+    cluster.nodes().iter().filter(|node| is_alive(node.index())).for_each(|node| node.start().unwrap());
+    let expected_shards = map.shards.iter().filter(|shard| !dead_ids.iter().all(|id| shard.replicas.contains(id)));
+    let expected_ids = Vec::from_iter(expected_shards.map(|shard| shard.shard_id));
+    assert!(!expected_ids.is_empty());
+    wait_until("a leader of each shard that has lost at most one replica", || {
+        let replicas =
+            Vec::from_iter((0..9).filter_map(|index| cluster.get_node_state(index)).flat_map(|it| it.shards));
+        let has_leader =
+            |&id| replicas.iter().any(|it| it.shard_id == id && it.replica.is_leader && it.replica.is_current);
+        expected_ids.iter().all(has_leader)
+    });
+    cluster.start_stopped_nodes();
     conversation.send_messages(100).await;
     conversation.assert_delivered().await;
 }

@@ -46,7 +46,15 @@ fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, lea
         state_range: None,
     };
     let (last_node_id, mapped_ids) = (map.nodes.last().unwrap().node_id, shard.replicas.clone());
-    ReplicaView { status, range, bootstrap_id: None, last_node_id, mapped_ids, confirming_ids: Vec::new() }
+    ReplicaView {
+        status,
+        range,
+        voter_sets: vec![shard.replicas.clone()],
+        bootstrap_id: None,
+        last_node_id,
+        mapped_ids,
+        confirming_ids: Vec::new(),
+    }
 }
 
 #[test]
