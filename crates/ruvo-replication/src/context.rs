@@ -1,7 +1,7 @@
 //! What the replicas of one node share.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand_chacha::ChaCha8Rng;
 use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
@@ -18,6 +18,9 @@ use crate::state::StateId;
 use crate::wal_latency::WalLatency;
 use crate::wal_writer::WalWriter;
 use crate::{Configuration, Counters, DiskReserve, Event, JobResult, Options, StateLoader};
+
+/// A longer round trip is a stall, since no leader could keep its lease.
+const MAX_DELAY_TICKS: u32 = 10;
 
 pub(crate) struct Context {
     pub node_id: NodeId,
@@ -152,6 +155,12 @@ impl Context {
     /// Whether `node` is unfit by its own verdict, which all of its peers share.
     pub fn reports_unfitness(&self, node: NodeId) -> bool {
         self.get_withdrawal_reason(node).is_some_and(|reason| reason != WithdrawalReason::Unresponsive)
+    }
+
+    /// Returns the whole ticks in one and a half times `round_trip`, by which timeouts grow. It is 0 below 67 ms.
+    pub fn count_delay_ticks(&self, round_trip: Duration) -> u32 {
+        let tick_count = (round_trip.as_micros() * 3 / 2) / self.options.tick_interval.as_micros().max(1);
+        tick_count.min(MAX_DELAY_TICKS.into()) as u32
     }
 
     pub fn is_fit(&self, node: NodeId) -> bool {

@@ -25,6 +25,7 @@ mod preloading;
 mod record;
 mod replica;
 mod replication;
+mod round_trip;
 mod salvage;
 mod startup;
 mod state;

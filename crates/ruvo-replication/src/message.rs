@@ -7,6 +7,7 @@ use ruvo_protocol::WithdrawalReason;
 use crate::incarnations::IncarnationHeader;
 use crate::position::MAX_NUMBER;
 use crate::record::Checkpoint;
+use crate::round_trip::{Echo, Probe};
 use crate::state::StateWriter;
 use crate::state_pages::StatePage;
 use crate::wal_record::Resumption;
@@ -25,6 +26,10 @@ pub(crate) struct PeerMessage {
     /// `None` from earlier releases.
     #[prost(message, optional, tag = "4")]
     pub incarnation: Option<IncarnationHeader>,
+    #[prost(enumeration = "Probe", tag = "14")]
+    pub probe: i32,
+    #[prost(message, optional, tag = "15")]
+    pub echo: Option<Echo>,
 }
 
 /// What a node has measured about itself.

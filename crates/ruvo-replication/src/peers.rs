@@ -10,6 +10,7 @@ use crate::incarnations::IncarnationHeader;
 use crate::message::{Body, FitnessReport, PeerMessage, ShardMessage};
 use crate::peer_clock::PeerClock;
 use crate::replica::LEASE_TICKS;
+use crate::round_trip::{Echo, Probe, RoundTripMeter};
 use crate::{Event, MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES};
 
 /// A message that can wait is sent with the next one that cannot, or once the peer has got nothing for this long.
@@ -46,6 +47,7 @@ struct Peer {
     /// Its wall time in that message.
     sent_at_ms: u64,
     clock: PeerClock,
+    round_trip: RoundTripMeter,
     /// Whether its last message had no incarnation.
     has_earlier_release: bool,
     /// From its last message, and the ticks since that.
@@ -131,7 +133,7 @@ impl Peers {
         }
     }
 
-    /// Makes the next flush send the messages that have waited long enough. Two followers of one leader exchange none.
+    /// Makes the next flush send the messages that have waited long enough. Two followers of one leader exchange only probes.
     pub fn tick(&mut self) {
         self.congested_ticks = self.congested_ticks.saturating_sub(1);
         for (&node, peer) in &mut self.peers {
@@ -140,7 +142,8 @@ impl Peers {
             peer.idle_ticks = peer.idle_ticks.saturating_add(1);
             peer.fitness_age_ticks += 1;
             peer.remaining_suspicion_ticks = peer.remaining_suspicion_ticks.saturating_sub(1);
-            let is_due = peer.idle_ticks >= HEARTBEAT_TICKS && !peer.messages.is_empty();
+            let needs_probe = peer.is_member && peer.round_trip.tick() && !peer.is_disconnected;
+            let is_due = needs_probe || (peer.idle_ticks >= HEARTBEAT_TICKS && !peer.messages.is_empty());
             if is_due && !std::mem::replace(&mut peer.is_due, true) {
                 self.due_nodes.push(node);
             }
@@ -197,7 +200,7 @@ impl Peers {
     /// Encodes the messages of the peers that are due.
     pub fn flush(
         &mut self,
-        wall_time_ms: u64,
+        now: Now,
         build_header: impl Fn(NodeId, &[ShardMessage]) -> IncarnationHeader,
         mut emit: impl FnMut(Event),
     ) {
@@ -206,13 +209,16 @@ impl Peers {
             (peer.is_due, peer.idle_ticks) = (false, 0);
             let messages = Vec::with_capacity(peer.messages.len());
             let (fitness, incarnation) = (Some(self.own_fitness), Some(build_header(node, &peer.messages)));
-            let mut combined = PeerMessage { wall_time_ms, messages, fitness, incarnation };
+            let (probe, echo) = if peer.is_member { peer.round_trip.build_fields(now) } else { (Probe::None, None) };
+            let (wall_time_ms, probe) = (now.wall_time_ms, probe.into());
+            let mut combined = PeerMessage { wall_time_ms, messages, fitness, incarnation, probe, echo };
             let mut combined_bytes = 0;
             for message in peer.messages.drain(..) {
                 let message_bytes = message.encoded_len();
                 if combined_bytes > 0 && combined_bytes + message_bytes > MAX_COMBINED_BYTES {
                     emit(Event::SendToPeer { node, message: combined.encode_to_vec().into() });
                     combined.messages.clear();
+                    combined.set_probe(Probe::None);
                     combined_bytes = 0;
                 }
                 combined_bytes += message_bytes;
@@ -237,6 +243,19 @@ impl Peers {
         }
     }
 
+    /// Records the `probe` and the `echo` of the last message of `node`.
+    pub fn record_probe(&mut self, node: NodeId, probe: Probe, echo: Option<Echo>, now: Now) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        peer.round_trip.record_fields(probe, echo, peer.sent_at_ms, now.instant);
+        if probe == Probe::Urgent {
+            self.mark_due(node);
+        }
+    }
+
+    pub fn estimate_round_trip(&self, node: NodeId) -> Option<Duration> {
+        self.peers.get(&node)?.round_trip.estimate_round_trip()
+    }
+
     /// Records that a large message to or from this node is arriving slowly.
     pub fn record_congestion(&mut self) {
         self.congested_ticks = 2 * LEASE_TICKS;
@@ -253,7 +272,10 @@ impl Peers {
 
     /// Also makes the next flush send `node` a message.
     pub fn record_connection(&mut self, node: NodeId) {
-        self.peers.entry(node).and_modify(|peer| peer.is_disconnected = false);
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.is_disconnected = false;
+            peer.round_trip.record_connection();
+        }
         self.mark_due(node);
     }
 

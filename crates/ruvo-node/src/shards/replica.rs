@@ -27,6 +27,8 @@ pub struct Replica {
     pub(super) shard: Shard,
     /// The shard's voters, in order of preference for leadership.
     pub(super) nodes: Vec<NodeId>,
+    /// The time that the distance between the voters adds to an election.
+    pub(super) election_delay: Duration,
     pub(super) term: u64,
     pub(super) leader: Option<NodeId>,
     pub(super) is_leader: bool,
@@ -61,6 +63,7 @@ impl Replica {
         Self {
             shard,
             nodes: Vec::new(),
+            election_delay: Duration::ZERO,
             term: 0,
             leader: None,
             is_leader: false,
@@ -124,8 +127,9 @@ impl Replica {
         self.read_checks.has_waiters()
     }
 
-    /// Whether the replica has lacked a leader or been behind for at least `duration`.
+    /// Whether the replica has lacked a leader or been behind for at least `duration`, and the round trips of an election.
     pub fn is_unavailable_for(&self, duration: Duration, now: Instant) -> bool {
+        let duration = duration + self.election_delay;
         match self.availability {
             Availability::Available => false,
             Availability::Unavailable { since } => now >= since + duration,

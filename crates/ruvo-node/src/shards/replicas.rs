@@ -121,6 +121,8 @@ impl ShardsView<'_> {
         }
         let (previous_term, previous_leader) = (replica.term, replica.leader);
         replica.set_status(&status, now);
+        // The pre-vote, the vote, and the new leader's first entry.
+        replica.election_delay = 3 * self.context.replication.estimate_max_round_trip(shard_id);
         // Until it splits, the replica also serves the later rows in its range.
         let (range, map) = (replica.shard.range(), &self.context.cluster_map);
         for row_index in map.find_shard_index(range.first) + 1..=map.find_shard_index(range.last) {

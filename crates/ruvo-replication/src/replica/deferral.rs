@@ -120,12 +120,18 @@ impl Replica {
         }
         let is_eligible = |&node: &NodeId| self.is_healthy(node) && !self.is_withdrawn(node, context);
         let mut followers = Vec::from_iter(self.list_other_members().filter(is_eligible));
+        let is_distant =
+            |&node: &NodeId| context.peers.estimate_round_trip(node).is_some_and(|it| it > MAX_TIMEOUT / 2);
         // A follower with devices gets every entry at once anyway.
         followers.sort_by_key(|node| {
             let follower = &leadership.followers[node];
-            (!follower.needs_commit_notification, follower.timeout_count)
+            (!follower.needs_commit_notification, is_distant(node), follower.timeout_count)
         });
         let quorum = raft::majority(leadership.followers.len() + 1);
+        // A distant quorum is always late, and a nearer follower may be among the deferred ones.
+        if followers.iter().take(quorum - 1).any(is_distant) {
+            return withdrawn_followers.collect();
+        }
         let can_wait = |node: &NodeId| {
             let progress = self.raft.get_progress(*node);
             !leadership.followers[node].needs_commit_notification

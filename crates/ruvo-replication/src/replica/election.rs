@@ -2,6 +2,8 @@
 //!
 //! The timer replaces that of raft-rs, which is unseeded and equally long whether or not the leader is known to be gone.
 
+use std::time::Duration;
+
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 use rand::RngExt;
@@ -18,7 +20,7 @@ use crate::position::extract_generation;
 pub const LEASE_TICKS: usize = 10;
 /// The random part of the wait before a campaign is below this.
 const JITTER_TICKS: usize = 2;
-/// Of three voters, both followers campaign within this time after their leader's last message.
+/// Of three voters in one region, both followers campaign within this time after their leader's last message.
 pub const MAX_CAMPAIGN_DELAY_TICKS: usize = LEASE_TICKS + 1 + JITTER_TICKS;
 /// The wait between campaigns without a leader, before backoff.
 const RETRY_TICKS: usize = 2;
@@ -50,17 +52,18 @@ impl Replica {
             return;
         }
         self.raft.increment_election_ticks();
-        // Candidates start in order of preference, so that they rarely split the vote.
-        let stagger_ticks = self.find_rank(self.leader(), context) + context.random.random_range(0..JITTER_TICKS);
+        // Candidates start in order of preference, and each after the vote request of the previous one has arrived.
+        let delay_ticks = self.count_delay_ticks(context) as usize;
+        let stagger_ticks =
+            self.find_rank(self.leader(), context) * (1 + delay_ticks) + context.random.random_range(0..JITTER_TICKS);
         let timeout_ticks = if self.election_timer.is_leader_missing {
             let exponent = self.election_timer.leaderless_term_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
-            (RETRY_TICKS + stagger_ticks) << exponent
+            ((RETRY_TICKS + stagger_ticks) << exponent) + delay_ticks
         } else {
             LEASE_TICKS + 1 + stagger_ticks
         };
         if self.raft.election_ticks() >= timeout_ticks {
-            self.leader().into_iter().for_each(|leader| context.peers.record_silent_leader(leader));
-            self.run_transition(Transition::ForgetLeader, context);
+            self.forget_silent_leader(context);
             self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
             if !self.can_campaign() && self.raft.election_ticks() >= LEASE_TICKS {
                 // A vote request would tell it whether it has been removed.
@@ -70,9 +73,17 @@ impl Replica {
         }
     }
 
+    pub fn estimate_max_round_trip(&self, context: &Context) -> Duration {
+        self.list_other_voters().filter_map(|node| context.peers.estimate_round_trip(node)).max().unwrap_or_default()
+    }
+
+    /// Returns the ticks that the distance to the voters adds to a timeout.
+    pub(super) fn count_delay_ticks(&self, context: &Context) -> u32 {
+        context.count_delay_ticks(self.estimate_max_round_trip(context))
+    }
+
     pub(super) fn handle_unreachable_leader(&mut self, leader: NodeId, context: &mut Context) {
-        context.peers.record_silent_leader(leader);
-        self.run_transition(Transition::ForgetLeader, context);
+        self.forget_silent_leader(context);
         self.raft.reset_election_ticks();
         self.campaign_if_first_candidate(Some(leader), context);
     }
@@ -135,6 +146,11 @@ impl Replica {
         // raft-rs compares the real ends of the logs.
         let is_sufficient = last_position >= self.rank_log(self.log().last_index());
         let last_position = if is_sufficient { last_position.max(self.log().last_position()) } else { last_position };
+        if is_pre_vote && self.leader().is_some() && !self.is_leader() && self.raft.election_ticks() >= LEASE_TICKS {
+            // Both have lost the leader. This replica campaigns at once if its log is better, and otherwise waits its turn.
+            self.forget_silent_leader(context);
+            self.raft.reset_election_ticks();
+        }
         if is_pre_vote && term > self.raft.term() && self.leader().is_none() {
             if last_position < self.log().last_position() {
                 // That candidate cannot get this vote, and this replica can get the candidate's.
@@ -183,6 +199,11 @@ impl Replica {
 
     pub(super) fn is_preferred_to_self(&self, node: NodeId) -> bool {
         self.list_preferred_voters().any(|voter| voter == node)
+    }
+
+    fn forget_silent_leader(&mut self, context: &mut Context) {
+        self.leader().into_iter().for_each(|leader| context.peers.record_silent_leader(leader));
+        self.run_transition(Transition::ForgetLeader, context);
     }
 
     /// A replica that skipped its shard's split is intact and empty.

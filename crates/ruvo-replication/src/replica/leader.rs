@@ -1,6 +1,6 @@
 //! A leader's proposals, its service to each follower, and the transfer of its leadership.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use raft::ProgressState;
@@ -19,7 +19,7 @@ use crate::{LogPosition, ProposeError};
 
 /// How long a preferred replica must keep up before it gets the leadership back.
 const STABLE_TICKS: u32 = 20;
-/// How long a transfer may block proposals.
+/// How long a transfer may block proposals, in addition to its round trips.
 const TRANSFER_TIMEOUT_TICKS: u32 = 3;
 /// A follower that has been silent for longer gets no WAL reads, snapshots or leadership.
 const MAX_SILENT_TICKS: u32 = 2 * HEARTBEAT_TICKS;
@@ -62,6 +62,8 @@ pub(super) struct Follower {
     pub requested_index: u64,
     /// What it must have at the next tick to count as keeping up.
     required_index: u64,
+    /// The next values of `required_index`, which a distant follower gets later.
+    delayed_indexes: VecDeque<u64>,
     /// The consecutive ticks in which it could lead and kept up.
     stable_ticks: u32,
     can_lead: bool,
@@ -137,8 +139,11 @@ impl Replica {
             None
         } else {
             // Waiting for the most preferred follower that keeps up avoids a second transfer.
+            // Between regions a transfer stalls the shard for several round trips, so only the first voter gets one.
+            let is_distant = self.count_delay_ticks(context) > 0;
             let candidate = list_candidates().find(|&(node, follower)| {
-                follower.stable_ticks > 0
+                (!is_distant || active.list_voters().next() == Some(node))
+                    && follower.stable_ticks > 0
                     && !follower.is_node_catching_up
                     && self.is_preferred_to_self(node)
                     && context.is_fit(node)
@@ -203,14 +208,18 @@ impl Replica {
     }
 
     pub(super) fn tick_leader(&mut self, context: &mut Context) {
-        let commit_index = self.commit_index();
+        let (commit_index, delay_ticks) = (self.commit_index(), self.count_delay_ticks(context));
         let Some(leadership) = &mut self.leadership else { return };
         for (&node, follower) in &mut leadership.followers {
             follower.silent_ticks = follower.silent_ticks.saturating_add(1);
             let matched_index = self.raft.get_progress(node).matched;
             let is_stable = follower.can_take_over() && matched_index >= follower.required_index;
             let sent_index = if follower.is_deferred { follower.requested_index.max(matched_index) } else { u64::MAX };
-            follower.required_index = follower.required_index.max(commit_index.min(sent_index));
+            follower.delayed_indexes.push_back(commit_index.min(sent_index));
+            let delay_ticks = context.count_delay_ticks(context.peers.estimate_round_trip(node).unwrap_or_default());
+            let due_count = follower.delayed_indexes.len().saturating_sub(delay_ticks as usize);
+            follower.required_index =
+                follower.delayed_indexes.drain(..due_count).fold(follower.required_index, u64::max);
             follower.is_rebuilding &=
                 !is_stable && follower.silent_ticks < IDLE_TIMEOUT_TICKS && !follower.is_suspended;
             follower.snapshot_restart_count *= u32::from(follower.is_rebuilding);
@@ -220,7 +229,7 @@ impl Replica {
         leadership.overloaded_ticks = if context.is_wal_overloaded() { leadership.overloaded_ticks + 1 } else { 0 };
         leadership.transfer_ticks =
             if self.raft.is_transferring_leadership() { leadership.transfer_ticks + 1 } else { 0 };
-        if leadership.transfer_ticks >= TRANSFER_TIMEOUT_TICKS {
+        if leadership.transfer_ticks >= TRANSFER_TIMEOUT_TICKS + 2 * delay_ticks {
             let transferee = self.raft.abort_transfer();
             let followers = leadership.followers.iter_mut().filter(|(node, _)| Some(**node) == transferee);
             followers.for_each(|(_, follower)| (follower.stable_ticks, follower.can_lead) = (0, false));

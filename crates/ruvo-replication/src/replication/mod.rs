@@ -22,6 +22,7 @@ use crate::incarnations::Incarnations;
 use crate::message::{Body, PeerMessage, ShardMessage};
 use crate::peers::Peers;
 use crate::replica::{LEASE_TICKS, Replica};
+use crate::round_trip::Probe;
 use crate::wal_writer::WalWriter;
 use crate::{
     CheckpointBuilder, CheckpointPosition, Configuration, Counters, EntryPreparer, Event, JobResult, MAX_ENTRY_BYTES,
@@ -141,7 +142,9 @@ impl Replication {
     /// Handles the `message` of an [`Event::SendToPeer`] on the authenticated node `from`.
     pub fn handle_peer_message(&mut self, from: NodeId, message: Bytes, now: Now) -> Result<(), PeerMessageError> {
         self.context.wall_time_ms = now.wall_time_ms;
-        let PeerMessage { wall_time_ms, mut messages, fitness, incarnation } = PeerMessage::decode(message)?;
+        let message = PeerMessage::decode(message)?;
+        let probe = message.probe();
+        let PeerMessage { wall_time_ms, mut messages, fitness, incarnation, echo, .. } = message;
         if from == self.context.node_id {
             return Err(PeerMessageError::OwnMessage { node: from });
         }
@@ -149,7 +152,9 @@ impl Replication {
             return Ok(());
         }
         self.context.peers.record_contact(from, wall_time_ms, incarnation.is_none(), now);
-        if messages.is_empty()
+        self.context.peers.record_probe(from, probe, echo, now);
+        // A node also sends probes and pre-votes if it receives nothing.
+        if (messages.is_empty() && (probe != Probe::Urgent || echo.is_some()))
             || !messages.iter().all(|it| matches!(&it.body, Some(Body::VoteRequest(request)) if request.is_pre_vote))
         {
             self.context.peers.record_answer(from);
@@ -425,7 +430,7 @@ impl Replication {
             let members = replicas.flat_map(Replica::list_other_members).filter(|&member| member != node);
             context.incarnations.build_header(node, members)
         };
-        context.peers.flush(now.wall_time_ms, build_header, |event| {
+        context.peers.flush(now, build_header, |event| {
             context.counters.peer_message_count += 1;
             context.outputs.push_back(Output::Event(event));
         });
@@ -474,6 +479,16 @@ impl Replication {
     /// ten ticks.
     pub fn peer_wall_time_ms(&self, node: NodeId, now: Now) -> Option<u64> {
         self.context.peers.estimate_wall_time_ms(node, now, self.context.options.tick_interval * LEASE_TICKS as u32)
+    }
+
+    /// Estimates the round trip to `node` without queues, if that shares a shard with this one and has answered a probe.
+    pub fn estimate_round_trip(&self, node: NodeId) -> Option<Duration> {
+        self.context.peers.estimate_round_trip(node)
+    }
+
+    /// Returns the longest such round trip to a voter of `shard`, or zero.
+    pub fn estimate_max_round_trip(&self, shard: ShardId) -> Duration {
+        self.replicas[&shard].estimate_max_round_trip(&self.context)
     }
 
     /// Lists the other nodes that have a replica of one of this node's shards.

@@ -64,6 +64,8 @@ pub struct Network {
     pub max_jitter_ms: u64,
     /// A delayed message arrives up to 5 s late, which may be after a restart.
     pub delay_probability: f64,
+    /// The further delay of each message, by its sender and its receiver.
+    pub link_delays_ms: BTreeMap<(usize, usize), u64>,
     /// A node with a slow link: the bytes that it receives per millisecond, and when its queue is empty.
     pub slow_links: BTreeMap<usize, (u64, u64)>,
     /// The nodes whose messages have only the fields of an earlier release.
@@ -463,6 +465,7 @@ impl Cluster {
         for _ in 0..=u32::from(self.random.random_bool(self.network.duplicate_probability)) {
             let is_delayed = self.random.random_bool(self.network.delay_probability);
             let delay_ms = self.random.random_range(0..=if is_delayed { 5000 } else { self.network.max_jitter_ms });
+            let delay_ms = delay_ms + self.network.link_delays_ms.get(&(from, to)).unwrap_or(&0);
             self.schedule_input(self.time_ms + 1 + delay_ms, to, Input::Message(NodeId(from as u32), message.clone()));
         }
     }

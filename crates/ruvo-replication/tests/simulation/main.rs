@@ -19,6 +19,7 @@ mod old_disks;
 mod partial_surveys;
 mod process;
 mod random_faults;
+mod regions;
 mod restored_children;
 mod scenarios;
 mod shutdown_proofs;
