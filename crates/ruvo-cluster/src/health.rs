@@ -5,6 +5,7 @@ mod links;
 mod recovery;
 #[cfg(test)]
 mod tests;
+mod tolerance;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +21,7 @@ use self::leaders::describe_leader_conflict;
 pub(crate) use self::leaders::list_leader_conflicts;
 pub use self::leaders::{LeaderConflict, Leadership};
 use self::recovery::{describe_conflict, format_shard_argument};
+pub use self::tolerance::LossTolerance;
 use crate::polling::select_leader;
 
 /// A replica that is further behind its leader would delay commits if they needed it. The statuses are not
@@ -88,6 +90,10 @@ pub struct ClusterHealth {
     /// What the controller waits for. Messages flow without it, but nodes and shards cannot change.
     pub controller_problem: Option<String>,
     pub node_problems: Vec<Problem<NodeId>>,
+    /// The shards that would survive fewer losses than the nodes permit.
+    pub placement_problems: Vec<Problem<ShardId>>,
+    /// What one further loss would stop.
+    pub loss_tolerances: Vec<LossTolerance>,
 }
 
 /// One cause, and the shards or nodes that it affects.
@@ -128,11 +134,16 @@ impl ClusterSurvey {
         let unlisted_problems = self.unlisted_ids.iter().map(|&node_id| (node_id, UNLISTED_NODE_ADVICE.to_owned()));
         let node_problems = group_problems(member_problems.chain(link_problems).chain(unlisted_problems));
         let critical_problems = group_problems(self.describe_leader_conflicts());
+        let placement_problems = self.list_placement_problems();
         let state = if !critical_problems.is_empty() || statuses.iter().any(|status| status.has_history_conflict()) {
             HealthState::Critical
         } else if !outages.is_empty() {
             HealthState::Unavailable
-        } else if degraded_shard_count > 0 || !node_problems.is_empty() || controller_problem.is_some() {
+        } else if degraded_shard_count > 0
+            || !node_problems.is_empty()
+            || controller_problem.is_some()
+            || !placement_problems.is_empty()
+        {
             HealthState::Degraded
         } else {
             HealthState::Healthy
@@ -152,6 +163,8 @@ impl ClusterSurvey {
             shard_problems: group_problems(outages),
             controller_problem,
             node_problems,
+            placement_problems,
+            loss_tolerances: self.assess_loss_tolerances(),
         }
     }
 

@@ -41,7 +41,7 @@ pub use administrator::{Administrator, NodeResults};
 pub use backup::{BackupManifest, RestoredNode, load_due_shards, restore_node, salvage_node};
 pub use error::ClusterError;
 pub use forks::KeptHistory;
-pub use health::{ClusterHealth, ClusterSurvey, HealthState, LeaderConflict, Leadership, Problem};
+pub use health::{ClusterHealth, ClusterSurvey, HealthState, LeaderConflict, Leadership, LossTolerance, Problem};
 pub use local_cluster::{ClusterOptions, LocalCluster};
 pub use local_node::LocalNode;
 pub use provisioning::{ClusterSpec, DEFAULT_RETENTION, NodeSpec, provision_cluster};

@@ -50,6 +50,8 @@ pub struct ClusterOptions {
     pub node_cpus: Vec<Vec<usize>>,
     /// The address of each new node, by node index. A node without an entry uses 127.0.0.1.
     pub node_addresses: Vec<Ipv4Addr>,
+    /// The region of each new node, by node index. Each region has its own 3 zones. A node without an entry has none.
+    pub node_regions: Vec<String>,
     /// Whether nodes outlive this process. Otherwise they are killed when the cluster is dropped or the process ends.
     pub is_detached: bool,
     /// Whether peer traffic passes through proxies in this process, which [`LocalCluster::partition`] needs.
@@ -66,6 +68,7 @@ impl ClusterOptions {
             spec: ClusterSpec { reusable_token_lifetime: Some(TOKEN_LIFETIME), ..ClusterSpec::default() },
             node_cpus: Vec::new(),
             node_addresses: Vec::new(),
+            node_regions: Vec::new(),
             is_detached: false,
             has_partition_proxies: false,
         }
@@ -321,10 +324,15 @@ fn build_local_spec(directory: &Path, options: &ClusterOptions) -> Result<Cluste
 fn describe_nodes(directory: &Path, indexes: Range<usize>, options: &ClusterOptions) -> Result<Vec<NodeSpec>> {
     let ports = reserve_ports(&get_user_directory().join("ports"), directory, 4 * indexes.len())?;
     let find_address = |index: usize| options.node_addresses.get(index).unwrap_or(&Ipv4Addr::LOCALHOST);
-    let describe_node = |(index, &[ports @ .., monitoring_port]): (usize, &[u16; 4])| NodeSpec {
-        ports,
-        monitoring_port: Some(monitoring_port),
-        ..NodeSpec::new(find_address(index).to_string(), format!("zone-{}", index % ZONE_COUNT))
+    let describe_node = |(index, &[ports @ .., monitoring_port]): (usize, &[u16; 4])| {
+        let region = options.node_regions.get(index).cloned().unwrap_or_default();
+        let zone = format!("{}-{}", if region.is_empty() { "zone" } else { &region }, index % ZONE_COUNT);
+        NodeSpec {
+            region,
+            ports,
+            monitoring_port: Some(monitoring_port),
+            ..NodeSpec::new(find_address(index).to_string(), zone)
+        }
     };
     Ok(indexes.zip(ports.as_chunks().0).map(describe_node).collect())
 }

@@ -9,7 +9,9 @@ use ruvo_relay::format_error_chain;
 
 use crate::administrator::Administrator;
 use crate::error::{ClusterError, Result};
-use crate::provisioning::{NodeSpec, provision_added_nodes, rename_abandoned_directory, update_operator_files};
+use crate::provisioning::{
+    NodeSpec, provision_added_nodes, rename_abandoned_directory, update_operator_files, validate_region,
+};
 
 /// The time that the controller has to commit a command, which includes its election.
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(30);
@@ -117,6 +119,12 @@ impl Administrator {
     /// Changes how long an unacknowledged envelope is kept, also one that is queued.
     pub fn set_retention(&self, retention: Duration) -> Result<()> {
         update_operator_files(&self.cluster_map_path, &self.run_command(&Command::SetRetention { retention })?)
+    }
+
+    /// Puts every node of `zones` into `region`, or into none if that is empty. The controller then moves replicas.
+    pub fn set_region(&self, region: String, zones: Vec<String>) -> Result<()> {
+        validate_region(&region)?;
+        update_operator_files(&self.cluster_map_path, &self.run_command(&Command::SetRegion { zones, region })?)
     }
 
     /// Replaces the controller's settings.

@@ -1,6 +1,6 @@
 //! Generates the keys, certificates and configuration files of a new cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -83,6 +83,9 @@ pub struct NodeSpec {
     pub host: String,
     /// The failure domain.
     pub zone: String,
+    /// The set of zones that may fail together, or empty.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub region: String,
     /// The ports for devices, peers and operators.
     #[serde(default = "get_default_ports")]
     pub ports: [u16; 3],
@@ -122,9 +125,13 @@ impl ClusterSpec {
             return reject("the node count", format!("at least {REPLICA_COUNT}"), self.nodes.len().to_string());
         }
         self.policy.validate()?;
-        let mut addresses = BTreeSet::new();
+        let (mut addresses, mut regions) = (BTreeSet::new(), BTreeMap::new());
         for node in &self.nodes {
             node.validate()?;
+            if let Some(region) = regions.insert(&node.zone, &node.region).filter(|&region| *region != node.region) {
+                let value = format!("{region:?} and {:?} in zone {:?}", node.region, node.zone);
+                return reject("region", "the same for all nodes of a zone".to_owned(), value);
+            }
             let mut ports = node.ports.into_iter().chain(node.find_monitoring_port());
             if let Some(port) = ports.find(|&port| !addresses.insert(node.format_address(port))) {
                 let address = node.format_address(port);
@@ -170,7 +177,7 @@ impl ClusterSpec {
 impl NodeSpec {
     /// Returns a node with the default ports.
     pub fn new(host: String, zone: String) -> Self {
-        Self { host, zone, ports: get_default_ports(), monitoring_port: None }
+        Self { host, zone, region: String::new(), ports: get_default_ports(), monitoring_port: None }
     }
 
     pub(crate) fn validate(&self) -> Result<()> {
@@ -185,6 +192,7 @@ impl NodeSpec {
         if self.zone.is_empty() || self.zone.trim() != self.zone {
             return reject("zone", "a name without surrounding whitespace", &self.zone);
         }
+        validate_region(&self.region)?;
         let ports = Vec::from_iter(self.ports.into_iter().chain(self.find_monitoring_port()));
         if ports.contains(&0) || !ports.iter().all_unique() {
             return reject("the ports", "distinct numbers from 1 to 65535", &ports.iter().join(" "));
@@ -193,7 +201,7 @@ impl NodeSpec {
     }
 
     pub(crate) fn describe(&self, node_id: NodeId) -> NodeInfo {
-        NodeInfo::new(node_id, self.zone.clone(), self.format_addresses())
+        NodeInfo { region: self.region.clone(), ..NodeInfo::new(node_id, self.zone.clone(), self.format_addresses()) }
     }
 
     fn find_monitoring_port(&self) -> Option<u16> {
@@ -226,6 +234,14 @@ impl NodeSpec {
             monitoring: self.find_monitoring_port().map(|port| (address, port).into()),
         }
     }
+}
+
+pub(crate) fn validate_region(region: &str) -> Result<()> {
+    if region.trim() == region {
+        return Ok(());
+    }
+    let expectation = "a name without surrounding whitespace".to_owned();
+    Err(ClusterError::InvalidSetting { name: "region", expectation, value: format!("{region:?}") })
 }
 
 /// Writes a new cluster's files to `directory`, and never replaces a file.

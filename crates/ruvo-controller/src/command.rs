@@ -11,6 +11,8 @@ use crate::{
     ClusterMap, ClusterMapError, MapDelta, NodeInfo, NodeState, Policy, REPLICA_COUNT, VOTER_COUNT_FEATURE_VERSION,
 };
 
+const REGION_FEATURE_VERSION: u32 = 4;
+
 /// One change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "command", rename_all = "snake_case")]
@@ -29,6 +31,11 @@ pub enum Command {
     SplitShard {
         shard_id: ShardId,
         last_hash: u64,
+    },
+    /// Puts every node of `zones` into `region`, or into none if that is empty.
+    SetRegion {
+        zones: Vec<String>,
+        region: String,
     },
     SetPolicy {
         policy: Policy,
@@ -52,6 +59,10 @@ pub enum CommandError {
     UnknownNode { node_id: NodeId },
     #[error("the cluster has no shard {shard_id}")]
     UnknownShard { shard_id: ShardId },
+    #[error("the cluster has no zone {zone:?}")]
+    UnknownZone { zone: String },
+    #[error("zone {zone:?} is in region {region:?}, and a zone has one region; see `ruvo admin set-region`")]
+    OtherRegion { zone: String, region: String },
     #[error("node_id {node_id} belongs to another node")]
     NodeIdInUse { node_id: NodeId },
     #[error("the address {address:?} belongs to another node")]
@@ -87,6 +98,7 @@ impl Command {
         match self {
             Self::AddNodes { nodes } => add_nodes(map, nodes, &mut delta)?,
             Self::SetNodeState { node_ids, state } => set_node_state(map, node_ids, *state, &mut delta)?,
+            Self::SetRegion { zones, region } => set_region(map, zones, region, &mut delta)?,
             &Self::SplitShard { shard_id, last_hash } => split_shard(map, shard_id, last_hash, &mut delta)?,
             &Self::RaiseFeatureVersion { feature_version } => {
                 delta.feature_version = feature_version.max(map.feature_version);
@@ -110,10 +122,14 @@ impl Command {
             Self::SetPolicy { policy } => {
                 policy.validate()?;
                 if policy.find_min_feature_version() > map.feature_version.max(map.policy.find_min_feature_version()) {
-                    return Err(CommandError::UpgradeNotFinalized { setting: "that number of replicas" });
+                    return Err(CommandError::UpgradeNotFinalized { setting: "that policy" });
                 }
                 delta.policy = policy.clone();
             }
+        }
+        // Earlier releases drop the field.
+        if map.feature_version < REGION_FEATURE_VERSION && delta.nodes.iter().any(|node| !node.region.is_empty()) {
+            return Err(CommandError::UpgradeNotFinalized { setting: "a region" });
         }
         Ok((delta != MapDelta::start(map)).then_some(delta))
     }
@@ -133,7 +149,22 @@ fn add_nodes(map: &ClusterMap, nodes: &[NodeInfo], delta: &mut MapDelta) -> Resu
         if let Some(address) = list_addresses(node).into_iter().find(|address| !addresses.insert(address)) {
             return Err(CommandError::AddressInUse { address: address.clone() });
         }
-        delta.add_node(node.clone());
+        let zone_node = map.list_members().chain(&delta.nodes).find(|listed| listed.zone == node.zone);
+        let region = zone_node.map_or(&node.region, |listed| &listed.region).clone();
+        if !node.region.is_empty() && node.region != region {
+            return Err(CommandError::OtherRegion { zone: node.zone.clone(), region });
+        }
+        delta.add_node(NodeInfo { region, ..node.clone() });
+    }
+    Ok(())
+}
+
+fn set_region(map: &ClusterMap, zones: &[String], region: &str, delta: &mut MapDelta) -> Result<(), CommandError> {
+    if let Some(zone) = zones.iter().find(|&zone| map.list_members().all(|node| node.zone != *zone)) {
+        return Err(CommandError::UnknownZone { zone: zone.clone() });
+    }
+    for node in map.list_members().filter(|node| zones.contains(&node.zone) && node.region != region) {
+        delta.add_node(NodeInfo { region: region.to_owned(), ..node.clone() });
     }
     Ok(())
 }

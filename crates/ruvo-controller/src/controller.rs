@@ -146,6 +146,7 @@ impl Controller {
             self.liveness.select_suspects(&self.map, now);
         }
         self.needs_plan |= self.liveness.update_unfitness(self.map.policy.dead_node_timeout, now);
+        self.needs_plan |= self.liveness.update_outages(&self.map, now);
         let dead_nodes = self.liveness.probe_suspects(self.map.policy.dead_node_timeout, now, outbox);
         if std::mem::take(&mut self.needs_plan) || !dead_nodes.is_empty() {
             self.record_observations(&dead_nodes);

@@ -33,7 +33,7 @@ impl FailureDomain {
     }
 
     /// Whether `replica_count` replicas on `nodes` can keep a majority without any one domain of this kind.
-    pub(crate) fn is_loss_tolerable(self, replica_count: usize, nodes: &[&NodeInfo]) -> bool {
+    pub fn is_loss_tolerable(self, replica_count: usize, nodes: &[&NodeInfo]) -> bool {
         let mut sizes = BTreeMap::<&str, usize>::new();
         nodes.iter().for_each(|node| *sizes.entry(self.get_name(node)).or_default() += 1);
         sizes.into_values().map(|size| size.min((replica_count - 1) / 2)).sum::<usize>() >= replica_count

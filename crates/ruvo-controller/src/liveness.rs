@@ -13,6 +13,9 @@ use crate::{ClusterMap, Message, NodeReport, Outbox};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
+/// An outage is lasting once a node has been silent for this many times `dead_node_timeout`.
+const LASTING_OUTAGE_FACTOR: u32 = 6;
+
 /// The latest report of each node, without its shards, and the probes.
 #[derive(Default)]
 pub struct Liveness {
@@ -21,6 +24,8 @@ pub struct Liveness {
     /// The nodes that have been unfit in this term.
     unfit_nodes: BTreeMap<NodeId, Unfitness>,
     unfitness_updated_at: Option<Instant>,
+    /// When this leader first saw each dead node as dead, and whether its outage has become lasting.
+    outages: BTreeMap<NodeId, (Instant, bool)>,
 }
 
 struct Probe {
@@ -86,6 +91,23 @@ impl Liveness {
         is_changed
     }
 
+    /// Records the dead nodes of `map`, and returns whether an outage has become lasting.
+    pub fn update_outages(&mut self, map: &ClusterMap, now: Instant) -> bool {
+        self.outages.retain(|&node_id, _| map.find_node(node_id).is_some_and(|node| node.is_dead));
+        let remaining_time = map.policy.dead_node_timeout.saturating_mul(LASTING_OUTAGE_FACTOR - 1);
+        let mut is_changed = false;
+        for node in map.list_members().filter(|node| node.is_dead) {
+            let (since, is_lasting) = self.outages.entry(node.node_id).or_insert((now, false));
+            is_changed |= now - *since >= remaining_time && !std::mem::replace(is_lasting, true);
+        }
+        is_changed
+    }
+
+    /// Whether the node has been dead for so long that its replicas are replaced however many others are dead.
+    pub fn has_lasting_outage(&self, node_id: NodeId) -> bool {
+        self.outages.get(&node_id).is_some_and(|&(_, is_lasting)| is_lasting)
+    }
+
     /// Whether the node is fit, and has not been unfit recently.
     pub fn is_fit(&self, node_id: NodeId) -> bool {
         !self.reports.get(&node_id).is_some_and(NodeReport::is_unfit)
@@ -99,6 +121,11 @@ impl Liveness {
 
     pub fn get_spare_disk_bytes(&self, node_id: NodeId) -> Option<u64> {
         self.reports.get(&node_id)?.spare_disk_bytes
+    }
+
+    /// Lists the round trips in milliseconds from the node to other regions.
+    pub fn list_round_trips(&self, node_id: NodeId) -> impl Iterator<Item = (&String, &u64)> {
+        self.reports.get(&node_id).into_iter().flat_map(|report| &report.round_trips_ms)
     }
 
     pub fn has_reported(&self, node_id: NodeId) -> bool {

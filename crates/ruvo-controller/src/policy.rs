@@ -36,6 +36,9 @@ pub struct Policy {
     pub load_interval: Duration,
     /// Without it, the controller only empties dead, draining and withdrawn nodes.
     pub is_balancing_enabled: bool,
+    /// Whether leaders leave a region whose quorums are further away than another region's.
+    #[serde(skip_serializing_if = "is_true")]
+    pub prefers_near_leaders: bool,
 }
 
 impl Default for Policy {
@@ -49,6 +52,7 @@ impl Default for Policy {
             hot_shard_load: 8_000,
             load_interval: Duration::from_secs(5 * 60),
             is_balancing_enabled: true,
+            prefers_near_leaders: true,
         }
     }
 }
@@ -56,7 +60,9 @@ impl Default for Policy {
 impl Policy {
     /// Returns the lowest feature version at which every node accepts these settings.
     pub fn find_min_feature_version(&self) -> u32 {
-        let is_new = self.shard_replica_count != REPLICA_COUNT || self.controller_replica_count > 5;
+        let is_new = self.shard_replica_count != REPLICA_COUNT
+            || self.controller_replica_count > 5
+            || !self.prefers_near_leaders;
         if is_new { VOTER_COUNT_FEATURE_VERSION } else { 1 }
     }
 
@@ -76,7 +82,12 @@ impl Policy {
     }
 }
 
-/// Earlier releases refuse the key.
+// Earlier releases refuse these keys, so their defaults are omitted.
+
+fn is_true(value: &bool) -> bool {
+    *value
+}
+
 fn is_min_replica_count(count: &usize) -> bool {
     *count == REPLICA_COUNT
 }

@@ -1,5 +1,6 @@
 //! What a node tells the controller's leader. A node reports only changes, so an idle cluster sends nothing.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
@@ -16,6 +17,7 @@ const MAX_REPORT_DISTANCE: u64 = 1 << 20;
 /// A load below this many events per second is not worth a report.
 const MIN_LOAD: u64 = 20;
 const MIN_STORED_BYTES: u64 = 1 << 20;
+const MIN_ROUND_TRIP_MS: u64 = 10;
 /// One WAL segment.
 const MIN_SPARE_BYTES: u64 = 16 << 20;
 
@@ -41,6 +43,9 @@ pub struct NodeReport {
     pub spare_disk_bytes: Option<u64>,
     /// Why it is unfit to serve, if it is.
     pub withdrawal_reason: Option<WithdrawalReason>,
+    /// The shortest round trip to a replication peer in each other region, in milliseconds.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub round_trips_ms: BTreeMap<String, u64>,
 }
 
 /// The state of one Raft group, from its leader.
@@ -177,6 +182,9 @@ impl NodeReport {
             && self.overriding_map_version == other.overriding_map_version
             && self.spare_disk_bytes.is_some() == other.spare_disk_bytes.is_some()
             && is_close(self.spare_disk_bytes.unwrap_or(0), other.spare_disk_bytes.unwrap_or(0), MIN_SPARE_BYTES)
+            && self.round_trips_ms.keys().eq(other.round_trips_ms.keys())
+            && (self.round_trips_ms.values().zip(other.round_trips_ms.values()))
+                .all(|(&left, &right)| is_close(left, right, MIN_ROUND_TRIP_MS))
             && self.shards.len() == other.shards.len()
             && self.shards.iter().zip(&other.shards).all(|(left, right)| left.is_similar(right))
     }

@@ -90,6 +90,9 @@ impl LocalRelay {
         let reusable_token_lifetime = cluster_options.spec.reusable_token_lifetime;
         cluster_options.spec = ClusterSpec { retention: workload.retention(), reusable_token_lifetime, ..spec.clone() };
         cluster_options.spec.rate_limits.is_enabled = false;
+        // Version 0.2.0 has no regions.
+        let sites = (0..node_count + added_count).map_while(|index| workload.network.as_ref()?.find_site(index));
+        cluster_options.node_regions = sites.filter(|_| program.is_none()).map(str::to_owned).collect();
         let machines = Machines::create(workload, node_count + added_count, cpus)?;
         match &machines.network {
             Some(network) => cluster_options.node_addresses = network.list_node_addresses(),

@@ -523,3 +523,29 @@ fn restart_is_approved_after_four_surveys_during_which_the_map_changes() {
         assert_eq!((survey_count, blockers.is_empty()), (expected_survey_count, is_approved), "{blockers:?}");
     }
 }
+
+#[test]
+fn status_names_the_losses_that_would_stop_a_shard() {
+    let list_fatal_losses = |survey: &ClusterSurvey| {
+        let tolerances = survey.assess_health().loss_tolerances;
+        tolerances.into_iter().map(|it| it.stopped_shards.into_keys().join(" ")).collect_vec()
+    };
+    let mut survey = build_survey(3);
+    assert_eq!(list_fatal_losses(&survey), ["", ""]);
+    survey.statuses.insert(NodeId(2), Err("refused".to_owned()));
+    assert_eq!(list_fatal_losses(&survey), ["h0 h1", "z0 z1"]);
+
+    // Two regions permit no better placement.
+    let mut survey = build_survey(3);
+    survey.cluster_map.nodes.iter_mut().zip(["eu", "eu", "us"]).for_each(|(node, region)| node.region = region.into());
+    assert_eq!(list_fatal_losses(&survey), ["", "", "eu"]);
+    assert_eq!(survey.assess_health().state, HealthState::Healthy);
+}
+
+#[test]
+fn avoidable_majority_in_one_region_degrades_the_cluster() {
+    let mut survey = build_survey(9);
+    survey.cluster_map.nodes.iter_mut().for_each(|node| node.region = format!("r{}", node.node_id.0 / 3));
+    let health = survey.assess_health();
+    assert_eq!((health.state, health.placement_problems[0].ids.len()), (HealthState::Degraded, 18));
+}

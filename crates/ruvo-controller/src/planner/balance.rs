@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::distance::is_near;
 use super::layout::{Group, Layout};
 
 /// A step needs a difference between two nodes of this many times the group's weight. Above 1, noise moves nothing.
@@ -81,7 +82,8 @@ fn find_transfer_chain(layout: &Layout, source: usize) -> Option<Vec<(usize, usi
             }
             let cost = chain.cost + compute_cost(chain.last_node, chain.received_weight - weight);
             let is_in_chain = |index: usize| index == source || chain.transfers.iter().any(|&(_, node)| node == index);
-            for &follower in members.iter().filter(|&&member| layout.nodes[member].is_fit && !is_in_chain(member)) {
+            let may_lead = |member: usize| layout.nodes[member].is_fit && is_near(layout, members, member);
+            for &follower in members.iter().filter(|&&member| may_lead(member) && !is_in_chain(member)) {
                 let transfers = [&chain.transfers[..], &[(group_index, follower)]].concat();
                 let min_gain = 2.0 * (MIN_DIFFERENCE_FACTOR - 1.0) * weight.max(chain.received_weight).powi(2);
                 if cost + compute_cost(follower, *weight) < -min_gain {

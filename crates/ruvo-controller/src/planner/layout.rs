@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use ruvo_protocol::{NodeId, ShardId};
 
+use super::distance::Distances;
 use crate::failure_domain::{Conflicts, compute_replica_count, count_conflicts};
 use crate::liveness::Liveness;
 use crate::{CONTROLLER_SHARD_ID, ClusterMap, MapDelta, NodeInfo, NodeState, ShardInfo, ShardReport};
@@ -33,6 +34,7 @@ pub struct Layout<'a> {
     pub groups: Vec<Group<'a>>,
     /// The events per second of the average shard.
     pub mean_load: f64,
+    pub distances: Distances<'a>,
     pub delta: MapDelta,
     move_count: usize,
     max_peer_count: usize,
@@ -41,6 +43,7 @@ pub struct Layout<'a> {
 pub struct NodeLoad<'a> {
     pub info: &'a NodeInfo,
     pub is_available: bool,
+    pub has_lasting_outage: bool,
     pub is_fit: bool,
     pub is_evicted: bool,
     pub is_disk_low: bool,
@@ -76,10 +79,11 @@ pub struct Group<'a> {
 }
 
 impl<'a> Layout<'a> {
-    pub fn new(map: &'a ClusterMap, liveness: &Liveness, reports: &'a BTreeMap<ShardId, ShardReport>) -> Self {
+    pub fn new(map: &'a ClusterMap, liveness: &'a Liveness, reports: &'a BTreeMap<ShardId, ShardReport>) -> Self {
         let build_node = |info: &'a NodeInfo| NodeLoad {
             info,
             is_available: liveness.is_available(info.node_id),
+            has_lasting_outage: liveness.has_lasting_outage(info.node_id),
             is_disk_low: liveness.is_disk_low(info.node_id),
             is_fit: liveness.is_fit(info.node_id),
             is_evicted: liveness.is_evicted(info.node_id),
@@ -121,6 +125,7 @@ impl<'a> Layout<'a> {
             nodes: map.nodes.iter().map(build_node).collect(),
             groups: map.list_groups().map(build_group).collect(),
             mean_load: 0.0,
+            distances: Distances::new(map, liveness),
             delta: MapDelta::start(map),
             move_count: 0,
             max_peer_count: MAX_COPYSET_COUNT * (shard_replica_count - 1),

@@ -1,6 +1,7 @@
 //! Decides the next moves and splits, most urgent first. A plan changes each shard at most once.
 
 mod balance;
+mod distance;
 mod layout;
 mod repair;
 mod split;
@@ -24,6 +25,7 @@ pub fn plan_changes(map: &ClusterMap, liveness: &Liveness, reports: &BTreeMap<Sh
         if !split::split_shards(&mut layout) {
             balance::balance_replicas(&mut layout);
         }
+        distance::move_distant_leaders(&mut layout);
         balance::balance_leaders(&mut layout);
     }
     layout.delta

@@ -7,7 +7,7 @@ use crate::failure_domain::Conflicts;
 use crate::{FailureDomain, NodeState};
 
 /// If more than one in this many nodes is dead, the likely cause is a partition or the outage of a zone. Rebuilding so
-/// much would overload the rest, so only the operator starts it, by draining those nodes.
+/// much loads the rest, so it waits until the outage is lasting, or the operator drains those nodes.
 const NODES_PER_DEAD_NODE: usize = 5;
 /// A new replication peer counts like this fraction of the group's weight, which favors existing copysets.
 const NEW_PEER_COST: f64 = 0.5;
@@ -24,13 +24,13 @@ pub fn replace_unwanted_replicas(layout: &mut Layout) {
         }
         let is_joining = |member: usize| !group.info.replicas.contains(&layout.nodes[member].info.node_id);
         let is_unwanted = |&member: &usize| {
-            let NodeLoad { info, is_available, is_evicted, is_disk_low, .. } = layout.nodes[member];
+            let NodeLoad { info, is_available, is_evicted, is_disk_low, has_lasting_outage, .. } = layout.nodes[member];
             let is_draining = info.state != NodeState::Active;
             // A move to a draining node finishes first. Cancelling it could alternate with the reverse move forever.
             if is_joining(member) {
                 info.is_dead || is_disk_low || is_evicted || (is_draining && !is_available)
             } else {
-                is_draining || (info.is_dead && replaces_dead_nodes)
+                is_draining || (info.is_dead && (replaces_dead_nodes || has_lasting_outage))
             }
         };
         let unwanted_members = group.members.iter().copied().filter(is_unwanted);

@@ -4,6 +4,7 @@ mod eviction;
 mod gossip;
 mod planning;
 mod progress;
+mod regions;
 mod upgrade;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,6 +41,8 @@ struct Model {
     /// The bytes of the whole hash space.
     stored_bytes: u64,
     has_large_backlogs: bool,
+    /// The round trips that each node reports, by its region.
+    round_trips_ms: BTreeMap<String, BTreeMap<String, u64>>,
     moved_replica_count: usize,
     /// The shards that have moved. Their new leaders have measured no load.
     moved_shards: BTreeSet<ShardId>,
@@ -72,6 +75,7 @@ impl Model {
             loads,
             stored_bytes: 0,
             has_large_backlogs: false,
+            round_trips_ms: BTreeMap::new(),
             moved_replica_count: 0,
             moved_shards,
         }
@@ -157,6 +161,11 @@ impl Model {
             // A node without replicas has no peers with which to compare itself.
             withdrawal_reason: (self.slow_nodes.contains(&node_id) && shards.clone().next().is_some())
                 .then_some(WithdrawalReason::SlowDisk),
+            round_trips_ms: self
+                .round_trips_ms
+                .get(&self.map.find_node(node_id).unwrap().region)
+                .cloned()
+                .unwrap_or_default(),
             ..NodeReport::default()
         }
     }

@@ -22,7 +22,7 @@ impl Model {
     }
 
     /// Returns the heaviest node's share of the hash space relative to the mean, counting `replica_count` of each shard.
-    fn measure_imbalance(&self, replica_count: usize) -> f64 {
+    pub(super) fn measure_imbalance(&self, replica_count: usize) -> f64 {
         let mut shares = BTreeMap::<NodeId, f64>::new();
         for shard in &self.map.shards {
             let HashRange { first, last } = self.map.find_range(shard.first_hash);

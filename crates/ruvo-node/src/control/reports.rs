@@ -1,5 +1,6 @@
 //! What the node reports to the controller's leader.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use prost::Message;
@@ -70,7 +71,23 @@ impl ControlView<'_> {
             is_disk_low: self.shards.get_node_disk_level(self.context.node_id) != DiskLevel::Normal,
             spare_disk_bytes: self.shards.spare_disk_bytes(),
             withdrawal_reason: self.context.replication.get_withdrawal_reason(self.context.node_id),
+            round_trips_ms: self.measure_regions(),
         }
+    }
+
+    /// Returns [`NodeReport::round_trips_ms`].
+    fn measure_regions(&self) -> BTreeMap<String, u64> {
+        let (replication, mut round_trips_ms) = (&self.context.replication, BTreeMap::new());
+        let find_region = |node_id| self.context.cluster_map.find_node(node_id).map(|node| &node.region);
+        for node_id in replication.list_peers() {
+            if let Some(region) = find_region(node_id).filter(|&it| Some(it) != find_region(self.context.node_id))
+                && let Some(round_trip) = replication.estimate_round_trip(node_id)
+            {
+                let shortest_ms = round_trips_ms.entry(region.clone()).or_insert(u64::MAX);
+                *shortest_ms = convert_to_ms(round_trip).min(*shortest_ms);
+            }
+        }
+        round_trips_ms
     }
 }
 

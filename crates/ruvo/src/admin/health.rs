@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use itertools::Itertools;
-use ruvo_cluster::{Administrator, ClusterHealth, ClusterSurvey, HealthState, Problem};
-use ruvo_controller::{CONTROLLER_SHARD_ID, NodeState};
+use ruvo_cluster::{Administrator, ClusterHealth, ClusterSurvey, HealthState, LossTolerance, Problem};
+use ruvo_controller::{CONTROLLER_SHARD_ID, FailureDomain, NodeState};
 use ruvo_protocol::{NodeId, ShardId};
 use serde_json::{Value, json};
 
@@ -91,6 +91,7 @@ fn format_status(survey: &ClusterSurvey, health: &ClusterHealth) -> String {
             health.degraded_shard_count
         ),
         format!("devices  {connection_count} connected"),
+        format!("survives {}", format_loss_tolerances(&health.loss_tolerances)),
     ];
     if !health.is_upgrade_finalized {
         lines.push("upgrade  not finalized: once every node is upgraded, run `ruvo admin finalize-upgrade`".to_owned());
@@ -105,6 +106,7 @@ fn format_status(survey: &ClusterSurvey, health: &ClusterHealth) -> String {
     }
     let mut problems = format_problems(&health.critical_problems, format_shard_ids);
     problems.extend(format_problems(&health.shard_problems, format_shard_ids));
+    problems.extend(format_problems(&health.placement_problems, format_shard_ids));
     problems.extend(health.controller_problem.iter().map(|description| format!("  the controller: {description}")));
     // The problems of nodes name the command that resolves a conflict, which precedes every other.
     let index = if health.state == HealthState::Critical { 0 } else { problems.len() };
@@ -132,6 +134,26 @@ fn format_status(survey: &ClusterSurvey, health: &ClusterHealth) -> String {
         }));
     }
     lines.join("\n")
+}
+
+/// Names the kinds of loss that stop no shard, and the worst loss of each other kind.
+fn format_loss_tolerances(tolerances: &[LossTolerance]) -> String {
+    let get_noun = |tolerance: &LossTolerance| match tolerance.domain {
+        FailureDomain::Machine => "machine",
+        FailureDomain::Zone => "zone",
+        FailureDomain::Region => "region",
+    };
+    let survived = tolerances.iter().filter(|it| it.stopped_shards.is_empty()).map(get_noun).join(" or ");
+    let format_worst_loss = |tolerance: &LossTolerance| {
+        let (name, shard_ids) = tolerance.stopped_shards.iter().rev().max_by_key(|(_, shard_ids)| shard_ids.len())?;
+        let name = if name.is_empty() { "\"\"".to_owned() } else { name.escape_debug().to_string() };
+        Some(format!("{} {name} ({} of the shards)", get_noun(tolerance), shard_ids.len()))
+    };
+    match (survived.as_str(), tolerances.iter().filter_map(format_worst_loss).join(" or ").as_str()) {
+        (survived, "") => format!("the loss of any one {survived}"),
+        ("", worst) => format!("not the loss of {worst}"),
+        (survived, worst) => format!("the loss of any one {survived}, but not of {worst}"),
+    }
 }
 
 fn format_problems<Id>(problems: &[Problem<Id>], format_subject: impl Fn(&[Id]) -> String) -> Vec<String> {

@@ -24,6 +24,9 @@ pub enum MembershipCommand {
         /// Its failure domain.
         #[arg(long)]
         zone: Option<String>,
+        /// The region of that zone [default: that of the zone's other nodes].
+        #[arg(long)]
+        region: Option<String>,
         /// Its ports for devices, peers and operators [default: 7400 7401 7402].
         #[arg(long, num_args = 3, value_names = ["DEVICE", "PEER", "ADMIN"])]
         ports: Option<Vec<u16>>,
@@ -31,7 +34,7 @@ pub enum MembershipCommand {
         #[arg(long)]
         monitoring_port: Option<u16>,
         /// A file like that of `init`. Each of its nodes that the cluster lacks is added.
-        #[arg(long, conflicts_with_all = ["host", "zone", "ports", "monitoring_port"])]
+        #[arg(long, conflicts_with_all = ["host", "zone", "region", "ports", "monitoring_port"])]
         spec: Option<PathBuf>,
     },
     /// Move every replica off some nodes, which stay in the cluster.
@@ -66,6 +69,14 @@ pub enum MembershipCommand {
         #[arg(long, value_parser = parse_duration, default_value = "60s")]
         wait: Duration,
     },
+    /// Put zones into a region. The controller then moves replicas until no region has a shard's majority.
+    SetRegion {
+        /// The region's name, or "" for none.
+        region: String,
+        /// Its zones.
+        #[arg(required = true)]
+        zones: Vec<String>,
+    },
     /// Change the controller's settings, and print them.
     SetPolicy {
         /// For example dead_node_timeout=10m or is_balancing_enabled=false.
@@ -90,10 +101,10 @@ pub fn run_command(command: MembershipCommand, administrator: &Administrator, ou
         MembershipCommand::AddNode { spec: Some(path), .. } => {
             add_nodes(administrator, &ruvo_relay::read_toml_file::<ClusterSpec>(&path)?.nodes, output)
         }
-        MembershipCommand::AddNode { host, zone, ports, monitoring_port, spec: None } => {
+        MembershipCommand::AddNode { host, zone, region, ports, monitoring_port, spec: None } => {
             let mut node = NodeSpec::new(host.unwrap_or_default(), zone.unwrap_or_default());
             node.ports = ports.and_then(|ports| ports.try_into().ok()).unwrap_or(node.ports);
-            node.monitoring_port = monitoring_port;
+            (node.region, node.monitoring_port) = (region.unwrap_or_default(), monitoring_port);
             add_nodes(administrator, &[node], output)
         }
         MembershipCommand::DrainNode { nodes, wait } => {
@@ -115,6 +126,12 @@ pub fn run_command(command: MembershipCommand, administrator: &Administrator, ou
             let child_id = administrator.split_shard(ShardId(shard), wait).map_err(convert_error)?;
             let result = json!({ "shard_id": shard, "child_shard_id": child_id });
             output.print_result(&result, || format!("Shard {child_id} now has the upper half of shard {shard}"))
+        }
+        MembershipCommand::SetRegion { region, zones } => {
+            administrator.set_region(region.clone(), zones.clone()).map_err(convert_error)?;
+            output.print_result(&json!({ "region": region, "zones": zones }), || {
+                format!("Region {region:?} has {zones:?}")
+            })
         }
         MembershipCommand::SetPolicy { settings } => set_policy(administrator, settings, output),
         MembershipCommand::SetRetention { retention } => {
