@@ -363,7 +363,7 @@ impl Scenario {
 }
 
 /// Makes `map` the first one of an earlier release, whose groups all have three replicas.
-fn lower_feature_version(map: &mut ClusterMap, feature_version: u32) {
+pub fn lower_feature_version(map: &mut ClusterMap, feature_version: u32) {
     let policy = Policy { shard_replica_count: 3, controller_replica_count: 3, ..map.policy.clone() };
     let first_map = ClusterMap::new(map.cluster_id, map.retention, map.token_public_key, map.nodes.clone(), policy);
     *map = ClusterMap { feature_version, ..first_map };

@@ -323,7 +323,10 @@ impl DurabilityOracle {
                 if model.survivor_ids.iter().any(follows_node) {
                     model.survivor_ids.insert(node_id);
                 }
-                if !model.is_at_risk() || model.has_survivor(node_id) {
+                // A fork may have moved its own shard for this hash onto a survivor's node.
+                let is_rival = view.status.shard_id != model.shard_id
+                    && views.iter().filter(|it| it.range.contains(hash)).count() > 1;
+                if !model.is_at_risk() || (model.has_survivor(node_id) && !is_rival) {
                     model.record_view(node_id, view)?;
                 } else if view.status.replica.is_leader {
                     model.risk.rival_round_count += 1;

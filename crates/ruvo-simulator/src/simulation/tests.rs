@@ -14,6 +14,7 @@ use crate::devices::Activity;
 use crate::faults::Fault;
 use crate::operator::Change;
 use crate::scenario::Severity;
+use crate::scenario::lower_feature_version;
 
 const STEP_INTERVAL: Duration = Duration::from_millis(1);
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -98,7 +99,9 @@ fn shard_starts_an_epoch_while_the_other_nodes_of_one_zone_are_down() {
     let mut simulation = Simulation::new(0, |random| {
         let mut scenarios = std::iter::repeat_with(|| Scenario::generate_with_severity(Severity::DataLoss, random));
         let is_static = |it: &Scenario| it.change_weights.is_empty() && !it.cluster_map.policy.is_balancing_enabled;
-        let mut scenario = scenarios.find(|it| it.cluster_map.nodes.len() == 9 && is_static(it)).unwrap();
+        let is_sized =
+            |it: &Scenario| (it.cluster_map.nodes.len(), it.cluster_map.policy.shard_replica_count) == (9, 3);
+        let mut scenario = scenarios.find(|it| is_sized(it) && is_static(it)).unwrap();
         scenario.total_store_bytes = 0;
         scenario
     });
@@ -162,7 +165,7 @@ fn clusters_of_feature_version_2_keep_every_promise() {
     let find_failure = |seed| {
         let draw_scenario = |random: &mut Random| {
             let mut scenario = Scenario::generate(random);
-            scenario.cluster_map.feature_version = BRANCH_FEATURE_VERSION;
+            lower_feature_version(&mut scenario.cluster_map, BRANCH_FEATURE_VERSION);
             scenario.change_weights.retain(|(change, _)| !matches!(change, Change::FinalizeUpgrade));
             if seed % 2 == 1 && scenario.severity < Severity::DataLoss && scenario.outage.is_none() {
                 scenario.change_weights.push((Change::FinalizeUpgrade, 6));

@@ -8,7 +8,9 @@ use ruvo_protocol::ShardId;
 use ruvo_relay::read_toml_file;
 
 use crate::conflicts::{kill_nodes, restore_backup};
-use crate::fixture::{TestCluster, bootstrap_node_again, run_command, wait_for_value, wait_until};
+use crate::fixture::{
+    TestCluster, bootstrap_node_again, run_command, set_small_controller, wait_for_value, wait_until,
+};
 use crate::operations::{start_with_stallable_node, try_admin};
 
 /// Creates a backup in `directory`, and checks that it has a file of each group that exists in its map.
@@ -35,7 +37,7 @@ fn backups_complete_while_shards_split() {
 
 #[tokio::test]
 async fn backup_with_a_pending_split_restores_the_parent() {
-    let cluster = TestCluster::start_with(|options| options.node_count = 6);
+    let cluster = TestCluster::start_with(|options| set_small_controller(options, 6));
     cluster.run_admin(&["set-policy", "is_balancing_enabled=false"]);
     let ClusterMap { controller, shards, .. } = cluster.cluster_map();
     let shard = shards.iter().find(|shard| shard.replicas.iter().all(|&id| !controller.has_node(id))).unwrap();

@@ -149,6 +149,11 @@ pub fn write_feature_version(cluster: &LocalCluster, feature_version: u32) {
     std::fs::write(cluster.directory().join("cluster.toml"), toml::to_string(&cluster_map).unwrap()).unwrap();
 }
 
+/// Keeps the controller on three of `node_count` nodes, so that some shards and some pairs of nodes share none with it.
+pub fn set_small_controller(options: &mut ClusterOptions, node_count: usize) {
+    (options.node_count, options.spec.policy.controller_replica_count) = (node_count, 3);
+}
+
 pub fn create_options() -> ClusterOptions {
     ClusterOptions::new(PROGRAM)
 }

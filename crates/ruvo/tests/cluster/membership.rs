@@ -7,7 +7,7 @@ use ruvo_controller::{ClusterMap, ShardInfo};
 use ruvo_protocol::{NodeId, ShardId};
 use serde_json::json;
 
-use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, run_command, set_small_controller, wait_until};
 use crate::restarts::Conversation;
 
 fn start_cluster(node_count: usize) -> TestCluster {
@@ -116,7 +116,7 @@ async fn dead_node_is_replaced_and_returns_with_an_empty_disk() {
 
 #[tokio::test]
 async fn shards_serve_and_fail_over_while_the_controller_is_down() {
-    let cluster = start_cluster(9);
+    let cluster = TestCluster::start_with(|options| set_small_controller(options, 9));
     let controller_nodes = cluster.cluster_map().controller.replicas.clone();
     let is_spared = |shard: &&ShardInfo| shard.replicas.iter().all(|node_id| !controller_nodes.contains(node_id));
     let shard_ids: Vec<_> = cluster.cluster_map().shards.iter().filter(is_spared).map(|shard| shard.shard_id).collect();
@@ -157,7 +157,7 @@ async fn backup_restores_a_cluster_that_has_moved_and_split() {
 
 #[tokio::test]
 async fn backup_from_before_a_split_replaces_the_child_only_if_forced() {
-    let cluster = start_cluster(6);
+    let cluster = TestCluster::start_with(|options| set_small_controller(options, 6));
     cluster.run_admin(&["set-policy", "is_balancing_enabled=false"]);
     let ClusterMap { controller, shards, .. } = cluster.cluster_map();
     let shard = shards.iter().find(|shard| shard.replicas.iter().all(|&id| !controller.has_node(id))).unwrap();

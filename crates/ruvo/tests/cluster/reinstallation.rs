@@ -6,11 +6,11 @@ use ruvo_replication::RecoveryWaitReason;
 use ruvo_session::test_identity::TestAccount;
 
 use crate::device::Device;
-use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, set_small_controller, wait_until};
 
 /// Returns a cluster of six nodes, one shard on the controller's nodes, and one on the other nodes.
 fn start_cluster() -> (TestCluster, [ShardInfo; 2]) {
-    let cluster = TestCluster::start_with(|options| options.node_count = 6);
+    let cluster = TestCluster::start_with(|options| set_small_controller(options, 6));
     cluster.run_admin(&["set-policy", "is_balancing_enabled=false"]);
     let map = cluster.cluster_map();
     let shards = [true, false].map(|has_controller| {

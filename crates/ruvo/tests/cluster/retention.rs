@@ -5,12 +5,12 @@ use std::time::Duration;
 use ruvo_cluster::LocalNode;
 use ruvo_controller::Policy;
 
-use crate::fixture::{TestCluster, bootstrap_node_again, wait_until};
+use crate::fixture::{TestCluster, bootstrap_node_again, set_small_controller, wait_until};
 
 #[tokio::test]
 async fn shard_that_was_salvaged_from_another_bootstrap_takes_the_retention() {
     let cluster = TestCluster::start_with(|options| {
-        options.node_count = 6;
+        set_small_controller(options, 6);
         options.spec.policy.is_balancing_enabled = false;
     });
     let cluster_map = cluster.cluster_map();

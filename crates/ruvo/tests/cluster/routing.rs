@@ -7,7 +7,7 @@ use ruvo_controller::ShardInfo;
 use ruvo_node::Routing;
 use ruvo_protocol::NodeId;
 
-use crate::fixture::{TIMEOUT, TestCluster, wait_for_value, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, set_small_controller, wait_for_value, wait_until};
 use crate::restarts::Conversation;
 
 const CLUSTER_SIZE: usize = 9;
@@ -16,7 +16,8 @@ const SOURCE_INDEX: usize = 0;
 
 fn start_cluster(routing: Routing, has_partition_proxies: bool) -> TestCluster {
     TestCluster::start_with(|options| {
-        (options.node_count, options.has_partition_proxies) = (CLUSTER_SIZE, has_partition_proxies);
+        set_small_controller(options, CLUSTER_SIZE);
+        options.has_partition_proxies = has_partition_proxies;
         options.spec.policy.shards_per_node = 1;
         options.spec.node.routing = routing;
     })

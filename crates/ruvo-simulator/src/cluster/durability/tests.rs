@@ -1,3 +1,4 @@
+use ruvo_controller::Policy;
 use ruvo_replication::ReplicaStatus;
 
 use super::*;
@@ -5,6 +6,12 @@ use crate::scenario::Scenario;
 use crate::scheduler::Random;
 
 const COMMIT_INDEX: u64 = 50;
+
+fn build_map(shard_replica_count: usize) -> ClusterMap {
+    let map = Scenario::generate_with_default_limits(6, &mut Random::new(0)).cluster_map;
+    let policy = Policy { shard_replica_count, ..map.policy };
+    ClusterMap::new(map.cluster_id, map.retention, map.token_public_key, map.nodes, policy)
+}
 
 /// Returns a replica of the first shard of `map`, which is the leader if it has a `leader_term`.
 fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, leader_term: Option<u64>) -> ReplicaView {
@@ -59,7 +66,7 @@ fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, lea
 
 #[test]
 fn leader_with_an_outdated_configuration_starts_a_risk_only_if_it_lacks_committed_entries() {
-    let map = Scenario::generate(&mut Random::new(0)).cluster_map;
+    let map = build_map(3);
     let (voters, learner_id) = (&map.shards[0].replicas, NodeId(20));
     for (last_index, expected_loss_time) in [(COMMIT_INDEX + 1, None), (COMMIT_INDEX, Some(Time::MAX))] {
         let mut oracle = DurabilityOracle::new(&map, learner_id.0 as usize + 1, true);
@@ -78,7 +85,7 @@ fn leader_with_an_outdated_configuration_starts_a_risk_only_if_it_lacks_committe
 
 #[test]
 fn discard_of_the_last_complete_log_fails_after_that_of_a_lagging_voter() {
-    let mut map = Scenario::generate(&mut Random::new(0)).cluster_map;
+    let mut map = build_map(3);
     map.shards.truncate(1);
     let [complete_id, lagging_id, empty_id] = map.shards[0].replicas[..] else { panic!("expected 3 replicas") };
     let earlier_loss = Risk { loss_time: Some(Time::ZERO), majority_loss_time: Some(Time::ZERO), ..Risk::default() };
@@ -97,7 +104,7 @@ fn discard_of_the_last_complete_log_fails_after_that_of_a_lagging_voter() {
 
 #[test]
 fn log_with_an_outdated_configuration_is_complete_only_on_an_undamaged_voter_in_the_leader_term() {
-    let mut map = Scenario::generate(&mut Random::new(0)).cluster_map;
+    let mut map = build_map(3);
     map.shards.truncate(1);
     let [leader_id, lagging_id, empty_id] = map.shards[0].replicas[..] else { panic!("expected 3 replicas") };
     let build_oracle = |last_index, term| {
@@ -128,7 +135,7 @@ fn log_with_an_outdated_configuration_is_complete_only_on_an_undamaged_voter_in_
 
 #[test]
 fn uncommitted_entries_of_an_earlier_term_do_not_complete_a_log() {
-    let mut map = Scenario::generate(&mut Random::new(0)).cluster_map;
+    let mut map = build_map(3);
     map.shards.truncate(1);
     let [leader_id, former_leader_id, other_id] = map.shards[0].replicas[..] else { panic!("expected 3 replicas") };
     for (last_term, is_complete) in [(1, false), (2, true)] {
@@ -144,13 +151,13 @@ fn uncommitted_entries_of_an_earlier_term_do_not_complete_a_log() {
 
 #[test]
 fn intact_majority_is_followed_and_checked_beside_a_fork() {
-    let mut map = Scenario::generate(&mut Random::new(0)).cluster_map;
+    let mut map = build_map(3);
     map.shards.truncate(1);
     let (voters, former_ids) = (map.shards[0].replicas.clone(), [20, 21, 22].map(NodeId));
     let mut oracle = DurabilityOracle::new(&map, 24, true);
     let build_view_with = |voters: &[NodeId], version, last_index, leader_term| {
         let mut view = build_view(&map, version, last_index, leader_term);
-        view.status.voters = voters.to_vec();
+        (view.status.voters, view.voter_sets) = (voters.to_vec(), vec![voters.to_vec()]);
         vec![view]
     };
     for (index, &node_id) in voters.iter().enumerate() {
@@ -171,7 +178,7 @@ fn intact_majority_is_followed_and_checked_beside_a_fork() {
 
 #[test]
 fn fork_fails_only_once_an_intact_voter_gives_up_committed_entries_for_it() {
-    let mut map = Scenario::generate(&mut Random::new(0)).cluster_map;
+    let mut map = build_map(3);
     map.shards.truncate(1);
     let (voters, former_ids) = (map.shards[0].replicas.clone(), [20, 21, 22].map(NodeId));
     let mut oracle = DurabilityOracle::new(&map, 23, true);
@@ -181,6 +188,7 @@ fn fork_fails_only_once_an_intact_voter_gives_up_committed_entries_for_it() {
     let [mut old_view, mut fork_leader] =
         [(9, None), (10, Some(9))].map(|(index, term)| build_view(&map, 1, index, term));
     (old_view.status.voters, fork_leader.status.voters) = (former_ids.to_vec(), former_ids.to_vec());
+    (old_view.voter_sets, fork_leader.voter_sets) = (vec![former_ids.to_vec()], vec![former_ids.to_vec()]);
     former_ids.iter().for_each(|&node_id| oracle.record_damage(node_id, Damage::OldSnapshot, vec![old_view.clone()]));
     oracle.record_views(former_ids[0], vec![fork_leader.clone()]).unwrap();
 
@@ -195,5 +203,38 @@ fn fork_fails_only_once_an_intact_voter_gives_up_committed_entries_for_it() {
         oracle.record_views(voters[1], vec![follower]).unwrap();
         let result = oracle.record_views(former_ids[0], vec![fork_leader.clone()]);
         assert_eq!(result.is_err(), is_accepted, "commit_index {commit_index}, last_term {last_term}: {result:?}");
+    }
+}
+
+#[test]
+fn leader_of_a_fork_is_a_rival_on_the_node_of_a_survivor() {
+    let map = build_map(3);
+    let (survivor_id, own_view) = (map.shards[0].replicas[0], build_view(&map, 2, COMMIT_INDEX, Some(1)));
+    let mut child_view = build_view(&map, 3, COMMIT_INDEX, Some(2));
+    child_view.status.shard_id = ShardId(99);
+    for (views, expected_count) in [(vec![child_view.clone()], 0), (vec![own_view.clone(), child_view], 1)] {
+        let mut oracle = DurabilityOracle::new(&map, map.nodes.len(), true);
+        (0..2).for_each(|_| oracle.record_views(survivor_id, vec![own_view.clone()]).unwrap());
+        oracle.ranges.get_mut(&0).unwrap().set_loss_time(Time::MAX, "a former quorum");
+        oracle.record_views(survivor_id, views).unwrap();
+        assert_eq!(oracle.get_risk(0).rival_round_count, expected_count);
+    }
+}
+
+#[test]
+fn five_voters_must_survive_any_two_damaged_disks_but_two_old_ones() {
+    let map = build_map(5);
+    let voters = &map.shards[0].replicas;
+    for (first, second, is_expected) in [
+        (Damage::Empty, Damage::Empty, true),
+        (Damage::OldImage, Damage::Empty, true),
+        (Damage::OldImage, Damage::OldImage, false),
+    ] {
+        let mut oracle = DurabilityOracle::new(&map, map.nodes.len(), true);
+        oracle.record_damage(voters[0], first, Vec::new());
+        assert_eq!(oracle.tolerates_damage(voters[1], second), is_expected);
+        oracle.record_damage(voters[1], second, Vec::new());
+        assert_eq!(oracle.get_risk(0).has_lost_majority(), !is_expected);
+        assert!(!oracle.tolerates_damage(voters[2], Damage::Empty));
     }
 }
