@@ -87,6 +87,9 @@ pub(crate) struct NewReplica {
     pub starts_election: bool,
 }
 
+/// It includes the wait for the next round. A delivery passes two appends.
+const MAX_WAL_LATENCY_OF_FAST_SNAPSHOTS: Duration = Duration::from_millis(8);
+
 /// The node-wide limits that replicas draw on.
 #[derive(Default)]
 pub(crate) struct Budgets {
@@ -99,7 +102,24 @@ pub(crate) struct Budgets {
     pub apply_bytes: u64,
     /// What may still be requested in snapshot chunks. Each tick replenishes it.
     pub snapshot_bytes: i64,
+    /// The multiple of `snapshot_bytes_per_second` that the last tick has added.
+    pub snapshot_rate_factor: u64,
     pub incoming_snapshot_count: usize,
+}
+
+impl Budgets {
+    /// Adds a tick's bytes for snapshots. Their rate rises while they use it all, and halves when it may delay the WAL.
+    pub fn replenish_snapshot_bytes(&mut self, wal_latency: Duration, options: &Options) {
+        let factor = match self.snapshot_rate_factor {
+            factor if wal_latency > MAX_WAL_LATENCY_OF_FAST_SNAPSHOTS || self.incoming_snapshot_count == 0 => {
+                factor / 2
+            }
+            factor => factor + u64::from(self.snapshot_bytes < 0),
+        };
+        self.snapshot_rate_factor = factor.min(options.max_snapshot_rate_factor).max(1);
+        let tick_bytes = (options.snapshot_bytes_per_second as f64 * options.tick_interval.as_secs_f64()) as i64;
+        self.snapshot_bytes = self.snapshot_bytes.min(0) + tick_bytes * self.snapshot_rate_factor as i64;
+    }
 }
 
 /// An element of the event queue.
@@ -179,5 +199,26 @@ impl Context {
     /// Whether the disk is too far behind for more entries.
     pub fn is_wal_overloaded(&self) -> bool {
         self.wal_writer.unwritten_bytes() > self.options.max_unwritten_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshot_rate_rises_while_it_is_used_and_halves_with_a_slow_wal() {
+        let mut budgets = Budgets { incoming_snapshot_count: 1, ..Budgets::default() };
+        let mut run_ticks = |tick_count, remaining_bytes, wal_latency_ms| {
+            for _ in 0..tick_count {
+                budgets.snapshot_bytes = remaining_bytes;
+                budgets.replenish_snapshot_bytes(Duration::from_millis(wal_latency_ms), &Options::default());
+            }
+            budgets.snapshot_rate_factor
+        };
+        assert_eq!(
+            [run_ticks(5, 1, 1), run_ticks(30, -1, 1), run_ticks(1, -1, 20), run_ticks(9, -1, 20)],
+            [1, 16, 8, 1]
+        );
     }
 }

@@ -335,6 +335,9 @@ pub(crate) struct SnapshotRequest {
     /// How much of the first value the receiver has. A build that takes only whole values neither sets nor returns it.
     #[prost(uint64, optional, tag = "3")]
     pub value_offset: Option<u64>,
+    /// The sender's files that the receiver has from an earlier transfer, in ascending order.
+    #[prost(fixed64, repeated, tag = "4")]
+    pub known_file_ids: Vec<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]

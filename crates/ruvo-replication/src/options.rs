@@ -39,8 +39,10 @@ pub struct Options {
     pub max_retained_entry_count: usize,
     /// The keys and values in one snapshot chunk, or in one batch that deletes a replaced state.
     pub snapshot_chunk_bytes: u64,
-    /// The rate at which the node requests snapshots, over all shards.
+    /// The rate at which the node requests snapshots, over all shards, while its WAL is slow or its rounds are long.
     pub snapshot_bytes_per_second: u64,
+    /// Otherwise the rate rises to this multiple.
+    pub max_snapshot_rate_factor: u64,
     /// The snapshots that the node receives at the same time.
     pub max_incoming_snapshot_count: usize,
 }
@@ -60,6 +62,7 @@ impl Default for Options {
             max_retained_entry_count: 1 << 20,
             snapshot_chunk_bytes: MIB,
             snapshot_bytes_per_second: 96 * MIB,
+            max_snapshot_rate_factor: 16,
             max_incoming_snapshot_count: 3,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use prost::Message;
@@ -22,6 +22,12 @@ pub(crate) struct KeyValue {
     pub file_length: Option<u64>,
     #[prost(uint64, tag = "4")]
     pub file_offset: u64,
+    /// The file's ID in the sender's store.
+    #[prost(fixed64, tag = "5")]
+    pub file_id: u64,
+    /// The receiver has that file already, so the pair has no part of it and no `file_length`.
+    #[prost(bool, tag = "6")]
+    pub is_file_known: bool,
 }
 
 /// Consecutive keys of a state.
@@ -41,7 +47,14 @@ pub(crate) struct FileProgress(Option<(Bytes, u64, u64)>);
 
 /// Stores the pages of one state in order. Clones share the incomplete file.
 #[derive(Clone, Default)]
-pub(crate) struct PageWriter(Arc<Mutex<Option<FileWriter>>>);
+pub(crate) struct PageWriter {
+    incomplete_file: Arc<Mutex<Option<FileWriter>>>,
+    received_files: ReceivedFiles,
+}
+
+/// The complete copies of one sender's files, by the sender's IDs. They stay on the disk while a clone exists.
+#[derive(Clone, Default)]
+pub(crate) struct ReceivedFiles(Arc<Mutex<BTreeMap<u64, StoredFile>>>);
 
 struct PageBuilder {
     page: StatePage,
@@ -49,8 +62,15 @@ struct PageBuilder {
 }
 
 impl StateRegion {
-    /// Reads about `max_bytes` from `start_key` on, and at least one key or byte of a file if there is one.
-    pub fn read_page(self, view: &dyn StoreView, start_key: &[u8], max_bytes: u64) -> Result<StatePage, StorageError> {
+    /// Reads about `max_bytes` from `start_key` on, and at least one key or byte of a file if there is one. It only
+    /// names the files with the ascending `known_file_ids`.
+    pub fn read_page(
+        self,
+        view: &dyn StoreView,
+        start_key: &[u8],
+        max_bytes: u64,
+        known_file_ids: &[u64],
+    ) -> Result<StatePage, StorageError> {
         let files = BTreeMap::from_iter(self.list_files(view, &[], None)?);
         let (start_key, mut offset) = match start_key.split_last_chunk() {
             Some((key, &offset)) if files.contains_key(key) => (key, u64::from_be_bytes(offset)),
@@ -59,6 +79,16 @@ impl StateRegion {
         let (mut builder, mut result) = (PageBuilder::new(max_bytes), Ok(()));
         self.scan(view, start_key, None, ValuePart::Whole, &mut |key, value| {
             let Some(file) = files.get(key) else { return builder.add_pair(key, value) };
+            if offset == 0 && known_file_ids.binary_search(&file.id()).is_ok() {
+                builder.add_pair(key, Bytes::new())?;
+                builder
+                    .page
+                    .pairs
+                    .last_mut()
+                    .into_iter()
+                    .for_each(|pair| (pair.file_id, pair.is_file_known) = (file.id(), true));
+                return ControlFlow::Continue(());
+            }
             builder.add_file_part(key, file, std::mem::take(&mut offset)).unwrap_or_else(|error| {
                 result = Err(error);
                 ControlFlow::Break(())
@@ -112,6 +142,7 @@ impl PageBuilder {
         let start = offset.min(file.length());
         let end = file.length().min(start.saturating_add(self.remaining_bytes.max(1)));
         let pair = self.page.pairs.last_mut().expect("the pair was just added");
+        pair.file_id = file.id();
         // The disk reads the next part while this one is on its way.
         file.prefetch(start..file.length().min(end + 2 * (end - start)))?;
         (pair.value, pair.file_length, pair.file_offset) = (file.read(start..end)?.into(), Some(file.length()), start);
@@ -125,10 +156,16 @@ impl PageBuilder {
 }
 
 impl FileProgress {
-    /// Returns whether the parts of files in `page` continue those of the earlier pages. If not, nothing changes.
-    pub fn advance(&mut self, page: &StatePage) -> bool {
+    /// Returns whether the parts of files in `page` continue those of the earlier pages, and it omits only those with the
+    /// ascending `known_file_ids`. If not, nothing changes.
+    pub fn advance(&mut self, page: &StatePage, known_file_ids: &[u64]) -> bool {
+        if page.pairs.iter().any(|pair| {
+            pair.is_file_known && (pair.file_length.is_some() || known_file_ids.binary_search(&pair.file_id).is_err())
+        }) {
+            return false;
+        }
         let mut position = self.0.clone();
-        for KeyValue { key, value, file_length, file_offset } in &page.pairs {
+        for KeyValue { key, value, file_length, file_offset, .. } in &page.pairs {
             let start = file_length.filter(|_| *file_offset > 0).map(|length| (key.clone(), length, *file_offset));
             let end = file_offset.saturating_add(value.len() as u64);
             if position != start || file_length.is_some_and(|length| end > length || (end == 0 && length > 0)) {
@@ -144,7 +181,24 @@ impl FileProgress {
     }
 }
 
+impl ReceivedFiles {
+    /// Returns the sender's IDs in ascending order.
+    pub fn list_ids(&self) -> Vec<u64> {
+        self.lock_files().keys().copied().collect()
+    }
+
+    /// No disk access holds the lock, so the event loop may take it.
+    fn lock_files(&self) -> MutexGuard<'_, BTreeMap<u64, StoredFile>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
 impl PageWriter {
+    /// Creates a writer that takes known files from `received_files`, and adds the others to it.
+    pub fn new(received_files: ReceivedFiles) -> Self {
+        Self { received_files, ..Self::default() }
+    }
+
     /// Writes the files in `pairs`, and returns a batch that stores the complete keys in `region`. [`FileProgress`] must
     /// have accepted their page.
     pub fn build_batch(
@@ -153,9 +207,13 @@ impl PageWriter {
         pairs: Vec<KeyValue>,
         store: &dyn Store,
     ) -> Result<WriteBatch, StorageError> {
-        let mut incomplete_file = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut incomplete_file = self.incomplete_file.lock().unwrap_or_else(PoisonError::into_inner);
         let mut writer = StateWriter::new(region);
-        for KeyValue { key, value, file_length, .. } in pairs {
+        for KeyValue { key, value, file_length, file_id, is_file_known, .. } in pairs {
+            if is_file_known {
+                writer.put_file(&key, self.received_files.lock_files()[&file_id].clone());
+                continue;
+            }
             let Some(length) = file_length else {
                 writer.put(&key, value);
                 continue;
@@ -163,7 +221,9 @@ impl PageWriter {
             let mut file = incomplete_file.take().unwrap_or_else(|| store.create_file(FullDiskAction::Wait));
             file.append(&value)?;
             if file.length() == length {
-                writer.put_file(&key, file.finish()?);
+                let file = file.finish()?;
+                self.received_files.lock_files().insert(file_id, file.clone());
+                writer.put_file(&key, file);
             } else {
                 *incomplete_file = Some(file);
             }
@@ -201,7 +261,7 @@ mod tests {
     }
 
     fn read_pages(store: &MemoryStore, max_bytes: u64) -> Vec<StatePage> {
-        let read_page = |key: &[u8]| StateRegion::new_full(1).read_page(store, key, max_bytes).unwrap();
+        let read_page = |key: &[u8]| StateRegion::new_full(1).read_page(store, key, max_bytes, &[]).unwrap();
         std::iter::successors(Some(read_page(&[])), |page| page.next_key.as_deref().map(read_page)).collect()
     }
 
@@ -213,7 +273,7 @@ mod tests {
             let pages = read_pages(&source, max_bytes);
             assert_eq!(pages.iter().map(StatePage::count_keys).sum::<u64>(), 9);
             for page in pages {
-                assert!(progress.advance(&page));
+                assert!(progress.advance(&page, &[]));
                 writer.commit_pairs(StateRegion::new_full(1), page.pairs, &copy).unwrap();
             }
             assert!(read_pages(&copy, u64::MAX) == read_pages(&source, u64::MAX), "max_bytes {max_bytes}");
@@ -226,7 +286,7 @@ mod tests {
         let last_page = StatePage { next_key: None, ..pages[1].clone() };
         let mut progress = FileProgress::default();
         let results =
-            [&pages[1], &pages[0], &pages[0], &pages[2], &last_page, &pages[1]].map(|it| progress.advance(it));
+            [&pages[1], &pages[0], &pages[0], &pages[2], &last_page, &pages[1]].map(|it| progress.advance(it, &[]));
         assert_eq!(results, [false, true, false, false, false, true]);
     }
 }

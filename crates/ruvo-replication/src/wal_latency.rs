@@ -18,6 +18,8 @@ pub(crate) struct WalLatency {
     /// The sum and the number of the appends that have completed since the last sample.
     total: LatencyBounds,
     append_count: u32,
+    /// The upper bound of the last sample, or 0 if there was no append.
+    pub last_max: Duration,
 }
 
 struct RunningAppend {
@@ -54,7 +56,9 @@ impl WalLatency {
         let mean =
             (append_count > 0).then(|| LatencyBounds { min: total.min / append_count, max: total.max / append_count });
         let running = self.running.as_ref().map(|append| append.compute_bounds(now));
-        mean.max(running.filter(|bounds| bounds.min >= MIN_RUNNING_TIME))
+        let sample = mean.max(running.filter(|bounds| bounds.min >= MIN_RUNNING_TIME));
+        self.last_max = sample.unwrap_or_default().max;
+        sample
     }
 }
 

@@ -1,9 +1,11 @@
-//! The follower's side of a snapshot: it requests one chunk at a time, and writes them under a new state ID.
+//! The follower's side of a snapshot: it requests one chunk at a time, and writes them under a new state ID while it gets
+//! the next. A transfer that starts again with the same leader omits the files that have arrived.
 //!
 //! The last chunk's batch also replaces the replica record, which switches states atomically. After a crash before
 //! that, the new state is garbage; after it, the old one is.
 
 use bytes::Bytes;
+use ruvo_protocol::NodeId;
 use ruvo_storage::JobQueue;
 
 use super::Replica;
@@ -13,7 +15,7 @@ use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
 use crate::preloading::preload_states;
 use crate::record::{Checkpoint, ReplicaRecord};
 use crate::state::{StateId, StateRegion};
-use crate::state_pages::{FileProgress, KeyValue, PageWriter};
+use crate::state_pages::{FileProgress, KeyValue, PageWriter, ReceivedFiles};
 use crate::{Configuration, LogPosition};
 
 /// How long to wait for a chunk before requesting it again.
@@ -25,6 +27,10 @@ const OFFER_TIMEOUT_TICKS: u32 = 300;
 const HEARTBEAT_TICK_WEIGHT: u32 = 10;
 /// A transfer that has waited this long for disk space gives way to that of a later checkpoint, which trims may have shrunk.
 const MAX_SPACE_WAIT_TICKS: u32 = 300;
+/// The chunks of a transfer that are in memory: being written, waiting for that, or requested.
+const MAX_BUFFERED_CHUNK_COUNT: usize = 4;
+/// The files of an interrupted transfer are kept for this long. Leadership returns to the preferred voter well within it.
+const MAX_RETAINED_FILE_TICKS: u32 = 1_200;
 
 #[derive(Default)]
 pub(super) struct SnapshotReceiver {
@@ -33,6 +39,9 @@ pub(super) struct SnapshotReceiver {
     latest_offer: (u64, u64),
     /// Whether a heartbeat has arrived since the last tick.
     pub has_heartbeat: bool,
+    /// The files that transfers have completed, of the last two leaders that have offered one, the latest last.
+    received_files: Vec<(Option<NodeId>, ReceivedFiles)>,
+    ticks_without_transfer: u32,
 }
 
 struct IncomingSnapshot {
@@ -44,6 +53,9 @@ struct IncomingSnapshot {
     partial_value: Vec<u8>,
     file_progress: FileProgress,
     page_writer: PageWriter,
+    known_file_ids: Vec<u64>,
+    /// The chunks whose write has not completed.
+    unwritten_count: usize,
     received_bytes: u64,
     phase: Phase,
     ticks_since_offer: u32,
@@ -52,7 +64,7 @@ struct IncomingSnapshot {
 }
 
 impl IncomingSnapshot {
-    fn new(term: u64, offer: SnapshotOffer, state_id: StateId, phase: Phase) -> Self {
+    fn new(term: u64, offer: SnapshotOffer, state_id: StateId, phase: Phase, files: ReceivedFiles) -> Self {
         Self {
             term,
             offer,
@@ -60,7 +72,9 @@ impl IncomingSnapshot {
             next_key: Bytes::new(),
             partial_value: Vec::new(),
             file_progress: FileProgress::default(),
-            page_writer: PageWriter::default(),
+            known_file_ids: files.list_ids(),
+            page_writer: PageWriter::new(files),
+            unwritten_count: 0,
             received_bytes: 0,
             phase,
             ticks_since_offer: 0,
@@ -76,6 +90,7 @@ enum Phase {
     Requested {
         elapsed_ticks: u32,
     },
+    /// Waits until fewer chunks are unwritten.
     Writing,
     /// The last batch is being written. The log and the state must not change, and the transfer cannot be cancelled.
     Installing,
@@ -96,6 +111,14 @@ impl SnapshotReceiver {
     /// Whether the leader must treat this replica as suspended, and so end the transfer.
     pub fn has_exceeded_space_wait(&self) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| transfer.space_wait_ticks > MAX_SPACE_WAIT_TICKS)
+    }
+
+    /// Returns the files that have arrived from `leader`.
+    fn select_received_files(&mut self, leader: Option<NodeId>) -> ReceivedFiles {
+        let files = self.received_files.extract_if(.., |(sender, _)| *sender == leader).last().unwrap_or_default().1;
+        self.received_files.drain(..self.received_files.len().saturating_sub(1));
+        self.received_files.push((leader, files.clone()));
+        files
     }
 
     pub fn is_installing(&self) -> bool {
@@ -134,16 +157,25 @@ impl Replica {
             return;
         }
         context.budgets.incoming_snapshot_count += 1;
-        let receiver = &mut self.snapshot_receiver;
+        let (leader, receiver) = (self.leader(), &mut self.snapshot_receiver);
         receiver.latest_offer = (term, offer.snapshot_id);
-        receiver.transfer = Some(IncomingSnapshot::new(term, offer, context.allocate_state_id(), Phase::Throttled));
+        let files = receiver.select_received_files(leader);
+        receiver.transfer =
+            Some(IncomingSnapshot::new(term, offer, context.allocate_state_id(), Phase::Throttled, files));
         self.request_chunk(context);
     }
 
     pub(super) fn tick_snapshot_receiver(&mut self, context: &mut Context) {
         let has_heartbeat = std::mem::take(&mut self.snapshot_receiver.has_heartbeat);
         let has_space = self.has_snapshot_space(context);
-        let Some(transfer) = &mut self.snapshot_receiver.transfer else { return };
+        let receiver = &mut self.snapshot_receiver;
+        receiver.ticks_without_transfer =
+            if receiver.is_receiving() { 0 } else { receiver.ticks_without_transfer.saturating_add(1) };
+        // They take space that no key accounts for.
+        if receiver.ticks_without_transfer > MAX_RETAINED_FILE_TICKS || !has_space || self.suspension.is_active {
+            receiver.received_files.clear();
+        }
+        let Some(transfer) = &mut receiver.transfer else { return };
         transfer.space_wait_ticks = if has_space { 0 } else { transfer.space_wait_ticks + 1 };
         transfer.ticks_since_offer += if has_heartbeat { HEARTBEAT_TICK_WEIGHT } else { 1 };
         match &mut transfer.phase {
@@ -180,7 +212,7 @@ impl Replica {
             self.cancel_incoming_snapshot(context);
             return self.report_committed_position(context);
         }
-        if !transfer.file_progress.advance(&page) {
+        if !transfer.file_progress.advance(&page, &transfer.known_file_ids) {
             return;
         }
 
@@ -203,6 +235,10 @@ impl Replica {
             let record = self.build_full_record(Checkpoint { state_id, ..checkpoint }, configuration);
             return self.install_state(record, (writer, page.pairs), children, context);
         }
+        transfer.unwritten_count += 1;
+        if transfer.unwritten_count < MAX_BUFFERED_CHUNK_COUNT {
+            self.request_chunk(context);
+        }
         self.run_job(JobQueue::StoreWrite, context, move |storage| {
             writer.commit_pairs(StateRegion::new_full(state_id), page.pairs, &*storage.store)?;
             Ok(ReplicaCompletion::ChunkWritten { state_id })
@@ -215,8 +251,13 @@ impl Replica {
         self.cancel_incoming_snapshot(context);
         context.budgets.incoming_snapshot_count += 1;
         let (term, state_id) = (self.raft.term(), context.allocate_state_id());
-        self.snapshot_receiver.transfer =
-            Some(IncomingSnapshot::new(term, SnapshotOffer::default(), state_id, Phase::Installing));
+        self.snapshot_receiver.transfer = Some(IncomingSnapshot::new(
+            term,
+            SnapshotOffer::default(),
+            state_id,
+            Phase::Installing,
+            ReceivedFiles::default(),
+        ));
         let configuration = Configuration::clone(self.newest_committed_configuration());
         let record = self.build_full_record(Checkpoint { state_id, position, ..Checkpoint::default() }, configuration);
         self.install_state(record, Default::default(), Vec::new(), context);
@@ -242,7 +283,11 @@ impl Replica {
     }
 
     pub(super) fn handle_written_chunk(&mut self, state_id: StateId, context: &mut Context) {
-        if self.snapshot_receiver.transfer.as_ref().is_some_and(|transfer| transfer.state_id == state_id) {
+        let Some(transfer) = self.snapshot_receiver.transfer.as_mut().filter(|it| it.state_id == state_id) else {
+            return;
+        };
+        transfer.unwritten_count -= 1;
+        if transfer.phase == Phase::Writing {
             self.request_chunk(context);
         }
     }
@@ -250,7 +295,7 @@ impl Replica {
     pub(super) fn handle_installed_snapshot(&mut self, record: ReplicaRecord, context: &mut Context) {
         let checkpoint = record.checkpoint;
         tracing::info!(shard = %self.shard, position = ?checkpoint.position, "installed a snapshot");
-        self.snapshot_receiver.transfer = None;
+        (self.snapshot_receiver.transfer, self.snapshot_receiver.received_files) = (None, Vec::new());
         context.budgets.incoming_snapshot_count -= 1;
         context.counters.installed_snapshot_count += 1;
         context.garbage.add_region(self.region());
@@ -278,6 +323,7 @@ impl Replica {
                 snapshot_id: transfer.offer.snapshot_id,
                 start_key: transfer.next_key.clone(),
                 value_offset: Some(transfer.partial_value.len() as u64),
+                known_file_ids: transfer.known_file_ids.clone(),
             };
             self.send_now(leader, Body::SnapshotRequest(request), context);
         }

@@ -148,7 +148,7 @@ impl Replica {
         self.run_job(JobQueue::StoreRead, context, move |_| {
             let record = ReplicaRecord::read(&*view, shard)?;
             let record = record.ok_or_else(|| StorageError::corrupt(format!("shard {shard} has no replica record")))?;
-            let page = record.region().read_page(&*view, &request.start_key, max_bytes)?;
+            let page = record.region().read_page(&*view, &request.start_key, max_bytes, &request.known_file_ids)?;
             let ReplicaRecord { checkpoint, configuration, .. } = record;
             let chunk = SnapshotChunk { request, checkpoint, page, configuration, is_value_incomplete: false };
             Ok(ReplicaCompletion::ChunkRead { node, term, chunk })

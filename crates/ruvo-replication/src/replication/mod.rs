@@ -249,10 +249,9 @@ impl Replication {
         if now.instant < self.next_tick {
             return;
         }
-        let Context { options, budgets, .. } = &mut self.context;
+        let Context { options, budgets, wal_latency, .. } = &mut self.context;
         self.next_tick = now.instant + options.tick_interval;
-        let tick_bytes = (options.snapshot_bytes_per_second as f64 * options.tick_interval.as_secs_f64()) as i64;
-        budgets.snapshot_bytes = budgets.snapshot_bytes.min(0) + tick_bytes;
+        budgets.replenish_snapshot_bytes(wal_latency.last_max, options);
         budgets.retained_entry_count = self.replicas.values().map(Replica::entry_count).sum();
         self.context.wall_time_ms = now.wall_time_ms;
         self.context.peers.tick();

@@ -25,6 +25,7 @@ mod scenarios;
 mod shutdown_proofs;
 mod slow_links;
 mod slow_snapshots;
+mod snapshot_files;
 mod splits;
 mod superseded_children;
 mod suspension;

@@ -22,6 +22,8 @@ pub struct Process {
     pub queue_end_ms: BTreeMap<JobQueue, u64>,
     /// A checkpoint with new entries also stores it under two keys, which follow those of the entries.
     pub large_value: Option<Bytes>,
+    /// Each checkpoint with new entries also stores each of these as a file.
+    pub file_contents: Vec<Bytes>,
     pub is_replaced: bool,
     commit_indexes: BTreeMap<ShardId, u64>,
 }
@@ -61,6 +63,7 @@ impl Process {
             pending_reads: BTreeMap::new(),
             queue_end_ms: BTreeMap::new(),
             large_value: None,
+            file_contents: Vec::new(),
             is_replaced: false,
             commit_indexes: BTreeMap::new(),
         }
@@ -166,7 +169,15 @@ impl Process {
                 let new_values = state.history.values[state.stored_count..count].to_vec();
                 (state.checkpoint, state.stored_count) = (CheckpointPhase::Writing, count);
                 let large_value = self.large_value.clone().zip(new_values.first().copied().map(extract_hash));
-                let build = Box::new(move |_: &_, writer: &mut ruvo_replication::StateWriter| {
+                let files = new_values.first().map(|&value| (extract_hash(value), self.file_contents.clone()));
+                let build = Box::new(move |state: &StateReader, writer: &mut ruvo_replication::StateWriter| {
+                    for (hash, (suffix, contents)) in
+                        files.into_iter().flat_map(|it| std::iter::repeat(it.0).zip((2..).zip(it.1)))
+                    {
+                        let mut file = state.create_file(ruvo_storage::FullDiskAction::Wait);
+                        file.append(&contents)?;
+                        writer.put_file(&[&[u8::MAX][..], &hash.to_be_bytes(), &[suffix]].concat(), file.finish()?);
+                    }
                     if let Some((value, hash)) = large_value {
                         for suffix in 0..2 {
                             writer.put(&[&[u8::MAX][..], &hash.to_be_bytes(), &[suffix]].concat(), value.clone());

@@ -194,7 +194,12 @@ fn a_restarted_leader_catches_up_from_the_wal_and_leads_again() {
 
 #[test]
 fn a_wiped_node_leads_again_only_once_all_of_its_replicas_are_rebuilt() {
-    let options = Options { snapshot_chunk_bytes: 2 << 10, snapshot_bytes_per_second: 4 << 10, ..Options::default() };
+    let options = Options {
+        snapshot_chunk_bytes: 2 << 10,
+        snapshot_bytes_per_second: 4 << 10,
+        max_snapshot_rate_factor: 1,
+        ..Options::default()
+    };
     let (mut cluster, large_shard) = (start_cluster(1, options), ShardId(1));
     for _ in 0..4000 {
         cluster.propose(large_shard, 500);
@@ -279,6 +284,7 @@ fn a_snapshot_that_outlasts_the_retention_limit_completes() {
         max_retained_wal_bytes: 64 << 10,
         snapshot_chunk_bytes: 2 << 10,
         snapshot_bytes_per_second: 4 << 10,
+        max_snapshot_rate_factor: 1,
         ..Options::default()
     };
     let mut cluster = start_cluster(1, options);
@@ -298,6 +304,7 @@ fn a_snapshot_that_outlasts_the_raised_limit_completes_at_a_later_attempt() {
         max_retained_wal_bytes: 4 << 10,
         snapshot_chunk_bytes: 2 << 10,
         snapshot_bytes_per_second: 8 << 10,
+        max_snapshot_rate_factor: 1,
         ..Options::default()
     };
     let mut cluster = start_cluster(1, options);

@@ -72,6 +72,11 @@ impl StoredFile {
         Self { contents: Arc::new(contents), records_corruption: true }
     }
 
+    /// Identifies the file among all that any store on a disk has created.
+    pub fn id(&self) -> u64 {
+        self.contents.id
+    }
+
     /// The number of bytes that were appended to it.
     pub fn length(&self) -> u64 {
         self.contents.length

@@ -1,0 +1,95 @@
+//! Snapshots and backups of a state with files.
+
+use bytes::Bytes;
+use ruvo_replication::{Options, restore_backup, write_backup};
+use ruvo_storage::{SimulatedDisk, Storage, WriteBatch};
+
+use crate::cluster::Cluster;
+use crate::scenarios::{SHARD, start_cluster, wipe_node, write_checkpoints};
+
+const FILE_COUNT: usize = 20;
+const FILE_BYTES: usize = 50_000;
+
+fn build_contents() -> Vec<Bytes> {
+    let build_file = |number: usize| Bytes::from_iter((0..FILE_BYTES).map(|index| (index % 251 + number) as u8));
+    (0..FILE_COUNT).map(build_file).collect()
+}
+
+fn read_files(storage: &Storage) -> Vec<Bytes> {
+    let files = storage.store.list_files(&[], &[u8::MAX]).unwrap();
+    files.into_iter().map(|(_, file)| file.read(0..file.length()).unwrap().into()).collect()
+}
+
+/// Returns a cluster in which node 2 has just started with an empty disk. Its files take 5 s at the lowest rate.
+fn start_rebuild(max_snapshot_rate_factor: u64) -> Cluster {
+    let (snapshot_chunk_bytes, snapshot_bytes_per_second) = (8 << 10, 200_000);
+    let options =
+        Options { snapshot_chunk_bytes, snapshot_bytes_per_second, max_snapshot_rate_factor, ..Options::default() };
+    let mut cluster = start_cluster(1, options);
+    for node in 0..3 {
+        cluster.update_node(node, |process, _| process.file_contents = build_contents());
+    }
+    write_checkpoints(&mut cluster);
+    wipe_node(&mut cluster, 2);
+    cluster.start_node(2);
+    cluster.recorded_messages = Some(Vec::new());
+    cluster
+}
+
+fn count_sent_bytes(cluster: &Cluster) -> usize {
+    let messages = cluster.recorded_messages.iter().flatten().filter(|&&(_, to, _)| to == 2);
+    messages.map(|(.., message)| message.len()).sum()
+}
+
+/// Returns the time until node 2 has its replica, and checks its files.
+fn complete_rebuild(cluster: &mut Cluster) -> u64 {
+    let duration_ms = cluster.run_until(60_000, |cluster| cluster.get_status(2, SHARD).is_some_and(|it| it.is_current));
+    cluster.run_for(1_000);
+    assert!(read_files(&cluster.get_process(2).storage) == build_contents());
+    // A simulated disk removes files only during a commit.
+    cluster.get_process(2).storage.store.commit(WriteBatch::new()).unwrap();
+    let names = cluster.machines[2].disk.list_file_names();
+    assert_eq!(names.iter().filter(|name| name.starts_with("run-")).count(), FILE_COUNT);
+    duration_ms
+}
+
+#[test]
+fn transfer_that_a_new_term_interrupts_omits_the_files_that_have_arrived() {
+    let mut cluster = start_rebuild(1);
+    cluster.run_until(10_000, |cluster| count_sent_bytes(cluster) > FILE_COUNT * FILE_BYTES * 3 / 4);
+    let (leader, term) = (cluster.list_leaders(SHARD)[0], cluster.get_status(2, SHARD).unwrap().term);
+    (0..2).for_each(|node| cluster.stop_node(node, true));
+    (0..2).for_each(|node| cluster.start_node(node));
+    complete_rebuild(&mut cluster);
+    assert!(cluster.get_status(2, SHARD).unwrap().term > term && cluster.list_leaders(SHARD) == [leader]);
+    let sent_bytes = count_sent_bytes(&cluster);
+    assert!(sent_bytes < FILE_COUNT * FILE_BYTES * 5 / 4, "{sent_bytes} bytes were sent");
+}
+
+#[test]
+fn transfer_continues_with_the_other_files_of_another_leader() {
+    let mut cluster = start_rebuild(1);
+    cluster.run_until(10_000, |cluster| count_sent_bytes(cluster) > FILE_COUNT * FILE_BYTES / 2);
+    let leader = cluster.list_leaders(SHARD)[0];
+    cluster.stop_node(leader, true);
+    cluster.machines[leader].disk.reboot();
+    cluster.run_for(3_000);
+    cluster.start_node(leader);
+    complete_rebuild(&mut cluster);
+}
+
+#[test]
+fn rate_rises_while_the_receivers_wal_is_fast() {
+    let [fixed_ms, adaptive_ms] = [1, 16].map(|factor| complete_rebuild(&mut start_rebuild(factor)));
+    assert!(adaptive_ms * 2 < fixed_ms, "{adaptive_ms} ms with a rising rate, {fixed_ms} ms without");
+}
+
+#[test]
+fn backup_with_files_is_restored() {
+    let cluster = start_rebuild(1);
+    let mut backup = Vec::new();
+    write_backup(&*cluster.get_process(0).storage.store.snapshot(), cluster.list_shards(), &mut backup).unwrap();
+    let storage = SimulatedDisk::new(1).open().unwrap();
+    restore_backup(&storage, [Ok(&backup[..])]).unwrap();
+    assert!(backup.starts_with(b"RUVOBK03") && read_files(&storage) == build_contents());
+}
