@@ -98,7 +98,7 @@ impl Replica {
 
     /// Runs merges until none is due.
     pub fn merge_runs(&mut self) -> Result<(), StorageError> {
-        while let Some(job) = self.shard.prepare_merge(MergeLimits { fan_in: 2, max_output_bytes: u64::MAX, is_disk_low: false }) {
+        while let Some(job) = self.shard.prepare_merge(MergeLimits::new_unlimited(2)) {
             let outcome = job.run()?;
             self.shard.complete_merge(&outcome);
             outcome.commit.map(|commit| commit.run()).transpose()?;

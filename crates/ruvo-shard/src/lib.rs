@@ -82,7 +82,8 @@ pub use record_cache::{LoadPriority, LoadedRecords, RecordLoad, RecordPins};
 pub use repair::repair_state;
 pub use retention::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION, SHORT_PERIOD_FEATURE_VERSION};
 pub use runs::{
-    MAX_COPIED_BODY_BYTES, MergeCommit, MergeJob, MergeLimits, MergeOutcome, RUN_FEATURE_VERSION, merge_salvaged_files,
+    MAX_COPIED_BODY_BYTES, MergeCommit, MergeJob, MergeLimits, MergeOutcome, RUN_ENVELOPE_OVERHEAD_BYTES,
+    RUN_FEATURE_VERSION, merge_salvaged_files,
 };
 pub use sends::{check_limit, prepare_send};
 pub use shard::{Shard, ShardEvent, ShardOptions, TraceStep, WakeUp};

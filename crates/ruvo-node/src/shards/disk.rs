@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
+use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{Error, ErrorCode, Response, response};
 use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
 use ruvo_shard::format::{Command, LogEntry, ShardRequest, command, shard_request};
+use ruvo_shard::{MAX_COPIED_BODY_BYTES, RUN_ENVELOPE_OVERHEAD_BYTES, RUN_FEATURE_VERSION};
 
 use super::checkpoints::CheckpointState;
 use super::disk_budget::DiskBudget;
@@ -53,6 +55,7 @@ impl Shards {
         // A shard that accepts sends beside a low disk commits without it.
         let is_normal = self.get_node_disk_level(context.node_id) == DiskLevel::Normal;
         let Some(budget) = self.disk_budget.as_ref().filter(|_| is_normal) else { return Ok(()) };
+        let body_bytes = self.compute_stored_body_bytes(body_bytes, recipient_count, context);
         budget.check_fan_out(body_bytes, recipient_count, context.now.instant).map_err(|delay| {
             let message = "too many copies of group messages wait for disk space";
             Error::new(ErrorCode::Overloaded, message).with_retry_delay(delay)
@@ -61,9 +64,19 @@ impl Shards {
 
     /// Counts a send that has passed every check.
     pub fn count_fan_out(&mut self, body_bytes: usize, recipient_count: usize, context: &Context) {
+        let body_bytes = self.compute_stored_body_bytes(body_bytes, recipient_count, context);
         self.disk_budget
             .iter_mut()
             .for_each(|budget| budget.count_fan_out(body_bytes, recipient_count, context.now.instant));
+    }
+
+    /// Returns the most that this node stores of a body for each device that a send can have.
+    fn compute_stored_body_bytes(&self, body_bytes: usize, recipient_count: usize, context: &Context) -> usize {
+        if context.cluster_map.feature_version < RUN_FEATURE_VERSION {
+            return body_bytes;
+        }
+        let run_bytes = body_bytes.max(MAX_COPIED_BODY_BYTES as usize) * self.replicas.len();
+        body_bytes.min(run_bytes / (recipient_count.max(1) * MAX_DEVICE_COUNT) + RUN_ENVELOPE_OVERHEAD_BYTES as usize)
     }
 
     /// Returns the size of the envelopes that checkpoints are writing, and of those that they have yet to write.

@@ -1,6 +1,6 @@
 //! The free space of a node's disk, less what its accepted envelopes will take.
 //!
-//! A body is in the WAL and in memory once, but a checkpoint writes it once for each device.
+//! A body is in the WAL and in memory once, but a checkpoint may write it for each account, or with chunks for each device.
 
 use std::time::{Duration, Instant};
 

@@ -11,8 +11,8 @@ use super::ShardsView;
 use crate::effect::{Effect, JobOutput, JobResult};
 use crate::peer_wire::DiskLevel;
 
-/// A merge may take this fraction of the free space. The rest is left to the WAL and to checkpoints.
-const FREE_SPACE_DIVISOR: u64 = 3;
+/// A run may always have this fraction of the free space, so that a low `min_free_disk_bytes` does not end all merges.
+const MIN_RUN_SPACE_DIVISOR: u64 = 64;
 /// The wait of a merge that lacks space.
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -39,9 +39,12 @@ impl ShardsView<'_> {
                 replicas.entry(shard_id).and_modify(|replica| replica.shard.retry_merge());
             }
         }
-        let free_bytes = self.state.disk_budget.as_ref().map_or(u64::MAX, |budget| budget.projected_bytes);
-        let fan_in = self.context.options.merge_fan_in;
-        let limits = MergeLimits { fan_in, max_output_bytes: free_bytes / FREE_SPACE_DIVISOR, is_disk_low };
+        let mut limits = MergeLimits { is_disk_low, ..MergeLimits::new_unlimited(self.context.options.merge_fan_in) };
+        if let Some(budget) = &self.state.disk_budget {
+            // The other half is left to the WAL and to checkpoints. A disk is full at half of `min_free_bytes`.
+            limits.max_output_bytes = budget.projected_bytes / 2;
+            limits.max_run_bytes = (budget.min_free_bytes / 2).max(budget.projected_bytes / MIN_RUN_SPACE_DIVISOR);
+        }
         let start = merges.last_shard_id.map_or(Bound::Unbounded, Bound::Excluded);
         let job = [start, Bound::Unbounded].into_iter().find_map(|start| {
             let mut replicas = replicas.range_mut((start, Bound::Unbounded));

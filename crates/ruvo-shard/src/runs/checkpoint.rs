@@ -13,7 +13,7 @@ pub const MAX_COPIED_BODY_BYTES: u64 = 32 << 10;
 /// A shorter body is hardly longer than a reference to it.
 const MIN_SHARED_BODY_BYTES: u64 = 64;
 /// The most that an envelope adds to a run beside its body and its header.
-const ENVELOPE_OVERHEAD_BYTES: u64 = 96;
+pub const RUN_ENVELOPE_OVERHEAD_BYTES: u64 = 96;
 /// The mailboxes whose envelopes are looked up together.
 const CONCURRENT_WALK_COUNT: usize = 32;
 
@@ -33,7 +33,7 @@ impl RunSizeBound {
         }
         let is_copied = self.copied_bytes < MAX_COPIED_BODY_BYTES || body_bytes < MIN_SHARED_BODY_BYTES;
         self.copied_bytes += body_bytes;
-        self.bytes.recent += ENVELOPE_OVERHEAD_BYTES + header_bytes + if is_copied { body_bytes } else { 0 };
+        self.bytes.recent += RUN_ENVELOPE_OVERHEAD_BYTES + header_bytes + if is_copied { body_bytes } else { 0 };
     }
 }
 
@@ -97,7 +97,7 @@ fn select_shared_bodies(
         {
             shared_addresses.push(address);
         } else {
-            copied_bytes += account_count * (body_bytes + ENVELOPE_OVERHEAD_BYTES);
+            copied_bytes += account_count * (body_bytes + RUN_ENVELOPE_OVERHEAD_BYTES);
         }
     }
     shared_addresses.sort_unstable();

@@ -109,8 +109,10 @@ impl MigrationStep {
         };
         let record: ChunkMigrationRecord = decode_value(previous_value.clone())?;
         let (range, number) = (HashRange { last: record.last_hash, ..range }, record.last_run_number.saturating_add(1));
-        let (has_later_number, max_bytes) =
-            (number < FIRST_CHECKPOINT_RUN_NUMBER - 1, MAX_STEP_BYTES.min(limits.max_output_bytes));
+        let (has_later_number, max_bytes) = (
+            number < FIRST_CHECKPOINT_RUN_NUMBER - 1,
+            MAX_STEP_BYTES.min(limits.max_run_bytes).min(limits.max_output_bytes),
+        );
         let mut writer = RunWriter::new(file, max_bytes, retention.expired_period)?;
         let (mut chunk_keys, mut previous_end) = (Vec::new(), None::<(DeviceAddress, u64)>);
         let mut add_chunk = |key: &[u8], value| -> Result<Option<AccountId>, StorageError> {

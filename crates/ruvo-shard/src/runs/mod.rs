@@ -25,7 +25,7 @@ use ruvo_protocol::HashRange;
 use ruvo_replication::StateReader;
 use ruvo_storage::{StorageError, StoredFile};
 
-pub use self::checkpoint::{MAX_COPIED_BODY_BYTES, RunSizeBound, write_checkpoint_run};
+pub use self::checkpoint::{MAX_COPIED_BODY_BYTES, RUN_ENVELOPE_OVERHEAD_BYTES, RunSizeBound, write_checkpoint_run};
 pub use self::lookup::read_runs;
 pub use self::merge_job::{MergeCommit, MergeJob, MergeOutcome, MergeSchedule};
 pub use self::migration::{has_chunks, split_migration, start_migration};

@@ -12,7 +12,7 @@ const WINDOWS_PER_RETENTION: u64 = 30;
 /// A run that spans more, as after the retention was lowered, is rewritten once its first entry has been expired for this
 /// fraction of the retention period.
 const REWRITES_PER_RETENTION: u64 = 5;
-/// The inputs of one merge have at most this size together. Its output needs as much free space.
+/// The inputs of one merge have at most this size together.
 const MAX_INPUT_BYTES: u64 = 1 << 30;
 const MAX_INPUT_COUNT: usize = 128;
 /// Longer runs wait until a merge makes them twice `fan_in` times larger instead of half. That is normally their last merge.
@@ -28,10 +28,19 @@ const LOW_DISK_MIN_LIVE_PERCENT: u64 = 90;
 pub struct MergeLimits {
     /// The number of runs of similar size that are merged. It is at least 2.
     pub fan_in: usize,
+    /// The size of a run that a nearly full disk can still rewrite once half of it is trimmed.
+    pub max_run_bytes: u64,
     /// The disk space that the output may take.
     pub max_output_bytes: u64,
     /// Whether freeing space is worth more writes than usual.
     pub is_disk_low: bool,
+}
+
+impl MergeLimits {
+    /// The limits of a disk whose space is of no concern.
+    pub const fn new_unlimited(fan_in: usize) -> Self {
+        Self { fan_in, max_run_bytes: u64::MAX, max_output_bytes: u64::MAX, is_disk_low: false }
+    }
 }
 
 /// What the policy knows of a run.
@@ -82,7 +91,8 @@ pub fn select_small_runs(
     retention: &RetentionRecord,
     limits: MergeLimits,
 ) -> Option<Range<usize>> {
-    let (fan_in, max_bytes) = (limits.fan_in.clamp(2, MAX_INPUT_COUNT), MAX_INPUT_BYTES.min(limits.max_output_bytes));
+    let (fan_in, max_run_bytes) = (limits.fan_in.clamp(2, MAX_INPUT_COUNT), MAX_INPUT_BYTES.min(limits.max_run_bytes));
+    let max_bytes = max_run_bytes.min(limits.max_output_bytes);
     let window_ms = (retention.retention_ms / WINDOWS_PER_RETENTION).max(1);
     // The runs that have only gaps count as one window.
     let find_window = |run: &RunSummary| (run.last_period > 0).then_some(run.last_time_ms / window_ms);
@@ -100,7 +110,7 @@ pub fn select_small_runs(
                 let range = window_start + start..window_start + start + count;
                 let min_growth = if largest_bytes > MAX_SMALL_RUN_BYTES { fan_in * 2 } else { fan_in.div_ceil(2) };
                 let is_worthwhile = (count >= fan_in && largest_bytes * min_growth as u64 <= total_bytes)
-                    || (total_bytes >= MAX_INPUT_BYTES / 2 && largest_bytes * 8 <= total_bytes);
+                    || (total_bytes >= max_run_bytes / 2 && largest_bytes * 8 <= total_bytes);
                 let completes_window = has_ended && largest_bytes * 2 <= total_bytes;
                 if (is_worthwhile || completes_window) && best.as_ref().is_none_or(|best| count > best.len()) {
                     best = Some(range);
@@ -149,7 +159,7 @@ mod tests {
     use super::*;
 
     const DAY_MS: u64 = 86_400_000;
-    const LIMITS: MergeLimits = MergeLimits { fan_in: 32, max_output_bytes: u64::MAX, is_disk_low: false };
+    const LIMITS: MergeLimits = MergeLimits::new_unlimited(32);
 
     /// Adds a run every `interval_ms`. Returns the most runs at any time, and the bytes written per byte added.
     fn simulate_merges(run_count: u64, interval_ms: u64, mut draw_bytes: impl FnMut() -> u64) -> (usize, f64) {

@@ -15,7 +15,7 @@ use crate::keys::Table;
 use crate::runs::list_run_files;
 use crate::{Device, Mailbox, MailboxReader, MergeCommit, MergeLimits, merge_salvaged_files, repair_state};
 
-const LIMITS: MergeLimits = MergeLimits { fan_in: 3, max_output_bytes: u64::MAX, is_disk_low: false };
+const LIMITS: MergeLimits = MergeLimits::new_unlimited(3);
 const SENDER_COUNT: usize = 3;
 
 /// One envelope, and the first time entry after it.
