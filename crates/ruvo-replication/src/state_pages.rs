@@ -6,9 +6,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use prost::Message;
+use ruvo_protocol::limits::MAX_BODY_BYTES;
 use ruvo_storage::{FileWriter, FullDiskAction, StorageError, Store, StoreView, StoredFile, WriteBatch};
 
 use crate::state::{StateRegion, StateWriter, ValuePart};
+
+/// A page has at least one value, which may have a whole body. A file that starts a page gets as much, so that a state with
+/// files takes no more round trips under a small limit.
+const MIN_FIRST_PART_BYTES: u64 = MAX_BODY_BYTES as u64;
 
 /// One key of a state, without its prefix.
 #[derive(Clone, PartialEq, Message)]
@@ -62,7 +67,7 @@ struct PageBuilder {
 }
 
 impl StateRegion {
-    /// Reads about `max_bytes` from `start_key` on, and at least one key or byte of a file if there is one. It only
+    /// Reads about `max_bytes` from `start_key` on, and at least one key or part of a file if there is one. It only
     /// names the files with the ascending `known_file_ids`.
     pub fn read_page(
         self,
@@ -140,7 +145,8 @@ impl PageBuilder {
             return Ok(ControlFlow::Break(()));
         }
         let start = offset.min(file.length());
-        let end = file.length().min(start.saturating_add(self.remaining_bytes.max(1)));
+        let min_bytes = if self.page.pairs.len() == 1 { MIN_FIRST_PART_BYTES } else { 1 };
+        let end = file.length().min(start.saturating_add(self.remaining_bytes.max(min_bytes)));
         let pair = self.page.pairs.last_mut().expect("the pair was just added");
         pair.file_id = file.id();
         // The disk reads the next part while this one is on its way.
@@ -251,7 +257,7 @@ mod tests {
 
     fn create_state() -> MemoryStore {
         let (store, mut writer) = (MemoryStore::default(), StateWriter::new(StateRegion::new_full(1)));
-        for (index, length) in [10, 0, 9_000, 1, 300, 5_000].into_iter().enumerate() {
+        for (index, length) in [10, 0, 500_000, 1, 300, 5_000].into_iter().enumerate() {
             let mut file = store.create_file(FullDiskAction::Fail);
             file.append(&Vec::from_iter((0..length).map(|offset| (offset % 251 + index) as u8))).unwrap();
             writer.put_file(&[index as u8, 0], file.finish().unwrap());
@@ -271,6 +277,7 @@ mod tests {
         for max_bytes in [1, 100, 256, 4_092, 1 << 20] {
             let (copy, writer, mut progress) = (MemoryStore::default(), PageWriter::default(), FileProgress::default());
             let pages = read_pages(&source, max_bytes);
+            assert!(pages.len() <= 13, "{} pages of {max_bytes} bytes", pages.len());
             assert_eq!(pages.iter().map(StatePage::count_keys).sum::<u64>(), 9);
             for page in pages {
                 assert!(progress.advance(&page, &[]));

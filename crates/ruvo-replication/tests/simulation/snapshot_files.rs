@@ -8,7 +8,7 @@ use crate::cluster::Cluster;
 use crate::scenarios::{SHARD, start_cluster, wipe_node, write_checkpoints};
 
 const FILE_COUNT: usize = 20;
-const FILE_BYTES: usize = 50_000;
+const FILE_BYTES: usize = 300_000;
 
 fn build_contents() -> Vec<Bytes> {
     let build_file = |number: usize| Bytes::from_iter((0..FILE_BYTES).map(|index| (index % 251 + number) as u8));
@@ -22,7 +22,7 @@ fn read_files(storage: &Storage) -> Vec<Bytes> {
 
 /// Returns a cluster in which node 2 has just started with an empty disk. Its files take 5 s at the lowest rate.
 fn start_rebuild(max_snapshot_rate_factor: u64) -> Cluster {
-    let (snapshot_chunk_bytes, snapshot_bytes_per_second) = (8 << 10, 200_000);
+    let (snapshot_chunk_bytes, snapshot_bytes_per_second) = (8 << 10, 1_200_000);
     let options =
         Options { snapshot_chunk_bytes, snapshot_bytes_per_second, max_snapshot_rate_factor, ..Options::default() };
     let mut cluster = start_cluster(1, options);

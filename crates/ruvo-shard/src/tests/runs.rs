@@ -128,7 +128,7 @@ impl Model {
 
     /// Sends to each device with probability `device_share`.
     fn send(&mut self, shard: &mut TestShard, body_bytes: usize, device_share: f64, random: &mut ChaCha8Rng) {
-        let sender_index = random.random_range(0..SENDER_COUNT);
+        let sender_index = self.log.len() % SENDER_COUNT;
         let (sender, mut recipients) = (&self.accounts[sender_index], Vec::<Recipient>::new());
         let body = Bytes::from_iter((0..body_bytes).map(|index| (index % 251 + self.log.len()) as u8));
         for (device, (_, envelopes)) in self.mailboxes.iter_mut().filter(|_| random.random_bool(device_share)) {
@@ -413,6 +413,28 @@ fn changed_byte_of_a_run_causes_an_error_or_other_envelopes_but_no_panic() {
         _ = Shard::measure_damage(&shard.shard.state);
     }
     assert!(error_count > 200, "{error_count} errors");
+}
+
+/// The file has gaps, entries, a shared body and a directory. Every later version must read it.
+#[test]
+fn run_of_format_version_1_is_readable() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let (mut model, mut shard) = Model::create(8, true);
+    for body_bytes in [10, 20, 7_000, 0, 4_100] {
+        model.send(&mut shard, body_bytes, 1.0, &mut random);
+        model.advance_time(&mut shard, RETENTION_MS / 4);
+    }
+    shard.write_checkpoint();
+    let (key, _) = shard.store.list_files(&[], &[0xff]).unwrap().remove(0);
+    let (mut file, mut batch) = (shard.store.create_file(FullDiskAction::Fail), WriteBatch::new());
+    file.append(include_bytes!("run-1.bin")).unwrap();
+    batch.put_file(key, file.finish().unwrap());
+    shard.store.commit(batch).unwrap();
+    for &device in model.mailboxes.keys() {
+        assert_eq!(shard.shard.count_expired_envelopes(device).unwrap(), 1);
+        let (envelopes, _) = shard.read_envelopes(device, 1, 1_000);
+        assert!(envelopes.iter().eq(model.mailboxes[&device].1[1..].iter().map(|it| &it.0)), "{device}");
+    }
 }
 
 /// Returns a copy of `store` in which some runs are missing, and some have damaged pages.
