@@ -95,6 +95,19 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="RuvoNodeWithdrawn", alertstate="firing", instance="a", job="ruvo", reason="slow_cpu", severity="warning"}'
             value: 1
+  # Node a carries half of its load, node b has shed once, and node c is withdrawn.
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_shed_ratio{job="ruvo", instance="a"}', values: '0.5x20'}
+      - {series: 'ruvo_shed_ratio{job="ruvo", instance="b"}', values: '0x16 1 0.5 0 0'}
+      - {series: 'ruvo_shed_ratio{job="ruvo", instance="c"}', values: '1x20'}
+      - {series: 'ruvo_withdrawn{job="ruvo", instance="c", reason="slow_cpu"}', values: '1x20'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoNodeDegraded", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoNodeDegraded", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
+            value: 1
   # Shard 1 keeps two leaders. Shard 2 has an election between two scrapes.
   - interval: 1m
     input_series:

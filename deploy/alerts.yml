@@ -109,6 +109,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is withdrawn: {{ $labels.reason }}"
           runbook: docs/monitoring.md#ruvonodewithdrawn
+      - alert: RuvoNodeDegraded
+        expr: avg_over_time(ruvo_shed_ratio{job="ruvo"}[10m]) > 0.25 unless on (instance) ruvo_withdrawn{job="ruvo"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Other replicas carry {{ $value | humanizePercentage }} of the load of {{ $labels.instance }}"
+          runbook: docs/monitoring.md#ruvonodedegraded
       - alert: RuvoNodeNotReady
         expr: ruvo_ready{job="ruvo"} == 0
         for: 10m

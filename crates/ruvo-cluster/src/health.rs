@@ -367,7 +367,10 @@ impl ClusterSurvey {
 }
 
 fn describe_withdrawal(node: &NodeStatus) -> Option<String> {
-    let reason = node.withdrawal_reason?;
+    let Some(reason) = node.withdrawal_reason else {
+        let (reason, percent) = (node.degradation_reason?, node.shed_percent);
+        return Some(format!("degraded ({reason}): other replicas carry {percent}% of its load"));
+    };
     Some(match node.shards.iter().filter(|shard| !shard.is_withdrawn).count() {
         0 => format!("withdrawn ({reason})"),
         needed_count => format!("withdrawn ({reason}), but quorums need {needed_count} of its replicas"),

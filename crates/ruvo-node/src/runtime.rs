@@ -1,7 +1,5 @@
 //! What a round needs from the program that runs the node.
 
-use std::time::Duration;
-
 use ruvo_storage::StorageError;
 
 use crate::{Effect, JobResult, Node};
@@ -22,11 +20,6 @@ pub trait Runtime {
     /// Returns the result of a job that has ended during this round. The runtime must then start another round.
     fn poll_job_result(&mut self) -> Option<Result<JobResult, StorageError>> {
         None
-    }
-
-    /// Returns the CPU time that the node's thread has used since the last call.
-    fn take_cpu_time(&mut self) -> Duration {
-        Duration::ZERO
     }
 }
 

@@ -57,6 +57,15 @@ pub struct NodeStatus {
     pub is_disk_low: bool,
     /// Why the node is unfit to serve, if it is.
     pub withdrawal_reason: Option<WithdrawalReason>,
+    /// Why it has handed over its leaderships and a part of its devices, if it has.
+    #[serde(default)]
+    pub degradation_reason: Option<WithdrawalReason>,
+    /// The part of its load that it has shed and not yet taken back.
+    #[serde(default)]
+    pub shed_percent: u32,
+    /// The queueing delay that it adds to each round of a send, averaged over the last half second.
+    #[serde(default)]
+    pub queueing_delay_us: u64,
     /// The followers of its shards that have not answered its heartbeats for a second.
     pub silent_followers: Vec<NodeId>,
     /// Its other followers.

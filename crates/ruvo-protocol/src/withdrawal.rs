@@ -12,10 +12,12 @@ pub enum WithdrawalReason {
     Unresponsive = 0,
     /// Its disk is blocked, or much slower than those of its peers.
     SlowDisk = 1,
-    /// Its event loop is kept from running, as by a CPU quota, while those of its peers are not.
+    /// Input waits much longer for its event loop than for those of its peers, as with a CPU quota or a hot shard.
     SlowCpu = 2,
     /// Its disk has less than the configured minimum of free space.
     FullDisk = 3,
+    /// Messages queue on all of its links to or from its peers.
+    SlowNetwork = 4,
 }
 
 impl fmt::Display for WithdrawalReason {

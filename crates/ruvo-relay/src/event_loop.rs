@@ -59,7 +59,7 @@ impl EventLoop {
     /// Runs rounds until the shutdown ends or the node fails.
     pub fn run(&mut self) -> Result<(), RelayError> {
         let mut events = TransportEvents::default();
-        let mut now = Now::read_system_clocks();
+        let (mut now, mut read_time) = (Now::read_system_clocks(), Duration::ZERO);
         loop {
             self.node.run_round(&mut self.runtime, now)?;
             self.runtime.transport.flush();
@@ -70,7 +70,8 @@ impl EventLoop {
                 self.begin_shutdown("the node was removed from the cluster", now);
             }
             let round_time = now.instant.elapsed();
-            self.node.record_round_time(round_time.max(self.runtime.transport.devices.measure_write_lag()));
+            self.node
+                .record_round_time((read_time + round_time).max(self.runtime.transport.devices.measure_write_lag()));
             self.round_durations.observe(round_time.as_secs_f64());
             let mut handover_deadline = self.shutdown_deadline.filter(|_| !self.node.is_draining());
             let is_drained = self.node.is_drained() && self.count_proxied_connections() == 0;
@@ -80,10 +81,6 @@ impl EventLoop {
                 self.runtime.transport.devices.wait_for_writes();
                 return Ok(());
             }
-            let probe_deadline = self.node.find_cpu_probe_deadline();
-            while probe_deadline.is_some_and(|deadline| Instant::now() < deadline) {
-                std::hint::spin_loop();
-            }
             let node_deadline = self.node.poll_timeout();
             let deadline = handover_deadline.map_or(node_deadline, |deadline| deadline.min(node_deadline));
             self.runtime.transport.poller.input_deadline = self.node.find_input_deadline();
@@ -91,8 +88,9 @@ impl EventLoop {
             while let Some(result) = self.runtime.jobs.wait_for_result(pause_end) {
                 self.node.acknowledge_job(result, &mut self.runtime, now)?;
             }
-            self.runtime.transport.receive(Some(deadline), &mut events).map_err(RelayError::Runtime)?;
+            let woken_at = self.runtime.transport.receive(Some(deadline), &mut events).map_err(RelayError::Runtime)?;
             let previous_round = std::mem::replace(&mut now, Now::read_system_clocks());
+            read_time = now.instant - woken_at;
             let interval = now.instant - previous_round.instant;
             if interval >= MIN_LOGGED_DELAY {
                 tracing::warn!(?interval, ?round_time, "the event loop was delayed");

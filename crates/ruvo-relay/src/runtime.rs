@@ -1,9 +1,7 @@
 //! Executes a node's effects on real sockets and threads.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
 use ruvo_node::{Effect, JobResult, Node, Runtime};
 use ruvo_protocol::NodeId;
 use ruvo_push::Dispatcher;
@@ -19,8 +17,6 @@ pub(crate) struct RelayRuntime {
     pub peer_address_overrides: BTreeMap<NodeId, String>,
     pub jobs: JobRunner<JobResult>,
     pub push: Option<Dispatcher>,
-    /// The thread's CPU time at the last [`Runtime::take_cpu_time`].
-    pub cpu_time: Duration,
 }
 
 impl Runtime for RelayRuntime {
@@ -67,13 +63,4 @@ impl Runtime for RelayRuntime {
     fn poll_job_result(&mut self) -> Option<Result<JobResult, StorageError>> {
         self.jobs.poll_result()
     }
-
-    fn take_cpu_time(&mut self) -> Duration {
-        let previous_cpu_time = std::mem::replace(&mut self.cpu_time, read_thread_cpu_time());
-        self.cpu_time.saturating_sub(previous_cpu_time)
-    }
-}
-
-pub(crate) fn read_thread_cpu_time() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
 }

@@ -23,7 +23,7 @@ use crate::monitoring::{Durations, spawn_monitoring_server};
 use crate::node_tls::NodeTls;
 use crate::pending_load::{PendingLoad, prepare_discard};
 use crate::push::start_dispatcher;
-use crate::runtime::{RelayRuntime, read_thread_cpu_time};
+use crate::runtime::RelayRuntime;
 use crate::threads::{lower_thread_priority, spawn_thread};
 use crate::transport::{Transport, TransportSettings, WakingSender, bind_listener};
 use crate::{ConfigError, RelayConfig, TlsConfigError};
@@ -207,7 +207,6 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         peer_address_overrides: config.peer_address_overrides.clone(),
         jobs,
         push,
-        cpu_time: read_thread_cpu_time(),
     };
     let mut event_loop = EventLoop {
         node,

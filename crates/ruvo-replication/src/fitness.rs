@@ -1,275 +1,218 @@
-//! Decides whether this node is fit to serve, by comparing its delays with those of its replication peers.
+//! Measures the queueing delay that this node adds, and decides from it how much of its load the node keeps.
 //!
-//! `journal/withdrawal.md` has the reasons for the signals and the thresholds.
+//! `journal/load-following.md` has the reasons for the signals and the thresholds.
 
+mod link_delays;
+mod load_share;
 mod loop_delay;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::{ShardId, WithdrawalReason};
+use prost::Message;
+use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
 
+use self::link_delays::LinkDelays;
+pub use self::load_share::RETURN_DURATION;
+use self::load_share::{LoadShare, MAX_DELAY, Receiver, Sample};
 use self::loop_delay::LoopDelay;
-use crate::message::FitnessReport;
 use crate::wal_latency::LatencyBounds;
 
-/// A delay counts only if it is this many times the median of the peers.
-const MIN_PEER_RATIO: u32 = 4;
-/// The time constants of the mean that a node reports.
-const MEAN_RISE_TICKS: u32 = 4;
-const MEAN_DECAY_TICKS: u32 = 32;
-/// A disk with a shorter delay is never slow.
-const MIN_DISK_DELAY: Duration = Duration::from_millis(50);
-/// A shorter wait for a processor is ordinary scheduling.
-const MIN_STALL: Duration = Duration::from_millis(20);
-/// The stalls of one tick count only if they reach this sum, and this multiple of the tick's CPU time.
-const MIN_TICK_STALL: Duration = Duration::from_millis(30);
-const MIN_STALL_TO_CPU_RATIO: u32 = 2;
-/// Divides the thresholds of a tick while the node is withdrawn.
-const HYSTERESIS_FACTOR: u32 = 2;
+/// The delays of a link and of the disk count as that of the event loop divided by these. A send passes about eight rounds
+/// and four links, and its shard commits without one disk.
+const LINK_DELAY_DIVISOR: u32 = 2;
+const DISK_DELAY_DIVISOR: u32 = 5;
+/// A disk's delay counts only if it is this many times the median of the peers, since moving load does not shorten it.
+const MIN_DISK_RATIO: u32 = 4;
+/// The time constants of the mean disk latency that a node reports.
+const DISK_RISE_TICKS: u32 = 4;
+const DISK_DECAY_TICKS: u32 = 32;
 
-/// One tick adds at most this to the slow time, so that a single pause withdraws no node.
-const MAX_TICK_WEIGHT: Duration = Duration::from_millis(450);
-/// The slow times that withdraw a node. Its shards commit without its disk, so that is less urgent.
-const MAX_SLOW_CPU_TIME: Duration = Duration::from_secs(1);
-const MAX_SLOW_DISK_TIME: Duration = Duration::from_secs(2);
-/// Replaces it while the WAL is about to refuse entries, which stops the deliveries on this node.
-const MAX_SLOW_DISK_TIME_WITH_BACKLOG: Duration = Duration::from_millis(700);
-/// This much slow time starts the return delay again.
-const MAX_SLOW_TIME_WHILE_WITHDRAWN: Duration = Duration::from_millis(300);
+/// What a node has measured about itself. Each of its messages has it.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct FitnessReport {
+    #[prost(enumeration = "WithdrawalReason", optional, tag = "1")]
+    pub withdrawal_reason: Option<i32>,
+    /// Its mean queueing delay. From version 0.2.0, the time per tick for which its event loop stalls.
+    #[prost(uint32, tag = "2")]
+    pub delay_ms: u32,
+    /// The mean latency of its WAL appends.
+    #[prost(uint32, tag = "3")]
+    pub disk_delay_ms: u32,
+    /// Absent from version 0.2.0, which thus gets load only from a withdrawn node.
+    #[prost(enumeration = "LoadState", optional, tag = "4")]
+    pub load_state: Option<i32>,
+    /// Changes whenever it sheds devices.
+    #[prost(uint32, tag = "5")]
+    pub shedding_count: u32,
+    /// The peer whose messages are late the most, and by how much.
+    #[prost(uint32, tag = "6")]
+    pub latest_peer_id: u32,
+    #[prost(uint32, tag = "7")]
+    pub latest_peer_delay_ms: u32,
+    /// When the message was sent, by a monotonic clock.
+    #[prost(uint64, optional, tag = "8")]
+    pub uptime_ms: Option<u64>,
+}
 
-/// The time without slowness before a node returns. It doubles with each withdrawal within [`RELAPSE_INTERVAL`] of a return.
-const MIN_RETURN_DELAY: Duration = Duration::from_secs(10);
-const MAX_RETURN_DELAY: Duration = Duration::from_secs(320);
-const RELAPSE_INTERVAL: Duration = Duration::from_secs(600);
-/// The last part of the return delay, in which the event loop stays busy. A CPU quota does not stall an idle node.
-const CPU_PROBE_DURATION: Duration = Duration::from_secs(1);
+/// Whether a node gives or takes load.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, prost::Enumeration)]
+pub enum LoadState {
+    /// It takes what others shed, but its own devices do not return.
+    Busy = 0,
+    /// It takes both.
+    Spare = 1,
+    /// It sheds load, and takes none.
+    Slow = 2,
+    /// It has shed load, and slowly takes what others shed.
+    Reduced = 3,
+    /// Its own devices also return.
+    Returning = 4,
+}
+
+/// A node's queueing delay, and its consequences.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct NodeLoad {
+    /// A moving average over a few ticks.
+    pub delay: Duration,
+    /// The part of its devices that it keeps, from 0 to 1.
+    pub share: f64,
+    /// Why it has handed its leaderships over, if it has.
+    pub degradation_reason: Option<WithdrawalReason>,
+}
 
 #[derive(Default)]
 pub(crate) struct Fitness {
     pub external_reason: Option<WithdrawalReason>,
     /// The local replicas with an unreadable part. They lead only while no other replica can.
     pub damaged_shards: BTreeSet<ShardId>,
-    /// Whether half of `max_unwritten_bytes` waits for the WAL.
-    pub has_wal_backlog: bool,
-    withdrawal: Option<Withdrawal>,
-    /// When the node last returned, and after which delay.
-    last_return: Option<(Instant, Duration)>,
-    last_tick: Option<Instant>,
-    loop_delay: LoopDelay,
+    pub loop_delay: LoopDelay,
+    pub link_delays: LinkDelays,
+    /// Of the last tick.
     pub last_loop_delay: Duration,
-    cpu: Signal,
-    disk: Signal,
-    /// The sums since the last tick.
-    stall_time: Duration,
-    cpu_time: Duration,
+    mean_disk_latency: Duration,
+    share: LoadShare,
+    last_tick: Option<Instant>,
+    /// It wraps.
+    pub tick_count: u32,
 }
 
-struct Withdrawal {
-    reason: WithdrawalReason,
-    return_delay: Duration,
-    remaining_delay: Duration,
+/// The state of the disk since the last tick.
+pub(crate) struct DiskSample {
+    pub latency: LatencyBounds,
+    /// Whether the WAL is about to refuse entries, which stops the deliveries on this node.
+    pub is_blocking: bool,
 }
 
-#[derive(Default)]
-struct Signal {
-    /// A moving average, with which the peers compare themselves. It falls slowly, since nodes that compete for
-    /// processors are slow in turns.
-    mean_delay: Duration,
-    /// Slow ticks add to it, and others subtract.
-    slow_time: Duration,
-}
+impl FitnessReport {
+    pub fn find_load_state(&self) -> Option<LoadState> {
+        self.load_state?.try_into().ok()
+    }
 
-impl Signal {
-    fn record_tick(&mut self, delay: Duration, is_slow: bool, weight: Duration) {
-        let tick_count = if delay > self.mean_delay { MEAN_RISE_TICKS } else { MEAN_DECAY_TICKS };
-        self.mean_delay = (self.mean_delay * (tick_count - 1) + delay) / tick_count;
-        self.slow_time = if is_slow { self.slow_time + weight } else { self.slow_time.saturating_sub(weight) };
+    /// Returns how fast the node takes what others shed, from 0 to 1, if it does.
+    pub fn find_intake(&self) -> Option<f64> {
+        self.as_receiver().map(Receiver::compute_intake)
+    }
+
+    fn as_receiver(&self) -> Option<Receiver> {
+        let state = self.find_load_state().filter(|&state| state != LoadState::Slow)?;
+        let has_shed_load = matches!(state, LoadState::Reduced | LoadState::Returning);
+        (self.withdrawal_reason.is_none() && self.delay() < MAX_DELAY)
+            .then_some(Receiver { delay: self.delay(), has_shed_load })
+    }
+
+    /// Whether the node has shed load or may do so, and therefore needs the reports of all of its peers.
+    pub fn needs_reports(&self) -> bool {
+        !matches!(self.find_load_state(), Some(LoadState::Busy | LoadState::Spare) | None) || self.delay() >= MAX_DELAY
+    }
+
+    fn delay(&self) -> Duration {
+        Duration::from_millis(self.delay_ms.into())
     }
 }
 
 impl Fitness {
     pub fn reason(&self) -> Option<WithdrawalReason> {
-        self.external_reason.or(self.withdrawal.as_ref().map(|withdrawal| withdrawal.reason))
+        self.external_reason.or(self.share.degradation_reason().filter(|_| self.share.value() == 0.0))
     }
 
-    pub fn is_probing_cpu(&self) -> bool {
-        self.is_withdrawn_for(WithdrawalReason::SlowCpu)
-            && self.withdrawal.as_ref().is_some_and(|withdrawal| withdrawal.remaining_delay <= CPU_PROBE_DURATION)
+    pub fn load(&self) -> NodeLoad {
+        NodeLoad {
+            delay: self.share.mean_delay(),
+            share: self.share.value(),
+            degradation_reason: self.share.degradation_reason(),
+        }
     }
 
-    pub fn is_withdrawn_for(&self, reason: WithdrawalReason) -> bool {
-        self.reason() == Some(reason)
+    /// Whether the replica of `shard` leads only while no better one can.
+    pub fn avoids_leadership(&self, shard: ShardId) -> bool {
+        self.damaged_shards.contains(&shard) || self.share.degradation_reason().is_some()
     }
 
     pub fn build_report(&self) -> FitnessReport {
-        let convert_to_ms = |signal: &Signal| signal.mean_delay.as_millis().try_into().unwrap_or(u32::MAX);
+        let convert_to_ms = |delay: Duration| (delay.as_secs_f64() * 1e3).round() as u32;
+        let (latest_peer, latest_peer_delay) =
+            self.link_delays.find_latest_peer().unwrap_or((NodeId(0), Duration::ZERO));
         FitnessReport {
             withdrawal_reason: self.reason().map(i32::from),
-            cpu_delay_ms: convert_to_ms(&self.cpu),
-            disk_delay_ms: convert_to_ms(&self.disk),
+            delay_ms: convert_to_ms(self.share.mean_delay()),
+            disk_delay_ms: convert_to_ms(self.mean_disk_latency),
+            load_state: Some(self.external_reason.map_or(self.share.state(), |_| LoadState::Slow).into()),
+            shedding_count: self.share.shedding_count(),
+            latest_peer_id: latest_peer.0,
+            latest_peer_delay_ms: convert_to_ms(latest_peer_delay),
+            uptime_ms: None,
         }
     }
 
-    pub fn record_round(&mut self, round_time: Duration, end: Instant) {
-        self.loop_delay.record_round(round_time, end);
-    }
-
-    pub fn record_timer_delay(&mut self, timer_delay: Duration, cpu_time: Duration) {
-        let stall = timer_delay.saturating_sub(cpu_time);
-        self.stall_time += if stall >= MIN_STALL { stall } else { Duration::ZERO };
-        self.cpu_time += cpu_time;
-    }
-
-    /// Judges the time since the last tick. `disk_delay` is `None` if the disk was idle.
-    pub fn tick(&mut self, disk_delay: Option<LatencyBounds>, peer_reports: &[FitnessReport], now: Instant) {
+    /// Judges the time since the last tick. `disk` is `None` if the disk was idle.
+    pub fn tick(&mut self, node_id: NodeId, disk: Option<DiskSample>, peer_reports: &[FitnessReport], now: Instant) {
         let elapsed = self.last_tick.replace(now).map_or(Duration::ZERO, |last_tick| now - last_tick);
+        self.tick_count = self.tick_count.wrapping_add(1);
         self.last_loop_delay = self.loop_delay.take_sample(elapsed);
-        let weight = elapsed.min(MAX_TICK_WEIGHT);
-        let factor = if self.withdrawal.is_some() { HYSTERESIS_FACTOR } else { 1 };
-        // A node that is too slow to keep its connections open must not return for the lack of a comparison.
-        let default_median = self.withdrawal.is_some().then_some(Duration::ZERO);
-        let exceeds_peers = |delay: Duration, min_delay: Duration, get_delay_ms: fn(&FitnessReport) -> u32| {
-            // An unfit peer has short delays only because it has no load.
-            let delays_ms = peer_reports.iter().map(|it| it.withdrawal_reason.map_or(get_delay_ms(it), |_| u32::MAX));
-            compute_median(delays_ms.collect())
-                .or(default_median)
-                .is_some_and(|median| delay * factor >= min_delay.max(median * MIN_PEER_RATIO))
-        };
+        let mut sample = Sample { delay: self.last_loop_delay, reason: WithdrawalReason::SlowCpu, is_blocking: false };
 
-        let (stall_time, cpu_time) = (std::mem::take(&mut self.stall_time), std::mem::take(&mut self.cpu_time));
-        let is_cpu_slow = stall_time * factor >= cpu_time * MIN_STALL_TO_CPU_RATIO
-            && exceeds_peers(stall_time, MIN_TICK_STALL, |report| report.cpu_delay_ms);
-        self.cpu.record_tick(stall_time, is_cpu_slow, weight);
-        if let Some(LatencyBounds { min, max }) = disk_delay {
-            let is_slow = exceeds_peers(min.saturating_sub(stall_time), MIN_DISK_DELAY, |report| report.disk_delay_ms);
-            self.disk.record_tick(max, is_slow, weight);
+        let find_outbound_delay = |report: &FitnessReport| {
+            Duration::from_millis(if report.latest_peer_id == node_id.0 {
+                report.latest_peer_delay_ms.into()
+            } else {
+                0
+            })
+        };
+        let link_delay = self.link_delays.take_sample(peer_reports.iter().map(find_outbound_delay), now);
+        // A message also waits for the rounds at both of its ends.
+        let link_delay = link_delay / LINK_DELAY_DIVISOR;
+        if link_delay > sample.delay {
+            let is_network = link_delay > 2 * sample.delay;
+            sample.reason = if is_network { WithdrawalReason::SlowNetwork } else { sample.reason };
+            sample.delay = link_delay;
         }
-        if self.withdrawal.is_some() { self.advance_return(weight, now) } else { self.withdraw_if_slow(now) }
-    }
 
-    fn withdraw_if_slow(&mut self, now: Instant) {
-        let max_slow_disk_time =
-            if self.has_wal_backlog { MAX_SLOW_DISK_TIME_WITH_BACKLOG } else { MAX_SLOW_DISK_TIME };
-        let reason = if self.cpu.slow_time >= MAX_SLOW_CPU_TIME {
-            WithdrawalReason::SlowCpu
-        } else if self.disk.slow_time >= max_slow_disk_time {
-            WithdrawalReason::SlowDisk
-        } else {
-            return;
-        };
-        let recent_return = self.last_return.filter(|&(returned_at, _)| now < returned_at + RELAPSE_INTERVAL);
-        let return_delay = recent_return.map_or(MIN_RETURN_DELAY, |(_, delay)| MAX_RETURN_DELAY.min(delay * 2));
-        tracing::warn!(%reason, ?return_delay, "this node is much slower than its peers, and withdraws");
-        self.withdrawal = Some(Withdrawal { reason, return_delay, remaining_delay: return_delay });
-    }
-
-    fn advance_return(&mut self, elapsed: Duration, now: Instant) {
-        let Some(withdrawal) = &mut self.withdrawal else { return };
-        withdrawal.remaining_delay = withdrawal.remaining_delay.saturating_sub(elapsed);
-        for (signal, reason) in
-            [(&mut self.disk, WithdrawalReason::SlowDisk), (&mut self.cpu, WithdrawalReason::SlowCpu)]
-        {
-            if signal.slow_time >= MAX_SLOW_TIME_WHILE_WITHDRAWN {
-                signal.slow_time = Duration::ZERO;
-                (withdrawal.reason, withdrawal.remaining_delay) = (reason, withdrawal.return_delay);
+        if let Some(DiskSample { latency: LatencyBounds { min, max }, is_blocking }) = disk {
+            let tick_count = if max > self.mean_disk_latency { DISK_RISE_TICKS } else { DISK_DECAY_TICKS };
+            self.mean_disk_latency = (self.mean_disk_latency * (tick_count - 1) + max) / tick_count;
+            // An unfit peer has a fast disk only because it has no load.
+            let latencies_ms =
+                peer_reports.iter().map(|it| it.withdrawal_reason.map_or(it.disk_delay_ms, |_| u32::MAX));
+            let median = compute_median(latencies_ms.map(|it| Duration::from_millis(it.into()))).unwrap_or_default();
+            let delay = min.saturating_sub(2 * self.last_loop_delay) / DISK_DELAY_DIVISOR;
+            if min >= median * MIN_DISK_RATIO && delay > sample.delay {
+                sample = Sample { delay, reason: WithdrawalReason::SlowDisk, is_blocking };
             }
         }
-        if withdrawal.remaining_delay.is_zero() {
-            tracing::info!(reason = %withdrawal.reason, "this node is no longer slow, and returns");
-            self.last_return = Some((now, withdrawal.return_delay));
-            self.withdrawal = None;
-        }
+
+        let receivers = peer_reports.iter().filter_map(FitnessReport::as_receiver);
+        let fit_peers = peer_reports.iter().filter(|report| report.withdrawal_reason.is_none());
+        let median_delay = compute_median(fit_peers.map(FitnessReport::delay)).unwrap_or_default();
+        self.share.update(sample, receivers, median_delay, elapsed, now);
     }
 }
 
-/// Of an even number of delays, it returns the higher middle one. So of three nodes, at most one is slow.
-fn compute_median(mut delays_ms: Vec<u32>) -> Option<Duration> {
-    delays_ms.sort_unstable();
-    delays_ms.get(delays_ms.len() / 2).map(|&delay_ms| Duration::from_millis(delay_ms.into()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const SLOW_CPU: Option<WithdrawalReason> = Some(WithdrawalReason::SlowCpu);
-
-    /// Runs a tick with one late timer, beside two peers that report `peer_delay_ms`.
-    fn run_tick(
-        fitness: &mut Fitness,
-        timer_delay_ms: u64,
-        cpu_ms: u64,
-        peer_delay_ms: u32,
-    ) -> Option<WithdrawalReason> {
-        let now = fitness.last_tick.unwrap_or_else(Instant::now) + Duration::from_millis(timer_delay_ms.max(100));
-        fitness.record_timer_delay(Duration::from_millis(timer_delay_ms), Duration::from_millis(cpu_ms));
-        fitness.tick(None, &[FitnessReport { cpu_delay_ms: peer_delay_ms, ..FitnessReport::default() }; 2], now);
-        fitness.reason()
-    }
-
-    fn throttle_until_withdrawn(fitness: &mut Fitness) {
-        assert_eq!((0..11).find_map(|_| run_tick(fitness, 100, 20, 0)), SLOW_CPU);
-    }
-
-    #[test]
-    fn saturation_half_a_core_and_uniform_stalls_withdraw_nothing() {
-        for (timer_delay_ms, cpu_ms, peer_delay_ms) in [(400, 400, 0), (100, 50, 0), (400, 200, 0), (100, 10, 45)] {
-            let mut fitness = Fitness::default();
-            assert_eq!((0..600).find_map(|_| run_tick(&mut fitness, timer_delay_ms, cpu_ms, peer_delay_ms)), None);
-        }
-    }
-
-    #[test]
-    fn nodes_that_stall_in_turns_do_not_withdraw_in_turns() {
-        let (mut nodes, start) = (<[Fitness; 3]>::default(), Instant::now());
-        for tick in 0..600 {
-            let reports = nodes.each_ref().map(Fitness::build_report);
-            nodes[tick / 15 % 3].record_timer_delay(Duration::from_millis(90), Duration::ZERO);
-            for (index, fitness) in nodes.iter_mut().enumerate() {
-                let peer_reports = [1, 2].map(|offset| reports[(index + offset) % 3]);
-                fitness.tick(None, &peer_reports, start + Duration::from_millis(100 * tick as u64));
-            }
-            assert_eq!((nodes[1].reason(), nodes[2].reason()), (None, None));
-        }
-    }
-
-    #[test]
-    fn separate_pauses_withdraw_nothing() {
-        let mut fitness = Fitness::default();
-        let mut timer_delays_ms = (0..600).map(|tick| if tick % 10 == 0 { 5_000 } else { 0 });
-        assert_eq!(timer_delays_ms.find_map(|delay_ms| run_tick(&mut fitness, delay_ms, 1, 0)), None);
-    }
-
-    #[test]
-    fn quota_that_stalls_only_the_probe_prevents_the_return() {
-        let mut fitness = Fitness::default();
-        throttle_until_withdrawn(&mut fitness);
-        for _ in 0..6_000 {
-            let (timer_delay_ms, cpu_ms) = if fitness.is_probing_cpu() { (100, 40) } else { (0, 1) };
-            assert_eq!(run_tick(&mut fitness, timer_delay_ms, cpu_ms, 0), SLOW_CPU);
-        }
-        assert!((0..100).any(|_| run_tick(&mut fitness, 0, 1, 0).is_none()));
-    }
-
-    #[test]
-    fn stalling_node_without_connections_does_not_return() {
-        let mut fitness = Fitness::default();
-        throttle_until_withdrawn(&mut fitness);
-        for _ in 0..100 {
-            fitness.record_timer_delay(Duration::from_secs(2), Duration::ZERO);
-            fitness.tick(None, &[], fitness.last_tick.unwrap() + Duration::from_secs(2));
-        }
-        assert_eq!(fitness.reason(), SLOW_CPU);
-    }
-
-    #[test]
-    fn each_relapse_doubles_the_return_delay() {
-        let mut fitness = Fitness::default();
-        for expected_delay_s in [10, 20, 40, 80, 160, 320, 320] {
-            throttle_until_withdrawn(&mut fitness);
-            let tick_count = (0..4_000).take_while(|_| run_tick(&mut fitness, 0, 1, 0).is_some()).count();
-            assert_eq!(tick_count / 10, expected_delay_s);
-        }
-    }
+/// Of an even number of delays, it returns the higher middle one. So of three nodes, at most one is above the others' median.
+fn compute_median(delays: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut delays = Vec::from_iter(delays);
+    delays.sort_unstable();
+    delays.get(delays.len() / 2).copied()
 }

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use prost::{Message, Oneof};
-use ruvo_protocol::WithdrawalReason;
 
+use crate::fitness::FitnessReport;
 use crate::incarnations::IncarnationHeader;
 use crate::position::MAX_NUMBER;
 use crate::record::Checkpoint;
@@ -30,19 +30,6 @@ pub(crate) struct PeerMessage {
     pub probe: i32,
     #[prost(message, optional, tag = "15")]
     pub echo: Option<Echo>,
-}
-
-/// What a node has measured about itself.
-#[derive(Clone, Copy, PartialEq, Message)]
-pub(crate) struct FitnessReport {
-    #[prost(enumeration = "WithdrawalReason", optional, tag = "1")]
-    pub withdrawal_reason: Option<i32>,
-    /// The mean time per tick for which its event loop stalls.
-    #[prost(uint32, tag = "2")]
-    pub cpu_delay_ms: u32,
-    /// The mean latency of its WAL appends.
-    #[prost(uint32, tag = "3")]
-    pub disk_delay_ms: u32,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -246,7 +233,7 @@ pub(crate) struct HeartbeatResponse {
     /// Its disk is full, and it drops appends and snapshots.
     #[prost(bool, tag = "4")]
     pub is_suspended: bool,
-    /// Some voter on its node is catching up, or this one is damaged, so it leads only if it must.
+    /// Some voter on its node is catching up, or this one is damaged or degraded, so it leads only if it must.
     #[prost(bool, tag = "5")]
     pub is_node_catching_up: bool,
 }

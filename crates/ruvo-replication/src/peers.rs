@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 use prost::Message;
 use ruvo_protocol::{NodeId, Now, WithdrawalReason};
 
+use crate::fitness::FitnessReport;
 use crate::incarnations::IncarnationHeader;
-use crate::message::{Body, FitnessReport, PeerMessage, ShardMessage};
+use crate::message::{Body, PeerMessage, ShardMessage};
 use crate::peer_clock::PeerClock;
 use crate::replica::LEASE_TICKS;
 use crate::round_trip::{Echo, Probe, RoundTripMeter};
@@ -25,6 +26,8 @@ pub(crate) struct Peers {
     due_nodes: Vec<NodeId>,
     /// Part of each message.
     own_fitness: FitnessReport,
+    /// The origin of its `uptime_ms`.
+    first_flush: Option<Instant>,
     /// The remaining ticks for which a link to or from this node counts as congested.
     congested_ticks: usize,
 }
@@ -193,8 +196,8 @@ impl Peers {
         peer.get_reported_reason().or(is_unresponsive.then_some(WithdrawalReason::Unresponsive))
     }
 
-    pub fn list_recent_fitness_reports(&self) -> impl Iterator<Item = FitnessReport> {
-        self.peers.values().filter(|peer| peer.fitness_age_ticks <= LEASE_TICKS).filter_map(|peer| peer.fitness)
+    pub fn find_recent_fitness(&self, node: NodeId) -> Option<FitnessReport> {
+        self.peers.get(&node).filter(|peer| peer.fitness_age_ticks <= LEASE_TICKS)?.fitness
     }
 
     /// Encodes the messages of the peers that are due.
@@ -204,6 +207,8 @@ impl Peers {
         build_header: impl Fn(NodeId, &[ShardMessage]) -> IncarnationHeader,
         mut emit: impl FnMut(Event),
     ) {
+        self.own_fitness.uptime_ms =
+            Some((now.instant - *self.first_flush.get_or_insert(now.instant)).as_millis() as u64);
         for node in self.due_nodes.drain(..) {
             let peer = self.peers.get_mut(&node).expect("due_nodes lists only peers");
             (peer.is_due, peer.idle_ticks) = (false, 0);

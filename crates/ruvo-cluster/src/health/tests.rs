@@ -63,6 +63,9 @@ fn build_status(node_id: NodeId) -> RelayStatus {
             standby_connection_count: 0,
             is_disk_low: false,
             withdrawal_reason: None,
+            degradation_reason: None,
+            shed_percent: 0,
+            queueing_delay_us: 0,
             is_map_unconfirmed: false,
             missing_replica_count: 0,
             has_restored_changes: Some(false),
@@ -234,6 +237,17 @@ fn replica_on_a_stalled_or_full_disk_does_not_count() {
     get_status(&mut survey, 0).node.shards[0].replica.is_suspended = true;
     let description = &survey.assess_health().node_problems[0].description;
     assert!(description.contains("suspended until trims free it; free or add space"), "{description}");
+}
+
+#[test]
+fn degraded_node_is_named_and_blocks_no_restart() {
+    let mut survey = build_survey(3);
+    let node = &mut get_status(&mut survey, 0).node;
+    (node.degradation_reason, node.shed_percent) = (Some(ruvo_protocol::WithdrawalReason::SlowNetwork), 60);
+    let health = survey.assess_health();
+    assert_eq!(health.state, HealthState::Degraded);
+    assert_eq!(health.node_problems[0].description, "degraded (slow_network): other replicas carry 60% of its load");
+    assert!(describe_blockers(&survey, &[1]).is_empty());
 }
 
 #[test]

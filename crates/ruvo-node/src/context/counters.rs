@@ -13,7 +13,10 @@ pub struct Counters {
     /// Standby connections, and connections without a login, that were closed at `max_connection_count`.
     #[serde(default)]
     pub evicted_connection_count: u64,
-    /// Connections that a follower redirected to a leader that had returned.
+    /// Connections that it redirected because it was slow or withdrawn.
+    #[serde(default)]
+    pub shed_connection_count: u64,
+    /// Connections that it returned to the preferred replica of their shard.
     pub migrated_connection_count: u64,
     /// Messages that the node passed on between two others.
     pub relayed_message_count: u64,

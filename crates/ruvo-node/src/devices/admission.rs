@@ -41,6 +41,9 @@ const BASE_DELAY_DECAY_TIME: Duration = Duration::from_secs(1);
 const ALLOWANCE_DECAY_TIME: Duration = Duration::from_millis(250);
 /// The time in which an empty allowance is replenished.
 const ALLOWANCE_RECOVERY_TIME: Duration = Duration::from_secs(8);
+/// A window grows by the work that waits before it, divided by this. Lanes that share a bottleneck then complete work in
+/// proportion to their queues, so their sends wait equally long.
+const QUEUE_DIVISOR: f64 = 50.0;
 /// A window is at least this fraction of the full allowance, so that a shard without completions can start again.
 const MIN_WINDOW_FRACTION: f64 = 1.0 / 32.0;
 
@@ -53,7 +56,7 @@ pub enum Lane {
 
 /// The estimated cost of a send for the whole cluster.
 #[derive(Clone, Copy)]
-pub struct Work(u32);
+pub struct Work(pub u32);
 
 impl Work {
     /// `size` is that of the whole send, including its body of `body_size`.
@@ -162,11 +165,12 @@ impl Admission {
     }
 
     /// Adapts the windows. Call it at every tick.
-    pub fn update_windows(&mut self, loop_delay: Duration, now: Instant) {
+    pub fn update_windows(&mut self, loop_delay: Duration, get_queued_work: impl Fn(Lane) -> u64, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         (self.tick, self.is_saturated) = (self.tick.wrapping_add(1), loop_delay >= MIN_SATURATED_LOOP_DELAY);
-        self.windows.retain(|_, window| {
+        self.windows.retain(|&lane, window| {
             window.update_target(loop_delay, self.max_allowance * MIN_WINDOW_FRACTION, elapsed);
+            window.target += (get_queued_work(lane) as f64 / QUEUE_DIVISOR).min(2.0 * window.target);
             // Accepted sends of a node that is not saturated wait for another shard, which may have just failed.
             let work = if self.is_saturated { window.count_work() } else { window.unaccepted_work as f64 };
             if work > window.target {
@@ -257,7 +261,7 @@ mod tests {
                 let queued_work: u32 = self.in_flight.iter().take_while(|it| is_due(it)).map(|it| it.1.work).sum();
                 credit = credit.min(queued_work);
                 let queueing_delay = Duration::from_secs(queued_work.into()) / self.work_per_s;
-                self.admission.update_windows(queueing_delay / 8, now);
+                self.admission.update_windows(queueing_delay / 8, |_| 0, now);
                 while self.admission.has_capacity(lane) {
                     let reservation = self.admission.reserve(lane, work, 100);
                     self.admission.record_acceptance(reservation);
@@ -311,7 +315,7 @@ mod tests {
                 is_accepted.then(|| admission.record_acceptance(reservation));
             }
             for _ in 0..2 * MAX_COUNTED_TICK_COUNT {
-                admission.update_windows(Duration::ZERO, admission.updated_at + TICK_INTERVAL);
+                admission.update_windows(Duration::ZERO, |_| 0, admission.updated_at + TICK_INTERVAL);
             }
             assert_eq!(admission.has_capacity(LANE), is_accepted);
         }

@@ -1,53 +1,61 @@
-//! Moves devices from a follower to the shard's preferred leader, a few at a time.
+//! Returns devices to their shard's preferred replica, a few at a time, while that has room.
 //!
-//! After a fault, the failed node's devices are on its followers. They work there, but each of their sends costs an
-//! extra hop, and the followers carry more connections than their share. See `journal/reconnect-storms.md`.
+//! After a fault or an overload, a node's devices are on the other replicas. They work there, but each of their sends can
+//! cost an extra hop, and those nodes carry more than their share. See `journal/load-following.md`.
 
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::ShardId;
+use ruvo_protocol::NodeId;
+use ruvo_replication::{LoadState, RETURN_DURATION};
 
 use super::DevicesView;
 use crate::effect::ConnectionId;
 use crate::timing::{MIGRATION_START_DELAY, TICK_INTERVAL};
 
-/// The redirects are spread over this time, so that they are a small load for a node that is sized for its devices.
-const DURATION: Duration = Duration::from_secs(300);
-/// The bounds of the time between two of them. At the lower one, they take 3% of a core of the leader.
+/// The bounds of the time between two redirects. At the lower one, they take 3% of a core of their receiver.
 const MIN_INTERVAL: Duration = Duration::from_micros(12_500);
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The connections that a follower had when its leader took over. A device that then fails to reach the leader has a
-/// new connection, and stays.
+/// The connections that a replica had when the preferred one began to take devices. A device that then fails to reach that
+/// one has a new connection, and stays.
 pub struct Migration {
-    term: u64,
+    /// The shard's term, its preferred node, and how often that node has shed devices. A change of one starts a migration.
+    cause: (u64, NodeId, u32),
     next_redirect_at: Instant,
     interval: Duration,
     connection_ids: Vec<ConnectionId>,
 }
 
 impl DevicesView<'_> {
-    /// Call it after each change of the replica's term or leader.
-    pub fn schedule_migration(&mut self, shard_id: ShardId) {
-        let (replica, devices) = (self.shards.get_replica(shard_id), self.state.registry.get_mut(shard_id));
-        if replica.is_leader() || replica.leader().is_none() {
-            devices.migration = None;
-        } else if devices.migration.as_ref().is_none_or(|migration| migration.term != replica.term()) {
-            let connection_ids = devices.list_connections();
-            let interval = (DURATION / connection_ids.len().max(1) as u32).clamp(MIN_INTERVAL, MAX_INTERVAL);
-            let next_redirect_at = self.context.now.instant + MIGRATION_START_DELAY;
-            devices.migration = Some(Migration { term: replica.term(), next_redirect_at, interval, connection_ids });
-        }
-    }
-
     pub fn advance_migrations(&mut self) {
         let (now, mut redirects) = (self.context.now.instant, Vec::new());
         for (shard_id, devices) in self.state.registry.iter_mut() {
-            let Some(migration) = &mut devices.migration else { continue };
-            // The node of a substitute leader is already above its share.
-            if !self.shards.get_replica(shard_id).has_preferred_leader() {
+            let replica = self.shards.get_replica(shard_id);
+            let Some(node_id) = replica.preferred_node().filter(|&node_id| node_id != self.context.node_id) else {
+                devices.migration = None;
+                continue;
+            };
+            let (state, shedding_count) = self.context.replication.find_peer_load(node_id).unzip();
+            let takes_devices = match state {
+                Some(LoadState::Returning) => true,
+                // A node that does not lead yet is catching up.
+                Some(LoadState::Spare) | None => replica.has_preferred_leader(),
+                Some(LoadState::Busy | LoadState::Slow | LoadState::Reduced) => false,
+            };
+            if !takes_devices || !replica.is_available() {
                 continue;
             }
+            let cause = (replica.term(), node_id, shedding_count.unwrap_or(0));
+            let migration =
+                devices.migration.take().filter(|migration| migration.cause == cause).unwrap_or_else(|| {
+                    let connection_ids = devices.list_connections();
+                    let interval =
+                        (RETURN_DURATION / connection_ids.len().max(1) as u32).clamp(MIN_INTERVAL, MAX_INTERVAL);
+                    let delay =
+                        if state == Some(LoadState::Returning) { Duration::ZERO } else { MIGRATION_START_DELAY };
+                    Migration { cause, next_redirect_at: now + delay, interval, connection_ids }
+                });
+            let migration = devices.migration.insert(migration);
             // Time in which no device could move is not made up for.
             if now > migration.next_redirect_at + TICK_INTERVAL {
                 migration.next_redirect_at = now;
@@ -56,15 +64,15 @@ impl DevicesView<'_> {
                 && let Some(connection_id) = migration.connection_ids.pop()
             {
                 if self.state.connections.by_id.contains_key(&connection_id) {
-                    redirects.push((connection_id, shard_id));
+                    redirects.push((connection_id, shard_id, node_id));
                     migration.next_redirect_at += migration.interval;
                 }
             }
             migration.connection_ids.shrink_to(2 * migration.connection_ids.len().next_power_of_two());
         }
-        for (connection_id, shard_id) in redirects {
+        for (connection_id, shard_id, node_id) in redirects {
             self.context.counters.migrated_connection_count += 1;
-            self.redirect_connection(connection_id, shard_id, false);
+            self.redirect_to_node(connection_id, shard_id, node_id, false);
         }
     }
 }

@@ -19,13 +19,13 @@ mod request_logins;
 mod requests;
 mod send_queue;
 mod sends;
+mod shedding;
 mod shutdown;
 mod standby_offers;
 mod standbys;
 mod timeouts;
 mod traces;
 mod unresponsive_shards;
-mod withdrawal;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
@@ -44,11 +44,11 @@ use self::registry::Registry;
 use self::request_logins::RequestLogins;
 use self::requests::Requests;
 use self::send_queue::SendQueue;
+use self::shedding::Shedding;
 use self::shutdown::Drain;
 use self::standbys::Standbys;
 use self::traces::Traces;
 pub use self::traces::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
-use self::withdrawal::Withdrawal;
 use crate::context::Context;
 use crate::control::Control;
 use crate::effect::ConnectionId;
@@ -85,7 +85,7 @@ pub struct Devices {
     traces: Traces,
     is_shutting_down: bool,
     drain: Option<Drain>,
-    withdrawal: Option<Withdrawal>,
+    shedding: Shedding,
 }
 
 /// The operations on [`Devices`] that need the lower layers.
@@ -123,7 +123,7 @@ impl Devices {
             traces: Traces::new(),
             is_shutting_down: false,
             drain: None,
-            withdrawal: None,
+            shedding: Shedding::default(),
         }
     }
 

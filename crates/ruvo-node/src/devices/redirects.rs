@@ -1,13 +1,17 @@
 //! Sends devices to other replicas of their shard.
 
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use ruvo_protocol::wire::{Redirect, server_message};
 use ruvo_protocol::{NodeId, ShardId};
+use ruvo_replication::LoadState;
 
 use super::DevicesView;
 use crate::effect::ConnectionId;
 use crate::routing::RouteKey;
 use crate::timing::{ELECTION_TIMEOUT, UNAVAILABLE_TIMEOUT};
+
+/// A device that is shed may use its standby connection unless a replica has this many times less room than the chosen one.
+const MAX_STANDBY_INTAKE_RATIO: f64 = 4.0;
 
 impl DevicesView<'_> {
     /// Sends the device to the shard's replicas: the leader first, those that this node has lost later, and this node
@@ -31,6 +35,37 @@ impl DevicesView<'_> {
     /// Like [`Self::redirect_to_route`], for a shard with a replica on this node.
     pub(super) fn redirect_connection(&mut self, connection_id: ConnectionId, shard_id: ShardId, avoids_self: bool) {
         self.redirect_to_route(connection_id, self.shards.get_replica(shard_id).get_route_key(), avoids_self);
+    }
+
+    /// Sends the device to another replica that has room, with a probability that is proportional to that room. Returns
+    /// whether there is one.
+    pub(super) fn redirect_to_spare_replica(&mut self, connection_id: ConnectionId, shard_id: ShardId) -> bool {
+        let key = self.shards.get_replica(shard_id).get_route_key();
+        let (leader, followers) = self.routes.list_replicas(key, &self.context.cluster_map);
+        let others = leader.into_iter().chain(followers).filter(|&node_id| node_id != self.context.node_id);
+        let intakes = Vec::from_iter(others.map(|it| (it, self.context.replication.find_intake(it).unwrap_or(0.0))));
+        let Ok(&(node_id, intake)) = intakes.choose_weighted(&mut self.context.rng, |&(_, intake)| intake) else {
+            return false;
+        };
+        // A standby connection saves the handshake, but may be on any replica.
+        let allows_standby = intakes.iter().all(|&(_, other_intake)| other_intake * MAX_STANDBY_INTAKE_RATIO >= intake);
+        self.redirect_to_node(connection_id, shard_id, node_id, allows_standby);
+        true
+    }
+
+    /// Sends the device to the replica on `node_id`, and to this one last.
+    pub(super) fn redirect_to_node(
+        &mut self,
+        connection_id: ConnectionId,
+        shard_id: ShardId,
+        node_id: NodeId,
+        allows_standby: bool,
+    ) {
+        let mut replicas = self.order_replicas(self.shards.get_replica(shard_id).get_route_key());
+        replicas.sort_by_key(|&replica| (replica != node_id, replica == self.context.node_id));
+        let addresses = self.list_device_addresses(&replicas);
+        let redirect = Redirect { addresses, is_leader_missing: false, allows_standby };
+        self.close_connection(connection_id, server_message::Kind::Redirect(redirect));
     }
 
     /// Does nothing if the connection has closed.
@@ -67,7 +102,8 @@ impl DevicesView<'_> {
     }
 
     /// Returns the shard's replicas in the order for one device to try. The leader is first. The others are shuffled, so
-    /// that a failed node's devices spread over all of them. A withdrawn replica is last, and itself shuffles the leader too.
+    /// that a failed node's devices spread over all of them. A peer that has shed load follows, and a withdrawn replica is
+    /// last. That one itself shuffles the leader too.
     pub(super) fn order_replicas(&mut self, key: RouteKey) -> Vec<NodeId> {
         let (leader, mut followers) = self.routes.list_replicas(key, &self.context.cluster_map);
         followers.shuffle(&mut self.context.rng);
@@ -76,7 +112,11 @@ impl DevicesView<'_> {
             if self.is_replica_withdrawn(shard_id) {
                 replicas.shuffle(&mut self.context.rng);
             }
-            replicas.sort_by_key(|&node_id| self.context.replication.is_withdrawn(shard_id, node_id));
+            let replication = &self.context.replication;
+            let is_slow = |node_id| {
+                matches!(replication.find_peer_load(node_id), Some((LoadState::Slow | LoadState::Reduced, _)))
+            };
+            replicas.sort_by_key(|&node_id| (replication.is_withdrawn(shard_id, node_id), is_slow(node_id)));
         }
         replicas
     }

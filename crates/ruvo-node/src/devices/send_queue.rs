@@ -25,17 +25,25 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 
 pub struct SendQueue {
     connections: HashMap<ConnectionId, WaitingSends>,
-    /// No set is empty.
-    turns: BTreeMap<Lane, BTreeSet<(Instant, ConnectionId)>>,
+    lanes: BTreeMap<Lane, LaneQueue>,
     total_bytes: usize,
     max_bytes: usize,
+}
+
+/// The connections that wait for one lane, of which there is at least one.
+#[derive(Default)]
+struct LaneQueue {
+    turns: BTreeSet<(Instant, ConnectionId)>,
+    /// Of all of their sends.
+    work: u64,
 }
 
 /// One connection's sends, of which there is at least one.
 struct WaitingSends {
     sends: VecDeque<WaitingSend>,
     bytes: usize,
-    /// Its entry in [`SendQueue::turns`].
+    work: u64,
+    /// Its entry in [`SendQueue::lanes`].
     lane: Lane,
     turn: Instant,
 }
@@ -49,15 +57,19 @@ struct WaitingSend {
 
 impl SendQueue {
     pub fn new(max_bytes: usize) -> Self {
-        Self { connections: HashMap::default(), turns: BTreeMap::new(), total_bytes: 0, max_bytes }
+        Self { connections: HashMap::default(), lanes: BTreeMap::new(), total_bytes: 0, max_bytes }
     }
 
     pub fn list_lanes(&self) -> Vec<Lane> {
-        self.turns.keys().copied().collect()
+        self.lanes.keys().copied().collect()
     }
 
     pub fn has_waiting_sends(&self, lane: Lane) -> bool {
-        self.turns.contains_key(&lane)
+        self.lanes.contains_key(&lane)
+    }
+
+    pub fn count_work(&self, lane: Lane) -> u64 {
+        self.lanes.get(&lane).map_or(0, |queue| queue.work)
     }
 
     /// Appends `send`, or returns the retry delay of its refusal.
@@ -80,19 +92,21 @@ impl SendQueue {
             return Err((arrived_at.saturating_duration_since(first_turn) / 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY));
         }
         let waiting = self.connections.entry(connection_id).or_insert_with(|| {
-            self.turns.entry(lane).or_default().insert((arrived_at, connection_id));
-            WaitingSends { sends: VecDeque::with_capacity(1), bytes: 0, lane, turn: arrived_at }
+            self.lanes.entry(lane).or_default().turns.insert((arrived_at, connection_id));
+            WaitingSends { sends: VecDeque::with_capacity(1), bytes: 0, work: 0, lane, turn: arrived_at }
         });
         let send = WaitingSend { arrived_at, work, encoding: send.encode_to_vec().into() };
         waiting.bytes += send.count_bytes();
         self.total_bytes += send.count_bytes();
+        waiting.work += u64::from(work.0);
+        self.lanes.entry(lane).or_default().work += u64::from(work.0);
         waiting.sends.push_back(send);
         Ok(())
     }
 
     /// Returns the connection that is next in `lane`, with its turn.
     pub fn find_first_turn(&self, lane: Lane) -> Option<(Instant, ConnectionId)> {
-        self.turns.get(&lane)?.first().copied()
+        self.lanes.get(&lane)?.turns.first().copied()
     }
 
     /// Removes the first send of a connection that has one. `shard_id` is the connection's current shard.
@@ -100,11 +114,14 @@ impl SendQueue {
         let mut waiting = self.take_connection(connection_id).expect("the connection has a waiting send");
         let send = waiting.sends.pop_front().expect("WaitingSends is not empty");
         waiting.bytes -= send.count_bytes();
+        waiting.work -= u64::from(send.work.0);
         if let Some(next) = waiting.sends.front() {
             waiting.lane = next.work.select_lane(shard_id);
             waiting.turn = next.arrived_at.max(now.min(waiting.turn + MIN_TURN_INTERVAL));
             self.total_bytes += waiting.bytes;
-            self.turns.entry(waiting.lane).or_default().insert((waiting.turn, connection_id));
+            let queue = self.lanes.entry(waiting.lane).or_default();
+            queue.turns.insert((waiting.turn, connection_id));
+            queue.work += waiting.work;
             self.connections.insert(connection_id, waiting);
         }
         (Send::decode(send.encoding).expect("push encoded it"), send.work)
@@ -117,10 +134,11 @@ impl SendQueue {
 
     fn take_connection(&mut self, connection_id: ConnectionId) -> Option<WaitingSends> {
         let waiting = self.connections.remove(&connection_id)?;
-        let turns = self.turns.get_mut(&waiting.lane).expect("a waiting connection has a turn");
-        turns.remove(&(waiting.turn, connection_id));
-        if turns.is_empty() {
-            self.turns.remove(&waiting.lane);
+        let queue = self.lanes.get_mut(&waiting.lane).expect("a waiting connection has a turn");
+        queue.turns.remove(&(waiting.turn, connection_id));
+        queue.work -= waiting.work;
+        if queue.turns.is_empty() {
+            self.lanes.remove(&waiting.lane);
         }
         self.total_bytes -= waiting.bytes;
         Some(waiting)

@@ -462,7 +462,12 @@ impl DevicesView<'_> {
 
     /// Adapts the admission windows. Call it at every tick.
     pub fn update_send_windows(&mut self) {
-        self.state.admission.update_windows(self.context.replication.loop_delay(), self.context.now.instant);
+        let get_queued_work = |lane| self.state.send_queue.count_work(lane);
+        self.state.admission.update_windows(
+            self.context.replication.loop_delay(),
+            get_queued_work,
+            self.context.now.instant,
+        );
     }
 }
 

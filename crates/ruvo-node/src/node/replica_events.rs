@@ -171,7 +171,6 @@ impl Node {
             let result = self.shards().submit_restored_changes(shard_id);
             self.record_failure(result);
         }
-        self.devices().schedule_migration(shard_id);
     }
 
     fn resume_read_waiters(&mut self, shard_id: ShardId, check_id: u64) -> Result<(), StorageError> {

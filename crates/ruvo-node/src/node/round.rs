@@ -1,6 +1,6 @@
 //! The order of the steps in a round and in a tick.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use ruvo_protocol::Now;
 use ruvo_storage::StorageError;
@@ -11,16 +11,13 @@ use crate::error::NodeError;
 use crate::runtime::Runtime;
 use crate::timing::TICK_INTERVAL;
 
-/// The period of the timer whose delays a CPU probe measures.
-const CPU_PROBE_ROUND_TIME: Duration = Duration::from_millis(5);
-
 impl Node {
     /// Completes the round whose inputs the node has just handled, and passes its effects to `runtime`. After an error the
     /// process must exit.
     pub fn run_round(&mut self, runtime: &mut impl Runtime, now: Now) -> Result<(), NodeError> {
         // After the inputs, so that a stall of this process is not taken for the silence of a peer.
         if self.poll_timeout() <= now.instant {
-            self.record_timer_delay(runtime.take_cpu_time(), now);
+            self.record_timer_delay(now);
             self.handle_timeout(now);
         }
         self.start_append(now)?;
@@ -90,16 +87,10 @@ impl Node {
         }
     }
 
-    /// Returns until when the runtime must keep the node's thread busy after this round, so that a CPU quota stalls it.
-    pub fn find_cpu_probe_deadline(&self) -> Option<Instant> {
-        self.context.replication.is_probing_cpu().then(|| self.last_timeout_at + CPU_PROBE_ROUND_TIME)
-    }
-
-    /// `cpu_time` is what the thread has used since timers last ran. It tells a long round from a stall.
-    fn record_timer_delay(&mut self, cpu_time: Duration, now: Now) {
+    fn record_timer_delay(&mut self, now: Now) {
         self.context.now = now;
         let due_at = self.find_timer_deadline().max(std::mem::replace(&mut self.last_timeout_at, now.instant));
-        self.context.replication.record_timer_delay(now.instant.saturating_duration_since(due_at), cpu_time);
+        self.context.replication.record_timer_delay(now.instant.saturating_duration_since(due_at), now.instant);
     }
 
     /// The step of [`Self::run_round`] that runs the timers that are due. A test may call it instead.
@@ -134,15 +125,10 @@ impl Node {
     fn find_timer_deadline(&self) -> Instant {
         let deadline = self.next_tick_at.min(self.context.replication.poll_timeout());
         let page_deadline = self.devices.find_page_deadline(self.context.now.instant);
-        [
-            page_deadline,
-            self.shards.find_submission_deadline(),
-            self.context.output.batch_deadline,
-            self.find_cpu_probe_deadline(),
-        ]
-        .into_iter()
-        .flatten()
-        .fold(deadline, Instant::min)
+        [page_deadline, self.shards.find_submission_deadline(), self.context.output.batch_deadline]
+            .into_iter()
+            .flatten()
+            .fold(deadline, Instant::min)
     }
 
     /// Proposes the round's input and starts its WAL append, so that the disk works during the rest of the round.
@@ -261,7 +247,7 @@ impl Node {
         self.shards.reset_query_usage();
         self.shards().expire_group_waits();
         self.devices().redirect_from_unavailable_replicas();
-        self.devices().redirect_from_withdrawn_replicas();
+        self.devices().shed_devices();
         self.devices().release_held_logins();
         self.devices().request_takeovers();
         self.devices().advance_migrations();

@@ -1,4 +1,4 @@
-//! A withdrawn node asks the nodes whose messages it relays to take another path.
+//! A degraded or withdrawn node asks the nodes whose messages it relays to take another path.
 
 use ruvo_protocol::NodeId;
 
@@ -27,6 +27,7 @@ impl RoutingView<'_> {
     }
 
     fn is_withdrawn(&self) -> bool {
-        self.context.replication.get_withdrawal_reason(self.context.node_id).is_some()
+        let replication = &self.context.replication;
+        replication.get_withdrawal_reason(self.context.node_id).or(replication.load().degradation_reason).is_some()
     }
 }

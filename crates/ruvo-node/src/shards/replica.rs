@@ -97,8 +97,12 @@ impl Replica {
         self.is_leader
     }
 
+    pub fn preferred_node(&self) -> Option<NodeId> {
+        self.nodes.first().copied()
+    }
+
     pub fn has_preferred_leader(&self) -> bool {
-        self.leader == self.nodes.first().copied()
+        self.leader == self.preferred_node()
     }
 
     pub fn get_route_key(&self) -> RouteKey {

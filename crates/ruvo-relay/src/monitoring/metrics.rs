@@ -112,6 +112,10 @@ fn register_gauges(registry: &mut Registry, status: &RelayStatus) {
         withdrawn.get_or_create(&[("reason", reason.to_string())]).set((node.withdrawal_reason == Some(reason)).into());
     }
     registry.register("withdrawn", "1 if the node is unfit to serve for this reason", withdrawn);
+    let help = "The part of its load that other replicas carry because it is or was slow";
+    registry.register("shed_ratio", help, ConstGauge::new(f64::from(node.shed_percent) / 100.0));
+    let help = "The delay that it adds to each round of a send, for its CPU, disk or network";
+    registry.register("queueing_delay_seconds", help, ConstGauge::new(node.queueing_delay_us as f64 / 1e6));
     let led_ranges = node.shards.iter().filter(|shard| shard.replica.is_leader).filter_map(|shard| shard.range);
     let led_hash_count = led_ranges.fold(0.0, |count, range| count + (range.last - range.first) as f64);
     let help = "The share of all account hashes that it leads. The cluster's sum is 1";
@@ -124,6 +128,7 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
         ("logins", "Completed logins", node.login_count),
         ("takeovers", "Logins that made a standby connection the primary one", node.takeover_count),
         ("evicted_connections", "Standby and silent connections closed at the limit", node.evicted_connection_count),
+        ("shed_connections", "Redirected because the node was slow or withdrawn", node.shed_connection_count),
         ("accepted_sends", "Sends that consumed their sequence", node.accepted_send_count),
         ("queued_sends", "Sends that had to wait for admission", node.queued_send_count),
         ("refused_sends", "Retryable refusals of sends, except for a rate limit", node.refused_send_count),

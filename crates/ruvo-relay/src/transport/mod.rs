@@ -73,7 +73,8 @@ impl Transport {
     }
 
     /// Waits for input, for a message on one of the poller's channels or until `deadline`, and appends to `events`.
-    pub fn receive(&mut self, deadline: Option<Instant>, events: &mut TransportEvents) -> io::Result<()> {
+    /// Returns when the wait ended.
+    pub fn receive(&mut self, deadline: Option<Instant>, events: &mut TransportEvents) -> io::Result<Instant> {
         let now = self.poller.wait(self.find_deadline(deadline))?;
         self.counters.round_count.add(1);
         self.poller.events().for_each(|event| self.devices.prefetch_connection(event));
@@ -86,7 +87,7 @@ impl Transport {
         }
         self.peers.read(now, &mut events.peers);
         self.devices.read(now, &mut events.devices);
-        Ok(())
+        Ok(now)
     }
 
     /// Writes the round's output: first to the peers, which then work while this node writes to its devices.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 /// The delay is the length of the round or stall that an input at a random time meets, or zero if it meets an idle loop.
 /// Deliberate waiting, as for a larger batch, is neither a round nor a stall.
 #[derive(Default)]
-pub(super) struct LoopDelay {
+pub(crate) struct LoopDelay {
     /// The integral of that length since the last sample, in seconds squared.
     integral: f64,
     /// The end of the last round or stall.
@@ -18,6 +18,11 @@ impl LoopDelay {
         let new_duration = self.busy_until.map_or(duration, |previous| duration.min(end - previous));
         self.integral += duration.as_secs_f64() * new_duration.as_secs_f64();
         self.busy_until = self.busy_until.max(Some(end));
+    }
+
+    /// Records that a timer ran `timer_delay` late at `now`. The part that no round explains is a stall.
+    pub fn record_timer_delay(&mut self, timer_delay: Duration, now: Instant) {
+        self.record_round(self.busy_until.map_or(timer_delay, |previous| timer_delay.min(now - previous)), now);
     }
 
     /// Returns the mean delay since the last call, which was `elapsed` ago.
@@ -36,6 +41,8 @@ mod tests {
             let (mut delay, start, elapsed) = (LoopDelay::default(), Instant::now(), Duration::from_secs(1));
             for end in (round_ms..=1_000).step_by(period_ms).map(|end_ms| start + Duration::from_millis(end_ms)) {
                 delay.record_round(Duration::from_millis(round_ms), end);
+                // A timer that the round has delayed adds nothing.
+                delay.record_timer_delay(Duration::from_millis(round_ms), end);
             }
             let delay_ms = delay.take_sample(elapsed).as_secs_f64() * 1e3;
             assert!((delay_ms - expected_ms).abs() < 0.01, "{delay_ms} ms, expected {expected_ms}");

@@ -82,7 +82,7 @@ impl Replica {
                 && !self.is_withdrawn(self.node_id(), context),
             needs_commit_notification: self.needs_commit_notification,
             is_suspended: self.suspension.is_active || self.snapshot_receiver.has_exceeded_space_wait(),
-            is_node_catching_up: context.is_catching_up || context.fitness.damaged_shards.contains(&self.shard),
+            is_node_catching_up: context.is_catching_up || context.fitness.avoids_leadership(self.shard),
         })
     }
 

@@ -108,8 +108,8 @@ impl Replica {
     }
 
     /// Starts a transfer from a learner to any voter that has its log, to any current replica at a shutdown or a
-    /// withdrawal, to any stable one if this node's disk cannot keep up, from a damaged replica to an undamaged one, or
-    /// else to a stable, fit one that is preferred.
+    /// withdrawal, to any stable one if this node's disk cannot keep up, from a damaged replica to an undamaged one, from
+    /// a degraded node to one with room, or else to a stable, fit one that is preferred.
     pub fn transfer_leadership_if_needed(&mut self, context: &mut Context) {
         let Some(leadership) = self.leadership.as_ref().filter(|_| !self.raft.is_transferring_leadership()) else {
             return;
@@ -137,6 +137,10 @@ impl Replica {
         } else if self.count_snapshot_restarts().is_some() || active.list_next_voters().next().is_some() {
             // A new leader would start the snapshot again, or delay the change of voters.
             None
+        } else if context.fitness.avoids_leadership(self.shard) {
+            list_candidates().find(|&(node, follower)| {
+                follower.stable_ticks > 0 && !follower.is_node_catching_up && context.find_intake(node).is_some()
+            })
         } else {
             // Waiting for the most preferred follower that keeps up avoids a second transfer.
             // Between regions a transfer stalls the shard for several round trips, so only the first voter gets one.

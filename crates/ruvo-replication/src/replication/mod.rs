@@ -159,6 +159,9 @@ impl Replication {
         {
             self.context.peers.record_answer(from);
         }
+        if let Some(uptime_ms) = fitness.and_then(|report| report.uptime_ms) {
+            self.context.fitness.link_delays.record_message(from, uptime_ms, now.instant);
+        }
         let new_reason = self.context.peers.record_fitness(from, fitness);
         // raft-rs probes a follower with an empty append if its heartbeat response precedes its acknowledgement.
         messages.sort_by_key(|message| matches!(message.body, Some(Body::HeartbeatResponse(_))));

@@ -5,6 +5,9 @@ use std::time::{Duration, Instant};
 use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
 
 use super::Replication;
+use crate::context::Context;
+use crate::fitness::{DiskSample, LoadState, NodeLoad};
+use crate::peers::HEARTBEAT_TICKS;
 use crate::wal_latency::LatencyBounds;
 
 impl Replication {
@@ -73,15 +76,14 @@ impl Replication {
         self.replicas[&shard].has_quorum_with_space()
     }
 
-    /// Records that a timer of the event loop ran `timer_delay` late, and that the loop has used `cpu_time` since the
-    /// last call. A delay that the CPU time does not explain is a stall.
-    pub fn record_timer_delay(&mut self, timer_delay: Duration, cpu_time: Duration) {
-        self.context.fitness.record_timer_delay(timer_delay, cpu_time);
+    /// Records that a timer of the event loop ran `timer_delay` late at `now`.
+    pub fn record_timer_delay(&mut self, timer_delay: Duration, now: Instant) {
+        self.context.fitness.loop_delay.record_timer_delay(timer_delay, now);
     }
 
     /// Records that the event loop's last round took `round_time` until `end`, including its waits for a processor.
     pub fn record_round(&mut self, round_time: Duration, end: Instant) {
-        self.context.fitness.record_round(round_time, end);
+        self.context.fitness.loop_delay.record_round(round_time, end);
     }
 
     /// How long input waited for the event loop in the last tick.
@@ -89,9 +91,20 @@ impl Replication {
         self.context.fitness.last_loop_delay
     }
 
-    /// Whether the event loop must stay busy, to show that it would not stall under load.
-    pub fn is_probing_cpu(&self) -> bool {
-        self.context.fitness.is_probing_cpu()
+    /// This node's queueing delay, and the share of its load that it keeps.
+    pub fn load(&self) -> NodeLoad {
+        self.context.fitness.load()
+    }
+
+    /// Returns the state of the peer `node`, with a count that changes whenever it sheds devices, if it has reported them lately.
+    pub fn find_peer_load(&self, node: NodeId) -> Option<(LoadState, u32)> {
+        let report = self.context.peers.find_recent_fitness(node)?;
+        Some((report.find_load_state()?, report.shedding_count))
+    }
+
+    /// Returns how fast the peer `node` takes the load that others shed, from 0 to 1, if it does.
+    pub fn find_intake(&self, node: NodeId) -> Option<f64> {
+        self.context.find_intake(node)
     }
 
     pub(super) fn tick_fitness(&mut self, now: Instant) {
@@ -101,16 +114,33 @@ impl Replication {
         *apply_paused_since = is_apply_paused.then(|| apply_paused_since.unwrap_or(now));
         let stall_starts = replicas.values().filter_map(|replica| replica.unprepared_since).chain(*apply_paused_since);
         let store_delay = stall_starts.min().map(|since| LatencyBounds { min: now - since, max: now - since });
-        let disk_delay = context.wal_latency.take_sample(now).max(store_delay);
-        context.fitness.has_wal_backlog =
-            context.wal_writer.unwritten_bytes() > context.options.max_unwritten_bytes / 2;
-        context.fitness.tick(disk_delay, &Vec::from_iter(context.peers.list_recent_fitness_reports()), now);
-        context.peers.set_own_fitness(context.fitness.build_report());
-        if context.fitness.is_withdrawn_for(WithdrawalReason::SlowDisk)
+        let has_wal_backlog = context.wal_writer.unwritten_bytes() > context.options.max_unwritten_bytes / 2;
+        let latency = context.wal_latency.take_sample(now).max(store_delay);
+        let disk = latency.map(|latency| DiskSample { latency, is_blocking: has_wal_backlog });
+        let peers = Vec::from_iter(context.peers.list_nodes().map(|it| (it, context.peers.find_recent_fitness(it))));
+        let reports = Vec::from_iter(peers.iter().filter_map(|&(_, report)| report));
+        context.fitness.tick(context.node_id, disk, &reports, now);
+        let own_report = context.fitness.build_report();
+        context.peers.set_own_fitness(own_report);
+        // Two followers of one leader exchange nothing otherwise. A node that hears no peer must not seem to answer.
+        if context.fitness.tick_count.is_multiple_of(HEARTBEAT_TICKS) && !reports.is_empty() {
+            for (node, report) in peers {
+                if own_report.needs_reports() || report.is_some_and(|report| report.needs_reports()) {
+                    context.peers.mark_due(node);
+                }
+            }
+        }
+        if context.fitness.load().degradation_reason == Some(WithdrawalReason::SlowDisk)
             && let Some(replica) = replicas.values_mut().next()
         {
             // An idle disk would seem healthy.
             replica.schedule_write(context);
         }
+    }
+}
+
+impl Context {
+    pub(crate) fn find_intake(&self, node: NodeId) -> Option<f64> {
+        self.peers.find_recent_fitness(node).filter(|_| self.is_fit(node))?.find_intake()
     }
 }

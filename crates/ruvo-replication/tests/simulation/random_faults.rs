@@ -382,8 +382,14 @@ impl Run {
                 retire_orphans(cluster);
             }
             cluster.list_shards().for_each(|shard| force_recovery_if_needed(cluster, shard));
-            let is_fit =
-                |node| cluster.get_process(node).replication.get_withdrawal_reason(NodeId(node as u32)).is_none();
+            // A degraded node hands a leadership over as soon as a follower can take it.
+            let is_fit = |node| {
+                let replication = &cluster.get_process(node).replication;
+                replication
+                    .get_withdrawal_reason(NodeId(node as u32))
+                    .or(replication.load().degradation_reason)
+                    .is_none()
+            };
             let has_preferred_leader = |shard| cluster.list_leaders(shard) == cluster.list_members(shard)[..1];
             cluster.is_converged()
                 && cluster.map.shards.values().all(|info| info.pending_split.is_none())

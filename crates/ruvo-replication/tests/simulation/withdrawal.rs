@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ruvo_protocol::{NodeId, WithdrawalReason};
-use ruvo_replication::Options;
+use ruvo_replication::{Options, RETURN_DURATION};
 
 use crate::cluster::Cluster;
 use crate::scenarios::{SHARD, count_committed, run_load, start_cluster};
@@ -30,8 +30,10 @@ fn leader_with_a_slow_disk_withdraws_until_that_is_repaired() {
             assert_eq!(cluster.list_leaders(SHARD), [1]);
         }
         cluster.machines[0].max_job_ms = 2;
-        assert!(cluster.run_until(15_000, |cluster| cluster.list_leaders(SHARD) == [0]) > 9_000);
-        assert_eq!(get_withdrawal(&cluster, 2, 0), (None, false));
+        assert!(cluster.run_until(15_000, |cluster| get_withdrawal(cluster, 2, 0) == (None, false)) > 9_000);
+        // The leadership follows the devices.
+        let return_ms = RETURN_DURATION.as_millis() as u64;
+        assert!(cluster.run_until(return_ms + 1_000, |cluster| cluster.list_leaders(SHARD) == [0]) > return_ms - 1_000);
     }
 }
 
@@ -99,7 +101,7 @@ fn followers_replace_a_stalling_leader_without_its_help() {
         cluster.run_for(399);
         cluster.machines[0].paused_until_ms = 0;
         cluster.propose(SHARD, 0);
-        cluster.update_node(0, |it, _| it.replication.record_timer_delay(Duration::from_millis(300), Duration::ZERO));
+        cluster.update_node(0, |it, now| it.replication.record_timer_delay(Duration::from_millis(300), now.instant));
         cluster.run_for(1);
     }
     cluster.machines[0].paused_until_ms = u64::MAX;

@@ -343,8 +343,8 @@ impl Host {
             process.input_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
         }
         node.run_round(&mut runtime, now).inspect_err(record_failure)?;
-        // Without a CPU model, a node with a slow disk stands for an overloaded one.
-        let mut round_time = self.disk_latency;
+        // Without a CPU model, a node with a slow disk stands for a busy one, which sheds no load.
+        let mut round_time = self.disk_latency.min(Duration::from_millis(5));
         if let Some((cpu, input_time)) = self.cpu.as_mut().zip(input_time) {
             let (node_id, generation) = (self.config.node_id, self.generation);
             let (device_effects, peer_effects): (Vec<_>, Vec<_>) =

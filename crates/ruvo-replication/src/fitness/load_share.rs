@@ -1,0 +1,202 @@
+//! The part of its load that a node keeps.
+//!
+//! The share falls while the node is much slower than a peer that has room, and rises while the node has room itself. In
+//! between, nothing moves. Its fall is fast and its rise slow, and the rise probes with real devices, since an idle node
+//! meets any threshold.
+
+use std::time::{Duration, Instant};
+
+use ruvo_protocol::WithdrawalReason;
+
+use super::LoadState;
+
+/// A node with this delay sheds load, and takes none. Eight such rounds keep a delivery below 100 ms.
+pub(super) const MAX_DELAY: Duration = Duration::from_millis(10);
+/// It sheds only if its delay is this many times that of a peer that takes load.
+const MIN_PEER_RATIO: u32 = 3;
+/// A node has room below this delay, or below the median of its peers.
+const SPARE_DELAY: Duration = Duration::from_millis(4);
+/// The time constants of the mean delay, which soon shows that a receiver is full, and the most that one tick contributes.
+const MEAN_RISE_TICKS: u32 = 2;
+const MEAN_DECAY_TICKS: u32 = 4;
+const MAX_AVERAGED_DELAY: Duration = Duration::from_millis(40);
+
+/// Slow ticks add their time to a slow time, and others subtract half of theirs. Shedding starts at these values, for the
+/// event loop or the network, and for the disk. A shard commits without one disk, so that is less urgent.
+const MIN_SLOW_TIMES: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(1_500)];
+/// The disk's slow time at which a node withdraws if its WAL is about to refuse entries.
+const MAX_BLOCKING_TIME: Duration = Duration::from_millis(700);
+/// The most by which a slow time exceeds that.
+const MAX_EXCESS_SLOW_TIME: Duration = Duration::from_millis(250);
+/// The most that one tick adds, so that a single pause moves nothing.
+const MAX_TICK_WEIGHT: Duration = Duration::from_millis(200);
+/// The part of its remaining load that a node sheds per second is proportional to the ratio of its delay to that of the
+/// receiver, up to a limit. The flow thus ends as the receiver fills.
+const SHEDDING_GAIN: f64 = 0.03;
+const MAX_SHEDDING_RATE: f64 = 0.5;
+/// An event loop with this delay sheds everything at once. No backlog explains it, and each step of a handover would take as long.
+const MIN_STALL_DELAY: Duration = Duration::from_millis(200);
+/// A slow disk sheds this many times faster, since it cannot shed too much.
+const DISK_SHEDDING_FACTOR: f64 = 4.0;
+/// A shorter delay shows no more room.
+const MIN_RECEIVER_DELAY: Duration = Duration::from_millis(1);
+/// A node that has shed load is near its limit, however short its delay is.
+const MAX_RETURNING_INTAKE: f64 = 0.04;
+/// Counts as remaining load, so that the share reaches 0.
+const SHARE_OFFSET: f64 = 0.15;
+/// A node keeps this share until it has shed for the time below without a break, so nodes that stall in turns do not withdraw.
+const MIN_INTERMITTENT_SHARE: f64 = 0.1;
+const MIN_WITHDRAWAL_TIME: Duration = Duration::from_secs(2);
+/// Below this share, the node is degraded until the share is whole again.
+const MIN_LEADING_SHARE: f64 = 0.5;
+
+/// The time with room before the share rises. It doubles with each relapse within [`RELAPSE_INTERVAL`] of a rise.
+const MIN_RETURN_DELAY: Duration = Duration::from_secs(10);
+const MAX_RETURN_DELAY: Duration = Duration::from_secs(320);
+const RELAPSE_INTERVAL: Duration = Duration::from_secs(600);
+/// The time with room in which the share rises from 0 to 1.
+pub const RETURN_DURATION: Duration = Duration::from_secs(20);
+
+/// The greatest delay of one tick.
+#[derive(Clone, Copy)]
+pub(super) struct Sample {
+    pub delay: Duration,
+    pub reason: WithdrawalReason,
+    /// Whether the WAL is about to refuse entries, which stops the deliveries on this node.
+    pub is_blocking: bool,
+}
+
+/// A peer that takes what others shed.
+#[derive(Clone, Copy)]
+pub(super) struct Receiver {
+    pub delay: Duration,
+    pub has_shed_load: bool,
+}
+
+impl Receiver {
+    /// Returns how fast it takes load, from 0 to 1. The spare capacity of an event loop that batches its input is inversely
+    /// proportional to the length of its rounds.
+    pub fn compute_intake(self) -> f64 {
+        let intake = MIN_RECEIVER_DELAY.div_duration_f64(self.delay.max(MIN_RECEIVER_DELAY));
+        if self.has_shed_load { intake.min(MAX_RETURNING_INTAKE) } else { intake }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct LoadShare {
+    /// 1 minus the share.
+    shed_share: f64,
+    degradation_reason: Option<WithdrawalReason>,
+    shedding_count: u32,
+    mean_delay: Duration,
+    has_room: bool,
+    slow_times: [Duration; 2],
+    shedding_since: Option<Instant>,
+    return_delay: Duration,
+    remaining_return_delay: Duration,
+    /// When the share last rose, unless it has fallen since.
+    risen_at: Option<Instant>,
+}
+
+impl LoadShare {
+    pub fn value(&self) -> f64 {
+        1.0 - self.shed_share
+    }
+
+    pub fn degradation_reason(&self) -> Option<WithdrawalReason> {
+        self.degradation_reason
+    }
+
+    pub fn shedding_count(&self) -> u32 {
+        self.shedding_count
+    }
+
+    pub fn mean_delay(&self) -> Duration {
+        self.mean_delay
+    }
+
+    pub fn state(&self) -> LoadState {
+        match (self.shed_share > 0.0, self.has_room && self.remaining_return_delay.is_zero()) {
+            (false, false) => LoadState::Busy,
+            (false, true) => LoadState::Spare,
+            (true, false) if self.shedding_since.is_some() => LoadState::Slow,
+            (true, false) => LoadState::Reduced,
+            (true, true) => LoadState::Returning,
+        }
+    }
+
+    /// `median_delay` is that of the fit peers.
+    pub fn update(
+        &mut self,
+        sample: Sample,
+        receivers: impl Iterator<Item = Receiver>,
+        median_delay: Duration,
+        elapsed: Duration,
+        now: Instant,
+    ) {
+        let tick_count = if sample.delay > self.mean_delay { MEAN_RISE_TICKS } else { MEAN_DECAY_TICKS };
+        self.mean_delay = (self.mean_delay * (tick_count - 1) + sample.delay.min(MAX_AVERAGED_DELAY)) / tick_count;
+        let receivers = receivers.filter(|receiver| sample.delay >= MAX_DELAY.max(receiver.delay * MIN_PEER_RATIO));
+        let intake = receivers.map(Receiver::compute_intake).reduce(f64::max);
+        let is_slow = intake.is_some();
+        self.has_room = !is_slow && self.mean_delay <= SPARE_DELAY.max(median_delay);
+        let weight = elapsed.min(MAX_TICK_WEIGHT);
+        let slow_index = is_slow.then_some(usize::from(sample.reason == WithdrawalReason::SlowDisk));
+        for (index, slow_time) in self.slow_times.iter_mut().enumerate() {
+            *slow_time = match slow_index == Some(index) {
+                true => (*slow_time + weight).min(MIN_SLOW_TIMES[index] + MAX_EXCESS_SLOW_TIME),
+                false => slow_time.saturating_sub(weight / 2),
+            };
+        }
+        let is_due = |index: usize| self.slow_times[index] >= MIN_SLOW_TIMES[index];
+        let is_blocked = sample.is_blocking && self.slow_times[1] >= MAX_BLOCKING_TIME;
+        let intake = intake.filter(|_| is_blocked || slow_index.is_some_and(is_due));
+        self.shedding_since = (is_due(0) || is_due(1)).then(|| self.shedding_since.unwrap_or(now));
+        if let Some(intake) = intake {
+            self.shed_load(sample, intake, weight, now);
+        } else if self.has_room && self.shed_share > 0.0 {
+            self.restore_load(weight, now);
+        }
+    }
+
+    fn shed_load(&mut self, sample: Sample, intake: f64, elapsed: Duration, now: Instant) {
+        match self.risen_at.take() {
+            Some(risen_at) if now < risen_at + RELAPSE_INTERVAL => {
+                self.return_delay = MAX_RETURN_DELAY.min(self.return_delay * 2)
+            }
+            None if self.shed_share > 0.0 => {}
+            _ => self.return_delay = MIN_RETURN_DELAY,
+        }
+        self.remaining_return_delay = self.return_delay;
+        let Sample { delay, reason, is_blocking } = sample;
+        let rate = MAX_SHEDDING_RATE.min(SHEDDING_GAIN * intake * delay.div_duration_f64(MIN_RECEIVER_DELAY));
+        let (previous_share, step) = (self.value(), (self.value() + SHARE_OFFSET) * rate * elapsed.as_secs_f64());
+        let is_continuous = self.shedding_since.is_some_and(|since| now >= since + MIN_WITHDRAWAL_TIME);
+        let share = match reason {
+            WithdrawalReason::SlowDisk if !is_blocking => previous_share - step * DISK_SHEDDING_FACTOR,
+            WithdrawalReason::SlowDisk => 0.0,
+            WithdrawalReason::SlowCpu if delay >= MIN_STALL_DELAY => 0.0,
+            _ if is_continuous => previous_share - step,
+            _ => (previous_share - step).max(MIN_INTERMITTENT_SHARE.min(previous_share)),
+        };
+        self.shed_share = 1.0 - share.max(0.0);
+        self.shedding_count = self.shedding_count.wrapping_add((share.max(0.0) < previous_share).into());
+        if self.value() < MIN_LEADING_SHARE && self.degradation_reason.replace(reason).is_none() {
+            tracing::warn!(%reason, ?delay, "this node is much slower than a peer, and hands over its leaderships");
+        }
+        if share <= 0.0 && previous_share > 0.0 {
+            tracing::warn!(%reason, ?delay, return_delay = ?self.return_delay, "this node has shed all load, and withdraws");
+        }
+    }
+
+    fn restore_load(&mut self, elapsed: Duration, now: Instant) {
+        self.remaining_return_delay = self.remaining_return_delay.saturating_sub(elapsed);
+        if self.remaining_return_delay.is_zero() {
+            self.risen_at = Some(now);
+            self.shed_share = (self.shed_share - elapsed.div_duration_f64(RETURN_DURATION)).max(0.0);
+            if let Some(reason) = self.degradation_reason.take_if(|_| self.shed_share == 0.0) {
+                tracing::info!(%reason, "this node is no longer slow, and takes its leaderships back");
+            }
+        }
+    }
+}

@@ -1,0 +1,143 @@
+use super::*;
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// Three nodes that exchange one message in each tick.
+struct Cluster {
+    nodes: [Fitness; 3],
+    now: Instant,
+    /// The transit times, by sender and receiver.
+    transit_ms: [[u64; 3]; 3],
+    uptimes_ms: [u64; 3],
+}
+
+impl Cluster {
+    fn new() -> Self {
+        Self { nodes: Default::default(), now: Instant::now(), transit_ms: [[0; 3]; 3], uptimes_ms: [1 << 20; 3] }
+    }
+
+    /// Runs `tick_count` ticks in which each event loop has its delay of `delays_ms`, and returns the shares.
+    fn run_ticks(&mut self, tick_count: u32, delays_ms: [f64; 3]) -> [f64; 3] {
+        for _ in 0..tick_count {
+            let reports = self.nodes.each_ref().map(Fitness::build_report);
+            (self.now, self.uptimes_ms) = (self.now + TICK, self.uptimes_ms.map(|uptime_ms| uptime_ms + 100));
+            for (index, node) in self.nodes.iter_mut().enumerate() {
+                let peers = [1, 2].map(|offset| (index + offset) % 3);
+                for peer in peers {
+                    let sent_at_ms = self.uptimes_ms[peer] - self.transit_ms[peer][index];
+                    node.link_delays.record_message(NodeId(peer as u32), sent_at_ms, self.now);
+                }
+                let round_time = Duration::from_secs_f64((delays_ms[index] * 100.0).sqrt() / 1e3);
+                node.loop_delay.record_round(round_time, self.now);
+                node.tick(NodeId(index as u32), None, &peers.map(|peer| reports[peer]), self.now);
+            }
+        }
+        self.nodes.each_ref().map(|node| node.load().share)
+    }
+
+    fn withdraw_first_node(&mut self) {
+        self.run_ticks(50, [90.0, 1.0, 1.0]);
+        assert_eq!(self.nodes[0].reason(), Some(WithdrawalReason::SlowCpu));
+    }
+}
+
+#[test]
+fn uniform_overload_and_small_differences_move_nothing() {
+    for delays_ms in [[90.0, 90.0, 90.0], [90.0, 12.0, 25.0], [20.0, 8.0, 8.0], [9.0, 0.1, 0.1]] {
+        let mut cluster = Cluster::new();
+        cluster.run_ticks(3, delays_ms);
+        assert_eq!(cluster.run_ticks(600, delays_ms), [1.0; 3], "{delays_ms:?}");
+    }
+}
+
+#[test]
+fn separate_pauses_move_nothing() {
+    let mut cluster = Cluster::new();
+    for _ in 0..60 {
+        cluster.now += Duration::from_secs(5);
+        cluster.nodes[0].loop_delay.record_timer_delay(Duration::from_secs(5), cluster.now);
+        assert_eq!(cluster.run_ticks(10, [1.0; 3]), [1.0; 3]);
+    }
+}
+
+#[test]
+fn nodes_that_stall_in_turns_do_not_withdraw() {
+    let mut cluster = Cluster::new();
+    for turn in 0..120 {
+        cluster.run_ticks(15, [0, 1, 2].map(|index| if index == turn % 3 { 80.0 } else { 1.0 }));
+        assert_eq!(cluster.nodes.each_ref().map(Fitness::reason), [None; 3]);
+    }
+}
+
+#[test]
+fn share_settles_where_the_node_keeps_up() {
+    for (speed, expected_shares) in [(0.5, 0.35..0.62), (0.7, 0.6..0.87), (0.25, 0.15..0.31)] {
+        let (mut cluster, mut share, mut shares) = (Cluster::new(), 1.0, Vec::new());
+        // A round has a fixed cost of 0.5 ms, and the nodes are 80% busy at first.
+        let compute_delay_ms = |load: f64| 0.5 / (1.0 - load).max(0.01);
+        for _ in 0..6_000 {
+            let peer_delay_ms = compute_delay_ms(0.4 + (1.0 - share) * 0.2);
+            share = cluster.run_ticks(1, [compute_delay_ms(0.8 * share / speed), peer_delay_ms, peer_delay_ms])[0];
+            shares.push(share);
+        }
+        assert!(shares[50..].iter().all(|share| expected_shares.contains(share)), "{speed}: {:?}", &shares[..50]);
+        assert!(shares[300..].is_sorted(), "the node with a speed of {speed} has relapsed");
+    }
+}
+
+#[test]
+fn stalling_node_without_connections_does_not_return() {
+    let mut cluster = Cluster::new();
+    cluster.withdraw_first_node();
+    for _ in 0..100 {
+        cluster.now += Duration::from_secs(2);
+        cluster.nodes[0].loop_delay.record_timer_delay(Duration::from_secs(2), cluster.now);
+        cluster.nodes[0].tick(NodeId(0), None, &[], cluster.now);
+    }
+    assert_eq!(cluster.nodes[0].reason(), Some(WithdrawalReason::SlowCpu));
+}
+
+#[test]
+fn each_relapse_doubles_the_return_delay() {
+    let mut cluster = Cluster::new();
+    for expected_delay_s in [10, 20, 40, 80, 160, 320, 320] {
+        cluster.withdraw_first_node();
+        let tick_count = (0..4_000).take_while(|_| cluster.run_ticks(1, [1.0; 3])[0] == 0.0).count();
+        assert_eq!(tick_count / 10, expected_delay_s);
+    }
+    assert!(cluster.run_ticks(190, [1.0; 3])[0] < 1.0 && cluster.nodes[0].avoids_leadership(ShardId(0)));
+    assert!(cluster.run_ticks(10, [1.0; 3])[0] == 1.0 && !cluster.nodes[0].avoids_leadership(ShardId(0)));
+}
+
+#[test]
+fn delay_on_all_links_of_a_node_degrades_only_that_node() {
+    for links in [[(0, 1), (0, 2)], [(1, 0), (2, 0)]] {
+        let mut cluster = Cluster::new();
+        cluster.run_ticks(10, [1.0; 3]);
+        links.into_iter().for_each(|(sender, receiver)| cluster.transit_ms[sender][receiver] = 60);
+        assert_eq!(cluster.run_ticks(30, [1.0; 3])[1..], [1.0; 2]);
+        assert_eq!(cluster.nodes[0].load().degradation_reason, Some(WithdrawalReason::SlowNetwork));
+    }
+}
+
+#[test]
+fn distance_one_slow_link_and_a_restart_move_nothing() {
+    let mut cluster = Cluster::new();
+    cluster.transit_ms = [[0, 75, 40], [75, 0, 1], [40, 1, 0]];
+    assert_eq!(cluster.run_ticks(400, [1.0; 3]), [1.0; 3]);
+    (cluster.transit_ms[0][1], cluster.transit_ms[1][0]) = (500, 500);
+    assert_eq!(cluster.run_ticks(400, [1.0; 3]), [1.0; 3]);
+    cluster.uptimes_ms[0] = 1_000;
+    assert_eq!(cluster.run_ticks(400, [1.0; 3]), [1.0; 3]);
+}
+
+#[test]
+fn peer_of_version_0_2_0_takes_no_shed_load() {
+    let (mut node, mut now) = (Fitness::default(), Instant::now());
+    for _ in 0..100 {
+        now += TICK;
+        node.loop_delay.record_round(TICK, now);
+        node.tick(NodeId(0), None, &[FitnessReport::default(); 2], now);
+    }
+    assert_eq!(node.load().share, 1.0);
+}
