@@ -119,7 +119,7 @@ impl TimeBudget {
             node.stages.iter().for_each(|(&stage, histogram)| stages.entry(stage).or_default().merge(histogram));
             node.totals.iter().for_each(|(name, total)| *totals.entry(name.clone()).or_default() += total);
         }
-        let operation_count = (operations_per_s * (seconds.end() - seconds.start())).max(1.0);
+        let operation_count = operations_per_s * (seconds.end() - seconds.start());
         let list_threads = |suffix: &str, factor: f64| {
             let select_total = |(name, &total): (&String, &f64)| {
                 Some((name.strip_prefix("threads.")?.strip_suffix(suffix)?.to_owned(), total * factor))
@@ -128,13 +128,20 @@ impl TimeBudget {
         };
         // Loopback's packets are not counted.
         let divide_total = |(key, _, name)| Some((key, totals.get(name).filter(|&&it| it > 0.0)? / operation_count));
+        let (per_operation, cpu_us_per_operation_by_thread) = match operation_count > 0.0 {
+            true => (
+                OPERATION_COUNTS.into_iter().filter_map(divide_total).collect(),
+                list_threads(".cpu_s", 1e6 / operation_count),
+            ),
+            false => Default::default(),
+        };
         (!nodes.is_empty()).then(|| Self {
             stages_ms: stages.iter().map(|(&stage, histogram)| (stage, histogram.compute_percentiles())).collect(),
             node_count: nodes.len(),
             nodes: NODE_FIGURES.into_iter().filter_map(build_spread).collect(),
             slowest_node,
-            per_operation: OPERATION_COUNTS.into_iter().filter_map(divide_total).collect(),
-            cpu_us_per_operation_by_thread: list_threads(".cpu_s", 1e6 / operation_count),
+            per_operation,
+            cpu_us_per_operation_by_thread,
             written_bytes_by_thread: list_threads(".written_bytes", 1.0),
         })
     }
@@ -173,6 +180,9 @@ impl fmt::Display for TimeBudget {
         for (label, figure) in NODE_FIGURES.iter().filter_map(|(key, label, _)| Some((label, self.nodes.get(key)?))) {
             let slowest_value = figure.slowest_node.map(format_figure).unwrap_or_default();
             writeln!(formatter, "| {label} | {} | {slowest_value} |", figure.spread)?;
+        }
+        if self.per_operation.is_empty() {
+            return Ok(());
         }
         let format_count =
             |(key, label, _): &(_, &str, _)| Some(format!("{} {label}", format_figure(*self.per_operation.get(key)?)));
