@@ -181,11 +181,10 @@ impl Outbox {
         })
     }
 
-    /// Whether the send of `device` with `send_sequence` is in a queue. It scans all operations.
-    pub fn contains_send(&self, device: DeviceAddress, send_sequence: u64) -> bool {
-        self.operations
-            .values()
-            .any(|operation| operation.send_sequence == send_sequence && parse_sender(operation) == device)
+    /// Whether the send of `device` with `send_sequence` waits in a queue for an answer. It scans all operations.
+    pub fn is_send_unanswered(&self, device: DeviceAddress, send_sequence: u64) -> bool {
+        let mut operations = self.operations.values().filter(|operation| operation.unanswered_count > 0);
+        operations.any(|operation| operation.send_sequence == send_sequence && parse_sender(operation) == device)
     }
 
     /// The size of the operations in the queues.

@@ -140,7 +140,7 @@ impl DevicesView<'_> {
     ) -> Result<Option<SendStage>, StorageError> {
         let Some(shard_id) = self.find_home_shard(device) else { return Ok(None) };
         let shard = self.shards.get_shard_mut(shard_id);
-        if shard.outbox().contains_send(device, send_sequence) {
+        if shard.outbox().is_send_unanswered(device, send_sequence) {
             return Ok(Some(SendStage::Forwarding));
         }
         let Some(account) = shard.load_account(device.account_id)?.filter(|it| it.backlog_bytes() > 0) else {

@@ -61,7 +61,7 @@ fn forwarded_envelope_requests_one_wake_up_after_both_shards_restart() {
         shard.write_checkpoint();
         shard.restart();
     }
-    assert!(source.shard.outbox().contains_send(sender.device, 1));
+    assert!(source.shard.outbox().is_send_unanswered(sender.device, 1));
 
     let events = forward_outbox(&mut source, &mut destination);
     let (device, token) = (recipient.device, Arc::new("token".to_owned()));
