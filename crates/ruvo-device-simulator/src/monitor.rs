@@ -14,11 +14,14 @@ use crate::record::{
     Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, EarlierCopy, NEVER, Observation,
     Operation, OperationNumber, Record, Reordering, Stage, TEXT_PREFIX, View, parse_text,
 };
-use crate::{system, world};
+use crate::system::{self, Time};
+use crate::world;
 
 pub const STATE_KEY: &str = "title";
 /// How many of a sender's earlier messages are looked up when one appears.
 const ORDER_CHECK_COUNT: usize = 4;
+/// A query sees an open transaction, whose events follow its commit.
+const MAX_EVENT_DELAY: Time = Time::from_secs(1);
 
 /// Follows one client's events.
 pub struct Monitor {
@@ -28,8 +31,8 @@ pub struct Monitor {
     record: Rc<RefCell<Record>>,
     /// The parent directory of all devices' stores.
     directory: PathBuf,
-    /// The `has_gap` of each listed conversation after the last poll.
-    gap_states: RefCell<BTreeMap<ConversationId, bool>>,
+    /// The last announced `has_gap` of each listed conversation, and since when a query has returned another.
+    gap_states: RefCell<BTreeMap<ConversationId, (bool, Option<Time>)>>,
 }
 
 impl Monitor {
@@ -118,9 +121,17 @@ impl Monitor {
             events.iter().any(|event| matches!(event, Event::GapsChanged) || names_id(event))
         };
         for Conversation { id, has_gap, .. } in client.list_conversations()? {
-            if self.gap_states.borrow_mut().insert(id, has_gap) == Some(!has_gap) && !is_announced(id) {
-                let description = format_args!("has_gap of {id} became {has_gap} without an event");
+            let (mut states, now) = (self.gap_states.borrow_mut(), system::get_time());
+            let (announced_value, changed_at) = states.entry(id).or_insert((has_gap, None));
+            let is_overdue = changed_at.is_some_and(|time| time + MAX_EVENT_DELAY < now);
+            if is_overdue {
+                let description = format_args!("has_gap of {id} changed at {changed_at:.3?} without an event");
                 record.report_violation("silent_gap_change", self.device, description);
+            }
+            if is_overdue || is_announced(id) || has_gap == *announced_value {
+                (*announced_value, *changed_at) = (has_gap, None);
+            } else {
+                changed_at.get_or_insert(now);
             }
         }
         Ok(())
