@@ -239,7 +239,7 @@ fn classify_history_error(error: &HistoryError) -> &'static str {
         HistoryError::NotMember { .. } => "not_member",
         HistoryError::NotAdmin { .. } => "not_admin",
         HistoryError::SeniorAdmin { .. } => "senior_admin",
-        HistoryError::NotGroup { .. } => "not_group",
+        HistoryError::NotGroup { .. } | HistoryError::NoGroupLog { .. } => "not_group",
         HistoryError::MissingMembership { .. } => "missing_membership",
         HistoryError::LimitExceeded { .. } => "limit_exceeded",
         HistoryError::Store(error) => match error.cause().downcast_ref() {

@@ -16,8 +16,8 @@ use keys::Keys;
 pub(crate) use migration::migrate;
 use operations::{HeaderKeys, Operations, select_records};
 use ruvo_history::{
-    ConversationId, Direction, Header, HistoryStore, OperationHandle, Position, Record, RemovedRecord, Resolution,
-    StoreError, Stream, SubjectKey,
+    ConversationId, Direction, GroupRecordKind, Header, HistoryStore, OperationHandle, Position, Record, RemovedRecord,
+    Resolution, StoreError, Stream, SubjectKey,
 };
 use ruvo_protocol::AccountId;
 use sql::{Database, to_integer};
@@ -182,6 +182,32 @@ impl HistoryStore for SqliteHistoryStore<'_> {
     fn put_addressed_counters(&mut self, conversation_id: ConversationId, counters: &[u8]) -> Result<(), StoreError> {
         let key = self.keys.get_mut().ensure_conversation(conversation_id)?;
         self.database.execute("INSERT OR REPLACE INTO history_addressed_counters VALUES (?, ?)", (key, counters))
+    }
+
+    fn get_group_record(
+        &self,
+        id: ConversationId,
+        kind: GroupRecordKind,
+        key: &[u8],
+    ) -> Result<Option<Bytes>, StoreError> {
+        let sql = "SELECT value FROM history_group_records WHERE conversation_id = ? AND kind = ? AND key = ?";
+        self.database.query_bytes(sql, (id.0, kind as u8, key))
+    }
+
+    fn put_group_record(
+        &mut self,
+        id: ConversationId,
+        kind: GroupRecordKind,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), StoreError> {
+        let sql = "INSERT INTO history_group_records VALUES (?, ?, ?, ?4) ON CONFLICT DO UPDATE SET value = ?4 WHERE value != ?4";
+        self.database.execute(sql, (id.0, kind as u8, key, value))
+    }
+
+    fn list_group_records(&self, id: ConversationId, kind: GroupRecordKind) -> Result<Vec<Bytes>, StoreError> {
+        let sql = "SELECT value FROM history_group_records WHERE conversation_id = ? AND kind = ? ORDER BY key";
+        self.database.query_rows(sql, (id.0, kind as u8), usize::MAX, |row| row.get::<_, Vec<u8>>(0).map(Bytes::from))
     }
 
     fn insert_record(

@@ -55,10 +55,10 @@ pub use notification::{Notification, decrypt_notification};
 pub use process::ProcessId;
 pub use recovery::RecoveryKey;
 pub use ruvo_history::{
-    Change, Conflict, Content, ConversationId, Digest, Direction, HistoryError, Identity, MAX_CONTENT_BYTES, Member,
-    OperationId, Position, StateScope,
+    Change, Conflict, Content, ConversationId, Digest, Direction, GroupLogEntry, HistoryError, Identity,
+    MAX_CONTENT_BYTES, Member, OperationId, Position, RoleChanges, StateScope,
 };
-pub use ruvo_protocol::wire::Envelope;
+pub use ruvo_protocol::wire::{Envelope, GroupPolicy};
 pub use ruvo_protocol::{AccountId, ClientConfig, DeviceId};
 pub use safety_number::SafetyNumber;
 pub use store::{StoreKey, StoreOptions};

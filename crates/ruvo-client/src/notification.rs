@@ -9,12 +9,13 @@ use ruvo_history::{
     Payload, Status,
 };
 use ruvo_protocol::wire::Envelope;
-use ruvo_protocol::{AccountId, ClientConfig, DeviceAddress, DeviceIndex, DeviceList};
+use ruvo_protocol::{AccountId, ClientConfig, DeviceAddress, DeviceIndex, DeviceList, GroupAuthorization};
 use vodozemac::megolm::MegolmMessage;
 
 use crate::crypto::identity::PublicKeys;
 use crate::crypto::inbound_megolm::{InboundSession, InboundSessionId};
 use crate::crypto::olm::OlmChannel;
+use crate::device::find_needed_authorization;
 use crate::directory::Directory;
 use crate::history_store::SqliteHistoryStore;
 use crate::profile::{Enrollment, Membership, Profile, Progress};
@@ -170,7 +171,11 @@ impl Reader<'_> {
         let batch = OperationBatch::decode(Bytes::from(decrypted.plaintext)).unwrap_or_default();
         let authenticate =
             |bytes| Operation::decode(bytes).ok()?.authenticate(own_account_id, id.sender.account_id, |_| None).ok();
-        Ok(Some(batch.operations.into_iter().filter_map(authenticate).collect()))
+        let authorization = GroupAuthorization::decode(&envelope.group_authorization);
+        let is_authorized = |operation: &AuthenticOperation| {
+            find_needed_authorization(&operation.operation().header).is_none_or(|needed| authorization == Some(needed))
+        };
+        Ok(Some(batch.operations.into_iter().filter_map(authenticate).filter(is_authorized).collect()))
     }
 
     fn find_sender_keys(&self, sender: DeviceAddress) -> Result<Option<PublicKeys>> {

@@ -12,7 +12,7 @@ mod state;
 use std::fmt::Display;
 
 use self::membership::{Status, Window};
-use crate::record::{AccountNumber, Action, NEVER, Observation, Operation, Record, Stage, Violation};
+use crate::record::{AccountNumber, Action, DeviceNumber, NEVER, Observation, Operation, Record, Stage, Violation};
 use crate::system::Time;
 
 /// Devices estimate the relay's time, and a connection's latency is their error.
@@ -22,6 +22,8 @@ struct Oracle<'a> {
     record: &'a Record,
     /// One for each device that is left at the end.
     final_observations: Vec<&'a Observation>,
+    /// Whether the groups are logged groups, to which the excuses of holds and voided operations do not apply.
+    has_group_logs: bool,
 }
 
 /// Collects the violations of one observation.
@@ -37,9 +39,9 @@ impl Findings<'_> {
 }
 
 /// If the seed `is_lossless`, a gap does not excuse a missing operation.
-pub fn find_violations(record: &Record, is_lossless: bool) -> Vec<Violation> {
+pub fn find_violations(record: &Record, is_lossless: bool, has_group_logs: bool) -> Vec<Violation> {
     let final_observations = record.observations.iter().filter(|it| it.stage == Stage::Final).collect();
-    let (oracle, mut violations) = (Oracle { record, final_observations }, record.violations.clone());
+    let (oracle, mut violations) = (Oracle { record, final_observations, has_group_logs }, record.violations.clone());
     for observation in &record.observations {
         let (name, Observation { time, stage, .. }) = (&record.devices[observation.device].name, observation);
         let findings =
@@ -62,6 +64,9 @@ pub fn find_violations(record: &Record, is_lossless: bool) -> Vec<Violation> {
         oracle.check_stored_texts(number, findings);
         oracle.check_results(number, findings);
         oracle.check_reorderings(number, findings);
+        if has_group_logs {
+            oracle.check_logged_results(number, findings);
+        }
     }
     violations
 }
@@ -69,6 +74,19 @@ pub fn find_violations(record: &Record, is_lossless: bool) -> Vec<Violation> {
 impl Oracle<'_> {
     fn get_account(&self, observation: &Observation) -> AccountNumber {
         self.record.devices[observation.device].account
+    }
+
+    /// With group logs, no operation of `device` is held, and none fails after its acknowledgement.
+    fn check_logged_results(&self, device: DeviceNumber, findings: &mut Findings) {
+        for operation in self.record.operations.iter().filter(|it| it.device == device) {
+            if operation.was_held {
+                findings.report("held", format_args!("has held {operation}"));
+            }
+            // A restored backup does not know of the acknowledgement.
+            if (operation.acknowledged_at..NEVER).contains(&operation.first_failed_at) && !operation.is_restored {
+                findings.report("late_failure", format_args!("was told that the acknowledged {operation} has failed"));
+            }
+        }
     }
 
     /// Whether `account` is among the addressees of `operation`, if that takes effect.
@@ -99,7 +117,8 @@ impl Oracle<'_> {
             && !operation.is_untraceable
             && operation.acknowledged_at < time
             // A failure could not be reported to a device that no longer has the operation.
-            && (self.find_author_status(operation) == Status::Member
+            && (self.has_group_logs
+                || self.find_author_status(operation) == Status::Member
                 // A restored outbox may send a voided operation again, after its author was added again.
                 || self.has_reachable_author(operation) && (!operation.is_restored || operation.settled_at < time) && !self.may_be_voided_until_loss(operation, time))
     }
@@ -143,6 +162,11 @@ impl Oracle<'_> {
 
     /// Whether some device is certain to have `operation`, or to get it.
     fn is_durable(&self, operation: &Operation) -> bool {
+        // Neither blocks nor the retention affect a group's log.
+        let is_log_entry = operation.action.changes_members() || matches!(operation.action, Action::CreateGroup(_));
+        if self.has_group_logs && is_log_entry && self.record.relay_restored_at.is_none() {
+            return operation.acknowledged_at != NEVER || operation.discarded_at == NEVER;
+        }
         let is_held_again = operation.is_restored && operation.settled_at == NEVER;
         operation.discarded_at == NEVER && !is_held_again || !self.may_lose_uploaded_copy(operation)
     }

@@ -84,6 +84,8 @@ pub struct Scenario {
     pub has_churn: bool,
     /// Whether senders vanish after an acknowledgement and devices stay away for weeks, while nothing is lost.
     pub has_departures: bool,
+    /// Whether the groups are logged groups.
+    pub has_group_logs: bool,
 }
 
 impl Scenario {
@@ -103,6 +105,7 @@ impl Scenario {
             node_count: if features.contains(&Feature::Outage) { 4 } else { 1 },
             has_churn: random.random_bool(0.1) && features.contains(&Feature::Membership),
             has_departures: false,
+            has_group_logs: false,
             features,
         }
     }

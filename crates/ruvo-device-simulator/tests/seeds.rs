@@ -53,6 +53,14 @@ fn acknowledged_operations_are_readable_without_their_senders() {
 }
 
 #[test]
+fn logged_groups_hold_nothing_and_have_no_violation() {
+    for mode in ["--all-features --churn", "--departures"] {
+        let arguments = format!("--seed 0 --seed-count 16 --group-logs --without relay-restore {mode}");
+        assert!(assert_no_violation(&arguments)["counters"]["activities.ChangeMembers"].as_u64() > Some(0));
+    }
+}
+
+#[test]
 fn member_supplies_no_forgery_of_a_revoked_device() {
     let counters = &assert_no_violation("--seed 60 --seed-count 24 --theft")["counters"];
     for name in ["activities.Supply", "activities.Recover", "activities.Link", "activities.Expire"] {

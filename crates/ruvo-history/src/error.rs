@@ -107,6 +107,8 @@ pub enum HistoryError {
     SeniorAdmin { conversation_id: ConversationId, account_id: AccountId },
     #[error("conversation {conversation_id} is a direct conversation, whose members cannot change")]
     NotGroup { conversation_id: ConversationId },
+    #[error("conversation {conversation_id} has no log, and so no policy")]
+    NoGroupLog { conversation_id: ConversationId },
     #[error("this device lacks membership operations of conversation {conversation_id}; sync first")]
     MissingMembership { conversation_id: ConversationId },
     #[error("operation {operation_id} was cancelled or failed after the backup from which this device was restored")]

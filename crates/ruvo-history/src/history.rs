@@ -7,6 +7,7 @@ mod damage;
 mod first_copies;
 mod holes;
 mod inherited_state;
+mod logged_groups;
 mod maintenance;
 mod migration;
 mod outbox;
@@ -30,6 +31,7 @@ pub use change_tags::ChangeTag;
 pub use create::{Change, Created, Draft, StateScope};
 pub use first_copies::FirstCopyNeed;
 pub use holes::Hole;
+pub use logged_groups::{GroupLogStatus, IntentStep, StateRepeatNeed};
 pub use outbox::{Recipients, Sealed};
 pub use prune::PrunedPage;
 pub use query::{ConversationSummary, Digest, Member, Message};
@@ -81,8 +83,14 @@ pub struct Changes {
     pub conversations: BTreeSet<ConversationId>,
     /// The messages that appeared, changed or disappeared, possibly with repetitions.
     pub messages: Vec<(ConversationId, Identity)>,
-    /// The groups whose membership operations changed.
+    /// The groups whose membership operations, log or intents changed.
     pub memberships: BTreeSet<ConversationId>,
+    /// The groups for which the result of [`History::check_state_repeats`] may have changed.
+    pub state_repeat_groups: BTreeSet<ConversationId>,
+    /// The logged groups that got entries, each with its version before them.
+    pub extended_logs: Vec<(ConversationId, u64)>,
+    /// The groups in which a new operation names an entry that the stored log lacks.
+    pub incomplete_logs: BTreeSet<ConversationId>,
     /// The equivocations that were found.
     pub conflicts: Vec<Conflict>,
     /// The local account's sealed operations that a removal has voided, possibly with repetitions.

@@ -30,6 +30,7 @@
 mod codec;
 mod content;
 mod error;
+mod group_log;
 mod history;
 mod ids;
 mod membership;
@@ -42,16 +43,19 @@ mod version_vector;
 
 pub use content::Content;
 pub use error::{HistoryError, OperationError, StoreError};
+pub use group_log::{GroupLogEntry, RoleChanges};
 pub use history::{
-    Change, ChangeTag, Changes, Conflict, ConversationSummary, Created, Digest, Draft, FirstCopyNeed, History, Hole,
-    LocalDevice, Member, Message, PrunedPage, Recipients, Sealed, StateScope, SyncCursor, SyncFilter, SyncPage,
-    SyncRequest,
+    Change, ChangeTag, Changes, Conflict, ConversationSummary, Created, Digest, Draft, FirstCopyNeed, GroupLogStatus,
+    History, Hole, IntentStep, LocalDevice, Member, Message, PrunedPage, Recipients, Sealed, StateRepeatNeed,
+    StateScope, SyncCursor, SyncFilter, SyncPage, SyncRequest,
 };
 pub use ids::{ConversationId, Dot, Identity, Lane, MembershipId, OperationId, Position, Stream};
 pub use membership::MembershipCache;
 pub use memory_store::MemoryStore;
 pub use operation::{Action, AuthenticOperation, Header, Operation, Payload, Placement, Removal, Role, View};
-pub use store::{Direction, HistoryStore, OperationHandle, Record, RemovedRecord, Resolution, Status, SubjectKey};
+pub use store::{
+    Direction, GroupRecordKind, HistoryStore, OperationHandle, Record, RemovedRecord, Resolution, Status, SubjectKey,
+};
 pub use version_vector::{Counters, VersionVector};
 
 /// The messages of the `.proto` files.

@@ -3,6 +3,8 @@
 //! The operations form a directed acyclic graph, which `graph` builds. Each grants roles, and ends grants that it names.
 //! `evaluation` decides which of them count. Both read only payloads, so a view has the same members on every device,
 //! whichever copies of a reissued operation it stores.
+//!
+//! A logged group has no such operations. The methods that concern it delegate to its [`GroupLog`].
 
 mod cache;
 mod changes;
@@ -31,6 +33,7 @@ pub(crate) use omitted_members::CurrentAdd;
 pub(crate) use rescan::Rescan;
 use ruvo_protocol::AccountId;
 
+use crate::group_log::GroupLog;
 use crate::{Action, Header, Identity, Lane, MembershipId, Payload, Role, Stream, VersionVector, View};
 
 /// The grants of one role that an authorization names. An account gets one for each redundant add or promotion.
@@ -56,6 +59,7 @@ pub(crate) struct Membership {
     successor: Option<AccountId>,
     unconfirmed_grants: Vec<UnconfirmedGrant>,
     cached_views: Mutex<Vec<(View, Arc<Evaluation>)>>,
+    log: Option<Arc<GroupLog>>,
 }
 
 #[derive(Debug)]
@@ -109,6 +113,19 @@ impl Membership {
         membership
     }
 
+    pub fn from_log(log: GroupLog) -> Self {
+        let members: Arc<[_]> = log.roster().list_members().collect();
+        Self { heads: log.build_view(log.version()), members, log: Some(Arc::new(log)), ..Self::default() }
+    }
+
+    pub fn log(&self) -> Option<&GroupLog> {
+        self.log.as_deref()
+    }
+
+    pub fn share_log(&self) -> Option<Arc<GroupLog>> {
+        self.log.clone()
+    }
+
     /// Evaluates only the published operations. Returns `None` if there are no others.
     pub fn exclude_pending_operations(&self) -> Option<Self> {
         let published_copies = self.nodes.iter().flat_map(|node| &node.copies).filter(|copy| copy.is_published());
@@ -127,16 +144,22 @@ impl Membership {
 
     /// Whether the membership operation `id` is stored and not buffered.
     pub fn contains(&self, id: &MembershipId) -> bool {
-        self.node_indexes.contains_key(id)
+        self.log.as_ref().map_or_else(|| self.node_indexes.contains_key(id), |log| log.contains(id))
     }
 
     /// Whether `account_id` currently has `role`.
     pub fn has_role(&self, account_id: AccountId, role: Role) -> bool {
+        if let Some(log) = &self.log {
+            return log.roster().is_admin(account_id) || role == Role::Member && log.roster().is_member(account_id);
+        }
         self.list_live_grants(account_id, role, &self.current).next().is_some()
     }
 
     /// Whether any valid operation that is not pending added `account_id`.
     pub fn was_added(&self, account_id: AccountId) -> bool {
+        if let Some(log) = &self.log {
+            return log.was_added(account_id);
+        }
         self.list_published_adds(account_id).next().is_some()
     }
 
@@ -161,6 +184,9 @@ impl Membership {
 
     /// Whether the admin `author` may remove `account_id` or end its role as an admin.
     pub fn may_remove(&self, author: AccountId, account_id: AccountId) -> bool {
+        if let Some(log) = &self.log {
+            return log.roster().may_remove(author, account_id);
+        }
         let author_grants = self.list_rank_grants(author);
         let is_in_view = |index| self.expand_view(&self.heads).is_some_and(|view| view.contains(index));
         let grants = self.list_grants(account_id, Role::Admin);
@@ -222,6 +248,9 @@ impl Membership {
     /// Whether `account_id` is in every audience that includes `other_id`: it was a member at each add of that account,
     /// and was never removed.
     pub fn is_in_all_audiences_of(&self, account_id: AccountId, other_id: AccountId) -> bool {
+        if let Some(log) = &self.log {
+            return log.covers_membership_of(account_id, other_id);
+        }
         let is_member_at = |add| self.is_in_audience(&[vec![self.get_id(add)]], account_id) == Some(true);
         self.has_role(account_id, Role::Member)
             && self.list_grants(account_id, Role::Member).all(|grant| grant.removal_indexes.is_empty())
@@ -230,12 +259,18 @@ impl Membership {
 
     /// Whether `view` or its ancestors include an operation through which `account_id` is currently a member.
     pub fn includes_current_add(&self, view: &View, account_id: AccountId) -> bool {
+        if let Some(log) = &self.log {
+            return log.find_join_version(account_id).is_some_and(|version| Some(version) <= log.find_version(view));
+        }
         let mut adds = self.list_live_grants(account_id, Role::Member, &self.current);
         self.expand_view(view).is_some_and(|indexes| adds.any(|add| indexes.contains(add.node_index)))
     }
 
     /// Whether `other_id` was added, and each of its adds includes a current add of `account_id`.
     pub fn precedes_all_adds_of(&self, account_id: AccountId, other_id: AccountId) -> bool {
+        if let Some(log) = &self.log {
+            return log.was_added(other_id) && log.covers_membership_of(account_id, other_id);
+        }
         let mut views = self.list_published_adds(other_id).map(|add| vec![self.get_id(add)]).peekable();
         views.peek().is_some() && views.all(|view| self.includes_current_add(&view, account_id))
     }
@@ -333,6 +368,8 @@ impl Membership {
         let payload = &header.payload;
         if payload.direct_peer.is_some() || payload.lane == Lane::Private {
             Authority::Granted
+        } else if let Some(log) = &self.log {
+            check_logged_authority(log, header)
         } else if !payload.authorization.iter().all(|id| self.contains(id)) {
             Authority::Unknown
         } else if self.is_authorized(header) {
@@ -346,6 +383,8 @@ impl Membership {
     pub fn list_audience(&self, audience: &[View]) -> Option<Arc<[AccountId]>> {
         if audience.iter().all(|view| *view == self.heads) {
             return Some(self.members.clone());
+        } else if let Some(log) = &self.log {
+            return log.list_audience(audience);
         }
         let evaluations: Vec<_> = audience.iter().map(|view| self.evaluate_view(view)).collect::<Option<_>>()?;
         Some(self.collect_members(&evaluations))
@@ -353,6 +392,9 @@ impl Membership {
 
     /// Whether `account_id` is a member in all views of `audience`, or `None` if a view is incomplete.
     pub fn is_in_audience(&self, audience: &[View], account_id: AccountId) -> Option<bool> {
+        if let Some(log) = &self.log {
+            return log.is_in_audience(audience, account_id);
+        }
         audience.iter().try_fold(!audience.is_empty(), |is_included, view| {
             Some(self.is_member_in(account_id, &*self.evaluate_view(view)?) && is_included)
         })
@@ -508,6 +550,19 @@ impl Membership {
 
     fn get_id(&self, grant: &Grant) -> MembershipId {
         self.nodes[grant.node_index].id
+    }
+}
+
+/// An operation counts if its author has the right for it in its last view. A pending one is checked before it is sealed.
+fn check_logged_authority(log: &GroupLog, header: &Header) -> Authority {
+    let payload = &header.payload;
+    match (payload.find_group_right(), log.list_versions(&payload.audience).as_deref()) {
+        (Some(_), _) if header.is_pending() => Authority::Granted,
+        (Some(_), None) => Authority::Unknown,
+        (Some(right), Some(&[.., version])) if log.has_right_at(payload.identity.author, right, version) => {
+            Authority::Granted
+        }
+        _ => Authority::Denied,
     }
 }
 

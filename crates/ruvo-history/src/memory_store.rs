@@ -8,8 +8,8 @@ use bytes::Bytes;
 use ruvo_protocol::AccountId;
 
 use crate::{
-    ConversationId, Direction, Dot, Header, HistoryStore, OperationHandle, Position, Record, Resolution, StoreError,
-    Stream, SubjectKey,
+    ConversationId, Direction, Dot, GroupRecordKind, Header, HistoryStore, OperationHandle, Position, Record,
+    Resolution, StoreError, Stream, SubjectKey,
 };
 
 /// A [`HistoryStore`] without durability or transactions. A clone is a backup.
@@ -18,6 +18,7 @@ pub struct MemoryStore {
     conversations: BTreeMap<ConversationId, Bytes>,
     streams: BTreeMap<ConversationId, BTreeMap<Stream, Bytes>>,
     addressed_counters: BTreeMap<ConversationId, Bytes>,
+    group_records: BTreeMap<(ConversationId, GroupRecordKind), BTreeMap<Vec<u8>, Bytes>>,
     /// The row of a handle is at index `handle - 1`.
     rows: Vec<Row>,
     by_subject: BTreeSet<(SubjectKey, OperationHandle)>,
@@ -115,6 +116,30 @@ impl HistoryStore for MemoryStore {
     fn put_addressed_counters(&mut self, conversation_id: ConversationId, counters: &[u8]) -> Result<(), StoreError> {
         self.addressed_counters.insert(conversation_id, Bytes::copy_from_slice(counters));
         Ok(())
+    }
+
+    fn get_group_record(
+        &self,
+        id: ConversationId,
+        kind: GroupRecordKind,
+        key: &[u8],
+    ) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.group_records.get(&(id, kind)).and_then(|records| records.get(key)).cloned())
+    }
+
+    fn put_group_record(
+        &mut self,
+        id: ConversationId,
+        kind: GroupRecordKind,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), StoreError> {
+        self.group_records.entry((id, kind)).or_default().insert(key.to_vec(), Bytes::copy_from_slice(value));
+        Ok(())
+    }
+
+    fn list_group_records(&self, id: ConversationId, kind: GroupRecordKind) -> Result<Vec<Bytes>, StoreError> {
+        Ok(self.group_records.get(&(id, kind)).into_iter().flat_map(BTreeMap::values).cloned().collect())
     }
 
     fn insert_record(

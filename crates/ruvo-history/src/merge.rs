@@ -34,7 +34,9 @@ impl Subject {
             (Action::Edit { target, .. } | Action::Delete { target }, _) => {
                 Self::from_message(conversation_id, *target)
             }
-            (Action::SetState { key, .. }, _) => Self::Register(conversation_id, lane, key.clone()),
+            (Action::SetState { key, .. }, Lane::Private) => Self::Register(conversation_id, lane, key.clone()),
+            // A logged group writes its conversation state in the message lane.
+            (Action::SetState { key, .. }, _) => Self::Register(conversation_id, Lane::Control, key.clone()),
             (_, Lane::Message) => Self::from_message(conversation_id, identity),
             _ if payload.is_membership_operation() => Self::Members(conversation_id),
             _ => Self::Standalone(derive_id_key(identity.id), conversation_id, identity),

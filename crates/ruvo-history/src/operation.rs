@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
+use ruvo_protocol::wire::GroupRight;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, verify_signature};
 
 use crate::error::check_field;
@@ -13,6 +14,8 @@ use crate::{
 };
 
 const SIGNATURE_CONTEXT: &[u8] = b"ruvo operation v1";
+/// An edit from a restored backup has two views, and those of its message, which may be from one too.
+const MAX_LOGGED_VIEW_COUNT: usize = 4;
 
 /// A signed header, and the content if it has one that was not erased.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -481,6 +484,16 @@ impl Payload {
         self.lane == Lane::Control && self.conversation_id.is_group() && matches!(self.action, Action::SetState { .. })
     }
 
+    /// If this is a message, an edit or conversation state of a logged group, returns the right that its author needs.
+    pub fn find_group_right(&self) -> Option<GroupRight> {
+        let is_logged = self.lane == Lane::Message && self.conversation_id.is_group() && self.authorization.is_empty();
+        match self.action {
+            Action::Message | Action::Edit { .. } if is_logged => Some(GroupRight::Post),
+            Action::SetState { .. } if is_logged => Some(GroupRight::WriteState),
+            _ => None,
+        }
+    }
+
     /// Whether this is a *claim*, with which the successor in a group without an admin promotes itself.
     pub(crate) fn is_claim(&self) -> bool {
         matches!(&self.action, Action::ChangeMembers { add_members, add_admins, removals, .. }
@@ -523,7 +536,7 @@ impl Payload {
             Action::NoOp => true,
             Action::Message | Action::Edit { .. } | Action::Delete { .. } => self.lane == Lane::Message,
             Action::MarkRead(_) => self.lane == Lane::Private,
-            Action::SetState { .. } => self.lane != Lane::Message,
+            Action::SetState { .. } => self.lane != Lane::Message || self.find_group_right().is_some(),
             Action::CreateGroup { .. } | Action::ChangeMembers { .. } => {
                 self.lane == Lane::Control && self.conversation_id.is_group()
             }
@@ -544,6 +557,8 @@ impl Payload {
         check_field(is_valid_id, "conversation_id", "the hash of the two accounts, or of the group's creation")?;
         if derived_id.is_some() || self.lane == Lane::Private {
             check_field(!has_references, "audience", "no membership operations")
+        } else if self.lane == Lane::Message && self.authorization.is_empty() {
+            check_field((1..=MAX_LOGGED_VIEW_COUNT).contains(&self.audience.len()), "audience", "1 to 4 views")
         } else if self.lane == Lane::Message {
             check_field((1..=2).contains(&self.audience.len()), "audience", "1 or 2 views")
         } else {

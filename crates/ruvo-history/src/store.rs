@@ -40,6 +40,26 @@ pub trait HistoryStore {
     /// Stores a value that grows with the group and rarely changes.
     fn put_addressed_counters(&mut self, conversation_id: ConversationId, counters: &[u8]) -> Result<(), StoreError>;
 
+    /// Returns the value of [`Self::put_group_record`].
+    fn get_group_record(
+        &self,
+        id: ConversationId,
+        kind: GroupRecordKind,
+        key: &[u8],
+    ) -> Result<Option<Bytes>, StoreError>;
+
+    /// Stores a part of the logged group `id`.
+    fn put_group_record(
+        &mut self,
+        id: ConversationId,
+        kind: GroupRecordKind,
+        key: &[u8],
+        value: &[u8],
+    ) -> Result<(), StoreError>;
+
+    /// Returns a group's values of [`Self::put_group_record`] that have `kind`, by ascending key.
+    fn list_group_records(&self, id: ConversationId, kind: GroupRecordKind) -> Result<Vec<Bytes>, StoreError>;
+
     /// Adds a record, with a handle above all earlier ones.
     fn insert_record(
         &mut self,
@@ -134,6 +154,21 @@ pub trait HistoryStore {
     fn flush(&mut self) -> Result<(), StoreError> {
         Ok(())
     }
+}
+
+/// What a record of a logged group holds. Stores persist the discriminants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum GroupRecordKind {
+    /// A signed entry, by version.
+    Entry = 0,
+    /// What an entry has done, by version.
+    Effect = 1,
+    /// The state against which the next entry is verified.
+    State = 2,
+    /// This device's changes that are not in the log.
+    Intents = 3,
+    /// The name of a register of conversation state.
+    StateKey = 4,
 }
 
 /// A stored operation on this device. It is positive, and survives sealing and reissue.

@@ -153,6 +153,30 @@ impl Client {
         self.query_device(|device| device.get_delivery(conversation_id, message_id))
     }
 
+    /// Makes the groups that this client creates logged groups, which are not complete yet.
+    #[doc(hidden)]
+    pub fn set_group_logs(&self, is_enabled: bool) -> Result<()> {
+        self.shared.lock_device().map(|mut device| device.set_group_logs(is_enabled))
+    }
+
+    /// Returns what only the admins of a logged group may do. Any other conversation has the default.
+    #[doc(hidden)]
+    pub fn get_group_policy(&self, conversation_id: ConversationId) -> Result<crate::GroupPolicy> {
+        self.query_device(|device| device.get_group_policy(conversation_id))
+    }
+
+    /// Returns at most `limit` changes of a logged group after `version`, which is 0 for the first: who added, removed or
+    /// promoted whom.
+    #[doc(hidden)]
+    pub fn read_group_log(
+        &self,
+        conversation_id: ConversationId,
+        version: u64,
+        limit: usize,
+    ) -> Result<Vec<crate::GroupLogEntry>> {
+        self.query_device(|device| device.read_group_log(conversation_id, version, limit))
+    }
+
     /// Returns the value that [`Change::SetState`] wrote last, if any.
     pub fn get_state(&self, conversation_id: ConversationId, scope: StateScope, key: &str) -> Result<Option<Bytes>> {
         self.query_device(|device| device.get_state(conversation_id, scope, key))

@@ -33,6 +33,8 @@ pub struct Context {
     pub sent_receipts: super::delivery_receipts::SentReceipts,
     /// Increases whenever the account may have a new correspondent.
     pub correspondent_version: u64,
+    /// Increases whenever the gaps may have changed.
+    pub gap_version: u64,
     /// The first own operation since the store was opened. No restored backup contained it or a later one.
     pub first_created_handle: Option<ruvo_history::OperationHandle>,
     /// The groups in which a call has failed with `not_admin`, until the relay is asked whether their admins are deleted.
@@ -99,6 +101,7 @@ impl Context {
     }
 
     pub fn report_gap_change(&mut self) {
+        self.gap_version += 1;
         if !matches!(self.events.last(), Some(Event::GapsChanged)) {
             self.events.push(Event::GapsChanged);
         }

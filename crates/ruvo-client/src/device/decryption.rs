@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use rayon::ThreadPool;
 use ruvo_history::{Operation, OperationError};
+use ruvo_protocol::GroupAuthorization;
 use vodozemac::megolm::{ExportedSessionKey, InboundGroupSession, MegolmMessage, SessionConfig};
 
 use crate::crypto::inbound_megolm::InboundSessionId;
@@ -39,6 +40,8 @@ pub(super) struct DecryptionTask {
     pub key: Arc<ExportedSessionKey>,
     pub message_index: u32,
     pub ciphertext: Bytes,
+    /// That of its envelope.
+    pub authorization: Option<GroupAuthorization>,
 }
 
 /// The Megolm messages of consecutive envelopes.
@@ -61,6 +64,7 @@ pub(super) struct DecryptedMessage {
     pub result: Result<ParsedOperations, Bytes>,
     /// Each is an encoded `SignedKeyCutoff`, for the operations of later messages.
     pub key_cutoffs: Vec<Bytes>,
+    pub authorization: Option<GroupAuthorization>,
 }
 
 /// The operations of one message, each of which may be malformed.
@@ -113,7 +117,8 @@ impl DecryptionTask {
             }),
             None => Err(self.ciphertext.clone()),
         };
-        DecryptedMessage { session: self.session, message_index: self.message_index, result, key_cutoffs }
+        let Self { session, message_index, authorization, .. } = *self;
+        DecryptedMessage { session, message_index, result, key_cutoffs, authorization }
     }
 }
 

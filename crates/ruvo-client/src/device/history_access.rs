@@ -38,6 +38,9 @@ pub struct HistoryChanges {
     pub erased_own_handles: Vec<OperationHandle>,
     /// Whether the account may have a new correspondent.
     pub has_control_operation: bool,
+    pub state_repeat_groups: BTreeSet<ConversationId>,
+    pub extended_logs: Vec<(ConversationId, u64)>,
+    pub incomplete_logs: BTreeSet<ConversationId>,
 }
 
 impl HistoryAccess {
@@ -74,6 +77,9 @@ impl HistoryAccess {
         self.changes.has_erased_content |= changes.has_erased_content;
         self.changes.erased_own_handles.extend(changes.erased_own_handles);
         self.changes.has_control_operation |= !changes.memberships.is_empty();
+        self.changes.state_repeat_groups.extend(changes.state_repeat_groups);
+        self.changes.extended_logs.extend(changes.extended_logs);
+        self.changes.incomplete_logs.extend(changes.incomplete_logs);
         self.damaged_handles.extend(changes.damaged_handles);
         Ok(value)
     }

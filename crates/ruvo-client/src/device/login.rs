@@ -8,6 +8,7 @@ use ruvo_session::{Credentials, Session, SessionConfig, SessionOptions, StopReas
 use web_time::Instant;
 
 use super::former_sends::FormerSends;
+use super::group_logs::GroupLogs;
 use super::step::SessionEnd;
 use super::sync::{check_replacement_delay, record_replaced_copy};
 use super::uplink::Uplink;
@@ -97,6 +98,7 @@ impl Device {
         self.context.prekeys.handle_login(welcome.one_time_key_count as usize);
         self.inbox.restart_catch_up();
         self.sync.handle_login();
+        self.group_logs.handle_login(&self.context, welcome.group_sequence)?;
         self.backlog = self.context.progress.stored_sequence()..welcome.mailbox_sequence;
         self.context.events.push(Event::Connected);
         self.handle_own_list_version(welcome.device_list_version)
@@ -211,6 +213,7 @@ impl Device {
         self.context.identity.confirm_publication();
         self.context.identity.save(&self.context.store)?;
         self.context.store.sends().delete_all()?;
+        GroupLogs::invalidate_heads(&self.context)?;
         self.context.store.backfills().clear_queued_sequences()?;
         self.sync.restart_sync_exchanges(&mut self.context)?;
         let superseded_at = self.context.progress.superseded_at.take();

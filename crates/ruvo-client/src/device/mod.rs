@@ -10,6 +10,7 @@
 //! - [`Inbox`] stores the mailbox's envelopes.
 //! - [`HistorySync`] records and repairs gaps.
 //! - [`Outbox`] seals and uploads own operations.
+//! - [`GroupLogs`] fetches and appends the entries of logged groups.
 //! - [`Uplink`](uplink::Uplink) gives the session sends and requests.
 //! - [`Context`] has the store and its caches.
 
@@ -19,6 +20,8 @@ mod context;
 mod decryption;
 mod delivery_receipts;
 mod former_sends;
+mod group_admission;
+mod group_logs;
 mod history_access;
 mod inbox;
 mod key_cutoffs;
@@ -49,6 +52,8 @@ pub use changes::ChangeCursor;
 use context::Context;
 pub use decryption::{DecryptedBatch, get_thread_pool};
 pub use delivery_receipts::Delivery;
+pub use group_admission::find_needed_authorization;
+use group_logs::GroupLogs;
 use history_access::HistoryAccess;
 use inbox::Inbox;
 pub use login::build_session_config;
@@ -72,6 +77,11 @@ use crate::profile::{Membership, Progress};
 use crate::store::Store;
 use crate::{Event, Result};
 
+/// Whether new groups get a log, which orders their changes of members and needs no holds. It is off because a forked log
+/// stops its group, and members of version 0.2.0 cannot read one. Turn it on once `journal/logged-groups.md` has no step
+/// left before that. `RUVO_GROUP_LOGS=1` turns it on for one process.
+const CREATES_LOGGED_GROUPS: bool = false;
+
 /// A device of an account, with its store.
 pub struct Device {
     context: Context,
@@ -81,11 +91,14 @@ pub struct Device {
     /// Whether the files may still contain erased text.
     has_erasures: bool,
     registration: registration::Registration,
+    /// Whether a new group gets a log.
+    creates_logged_groups: bool,
 
     // The rest belongs to the current session. A new one starts again from the store.
     inbox: Inbox,
     outbox: Outbox,
     sync: HistorySync,
+    group_logs: GroupLogs,
     uplink_state: UplinkState,
     overdue_work: overdue_work::OverdueWork,
     record_update: RecordUpdate,
@@ -115,6 +128,7 @@ impl Device {
                 events: Vec::new(),
                 has_more_work: false,
                 correspondent_version: 0,
+                gap_version: 0,
                 first_created_handle: None,
                 sent_receipts: Default::default(),
                 admin_check_group_ids: Default::default(),
@@ -125,9 +139,12 @@ impl Device {
             session_number: 0,
             transaction: None,
             registration: registration::Registration::default(),
+            creates_logged_groups: CREATES_LOGGED_GROUPS
+                || std::env::var_os("RUVO_GROUP_LOGS").is_some_and(|it| it == "1"),
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             sync: HistorySync::default(),
+            group_logs: GroupLogs::default(),
             uplink_state: UplinkState::default(),
             overdue_work: Default::default(),
             record_update: RecordUpdate::default(),
@@ -202,6 +219,10 @@ impl Device {
         self.run_transaction(|device| delivery_receipts::enable_receipts(&mut device.context, is_enabled))
     }
 
+    pub fn set_group_logs(&mut self, is_enabled: bool) {
+        self.creates_logged_groups = is_enabled;
+    }
+
     /// Makes the next sync compare version vectors and digests with the account's other devices.
     pub fn schedule_audit(&mut self) -> Result<()> {
         self.run_transaction(|device| {
@@ -231,7 +252,7 @@ impl Device {
     fn reset_session_state(&mut self) {
         (self.inbox, self.outbox, self.sync, self.uplink_state, self.record_update) = Default::default();
         (self.backlog, self.last_step_at, self.failure, self.overdue_work) = Default::default();
-        (self.context.prekeys, self.context.has_more_work) = Default::default();
+        (self.context.prekeys, self.context.has_more_work, self.group_logs) = Default::default();
     }
 
     /// Reacts to what the history's calls in this transaction have changed.
@@ -245,9 +266,16 @@ impl Device {
         if changes.has_control_operation {
             self.context.invalidate_recovery_record();
         }
-        outbox::withdraw_failures(&mut self.context, changes.reinstated)?;
+        outbox::withdraw_failures(&mut self.context, changes.reinstated.iter().copied())?;
         outbox::record_voided_operations(&mut self.context, &changes.voided)?;
         self.sync.record_changes(&mut self.context, &changes.conversations)?;
+        for &(id, old_version) in &changes.extended_logs {
+            self.sync.record_group_entries(&mut self.context, id, old_version)?;
+        }
+        if let Some(clocks) = self.last_step_at {
+            changes.incomplete_logs.iter().for_each(|&id| self.group_logs.refresh_log(id, clocks.instant));
+        }
+        self.outbox.record_changes(&mut self.context, &changes);
         self.sync.open_unconfirmed_gaps(&mut self.context)?;
         self.context.report_verification_change()?;
         for (conversation_id, mut messages) in changes.messages {

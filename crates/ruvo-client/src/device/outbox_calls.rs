@@ -16,7 +16,13 @@ impl Device {
         }
         let result = self.run_transaction(|device| {
             let add_draft = |draft| {
-                let is_new_group = matches!(draft, Draft::CreateGroup { .. });
+                let draft = match draft {
+                    Draft::CreateGroup { members } if device.creates_logged_groups => {
+                        Draft::CreateLoggedGroup { members }
+                    }
+                    draft => draft,
+                };
+                let is_new_group = matches!(draft, Draft::CreateGroup { .. } | Draft::CreateLoggedGroup { .. });
                 let receipt = outbox::add_draft(&mut device.context, draft, wall_time_ms)?;
                 if is_new_group {
                     device.sync.record_new_group(&mut device.context, receipt.conversation_id)?;

@@ -13,7 +13,7 @@ use super::Device;
 use super::delivery_receipts::{Delivery, Receipts, find_delivery, load_receipts};
 use super::sync::GapView;
 use crate::history_store::SqliteHistoryStore;
-use crate::{Error, FailureReason, HoldReason, Result};
+use crate::{Error, FailureReason, GroupLogEntry, GroupPolicy, HoldReason, Result};
 
 /// A conversation as this device knows it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,6 +138,14 @@ impl Device {
 
     pub fn list_members(&mut self, conversation_id: ConversationId) -> Result<Vec<Member>> {
         self.context.history.run(&self.context.store, |history| history.list_members(conversation_id))
+    }
+
+    pub fn get_group_policy(&mut self, id: ConversationId) -> Result<GroupPolicy> {
+        self.context.history.run(&self.context.store, |history| history.get_group_policy(id))
+    }
+
+    pub fn read_group_log(&mut self, id: ConversationId, version: u64, limit: usize) -> Result<Vec<GroupLogEntry>> {
+        self.context.history.run(&self.context.store, |history| history.read_group_log(id, version, limit))
     }
 
     pub fn read_messages(

@@ -2,6 +2,7 @@
 
 use ruvo_protocol::wire::{self, request, response};
 use ruvo_session::Session;
+use web_time::Instant;
 
 use super::Device;
 use super::uplink::{Purpose, Uplink};
@@ -9,7 +10,7 @@ use crate::store::Durability;
 use crate::{Error, Result};
 
 impl Device {
-    pub(super) fn send_requests(&mut self, session: &mut Session) -> Result<Durability> {
+    pub(super) fn send_requests(&mut self, session: &mut Session, now: Instant) -> Result<Durability> {
         let (context, mut uplink) = (&mut self.context, Uplink::new(session, &mut self.uplink_state));
         while let Some(request) = context.directory.poll_request(&context.store)? {
             uplink.send_request(request::Kind::GetDeviceList(request.to_wire()), Purpose::DeviceList(request));
@@ -22,6 +23,7 @@ impl Device {
         }
         self.record_update.start_if_due(context, &mut uplink, &self.sync)?;
         self.sync.request_blocked_accounts(&mut uplink);
+        self.group_logs.send_requests(context, &mut uplink, now)?;
         Ok(uplink.finish())
     }
 
@@ -30,9 +32,16 @@ impl Device {
         session: &mut Session,
         request_id: u64,
         result: Result<Option<response::Kind>, wire::Error>,
+        now: Instant,
     ) -> Result<Durability> {
         let (context, mut uplink) = (&mut self.context, Uplink::new(session, &mut self.uplink_state));
         let Some(purpose) = uplink.complete_request(request_id) else { return Ok(uplink.finish()) };
+        if let Purpose::Group(request) = purpose {
+            return self
+                .group_logs
+                .handle_response(context, &mut uplink, request, result, now)
+                .map(|()| uplink.finish());
+        }
         let response = match result {
             Ok(response) => response,
             Err(error) if matches!(error.code(), wire::ErrorCode::NotFound | wire::ErrorCode::UnknownAccount) => None,
@@ -69,7 +78,7 @@ impl Device {
             }
             (Purpose::Claim(peers), _) => uplink.handle_claim(context, &peers, &[])?,
             (Purpose::Publication, _) => context.prekeys.confirm_publication(&mut context.identity, &context.store)?,
-            (Purpose::LostRevocation, _) => {}
+            (Purpose::LostRevocation | Purpose::Group(_), _) => {}
             (Purpose::LostBlock, _) => self.sync.handle_restored_block(&mut uplink),
             (Purpose::ReadRecord, Some(response::Kind::Record(record))) => {
                 self.record_update.handle_record(context, &mut uplink, &mut self.sync, &record)?;

@@ -105,10 +105,17 @@ impl Device {
         let refresh_timeout_ms = self.context.directory.compute_refresh_timeout(self.context.relay_time_ms);
         let refresh_at = refresh_timeout_ms.map(|timeout_ms| now + Duration::from_millis(timeout_ms));
         let overdue_at = self.overdue_work.poll_timeout();
-        [refresh_at, self.inbox.stall_deadline(), self.outbox.poll_timeout(), review_at, overdue_at]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            refresh_at,
+            self.inbox.stall_deadline(),
+            self.outbox.poll_timeout(now),
+            self.group_logs.poll_timeout(now),
+            review_at,
+            overdue_at,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Whether the relay has accepted everything that the device can send, and has answered all of its requests.
@@ -127,6 +134,7 @@ impl Device {
             && self.uplink_state.has_operation_capacity(session)
             && !self.context.has_more_work
             && !self.outbox.is_waiting_for_mailbox()
+            && !self.outbox.is_waiting_for_groups()
             && !self.sync.is_awaiting_cutoff_check()
             && !self.outbox.is_waiting_for_acceptance()
     }
@@ -177,7 +185,7 @@ impl Device {
         let mut outcome = StepOutcome { durability: Durability::Deferred, end: None };
         self.sync.defers_own_answers = input.defers_own_answers;
         for event in input.session_events {
-            self.handle_session_event(session, event, &mut outcome)?;
+            self.handle_session_event(session, event, &mut outcome, now)?;
             if outcome.end.is_some() {
                 return Ok(outcome);
             }
@@ -189,6 +197,7 @@ impl Device {
         }
         self.inbox.add_decrypted_batches(input.decrypted_batches);
         let has_waiting_caller = || input.waiting_caller_count.load(Ordering::Relaxed) > 0;
+        self.inbox.has_group_heads = self.group_logs.find_passed_check_id().is_some();
         outcome.require(self.inbox.download(&mut self.context, &mut self.sync, session, now, &has_waiting_caller)?);
         if let Some(resync) = self.inbox.take_resync(&mut self.context) {
             outcome.end = self.handle_resync(session, &resync)?;
@@ -203,16 +212,27 @@ impl Device {
         } else {
             self.outbox.handle_disconnection();
         }
-        outcome.require(self.send_requests(session)?);
+        outcome.require(self.send_requests(session, now)?);
         Ok(outcome)
     }
 
     fn upload(&mut self, session: &mut Session, now: Instant) -> Result<Durability> {
         let (context, mut uplink) = (&mut self.context, Uplink::new(session, &mut self.uplink_state));
-        self.outbox.upload(context, &mut uplink, &mut self.sync, self.inbox.passed_check_id(), now)?;
+        self.outbox.upload(
+            context,
+            &mut uplink,
+            &mut self.sync,
+            &mut self.group_logs,
+            self.inbox.passed_check_id(),
+            now,
+        )?;
         if self.inbox.has_caught_up() {
             context.progress.first_handle_of_copy = None;
-            self.sync.run(context, &mut uplink, self.inbox.is_drained(), now)?;
+            // Whom a gap concerns, and who may read an operation, depends on the groups' members.
+            if self.group_logs.is_settled(now) {
+                self.sync.run(context, &mut uplink, self.inbox.is_drained(), now)?;
+                context.has_more_work |= self.outbox.is_waiting_for_review() && self.sync.has_reviewed_gaps();
+            }
             self.sync.publish_cutoffs(context, &mut uplink, self.inbox.passed_check_id())?;
             upload_delivery_receipts(context, &mut uplink, &self.sync)?;
         }
@@ -229,6 +249,7 @@ impl Device {
         session: &mut Session,
         event: SessionEvent,
         outcome: &mut StepOutcome,
+        now: Instant,
     ) -> Result<()> {
         match event {
             SessionEvent::LoggedIn(welcome) if !self.context.identity.has_published(welcome.publication_sequence) => {
@@ -261,9 +282,11 @@ impl Device {
             }
             SessionEvent::SendDeferred(error) => tracing::debug!(%error, "the relay deferred a send"),
             SessionEvent::Response { request_id, result } => {
-                outcome.require(self.handle_response(session, request_id, result)?)
+                outcome.require(self.handle_response(session, request_id, result, now)?)
             }
-            SessionEvent::GroupHeadChanged(_) => {}
+            SessionEvent::GroupHeadChanged(change) => {
+                self.group_logs.handle_head_change(&mut self.context, *change, now)?
+            }
             SessionEvent::DeviceListChanged { version } => {
                 self.sync.invalidate_blocked_accounts();
                 self.handle_own_list_version(version)?;

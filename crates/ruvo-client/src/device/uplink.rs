@@ -7,7 +7,7 @@ use std::ops::Range;
 use prost::Message;
 use ruvo_protocol::limits::SEND_WINDOW;
 use ruvo_protocol::wire::{ClaimPrekeys, ClaimedPrekey, DeviceHeader, ErrorCode, Recipient, Send, request};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, GroupAuthorization};
 use ruvo_session::Session;
 use web_time::Instant;
 
@@ -49,6 +49,15 @@ pub struct UplinkState {
     unreachable_devices: BTreeSet<DeviceAddress>,
 }
 
+/// What a send tells the relay besides its recipients.
+#[derive(Default)]
+pub struct SendOptions {
+    /// An operator can follow the send by it, unless it is 0.
+    pub trace_id: u64,
+    /// What the relay must check.
+    pub authorization: Option<GroupAuthorization>,
+}
+
 /// Why the device has made a request.
 pub enum Purpose {
     DeviceList(ListRequest),
@@ -62,6 +71,17 @@ pub enum Purpose {
     WithheldChanges,
     MailboxSenders,
     Incarnations,
+    Group(GroupRequest),
+}
+
+/// A request about logged groups.
+#[derive(Clone, Copy)]
+pub enum GroupRequest {
+    ListHeads,
+    Fetch(ConversationId),
+    Append(ConversationId),
+    Repair(ConversationId),
+    ResendHead,
 }
 
 impl Purpose {
@@ -87,9 +107,13 @@ impl UplinkState {
             && request_id.is_none_or(|id| self.purposes.contains_key(&id))
     }
 
-    /// Whether each unanswered request is for the device list or the prekeys of an account other than `own_account_id`.
+    /// Whether each unanswered request is for a group's log, or for the device list or the prekeys of an account other than
+    /// `own_account_id`.
     pub fn has_only_lookups(&self, own_account_id: AccountId) -> bool {
-        self.purposes.values().all(|purpose| purpose.find_requested_account().is_some_and(|id| id != own_account_id))
+        self.purposes.values().all(|purpose| {
+            matches!(purpose, Purpose::Group(GroupRequest::Fetch(_)))
+                || purpose.find_requested_account().is_some_and(|id| id != own_account_id)
+        })
     }
 
     pub fn has_operation_capacity(&self, session: &Session) -> bool {
@@ -178,20 +202,21 @@ impl<'a> Uplink<'a> {
         self.session.check_mailbox()
     }
 
-    /// Stores and queues the next send, and returns its sequence. `key` is the Megolm key of its body. An operator can
-    /// follow it by `trace_id`, unless that is 0.
+    /// Stores and queues the next send, and returns its sequence. `key` is the Megolm key of its body.
     pub fn queue_send(
         &mut self,
         context: &Context,
         recipients: Vec<Recipient>,
         kind: Option<body::Kind>,
         key: Option<&MegolmKey>,
-        trace_id: u64,
+        SendOptions { trace_id, authorization }: SendOptions,
     ) -> Result<u64> {
         let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind };
         let send = Send {
             send_id: context.progress.incarnation.generate_send_id(),
             trace_id,
+            group_id: authorization.map(|it| it.group_id.to_bytes()).unwrap_or_default(),
+            group_right: authorization.map_or(0, |it| it.right.into()),
             ..self.session.build_send(recipients, body.encode_to_vec().into())
         };
         context.store.sends().insert(&send, key)?;
@@ -215,7 +240,8 @@ impl<'a> Uplink<'a> {
         let header = DeviceHeader { device_index: peer.device_index.0, ..Default::default() };
         let list = context.directory.load_list(&context.store, peer.account_id)?;
         let recipient = build_recipient(&list, vec![header], true);
-        self.queue_send(context, vec![recipient], Some(body::Kind::Olm(ciphertext)), None, 0).map(drop)
+        self.queue_send(context, vec![recipient], Some(body::Kind::Olm(ciphertext)), None, SendOptions::default())
+            .map(drop)
     }
 
     /// Releases the capacity of a completed send, and returns whether an earlier one is incomplete.

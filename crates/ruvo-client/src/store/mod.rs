@@ -149,3 +149,11 @@ pub(crate) fn read_address(row: &Row<'_>) -> rusqlite::Result<DeviceAddress> {
 pub(crate) fn bind_address(address: DeviceAddress) -> ([u8; 16], u32) {
     (address.account_id.0, address.device_index.0)
 }
+
+/// Parses the column `index`, which is an envelope's `group_authorization` or NULL.
+fn read_authorization(
+    row: &rusqlite::Row<'_>,
+    index: usize,
+) -> rusqlite::Result<Option<ruvo_protocol::GroupAuthorization>> {
+    Ok(row.get::<_, Option<Vec<u8>>>(index)?.and_then(|bytes| ruvo_protocol::GroupAuthorization::decode(&bytes)))
+}

@@ -111,7 +111,7 @@ impl Oracle<'_> {
                     && add.number < removal.number
                     && window.must_know(removal, window.removal_time)
                     && self.is_effective(removal)
-                    && !self.may_omit_device(removal, window)
+                    && (self.has_group_logs || !self.may_omit_device(removal, window))
             };
             !window.may_know(add, window.last_end) || removals.iter().any(ends_add)
         };

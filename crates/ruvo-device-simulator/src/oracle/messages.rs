@@ -114,6 +114,7 @@ impl Oracle<'_> {
     fn must_succeed(&self, operation: &Operation) -> bool {
         self.find_author_status(operation) == Status::Member
             && !self.is_reissued_too_late(operation)
+            && !self.follows_failed_removal(operation)
             && match operation.action {
                 Action::Edit { message, .. } => {
                     let target = &self.record.operations[message];
@@ -129,6 +130,16 @@ impl Oracle<'_> {
                 }
                 _ => true,
             }
+    }
+
+    /// Whether `operation` had to fail with its device's earlier removal in a logged group, so as not to reach that account.
+    fn follows_failed_removal(&self, operation: &Operation) -> bool {
+        self.has_group_logs
+            && self.record.list_operations(operation.conversation).any(|it| {
+                matches!(it.action, Action::Remove(_))
+                    && is_earlier_in_store(it, operation)
+                    && (operation.created_at..=operation.failed_at).contains(&it.first_failed_at)
+            })
     }
 
     /// Whether a restored outbox may have had the only copy of `operation` after its author, or the account that it

@@ -8,7 +8,7 @@ use ruvo_protocol::NodeId;
 
 use super::{CALL_TIMEOUT, Users};
 use crate::monitor;
-use crate::record::{Action, DeviceNumber};
+use crate::record::{Action, DeviceNumber, NEVER, Operation};
 use crate::system::{self, Time};
 use crate::world::{self, Backup, Relay};
 
@@ -50,6 +50,15 @@ impl Users {
         world::run_for(CALL_TIMEOUT);
         let record = Rc::clone(&self.record);
         let number = record.borrow().message_numbers[&receipt.operation_id];
+        // It must follow its device's earlier operation in a logged group, which needs that group's shard.
+        let is_group = |it: &Operation| record.borrow().conversations[it.conversation].direct_accounts.is_none();
+        let is_waiting = |it: &Operation| it.device == sender && it.settled_at == NEVER && is_group(it);
+        let is_shared = |it: &Operation| {
+            matches!(it.action, Action::Send | Action::Edit { .. } | Action::Delete(_) | Action::SetState(_))
+        };
+        if self.scenario.has_group_logs && record.borrow().operations.iter().any(|it| is_shared(it) && is_waiting(it)) {
+            return;
+        }
         if let Ok(true) = self.call(recipient, |client| monitor::is_silently_missing(client, &record.borrow(), number))
         {
             let description = format_args!("#{number} waits for an unavailable shard of another account");

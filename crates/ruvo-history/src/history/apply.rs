@@ -66,7 +66,11 @@ impl History<'_> {
         let stored_changes = self.load_subject(&members)?;
         let unapplied_headers = unapplied.iter().map(|operation| &operation.0.header);
         let new_changes = unapplied_headers.filter(|header| Subject::from_payload(&header.payload) == members);
-        let membership = Membership::build(stored_changes.iter().map(|record| &record.header).chain(new_changes));
+        let membership = if self.has_group_log(payload.conversation_id)? {
+            self.load_membership(payload.conversation_id)?
+        } else {
+            Membership::build(stored_changes.iter().map(|record| &record.header).chain(new_changes)).into()
+        };
         let mut records = self.load_subject(&subject)?;
         let is_delete =
             |it: &Payload| matches!(it.action, Action::Delete { .. }) && Subject::from_payload(it) == subject;
@@ -75,8 +79,9 @@ impl History<'_> {
         let winners = Winners::select(&records);
         resolve(&subject, &mut records, &winners, &membership, self.local_account_id());
         let status = records[records.len() - 1].resolution.status;
-        let is_removed =
-            payload.conversation_id.is_group() && !membership.has_role(payload.identity.author, Role::Member);
+        let is_removed = payload.conversation_id.is_group()
+            && membership.log().is_none()
+            && !membership.has_role(payload.identity.author, Role::Member);
         Ok(if is_removed && status.is_displayed() { Status::Buffered } else { status })
     }
 
@@ -189,6 +194,9 @@ impl History<'_> {
             self.update_totals(record, 1)?;
             self.invalidate_restored_copies(record.handle, &record.header, has_restored_copy)?;
             is_display_changed |= is_visible(record);
+            if record.resolution.lacks_membership && record.header.payload.find_group_right().is_some() {
+                self.changes.incomplete_logs.insert(conversation_id);
+            }
             self.report_own_copy(&record.header, new_membership.as_ref().unwrap_or(&old_membership));
             self.changes.applied_count +=
                 u64::from(!record.header.is_pending() && !record.resolution.status.is_buffered());
@@ -204,6 +212,11 @@ impl History<'_> {
             }
         }
         self.check_own_message(&records, old_records.len())?;
+        if let Subject::Register(_, Lane::Control, key) = subject
+            && (old_membership.log().is_some() || records.iter().any(|it| it.header.payload.lane == Lane::Message))
+        {
+            self.index_register(conversation_id, key, &records)?;
+        }
         if let (Subject::Message(.., identity), true) = (subject, is_display_changed) {
             self.changes.messages.push((conversation_id, *identity));
         }
@@ -268,7 +281,7 @@ impl History<'_> {
 
     /// Resolves the operations that the change from `old` to `new` may have released, voided or restored, and reports
     /// the voided ones of the local account.
-    fn rescan(
+    pub(super) fn rescan(
         &mut self,
         conversation_id: ConversationId,
         old: &Membership,

@@ -6,11 +6,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use prost::Message;
 use rand::Rng;
-use ruvo_protocol::AccountId;
+use ruvo_protocol::wire::GroupPolicy;
+use ruvo_protocol::{AccountId, GroupId};
 
 use super::History;
 use super::inherited_state::Repetition;
+use super::logged_groups::deduplicate;
 use crate::error::check_limit;
+use crate::group_log::IntentAction;
 use crate::membership::{Author, MemberChange, Membership, list_action_roles};
 use crate::merge::{Subject, collect_superseded, derive_id_key};
 use crate::version_vector::subtract;
@@ -45,6 +48,16 @@ pub enum Draft {
     CreateGroup {
         /// The other members.
         members: Vec<AccountId>,
+    },
+    /// Like [`Self::CreateGroup`], for a group whose members the relay orders in a log.
+    CreateLoggedGroup {
+        /// The other members.
+        members: Vec<AccountId>,
+    },
+    /// Writes the conversation state of a logged group again, after [`History::check_state_repeats`].
+    RepeatState {
+        /// The group.
+        conversation_id: ConversationId,
     },
     /// Shows a group's members the control operations that they lack, which they then sync, and confirms removals.
     /// [`History::plan_maintenance`] returns it.
@@ -121,6 +134,8 @@ pub enum Change {
     AddAdmins(Vec<AccountId>),
     /// Makes admins ordinary members, as an admin that was promoted before them.
     RemoveAdmins(Vec<AccountId>),
+    /// Sets what only the admins of a logged group may do, as an admin.
+    SetPolicy(GroupPolicy),
     /// Writes a last-writer-wins register.
     SetState {
         /// Who shares the register.
@@ -159,6 +174,8 @@ pub struct Created {
     pub operation_id: OperationId,
     /// The pending operations, in the order in which they must be sealed. Empty if the draft changes nothing.
     pub handles: Vec<OperationHandle>,
+    /// Whether the draft has instead become the last intent of a logged group, with the ID `operation_id`.
+    pub is_intent: bool,
 }
 
 /// Adds the operations of one draft to the history.
@@ -193,7 +210,11 @@ impl History<'_> {
                     BTreeSet::from_iter(members.drain(..).filter(|&id| id != identity.author)).into_iter().collect();
                 (ConversationId::derive_group(identity, members), None)
             }
+            Draft::CreateLoggedGroup { .. } => {
+                (ConversationId(GroupId::derive(identity.author, &identity.id.0).0), None)
+            }
             Draft::MergeMembership { conversation_id, .. }
+            | Draft::RepeatState { conversation_id }
             | Draft::ReportDeletion { conversation_id, .. }
             | Draft::RevealOperation { conversation_id, .. }
             | Draft::SupplementMessages { conversation_id }
@@ -202,7 +223,7 @@ impl History<'_> {
                 (conversation_id, self.load_conversation(conversation_id)?.state.decode_direct_peer()?)
             }
         };
-        let created = Created { conversation_id, operation_id: identity.id, handles: Vec::new() };
+        let created = Created { conversation_id, operation_id: identity.id, handles: Vec::new(), is_intent: false };
         let mut builder = Builder { history: self, wall_time_ms, rng, direct_peer, created };
         let refusal = match builder.add_draft(draft) {
             Err(HistoryError::Store(error)) => return Err(error),
@@ -219,12 +240,20 @@ impl History<'_> {
 
 impl<R: Rng> Builder<'_, '_, R> {
     fn add_draft(&mut self, draft: Draft) -> Result<(), HistoryError> {
-        if !matches!(draft, Draft::OpenDirect { .. } | Draft::CreateGroup { .. }) {
+        if !matches!(draft, Draft::OpenDirect { .. } | Draft::CreateGroup { .. } | Draft::CreateLoggedGroup { .. }) {
             self.history.require_conversation(self.created.conversation_id)?;
         }
         match draft {
             Draft::OpenDirect { .. } => self.open_direct(),
             Draft::CreateGroup { members } => self.create_group(members),
+            Draft::CreateLoggedGroup { mut members } => {
+                members.retain(|&account_id| account_id != self.history.local_account_id());
+                self.add_intent(IntentAction::Create(deduplicate(members)))
+            }
+            Draft::RepeatState { .. } => self.repeat_state(),
+            Draft::ReportDeletion { account_id, .. } if self.has_log()? => {
+                self.add_intent(IntentAction::RemoveDeleted(vec![account_id]))
+            }
             Draft::MergeMembership { removals, .. } => self.merge_membership(removals),
             Draft::ReportDeletion { account_id, .. } => self.report_deletion(account_id),
             Draft::RevealOperation { handle, .. } => self.reveal_operation(handle),
@@ -248,6 +277,28 @@ impl<R: Rng> Builder<'_, '_, R> {
         check_limit("member_count", members.len() + 1, MAX_MEMBER_COUNT)?;
         let action = Action::CreateGroup { members };
         self.add_operation(self.build_payload(Lane::Control, action), None)
+    }
+
+    fn has_log(&mut self) -> Result<bool, StoreError> {
+        self.history.has_group_log(self.created.conversation_id)
+    }
+
+    fn add_intent(&mut self, action: IntentAction) -> Result<(), HistoryError> {
+        self.history.add_group_intent(self.created.conversation_id, self.created.operation_id, action)?;
+        self.created.is_intent = true;
+        Ok(())
+    }
+
+    fn repeat_state(&mut self) -> Result<(), HistoryError> {
+        for (action, reserved_timestamp) in
+            self.history.list_state_repeats(self.created.conversation_id, self.wall_time_ms)?
+        {
+            // It precedes the intents, which may end the account's right to it.
+            let audience = vec![self.load_membership()?.heads().clone()];
+            let payload = Payload { audience, ..self.build_auxiliary_payload(Lane::Message, action) };
+            self.add_operation_with(payload, None, |placement| Placement { reserved_timestamp, ..placement })?;
+        }
+        Ok(())
     }
 
     fn merge_membership(&mut self, removals: Vec<Removal>) -> Result<(), HistoryError> {
@@ -341,10 +392,14 @@ impl<R: Rng> Builder<'_, '_, R> {
             Change::AddAdmins(account_ids) => self.change_members(MemberChange::Add(Role::Admin), &account_ids),
             Change::RemoveMembers(account_ids) => self.change_members(MemberChange::Remove(Role::Member), &account_ids),
             Change::RemoveAdmins(account_ids) => self.change_members(MemberChange::Remove(Role::Admin), &account_ids),
+            Change::SetPolicy(policy) if self.has_log()? => self.add_intent(IntentAction::SetPolicy(policy)),
+            Change::SetPolicy(_) => Err(HistoryError::NoGroupLog { conversation_id: self.created.conversation_id }),
             Change::SetState { scope, key, value } => {
                 check_limit("key_bytes", key.len(), MAX_NAME_BYTES)?;
                 check_limit("value_bytes", value.len(), MAX_CONTENT_BYTES)?;
-                let payload = self.authorize(self.build_payload(scope.lane(), Action::SetState { key, value }))?;
+                let lane =
+                    if scope == StateScope::Conversation && self.has_log()? { Lane::Message } else { scope.lane() };
+                let payload = self.authorize(self.build_payload(lane, Action::SetState { key, value }))?;
                 self.add_operation(payload, None)
             }
         }
@@ -402,7 +457,9 @@ impl<R: Rng> Builder<'_, '_, R> {
         let content = content.encode(salt);
         let mut payload = self.authorize(payload)?;
         payload.content_hash = Some(Content::compute_hash(&content));
-        if let Some(view) = target_view.filter(|view| !payload.audience.contains(view)) {
+        if let Some(view) = target_view.filter(|view| !payload.audience.contains(view))
+            && !self.has_log()?
+        {
             payload.audience.insert(0, view.clone());
         }
         check_limit("recipient_count", self.history.compute_recipients(&payload)?.len(), MAX_MEMBER_COUNT)?;
@@ -483,6 +540,18 @@ impl<R: Rng> Builder<'_, '_, R> {
         let conversation_id = self.created.conversation_id;
         if self.direct_peer.is_some() {
             return Err(HistoryError::NotGroup { conversation_id });
+        } else if self.has_log()? {
+            let build_action = match change {
+                MemberChange::Add(Role::Member) => IntentAction::Add,
+                MemberChange::Add(Role::Admin) => IntentAction::Promote,
+                MemberChange::Remove(Role::Member) => IntentAction::Remove,
+                MemberChange::Remove(Role::Admin) => IntentAction::Demote,
+            };
+            return if account_ids.is_empty() {
+                Ok(())
+            } else {
+                self.add_intent(build_action(deduplicate(account_ids.to_vec())))
+            };
         }
         let membership = self.load_membership()?;
         let author = self.build_author(&membership);
@@ -539,6 +608,10 @@ impl<R: Rng> Builder<'_, '_, R> {
     fn authorize(&mut self, mut payload: Payload) -> Result<Payload, HistoryError> {
         if self.direct_peer.is_some() || payload.lane == Lane::Private {
             return Ok(payload);
+        } else if self.has_log()? {
+            self.history
+                .check_intended_right(payload.conversation_id, payload.find_group_right().unwrap_or_default())?;
+            return Ok(Payload { audience: vec![self.load_membership()?.heads().clone()], ..payload });
         }
         if list_action_roles(&payload).contains(&Role::Admin) {
             self.claim_admin_role()?;

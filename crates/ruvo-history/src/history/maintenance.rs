@@ -28,7 +28,7 @@ impl History<'_> {
         has_gap: bool,
     ) -> Result<Option<Draft>, HistoryError> {
         let (membership, account_id) = (self.load_membership(conversation_id)?, self.local_account_id());
-        if !membership.was_added(account_id) {
+        if membership.log().is_some() || !membership.was_added(account_id) {
             return Ok(None);
         }
         // With either kind of gap the cutoff stays incomplete, and the same confirmation would be due again.

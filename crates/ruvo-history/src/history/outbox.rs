@@ -211,7 +211,7 @@ impl History<'_> {
         let payload = &header.payload;
         let membership = self.load_membership(payload.conversation_id)?;
         let mut bitmap = header.placement.withheld.clone();
-        if header.is_pending() && payload.can_be_withheld() {
+        if header.is_pending() && payload.can_be_withheld() && membership.log().is_none() {
             let is_edit = matches!(payload.action, Action::Edit { .. });
             let records = if is_edit { self.load_subject(&Subject::from_payload(payload))? } else { Vec::new() };
             let headers = records.iter().map(|record| &*record.header);

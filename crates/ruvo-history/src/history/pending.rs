@@ -68,6 +68,7 @@ impl History<'_> {
     /// Whether [`Self::update_pending_operations`] has work to do.
     pub fn must_update_pending_operations(&mut self, conversation_id: ConversationId) -> Result<bool, HistoryError> {
         Ok(conversation_id.is_group()
+            && !self.has_group_log(conversation_id)?
             && (self.load_conversation(conversation_id)?.state.must_update_pending
                 || self.is_next_add_too_large(conversation_id)?))
     }
@@ -246,7 +247,7 @@ impl History<'_> {
     }
 
     /// Fails if the relay would refuse the operation `handle` with `header`.
-    fn check_size(&mut self, handle: OperationHandle, header: &Header) -> Result<(), HistoryError> {
+    pub(super) fn check_size(&mut self, handle: OperationHandle, header: &Header) -> Result<(), HistoryError> {
         if header.payload.content_hash.is_some() {
             check_limit("recipient_count", self.compute_recipients(&header.payload)?.len(), MAX_MEMBER_COUNT)?;
         }

@@ -52,6 +52,10 @@ impl History<'_> {
         let state = self.edit_stream(conversation_id, stream)?;
         state.last_issued_counter = state.last_issued_counter.max(state.last_known_counter()) + 1;
         let counter = state.last_issued_counter;
+        // It gets its previous counters with its audience.
+        if self.has_group_log(conversation_id)? {
+            return Ok(Placement::from_dot(stream.device.device_index, stream.incarnation, counter));
+        }
         self.build_placement(payload, counter)
     }
 

@@ -102,6 +102,9 @@ impl History<'_> {
     /// Returns the current members, by ascending account ID.
     pub fn list_members(&mut self, conversation_id: ConversationId) -> Result<Vec<Member>, HistoryError> {
         let direct_peer = self.require_conversation(conversation_id)?.decode_direct_peer()?;
+        if self.has_group_log(conversation_id)? {
+            return Ok(self.list_intended_members(conversation_id)?);
+        }
         let membership = self.load_membership(conversation_id)?;
         let account_ids = match direct_peer {
             Some(peer) => BTreeSet::from([peer, self.local_account_id()]).into_iter().collect(),
@@ -192,6 +195,7 @@ impl History<'_> {
                 || state.incomplete_stream_count > private_count + refuted_stream_count)
                 && !self.lacks_only_unreadable_operations(id)?
                 || self.has_unknown_members(id)?
+                || self.has_log_gap(id)?
                 || self.may_lack_omitted_value(id)?,
             has_private_gap: private_count > 0,
         })

@@ -53,6 +53,7 @@ pub(super) struct StreamState {
     pub last_audience_hash: Bytes,
     pub last_removed_counter: u64,
     pub last_restored_counter: u64,
+    pub last_addressed_counter: u64,
     /// Whether the conversation's `incomplete_stream_count` includes this stream.
     is_counted_as_incomplete: bool,
     is_dirty: bool,
@@ -127,14 +128,19 @@ impl History<'_> {
         if let Some(membership) = &conversation.membership {
             return Ok(membership.clone());
         }
-        let membership_hash = conversation.state.membership_hash.clone();
+        let log_hash = conversation.state.log.as_ref().map(|log| log.hash.clone());
+        let has_log = log_hash.is_some();
+        let membership_hash = log_hash.unwrap_or_else(|| conversation.state.membership_hash.clone());
         let membership = if membership_hash.is_empty() {
-            Arc::default()
+            Arc::new(if has_log { Membership::from_log(Default::default()) } else { Membership::default() })
         } else if let Some(membership) = self.membership_cache.find(&membership_hash) {
             membership
         } else {
-            let records = self.load_subject(&Subject::Members(id))?;
-            let membership = build_membership(&records, self.local_account_id());
+            let membership = if has_log {
+                self.build_logged_membership(id)?
+            } else {
+                build_membership(&self.load_subject(&Subject::Members(id))?, self.local_account_id())
+            };
             self.membership_cache.insert(id, membership_hash, membership.clone());
             membership
         };
@@ -148,14 +154,35 @@ impl History<'_> {
         id: ConversationId,
         records: &[Record],
     ) -> Result<Arc<Membership>, StoreError> {
+        if self.has_group_log(id)? {
+            return self.load_membership(id);
+        }
         let membership = build_membership(records, self.local_account_id());
         let hashes: Vec<_> = records.iter().map(|record| record.header.compute_hash()).collect();
         let membership_hash = Bytes::from_owner(compute_short_hash([&id.0[..], hashes.as_flattened()]));
         self.edit_conversation(id)?.membership_hash = membership_hash.clone();
+        self.set_membership(id, membership_hash, membership.clone()).map(|()| membership)
+    }
+
+    /// Makes `membership`, which `hash` identifies, the current one of the group `id`.
+    pub(super) fn set_membership(
+        &mut self,
+        id: ConversationId,
+        hash: Bytes,
+        membership: Arc<Membership>,
+    ) -> Result<(), StoreError> {
         self.load_conversation(id)?.membership = Some(membership.clone());
-        self.membership_cache.insert(id, membership_hash, membership.clone());
+        self.membership_cache.insert(id, hash, membership);
         self.changes.memberships.insert(id);
-        Ok(membership)
+        Ok(())
+    }
+
+    /// Returns the state of the logged group `id` for modification, and makes it one if necessary.
+    pub(super) fn edit_log_state(&mut self, id: ConversationId) -> Result<&mut wire::GroupLogState, StoreError> {
+        if !self.has_group_log(id)? {
+            self.load_conversation(id)?.membership = None;
+        }
+        Ok(self.edit_conversation(id)?.log.get_or_insert_default())
     }
 
     /// Makes the group's membership empty, for a following [`Self::replace_membership`].
@@ -280,6 +307,7 @@ impl StreamState {
             last_audience_hash: message.last_audience_hash,
             last_removed_counter: message.last_removed_counter,
             last_restored_counter: message.last_restored_counter,
+            last_addressed_counter: message.last_addressed_counter,
             ..Self::default()
         };
         Ok(Self { is_counted_as_incomplete: state.has_hole(), ..state })
@@ -299,6 +327,7 @@ impl StreamState {
             last_audience_hash: self.last_audience_hash.clone(),
             last_removed_counter: self.last_removed_counter,
             last_restored_counter: self.last_restored_counter,
+            last_addressed_counter: self.last_addressed_counter,
         };
         message.encode_to_vec()
     }

@@ -47,7 +47,7 @@ impl Supplement {
 impl History<'_> {
     /// Whether [`Self::must_supplement_messages`] has operations to examine.
     pub fn may_need_supplements(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
-        Ok(self.load_conversation(id)?.state.supplement_timestamp > 0)
+        Ok(self.load_conversation(id)?.state.supplement_timestamp > 0 && !self.has_group_log(id)?)
     }
 
     /// Whether this device must create [`Draft::SupplementMessages`](crate::Draft::SupplementMessages) in the group `id`.

@@ -148,7 +148,8 @@ impl Membership {
 
     /// Returns the accounts that have had a role and are no members, ascending.
     pub fn list_former_members(&self) -> impl Iterator<Item = AccountId> {
-        self.grants.keys().copied().filter(|account_id| self.members.binary_search(account_id).is_err())
+        let account_ids = self.grants.keys().copied().filter(|id| self.members.binary_search(id).is_err());
+        account_ids.chain(self.log.iter().flat_map(|log| log.list_former_members()))
     }
 
     /// Returns the members, and the former members whose messages no complete cutoff limits yet, ascending.

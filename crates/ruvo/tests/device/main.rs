@@ -34,6 +34,7 @@ mod interrupted_handshakes;
 mod interruptions;
 mod known_issues;
 mod linking;
+mod logged_groups;
 mod lost_blocks;
 mod lost_removals;
 mod merging;

@@ -39,7 +39,7 @@ impl Inbox {
         envelope: &QueuedEnvelope,
         body_kind: Option<&body::Kind>,
     ) -> Result<()> {
-        let QueuedEnvelope { sequence, sender, header, body } = envelope;
+        let QueuedEnvelope { sequence, sender, header, body, authorization } = envelope;
         // The Olm messages of a redelivered envelope were decrypted or deferred before.
         let is_redelivered = *sequence <= context.progress.olm_sequence;
         if is_redelivered && !matches!(body_kind, Some(body::Kind::Megolm(_))) {
@@ -47,7 +47,12 @@ impl Inbox {
         }
         context.progress.olm_sequence = context.progress.olm_sequence.max(*sequence);
         self.deferred_senders.load(&context.store)?.insert(*sender);
-        context.store.deferred_envelopes().append(*sender, if is_redelivered { &[] } else { header }, body)?;
+        context.store.deferred_envelopes().append(
+            *sender,
+            if is_redelivered { &[] } else { header },
+            body,
+            *authorization,
+        )?;
         sync.open_envelope_gap(context, *sender, GapCause::Undecryptable)
     }
 
@@ -81,10 +86,12 @@ impl Inbox {
         sender: DeviceAddress,
         sequence: u64,
     ) -> Result<bool> {
-        let Some(DeferredEnvelope { id, header, body }) = context.store.deferred_envelopes().find_first(sender)? else {
+        let Some(DeferredEnvelope { id, header, body, authorization }) =
+            context.store.deferred_envelopes().find_first(sender)?
+        else {
             return Ok(false);
         };
-        let envelope = QueuedEnvelope { sequence, sender, header, body };
+        let envelope = QueuedEnvelope { sequence, sender, header, body, authorization };
         let body = Body::decode(envelope.body.clone());
         let body_kind = body.as_ref().ok().and_then(|body| body.kind.as_ref());
         let Some(list) = resolve_sender_list(context, &envelope, body_kind)? else { return Ok(false) };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use ruvo_protocol::DeviceAddress;
+use ruvo_protocol::{DeviceAddress, GroupAuthorization};
 use vodozemac::megolm::ExportedSessionKey;
 
 use super::Inbox;
@@ -12,6 +12,7 @@ use crate::crypto::inbound_megolm::{InboundSession, InboundSessionId};
 use crate::device::accept;
 use crate::device::context::Context;
 use crate::device::decryption::{DecryptedMessage, DecryptionTask, read_message_index};
+use crate::device::group_admission::GroupAdmission;
 use crate::device::sync::{HistorySync, Source};
 use crate::store::Store;
 use crate::wire::{MegolmCiphertext, MegolmKey, ReplacedSession};
@@ -68,6 +69,7 @@ impl Inbox {
         sync: &mut HistorySync,
         sender: DeviceAddress,
         ciphertext: &MegolmCiphertext,
+        authorization: Option<GroupAuthorization>,
     ) -> Result<Option<DecryptionTask>> {
         let session = InboundSessionId { sender, session_id: ciphertext.session_id };
         let ciphertext = ciphertext.ciphertext.clone();
@@ -76,9 +78,13 @@ impl Inbox {
             return sync.open_envelope_gap(context, sender, GapCause::UnknownFormat).map(|()| None);
         };
         match self.keys.find_key(&context.store, session, message_index)? {
-            KeyLookup::Found(key) => Ok(Some(DecryptionTask { session, key, message_index, ciphertext })),
+            KeyLookup::Found(key) => {
+                Ok(Some(DecryptionTask { session, key, message_index, ciphertext, authorization }))
+            }
             KeyLookup::AlreadyDecrypted => Ok(None),
-            KeyLookup::Missing => keep_undecryptable(context, sync, session, message_index, &ciphertext).map(|()| None),
+            KeyLookup::Missing => {
+                keep_undecryptable(context, sync, session, message_index, &ciphertext, authorization).map(|()| None)
+            }
         }
     }
 
@@ -106,13 +112,16 @@ impl Inbox {
         }
 
         let (session_id, mut next_index) = (key.session_id, i64::from(first_index));
-        while let Some((message_index, ciphertext)) = context.store.undecryptable().take_first(id, next_index)? {
+        while let Some((message_index, ciphertext, authorization)) =
+            context.store.undecryptable().take_first(id, next_index)?
+        {
             next_index = message_index + 1;
             let task = self.prepare_decryption(
                 context,
                 sync,
                 sender,
-                &MegolmCiphertext { session_id, ciphertext: ciphertext.into() },
+                &MegolmCiphertext { session_id, ciphertext },
+                authorization,
             )?;
             self.apply_decrypted_messages(context, sync, task.iter().map(DecryptionTask::run).collect())?;
         }
@@ -147,17 +156,25 @@ impl Inbox {
         sync: &mut HistorySync,
         messages: Vec<DecryptedMessage>,
     ) -> Result<()> {
-        let mut supplied_operations = Vec::with_capacity(messages.len());
-        for DecryptedMessage { session, message_index, result, key_cutoffs } in messages {
+        let (mut supplied_operations, mut admission) = (Vec::with_capacity(messages.len()), GroupAdmission::default());
+        for DecryptedMessage { session, message_index, result, key_cutoffs, authorization } in messages {
             if !key_cutoffs.is_empty() {
                 sync.store_cutoffs(context, session.sender, &key_cutoffs)?;
             }
             match result {
                 Ok(operations) => {
                     context.progress.pending_advances.raise_index(session, message_index.saturating_add(1));
-                    supplied_operations.extend(operations.into_iter().map(|operation| (session.sender, operation)));
+                    admission.collect_operations(
+                        context,
+                        session.sender,
+                        operations,
+                        authorization,
+                        &mut supplied_operations,
+                    )?;
                 }
-                Err(ciphertext) => keep_undecryptable(context, sync, session, message_index, &ciphertext)?,
+                Err(ciphertext) => {
+                    keep_undecryptable(context, sync, session, message_index, &ciphertext, authorization)?
+                }
             }
         }
         accept::screen_new_operations(context, &mut supplied_operations)?;
@@ -178,7 +195,8 @@ fn keep_undecryptable(
     session: InboundSessionId,
     message_index: u32,
     ciphertext: &[u8],
+    authorization: Option<GroupAuthorization>,
 ) -> Result<()> {
-    context.store.undecryptable().insert(session, message_index, ciphertext)?;
+    context.store.undecryptable().insert(session, message_index, ciphertext, authorization)?;
     sync.open_envelope_gap(context, session.sender, GapCause::Undecryptable)
 }

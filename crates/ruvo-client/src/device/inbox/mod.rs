@@ -23,7 +23,7 @@ use pacing::{MAX_STEP_BATCH_COUNT, Pacing};
 use prost::Message;
 use ruvo_protocol::limits::MAX_PENDING_REQUEST_COUNT;
 use ruvo_protocol::wire::{Cursor, Envelope, ResyncRequired};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, GroupAuthorization};
 use ruvo_session::Session;
 use web_time::{Duration, Instant};
 
@@ -68,8 +68,11 @@ pub struct Inbox {
     stall_deadline: Option<Instant>,
     /// Whether the first envelope waits until all batches are stored.
     is_draining: bool,
-    /// Whether the envelopes wait for the list of blocked accounts, since a block may have withheld some among them.
+    /// Whether the envelopes wait for the list of blocked accounts, since a block may have withheld some among them,
+    /// or for the groups' heads, which show a sender's removal.
     is_waiting_for_blocks: bool,
+    /// Whether the heads of the last login are stored.
+    pub(super) has_group_heads: bool,
     deferred_senders: DeferredSenders,
     /// Whether a device list has arrived that an unverified operation may be waiting for.
     must_retry_verification: bool,
@@ -80,6 +83,7 @@ struct QueuedEnvelope {
     sender: DeviceAddress,
     header: Bytes,
     body: Bytes,
+    authorization: Option<GroupAuthorization>,
 }
 
 struct Batch {
@@ -188,7 +192,7 @@ impl Inbox {
         cursor: &Cursor,
     ) -> Result<()> {
         let first_sequence = cursor.sequence + 1 - envelopes.len() as u64;
-        for (sequence, Envelope { sender_account_id, sender_device_index, body, header, .. }) in
+        for (sequence, Envelope { sender_account_id, sender_device_index, body, header, group_authorization }) in
             (first_sequence..).zip(envelopes)
         {
             // No device list contains an invalid address, so its envelope is reported like any unknown sender's.
@@ -196,7 +200,8 @@ impl Inbox {
             let sender = DeviceAddress { account_id, device_index: DeviceIndex(sender_device_index) };
             context.directory.refresh_list(&context.store, account_id, sender_device_index)?;
             let position = StoredCursor { sequence, ..StoredCursor::from(cursor) };
-            self.envelopes.push_back((position, QueuedEnvelope { sequence, sender, header, body }));
+            let authorization = GroupAuthorization::decode(&group_authorization);
+            self.envelopes.push_back((position, QueuedEnvelope { sequence, sender, header, body, authorization }));
         }
         Ok(())
     }
@@ -211,7 +216,8 @@ impl Inbox {
         has_waiting_caller: &dyn Fn() -> bool,
     ) -> Result<Durability> {
         // Beyond that limit, the request for the list may be queued behind those for an unavailable shard.
-        self.is_waiting_for_blocks = !sync.is_ready() && session.request_count() < MAX_PENDING_REQUEST_COUNT;
+        self.is_waiting_for_blocks =
+            !(sync.is_ready() && self.has_group_heads) && session.request_count() < MAX_PENDING_REQUEST_COUNT;
         let step_batch_count = if self.has_backlog() {
             let outbox_bounds = context.store.outbox().find_bounds()?;
             self.pacing.select_batch_count(outbox_bounds, now)
@@ -348,7 +354,7 @@ impl Inbox {
         sender_keys: Option<PublicKeys>,
         is_new: bool,
     ) -> Result<Option<DecryptionTask>> {
-        let QueuedEnvelope { sequence, sender, header, .. } = envelope;
+        let QueuedEnvelope { sequence, sender, header, authorization, .. } = envelope;
         let body = match body {
             Ok(body) if body.cipher_suite() == CipherSuite::OlmMegolmV1 => body,
             result => {
@@ -380,7 +386,9 @@ impl Inbox {
             }
         }
         match body.kind {
-            Some(body::Kind::Megolm(ciphertext)) => self.prepare_decryption(context, sync, sender, &ciphertext),
+            Some(body::Kind::Megolm(ciphertext)) => {
+                self.prepare_decryption(context, sync, sender, &ciphertext, authorization)
+            }
             _ => Ok(None),
         }
     }

@@ -64,7 +64,13 @@ pub fn upload_backfills(context: &mut Context, uplink: &mut Uplink<'_>) -> Resul
             match key.map(|key| encrypt_key(context, &key, &peers)).transpose()? {
                 Some(headers) if headers.is_empty() => {}
                 Some(headers) => {
-                    uplink.queue_send(context, vec![build_recipient(&list, headers, true)], None, None, 0)?;
+                    uplink.queue_send(
+                        context,
+                        vec![build_recipient(&list, headers, true)],
+                        None,
+                        None,
+                        Default::default(),
+                    )?;
                 }
                 None => supply_operations(context, uplink, session_id, &peers)?,
             }

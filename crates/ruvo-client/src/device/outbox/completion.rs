@@ -48,11 +48,14 @@ pub fn handle_send_completion(
 /// follows it, and makes the recipients get it by sync.
 fn handle_refusal(context: &mut Context, entry: &OutboxEntry, error: wire::Error) -> Result<()> {
     context.store.outbox().insert_refusal(entry.position, &error)?;
-    context.events.push(Event::OperationRefused { conversation_id: entry.conversation_id, error });
-    record_entry_failure(context, entry, FailureReason::Refused)?;
+    let reason = FailureReason::from_refusal(&error);
+    if reason == FailureReason::Refused {
+        context.events.push(Event::OperationRefused { conversation_id: entry.conversation_id, error });
+    }
+    record_entry_failure(context, entry, reason)?;
     context.history.run(&context.store, |history| history.mark_changed(entry.handle))?;
     if context.history.run(&context.store, |history| history.replace_with_no_op(entry.handle))? {
-        mark_no_op(context, entry, FailureReason::Refused)
+        mark_no_op(context, entry, reason)
     } else {
         context.store.outbox().delete_entry(entry.position)?;
         let draft = Draft::RevealOperation { conversation_id: entry.conversation_id, handle: entry.handle };

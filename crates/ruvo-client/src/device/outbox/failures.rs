@@ -4,6 +4,7 @@ use ruvo_history::{
     Action, Change, ConversationId, Draft, HistoryError, Identity, Lane, OperationHandle, OperationId, Payload,
     StateScope,
 };
+use ruvo_protocol::wire;
 
 use super::load_header;
 use crate::device::context::Context;
@@ -57,6 +58,15 @@ pub enum FailureReason {
 }
 
 impl FailureReason {
+    /// Returns the reason of an operation whose send the relay has refused with `error`.
+    pub(super) fn from_refusal(error: &wire::Error) -> Self {
+        match error.code() {
+            wire::ErrorCode::NotMember => Self::NotMember,
+            wire::ErrorCode::PermissionDenied => Self::NotAdmin,
+            _ => Self::Refused,
+        }
+    }
+
     /// The [`Error::code`](crate::Error::code) of a call that fails for this reason.
     pub fn code(self) -> &'static str {
         match self {
@@ -82,25 +92,28 @@ pub(super) fn record_update_failures(
     context: &mut Context,
     failures: Vec<(OperationHandle, HistoryError)>,
 ) -> Result<()> {
-    let own_account_id = context.account_id();
     for (handle, error) in failures {
-        let reason = match error {
-            HistoryError::NotMember { account_id, .. } if account_id == own_account_id => FailureReason::NotMember,
-            HistoryError::NotAdmin { account_id, .. } if account_id == own_account_id => FailureReason::NotAdmin,
-            HistoryError::Undone { failure_code, .. } => {
-                CODED_REASONS.get(failure_code as usize).copied().unwrap_or(FailureReason::Cancelled)
-            }
-            // An edit fails with its message.
-            HistoryError::UnknownMessage { message_id } => {
-                let conversation_id = load_header(context, handle)?.payload.conversation_id;
-                let failure = context.store.failures().find(conversation_id, message_id)?;
-                failure.map_or(FailureReason::MembersChanged, |failure| failure.reason)
-            }
-            _ => FailureReason::MembersChanged,
-        };
+        let conversation_id = load_header(context, handle)?.payload.conversation_id;
+        let reason = classify_failure(context, conversation_id, &error)?;
         record_undone_operation(context, handle, reason)?;
     }
     Ok(())
+}
+
+/// Returns what the app is told about an operation or an intent that the history refuses at its upload.
+pub(super) fn classify_failure(context: &Context, id: ConversationId, error: &HistoryError) -> Result<FailureReason> {
+    Ok(match *error {
+        HistoryError::NotMember { account_id, .. } if account_id == context.account_id() => FailureReason::NotMember,
+        HistoryError::NotAdmin { account_id, .. } if account_id == context.account_id() => FailureReason::NotAdmin,
+        HistoryError::Undone { failure_code, .. } => {
+            CODED_REASONS.get(failure_code as usize).copied().unwrap_or(FailureReason::Cancelled)
+        }
+        // An edit fails with its message.
+        HistoryError::UnknownMessage { message_id } => {
+            context.store.failures().find(id, message_id)?.map_or(FailureReason::MembersChanged, |it| it.reason)
+        }
+        _ => FailureReason::MembersChanged,
+    })
 }
 
 /// Reports an unsent operation that the history has replaced with a no-op.
@@ -164,7 +177,10 @@ pub(super) fn record_entry_failure(context: &mut Context, entry: &OutboxEntry, r
     if entry.is_automatic || entry.is_no_op {
         return Ok(());
     }
-    let operation_id = super::load_header(context, entry.handle)?.payload.identity.id;
+    let operation_id = match entry.intent_id {
+        Some(intent_id) => intent_id,
+        None => load_header(context, entry.handle)?.payload.identity.id,
+    };
     let failure = FailedOperation { conversation_id: entry.conversation_id, operation_id, reason };
     record_failure(context, failure, Some(entry.position))
 }

@@ -12,7 +12,8 @@ use super::key_waits::{AwaitedAccounts, KeyWaits};
 use crate::Result;
 use crate::crypto::outbound_megolm::{OutboundSession, delete_sessions_shared_with, record_key_share};
 use crate::device::context::Context;
-use crate::device::uplink::{Uplink, build_recipient};
+use crate::device::group_admission::find_needed_authorization;
+use crate::device::uplink::{SendOptions, Uplink, build_recipient};
 use crate::directory::list_active_addresses;
 use crate::store::Store;
 use crate::wire::{MegolmKey, OperationBatch, body, device_message};
@@ -141,14 +142,15 @@ impl PreparedAudience {
             recipient.writes_state = writes_state;
         }
         let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));
-        self.send_batch(context, uplink, recipients, &OperationBatch::from_operations(operations), trace_id)
+        let options = SendOptions { trace_id, authorization: headers.clone().find_map(find_needed_authorization) };
+        self.send_batch(context, uplink, recipients, &OperationBatch::from_operations(operations), options)
     }
 
     /// Encrypts and queues the encoded `part` of a key cutoff. It wakes nobody, and no block counts it.
     pub fn send_cutoff(&mut self, context: &mut Context, uplink: &mut Uplink<'_>, part: Bytes) -> Result<()> {
         let recipients = self.attach_key_headers(context, uplink)?;
         let batch = OperationBatch { key_cutoffs: vec![part], ..OperationBatch::default() };
-        self.send_batch(context, uplink, recipients, &batch, 0).map(drop)
+        self.send_batch(context, uplink, recipients, &batch, SendOptions::default()).map(drop)
     }
 
     fn send_batch(
@@ -157,11 +159,11 @@ impl PreparedAudience {
         uplink: &mut Uplink<'_>,
         recipients: Vec<Recipient>,
         plaintext: &OperationBatch,
-        trace_id: u64,
+        options: SendOptions,
     ) -> Result<u64> {
         let ciphertext = self.megolm.encrypt(&plaintext.encode_to_vec());
         let kind = Some(body::Kind::Megolm(ciphertext));
-        let send_sequence = uplink.queue_send(context, recipients, kind, Some(&self.key), trace_id)?;
+        let send_sequence = uplink.queue_send(context, recipients, kind, Some(&self.key), options)?;
         if !std::mem::replace(&mut self.is_used, true) {
             for &account_id in self.awaited_accounts.keys() {
                 context.store.backfills().insert(send_sequence, account_id, 0, 1)?;
@@ -187,7 +189,7 @@ impl PreparedAudience {
                         let headers = std::mem::take(&mut recipient.headers);
                         Recipient { headers, explicit_devices: true, ..recipient.clone() }
                     });
-                uplink.queue_send(context, early_recipients.collect(), None, Some(&key), 0)?;
+                uplink.queue_send(context, early_recipients.collect(), None, Some(&key), SendOptions::default())?;
                 header_bytes = 0;
             }
             recipients[index].headers = encrypt_key(context, &key, &peers)?;

@@ -1,8 +1,7 @@
-//! Proves that the device has applied everything that its mailbox held when an operation was created.
+//! Proves that the device has applied everything that its mailbox held when an operation was created. Checks of
+//! the groups' heads are tracked in the same way.
 
 use std::collections::VecDeque;
-
-use crate::device::uplink::Uplink;
 
 /// One check covers all entries that exist when it starts, and any number may be in flight.
 #[derive(Default)]
@@ -28,10 +27,10 @@ impl MailboxChecks {
         self.has_caught_up && position <= self.checked_position
     }
 
-    /// Starts a check that covers `last_position`, unless an earlier one covers `position`.
-    pub fn request(&mut self, uplink: &mut Uplink<'_>, position: i64, last_position: i64) {
+    /// Starts a check that covers `last_position`, unless an earlier one covers `position`. `start_check` returns its ID.
+    pub fn request(&mut self, start_check: impl FnOnce() -> u64, position: i64, last_position: i64) {
         if self.running_checks.back().map_or(self.checked_position, |check| check.1) < position {
-            self.running_checks.push_back((uplink.check_mailbox(), last_position));
+            self.running_checks.push_back((start_check(), last_position));
         }
     }
 

@@ -1,6 +1,7 @@
 //! The durable outbox: own operations, from their creation to their acknowledgement.
 //!
 //! - `upload` decides which operations are sealed now, with `mailbox_checks`, `holds` and `key_waits`.
+//! - `logged_groups` has its rules for groups with a log, and `state_repeats` supplies their new members.
 //! - `sealing` and `key_distribution` encrypt them, and `backfills` supplies the devices that got no key with them.
 //! - `completion`, `failures`, `unknown_accounts` and `receipt` record and report their outcome.
 
@@ -10,9 +11,11 @@ mod failures;
 mod holds;
 mod key_distribution;
 mod key_waits;
+mod logged_groups;
 mod mailbox_checks;
 mod receipt;
 mod sealing;
+mod state_repeats;
 mod unknown_accounts;
 mod upload;
 
@@ -28,6 +31,7 @@ pub use failures::{
 };
 pub use holds::{HeldOperation, HoldReason, cancel_held_operations, find_hold_reason, list_held_operations};
 use key_waits::KeyWaits;
+use logged_groups::LoggedGroups;
 use mailbox_checks::MailboxChecks;
 pub use receipt::Receipt;
 use ruvo_history::{Change, ConversationId, Created, Draft, Header, HistoryError, OperationHandle, StateScope};
@@ -36,6 +40,8 @@ use upload::UploadPass;
 use web_time::Instant;
 
 use super::context::Context;
+use super::group_logs::GroupLogs;
+use super::history_access::HistoryChanges;
 use super::sync::HistorySync;
 use super::uplink::Uplink;
 use crate::profile::ClockReading;
@@ -48,6 +54,7 @@ pub struct Outbox {
     mailbox_checks: MailboxChecks,
     key_waits: KeyWaits,
     backfills: Backfills,
+    logged_groups: LoggedGroups,
     /// Whether the last step left an operation that waits for a check of the mailbox.
     is_waiting_for_mailbox: bool,
     /// Whether the last step left the confirmation of a removal that the relay has not accepted.
@@ -67,14 +74,34 @@ impl Outbox {
         self.is_waiting_for_acceptance
     }
 
-    /// Returns when an operation stops waiting for keys.
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        self.key_waits.find_deadline()
+    pub fn is_waiting_for_groups(&self) -> bool {
+        self.logged_groups.is_waiting()
     }
 
-    /// The time without a login does not count toward any wait for keys.
+    /// Whether a restored operation waits for [`HistorySync::has_reviewed_gaps`].
+    pub fn is_waiting_for_review(&self) -> bool {
+        self.logged_groups.is_waiting_for_review()
+    }
+
+    /// Returns when an operation stops waiting for keys or for its group's log, or state may have to be repeated.
+    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        self.key_waits.find_deadline().into_iter().chain(self.logged_groups.poll_timeout(now)).min()
+    }
+
+    /// The time without a login does not count toward any wait for keys or logs.
     pub fn handle_disconnection(&mut self) {
         self.key_waits = KeyWaits::default();
+        self.logged_groups.handle_disconnection();
+    }
+
+    /// Takes note of the logged groups whose conversation state may have to be repeated after `changes`.
+    pub fn record_changes(&mut self, context: &mut Context, changes: &HistoryChanges) {
+        for id in &changes.state_repeat_groups {
+            context.has_more_work |= context.progress.state_repeat_group_ids.insert(id.0);
+        }
+        for &id in &changes.conversations {
+            context.has_more_work |= self.logged_groups.state_repeats.end_timer(id);
+        }
     }
 
     /// Sends what may be sent. `passed_check_id` is the inbox's.
@@ -83,6 +110,7 @@ impl Outbox {
         context: &mut Context,
         uplink: &mut Uplink<'_>,
         sync: &mut HistorySync,
+        logs: &mut GroupLogs,
         passed_check_id: Option<u64>,
         now: Instant,
     ) -> Result<()> {
@@ -93,7 +121,13 @@ impl Outbox {
         self.mailbox_checks.update(passed_check_id);
         self.key_waits.start_step(uplink, now);
         (self.is_waiting_for_mailbox, self.is_waiting_for_acceptance) = (false, false);
-        UploadPass::new(self, context, uplink, sync, now).run()
+        self.logged_groups.start_step(logs);
+        for conversation_id in
+            self.logged_groups.state_repeats.take_due_groups(context, uplink, sync, passed_check_id, now)?
+        {
+            add_automatic_draft(context, Draft::RepeatState { conversation_id })?;
+        }
+        UploadPass::new(self, context, uplink, sync, logs, now).run()
     }
 
     /// Sends the group's held operations to the members that the device knows.
@@ -147,7 +181,11 @@ fn append_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resul
         (matches!(draft, Draft::OpenDirect { .. }), select_prerequisite(&draft));
     let is_automatic = !matches!(
         draft,
-        Draft::OpenDirect { .. } | Draft::CreateGroup { .. } | Draft::MarkMessagesRead { .. } | Draft::Change { .. }
+        Draft::OpenDirect { .. }
+            | Draft::CreateGroup { .. }
+            | Draft::CreateLoggedGroup { .. }
+            | Draft::MarkMessagesRead { .. }
+            | Draft::Change { .. }
     );
     let (created, refusal) = context
         .history
@@ -160,11 +198,14 @@ fn append_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resul
         let prerequisite = if is_confirmation { Prerequisite::Mailbox } else { prerequisite };
         context.store.outbox().append(handle, created.conversation_id, prerequisite, is_automatic)?;
     }
+    if created.is_intent {
+        context.store.outbox().append_intent(created.conversation_id, created.operation_id, is_automatic)?;
+    }
     if opens_direct_conversation {
         context.history.mark_control_operation();
     }
     let end_position = context.store.outbox().find_last_position()? + 1;
-    let positions = end_position - created.handles.len() as i64..end_position;
+    let positions = end_position - created.handles.len() as i64 - i64::from(created.is_intent)..end_position;
     let Created { conversation_id, operation_id, .. } = created;
     let is_private = prerequisite == Prerequisite::None;
     Ok((Receipt { conversation_id, operation_id, positions, is_one_conversation: false, is_private }, refusal))

@@ -52,6 +52,7 @@ impl Receipt {
         // The relay's refusals have their own error, which says more.
         if (scope.is_none() || failure.is_some())
             && let Some(error) = outbox.find_first_refusal(&self.positions)?
+            && FailureReason::from_refusal(&error) == FailureReason::Refused
         {
             return Err(Error::Refused(error));
         }

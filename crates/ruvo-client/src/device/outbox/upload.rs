@@ -11,11 +11,13 @@ use ruvo_protocol::AccountId;
 use web_time::Instant;
 
 use super::key_waits::AwaitedAccounts;
+use super::logged_groups::{GroupStep, LoggedGroups, find_next_repeat};
 use super::sealing::Sealer;
 use super::unknown_accounts::replace_unknown_successor;
 use super::{HoldReason, Outbox, failures, holds};
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::group_logs::{GroupLogs, has_log};
 use crate::device::sync::HistorySync;
 use crate::device::uplink::Uplink;
 use crate::store::tables::outbox::{OutboxEntry, Prerequisite};
@@ -41,12 +43,15 @@ pub struct UploadPass<'a, 'session> {
     context: &'a mut Context,
     uplink: &'a mut Uplink<'session>,
     sync: &'a mut HistorySync,
+    logs: &'a mut GroupLogs,
     now: Instant,
     sealer: Sealer,
     /// The conversations with an operation that is not sent, and whether that is in the private lane.
     blocked_lanes: BTreeSet<(ConversationId, bool)>,
     /// The recipients of the operations that wait.
     blocked_accounts: BTreeSet<AccountId>,
+    /// The logged groups whose members are among those.
+    blocking_groups: BTreeSet<ConversationId>,
     /// Whether an operation waits only for overdue accounts, because it has no other recipient.
     has_postponed_operation: bool,
     /// Whether an operation waits whose recipients are not known yet, because the mailbox may add some.
@@ -59,18 +64,21 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         context: &'a mut Context,
         uplink: &'a mut Uplink<'session>,
         sync: &'a mut HistorySync,
+        logs: &'a mut GroupLogs,
         now: Instant,
     ) -> Self {
-        let (sealer, blocked_lanes, blocked_accounts) = Default::default();
+        let (sealer, blocked_lanes, blocked_accounts, blocking_groups) = Default::default();
         Self {
             outbox,
             context,
             uplink,
             sync,
+            logs,
             now,
             sealer,
             blocked_lanes,
             blocked_accounts,
+            blocking_groups,
             has_postponed_operation: false,
             has_unknown_recipients: false,
         }
@@ -87,7 +95,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             }
             position = entry.position;
             let lane = (entry.conversation_id, entry.prerequisite == Prerequisite::None);
-            if !self.blocked_lanes.contains(&lane) && self.upload_entry(&entry)? {
+            if (!self.blocked_lanes.contains(&lane) || self.is_next_repeat(&entry)?) && self.upload_entry(&entry)? {
                 sent_count += 1;
             } else {
                 self.blocked_lanes.insert(lane);
@@ -95,11 +103,33 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             }
         }
         self.outbox.must_bypass_overdue_accounts &= self.has_postponed_operation;
+        self.run_group_rule(|groups, step| groups.acknowledge_intents(step))?;
         self.sealer.finish(self.context)
+    }
+
+    fn run_group_rule<T>(&mut self, rule: impl FnOnce(&mut LoggedGroups, &mut GroupStep<'_, '_>) -> T) -> T {
+        let Self { outbox: Outbox { logged_groups, mailbox_checks, .. }, context, uplink, sync, logs, now, .. } = self;
+        rule(logged_groups, &mut GroupStep { context, uplink, sync, logs, mailbox_checks, now: *now })
+    }
+
+    /// An intent follows the group's earlier sends, which the relay would refuse after a leave. It delays no other group.
+    fn upload_intent(&mut self, entry: &OutboxEntry) -> Result<bool> {
+        if self.context.store.outbox().has_send_after(self.uplink.accepted_sequence(), entry.conversation_id)? {
+            self.outbox.is_waiting_for_acceptance = true;
+            return Ok(false);
+        }
+        self.run_group_rule(|groups, step| groups.upload_intent(step, entry))
+    }
+
+    fn is_next_repeat(&mut self, entry: &OutboxEntry) -> Result<bool> {
+        Ok(entry.is_automatic && find_next_repeat(self.context, entry.conversation_id)? == Some(entry.handle))
     }
 
     /// Returns whether the operation was sent.
     fn upload_entry(&mut self, entry: &OutboxEntry) -> Result<bool> {
+        if entry.intent_id.is_some() {
+            return self.upload_intent(entry);
+        }
         let mut membership = self.check_membership(entry)?;
         match membership {
             Membership::Held => return Ok(false),
@@ -151,8 +181,13 @@ impl<'a, 'session> UploadPass<'a, 'session> {
 
     /// Makes the operations after the waiting `entry` wait too, until the mailbox has shown who its recipients are.
     fn check_recipients(&mut self, entry: &OutboxEntry) -> Result<()> {
-        if !self.has_unknown_recipients
-            && entry.conversation_id.is_group()
+        if self.has_unknown_recipients || entry.intent_id.is_some() || entry.prerequisite == Prerequisite::None {
+            return Ok(());
+        } else if self.blocking_groups.contains(&entry.conversation_id) || has_log(self.context, entry.conversation_id)?
+        {
+            return self.block_logged_group(entry);
+        }
+        if entry.conversation_id.is_group()
             && entry.prerequisite == Prerequisite::Membership
             && !self.outbox.mailbox_checks.covers(entry.position)
             && self.context.store.holds().find_position(entry.conversation_id)?.is_none()
@@ -163,10 +198,28 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         Ok(())
     }
 
+    /// Blocks the accounts that the waiting `entry` may go to, before or after the group's intents.
+    fn block_logged_group(&mut self, entry: &OutboxEntry) -> Result<()> {
+        if entry.prerequisite == Prerequisite::Membership {
+            self.has_unknown_recipients |= !self.run_group_rule(|groups, step| groups.has_current_log(step, entry))?;
+        }
+        if self.blocking_groups.insert(entry.conversation_id) {
+            let context = &mut *self.context;
+            let members = context.history.run(&context.store, |it| it.list_published_members(entry.conversation_id))?;
+            let account_ids = members.iter().map(|member| member.account_id).chain([context.account_id()]).collect();
+            let account_ids = self.list_accounts_with_devices(account_ids)?;
+            self.block_accounts(entry, account_ids)?;
+        }
+        Ok(())
+    }
+
     fn check_membership(&mut self, entry: &OutboxEntry) -> Result<Membership> {
         let OutboxEntry { conversation_id, position, prerequisite, .. } = *entry;
         if !conversation_id.is_group() || prerequisite == Prerequisite::None {
             return Ok(Membership::Current);
+        } else if has_log(self.context, conversation_id)? {
+            let is_addressed = self.run_group_rule(|groups, step| groups.address_operation(step, entry))?;
+            return Ok(if is_addressed { Membership::Current } else { Membership::Unchecked });
         }
         if self.context.history.run(&self.context.store, |history| history.lacks_membership(entry.handle))? {
             return holds::start_hold(self.context, entry, HoldReason::MembershipGap).map(|()| Membership::Held);
@@ -240,7 +293,8 @@ impl<'a, 'session> UploadPass<'a, 'session> {
     }
 
     fn wait_for_mailbox(&mut self, position: i64) -> Result<()> {
-        self.outbox.mailbox_checks.request(self.uplink, position, self.context.store.outbox().find_last_position()?);
+        let last_position = self.context.store.outbox().find_last_position()?;
+        self.outbox.mailbox_checks.request(|| self.uplink.check_mailbox(), position, last_position);
         self.outbox.is_waiting_for_mailbox = true;
         Ok(())
     }
@@ -304,8 +358,13 @@ impl<'a, 'session> UploadPass<'a, 'session> {
 
     /// Returns the accounts that have a device to which the operation is sent.
     fn list_addressed_accounts(&mut self, recipients: &Recipients) -> Result<BTreeSet<AccountId>> {
-        let mut account_ids: BTreeSet<_> =
-            recipients.readers.iter().chain(&recipients.withheld_accounts).copied().collect();
+        self.list_accounts_with_devices(
+            recipients.readers.iter().chain(&recipients.withheld_accounts).copied().collect(),
+        )
+    }
+
+    /// Removes the own account from `account_ids` if this is its only device.
+    fn list_accounts_with_devices(&mut self, mut account_ids: BTreeSet<AccountId>) -> Result<BTreeSet<AccountId>> {
         let context = &mut *self.context;
         let own_list = context.directory.load_list(&context.store, context.account_id())?;
         if context.list_peers(&own_list).is_empty() {

@@ -134,6 +134,11 @@ impl HistorySync {
         context.store.group_checks().add_unpublished(id, created_at)
     }
 
+    /// Ends that exemption, because the relay may have the creation of the group `id` from now on.
+    pub(in crate::device) fn record_published_group(&self, context: &mut Context, id: ConversationId) -> Result<()> {
+        if context.store.group_checks().list_unpublished()?.contains(&id) { end_exemption(context, id) } else { Ok(()) }
+    }
+
     /// Records that operations of any author may be missing.
     pub(super) fn open_unbounded_gap(&mut self, context: &mut Context, cause: GapCause) -> Result<()> {
         let own_gap = &mut context.progress.own_gap;
@@ -255,12 +260,15 @@ pub(super) fn start_gap(context: &mut Context, cause: GapCause) -> Result<u64> {
                 .run(&context.store, |history| history.get_version_vector(id, own_account_id))?
                 .is_empty()
         {
-            let check =
-                GroupCheck { complete_at: advance_sync_clock(context), ..context.store.group_checks().load(id)? };
-            context.store.group_checks().save(id, check)?;
+            end_exemption(context, id)?;
         }
     }
     Ok(advance_sync_clock(context))
+}
+
+fn end_exemption(context: &mut Context, id: ConversationId) -> Result<()> {
+    let check = GroupCheck { complete_at: advance_sync_clock(context), ..context.store.group_checks().load(id)? };
+    context.store.group_checks().save(id, check)
 }
 
 /// Returns the latest gap whose authors are not all known. That of a loss on the relay never ends.

@@ -53,6 +53,27 @@ impl HistorySync {
         accept::apply_operations(context, operations)?;
         self.extend_gap_to_members(context, relay_loss_ids)
     }
+
+    /// Records the gaps of the members that the entries of the logged group `id` after `old_version` reveal.
+    pub(in crate::device) fn record_group_entries(
+        &mut self,
+        context: &mut Context,
+        id: ConversationId,
+        old_version: u64,
+    ) -> Result<()> {
+        let lost_at = context.progress.unknown_senders_at;
+        let has_open_gap = context.store.gaps().find_latest_unbounded()?.is_some();
+        if !has_open_gap && lost_at == 0 {
+            return Ok(());
+        }
+        let entries = context.history.run(&context.store, |history| history.read_group_log(id, 0, usize::MAX))?;
+        let own_entries = entries.iter().skip_while(|entry| !entry.changes.added.contains(&context.account_id()));
+        let mut adds = own_entries.filter(|entry| entry.version > old_version && !entry.changes.added.is_empty());
+        // An account that joins after the loss has lost nothing, and nothing of it is lost.
+        let lost_at = if has_open_gap { u64::MAX } else { lost_at };
+        let is_affected = adds.any(|entry| context.progress.is_dated_before(Some(entry.time_ms), lost_at));
+        self.extend_gap_to_members(context, is_affected.then_some(id))
+    }
 }
 
 /// Returns the groups of this account to which one of `operations` has added others before the relay's last loss.

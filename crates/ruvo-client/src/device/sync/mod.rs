@@ -154,6 +154,11 @@ impl HistorySync {
         self.must_review = true;
     }
 
+    /// Whether the open gaps were examined with all that the relay can tell about them.
+    pub(super) fn has_reviewed_gaps(&self) -> bool {
+        self.next_review_at.is_some() && !self.must_review && !self.send_counts.is_awaited()
+    }
+
     pub(super) fn next_review_at(&self) -> Option<Instant> {
         self.next_review_at
     }

@@ -16,6 +16,7 @@ use super::{GapView, HistorySync, Reachability, check_reachability, compute_past
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::decryption::parse_operations;
+use crate::device::group_admission::GroupAdmission;
 use crate::device::uplink::Uplink;
 use crate::device::{accept, parse_ids};
 use crate::store::tables::sync_peers::RequestState;
@@ -73,6 +74,8 @@ impl HistorySync {
                 context.history.run(&context.store, |history| history.find_content_of_copy(&operation.header))?;
         }
         accept::screen_unproven_operations(context, &mut operations, &unproven_bitmap)?;
+        let (parsed, mut operations) = (operations.into_iter().map(|entry| entry.1).collect(), Vec::new());
+        GroupAdmission::default().collect_operations(context, peer, parsed, None, &mut operations)?;
         accept::screen_new_operations(context, &mut operations)?;
         self.apply_supplied_operations(context, operations)
     }

@@ -158,7 +158,15 @@ impl HistorySync {
         let ConversationTransfer { conversation_id, mut known, awaited_contents, asks_all_authors } = transfer;
         self.delivered_dots.extend_vector(peer, conversation_id, &mut known);
         let own_account_id = context.account_id();
+        let unaccepted_handles =
+            context.store.outbox().list_handles_after(uplink.accepted_sequence(), conversation_id)?;
         let mut page = context.history.run(&context.store, |history| {
+            // The relay may still refuse them in a logged group, and otherwise delivers them.
+            if history.has_group_log(conversation_id)? {
+                for handle in unaccepted_handles {
+                    known.insert_dot(history.get_operation(handle)?.header.dot());
+                }
+            }
             let filter = select_filter(history, conversation_id, peer.account_id, own_account_id, asks_all_authors)?;
             let request =
                 ruvo_history::SyncRequest { conversation_id, account_id: peer.account_id, known: &known, filter };

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use rusqlite::Row;
 use ruvo_history::{ConversationId, Dot, Header, Lane, OperationHandle, RemovedRecord, StoreError, Stream, SubjectKey};
+use ruvo_protocol::wire::GroupRight;
 
 use super::{Operations, StoredRow, select_records};
 use crate::Error;
@@ -153,5 +154,5 @@ impl Operations<'_> {
 /// A membership operation may be the only record of the accounts that could supply it, and conversation state the only
 /// record that an earlier value is overwritten, which new members must not get.
 pub fn has_permanent_copy(header: &Header) -> bool {
-    header.payload.lane == Lane::Control
+    header.payload.lane == Lane::Control || header.payload.find_group_right() == Some(GroupRight::WriteState)
 }

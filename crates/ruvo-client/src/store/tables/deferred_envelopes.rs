@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use ruvo_protocol::DeviceAddress;
+use ruvo_protocol::{DeviceAddress, GroupAuthorization};
 
 use crate::Result;
-use crate::store::{Store, bind_address, read_address};
+use crate::store::{Store, bind_address, read_address, read_authorization};
 
 pub struct DeferredEnvelope {
     pub id: i64,
     pub header: Bytes,
     pub body: Bytes,
+    pub authorization: Option<GroupAuthorization>,
 }
 
 pub struct DeferredEnvelopeTable<'a>(&'a Store);
@@ -23,10 +24,19 @@ impl Store {
 }
 
 impl DeferredEnvelopeTable<'_> {
-    pub fn append(&self, sender: DeviceAddress, header: &[u8], body: &[u8]) -> Result<()> {
+    pub fn append(
+        &self,
+        sender: DeviceAddress,
+        header: &[u8],
+        body: &[u8],
+        authorization: Option<GroupAuthorization>,
+    ) -> Result<()> {
         let (account_id, device_index) = bind_address(sender);
-        let sql = "INSERT INTO deferred_envelopes (account_id, device_index, header, body) VALUES (?, ?, ?, ?)";
-        self.0.execute(sql, (account_id, device_index, header, body)).map(drop)
+        let sql = "INSERT INTO deferred_envelopes (account_id, device_index, header, body, group_authorization)
+            VALUES (?, ?, ?, ?, ?)";
+        self.0
+            .execute(sql, (account_id, device_index, header, body, authorization.map(GroupAuthorization::encode)))
+            .map(drop)
     }
 
     pub fn list_senders(&self) -> Result<BTreeSet<DeviceAddress>> {
@@ -35,12 +45,12 @@ impl DeferredEnvelopeTable<'_> {
 
     pub fn find_first(&self, sender: DeviceAddress) -> Result<Option<DeferredEnvelope>> {
         self.0.query_optional(
-            "SELECT id, header, body FROM deferred_envelopes WHERE account_id = ? AND device_index = ?
+            "SELECT id, header, body, group_authorization FROM deferred_envelopes WHERE account_id = ? AND device_index = ?
              ORDER BY id LIMIT 1",
             bind_address(sender),
             |row| {
-                let (id, header, body): (i64, Vec<u8>, Vec<u8>) = row.try_into()?;
-                Ok(DeferredEnvelope { id, header: header.into(), body: body.into() })
+                let (id, header, body): (i64, Vec<u8>, Vec<u8>) = (row.get(0)?, row.get(1)?, row.get(2)?);
+                Ok(DeferredEnvelope { id, header: header.into(), body: body.into(), authorization: read_authorization(row, 3)? })
             },
         )
     }

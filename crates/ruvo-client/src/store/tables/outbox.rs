@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use prost::Message;
-use ruvo_history::{ConversationId, OperationHandle};
+use ruvo_history::{ConversationId, OperationHandle, OperationId};
 use ruvo_protocol::wire;
 
 use crate::Result;
@@ -13,7 +13,7 @@ use crate::store::{Store, decode_message};
 macro_rules! select_entries {
     ($condition:literal) => {
         concat!(
-            "SELECT position, handle, conversation_id, is_no_op, prerequisite, is_automatic FROM outbox WHERE ",
+            "SELECT position, handle, conversation_id, is_no_op, prerequisite, is_automatic, intent_id FROM outbox WHERE ",
             $condition
         )
     };
@@ -30,6 +30,8 @@ pub struct OutboxEntry {
     pub prerequisite: Prerequisite,
     /// Whether the device created it by itself.
     pub is_automatic: bool,
+    /// Set if the entry is an intent of a logged group. Its `handle` then names no operation.
+    pub intent_id: Option<OperationId>,
 }
 
 /// What an operation in a group waits for before it is sealed. Each value includes the earlier ones.
@@ -66,6 +68,35 @@ impl OutboxTable<'_> {
     ) -> Result<()> {
         let sql = "INSERT INTO outbox (handle, conversation_id, prerequisite, is_automatic) VALUES (?, ?, ?, ?)";
         self.0.execute(sql, (handle.0, id.0, prerequisite as u8, is_automatic)).map(drop)
+    }
+
+    pub fn append_intent(&self, id: ConversationId, intent_id: OperationId, is_automatic: bool) -> Result<()> {
+        let sql = "INSERT INTO outbox (handle, conversation_id, intent_id, is_automatic)
+            VALUES ((SELECT min(coalesce(min(handle), 0), -1 << 62) - 1 FROM outbox), ?, ?, ?)";
+        self.0.execute(sql, (id.0, intent_id.0, is_automatic)).map(drop)
+    }
+
+    /// Records that the entry's intent is in its group's log from `version` on.
+    pub fn mark_appended(&self, position: i64, version: u64) -> Result<()> {
+        self.0.execute("UPDATE outbox SET log_version = ? WHERE position = ?", (version, position)).map(drop)
+    }
+
+    /// Returns the position, the group and the version of each intent that is in its log.
+    pub fn list_appended_intents(&self) -> Result<Vec<(i64, ConversationId, u64)>> {
+        let sql = "SELECT position, conversation_id, log_version FROM outbox WHERE handle < 0 AND log_version NOT NULL";
+        self.0.query_all(sql, (), |row| Ok((row.get(0)?, ConversationId(row.get(1)?), row.get(2)?)))
+    }
+
+    /// Whether the conversation has an operation that the device has created by itself.
+    pub fn has_automatic_operation(&self, id: ConversationId) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM outbox WHERE conversation_id = ? AND is_automatic AND handle > 0)";
+        self.0.query_value(sql, [id.0])
+    }
+
+    /// Returns the conversation's operations that are in a send after `send_sequence`.
+    pub fn list_handles_after(&self, send_sequence: u64, id: ConversationId) -> Result<Vec<OperationHandle>> {
+        let sql = "SELECT handle FROM outbox WHERE send_sequence > ? AND conversation_id = ?";
+        self.0.query_all(sql, (send_sequence, id.0), |row| row.get(0).map(OperationHandle))
     }
 
     pub fn count_entries(&self) -> Result<u64> {
@@ -106,7 +137,9 @@ impl OutboxTable<'_> {
     }
 
     pub fn list_handles(&self) -> Result<Vec<OperationHandle>> {
-        self.0.query_all("SELECT handle FROM outbox ORDER BY position", (), |row| row.get(0).map(OperationHandle))
+        self.0.query_all("SELECT handle FROM outbox WHERE intent_id IS NULL ORDER BY position", (), |row| {
+            row.get(0).map(OperationHandle)
+        })
     }
 
     pub fn find_entry(&self, handle: OperationHandle) -> Result<Option<OutboxEntry>> {
@@ -114,7 +147,8 @@ impl OutboxTable<'_> {
     }
 
     pub fn find_unsent_entry(&self, after_position: i64) -> Result<Option<OutboxEntry>> {
-        let sql = select_entries!("send_sequence IS NULL AND position > ? ORDER BY position LIMIT 1");
+        let sql =
+            select_entries!("send_sequence IS NULL AND log_version IS NULL AND position > ? ORDER BY position LIMIT 1");
         self.0.query_optional(sql, [after_position], read_entry)
     }
 
@@ -175,7 +209,7 @@ impl OutboxTable<'_> {
 }
 
 fn read_entry(row: &rusqlite::Row<'_>) -> rusqlite::Result<OutboxEntry> {
-    let (position, handle, conversation_id, is_no_op, prerequisite, is_automatic) = row.try_into()?;
+    let (position, handle, conversation_id, is_no_op, prerequisite, is_automatic, intent_id) = row.try_into()?;
     let prerequisite = match prerequisite {
         0 => Prerequisite::None,
         1 => Prerequisite::EarlierOperations,
@@ -183,5 +217,6 @@ fn read_entry(row: &rusqlite::Row<'_>) -> rusqlite::Result<OutboxEntry> {
         _ => Prerequisite::Membership,
     };
     let (handle, conversation_id) = (OperationHandle(handle), ConversationId(conversation_id));
-    Ok(OutboxEntry { position, handle, conversation_id, is_no_op, prerequisite, is_automatic })
+    let intent_id = Option::map(intent_id, OperationId);
+    Ok(OutboxEntry { position, handle, conversation_id, is_no_op, prerequisite, is_automatic, intent_id })
 }

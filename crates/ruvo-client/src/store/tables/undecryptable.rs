@@ -1,10 +1,11 @@
 //! `undecryptable_messages`: Megolm messages whose key is missing.
 
-use ruvo_protocol::DeviceAddress;
+use bytes::Bytes;
+use ruvo_protocol::{DeviceAddress, GroupAuthorization};
 
 use crate::Result;
 use crate::crypto::inbound_megolm::InboundSessionId;
-use crate::store::{Store, bind_address};
+use crate::store::{Store, bind_address, read_authorization};
 
 /// The messages that are kept per sending device. Sync recovers the others as well.
 const MAX_MESSAGE_COUNT: u32 = 4_096;
@@ -18,7 +19,13 @@ impl Store {
 }
 
 impl UndecryptableTable<'_> {
-    pub fn insert(&self, session: InboundSessionId, message_index: u32, ciphertext: &[u8]) -> Result<()> {
+    pub fn insert(
+        &self,
+        session: InboundSessionId,
+        message_index: u32,
+        ciphertext: &[u8],
+        authorization: Option<GroupAuthorization>,
+    ) -> Result<()> {
         let (account_id, device_index, session_id) = session.bind();
         // Beyond the limit, one row without a ciphertext, with the IDs 0, stands for all further messages.
         let is_full = self.0.query_value(
@@ -30,9 +37,17 @@ impl UndecryptableTable<'_> {
         let (session_id, message_index, ciphertext) =
             if is_full { (0, 0, None) } else { (session_id, message_index, Some(ciphertext)) };
         self.0.execute(
-            "REPLACE INTO undecryptable_messages (account_id, device_index, session_id, message_index, ciphertext)
-             VALUES (?, ?, ?, ?, ?)",
-            (account_id, device_index, session_id, message_index, ciphertext),
+            "REPLACE INTO undecryptable_messages
+                 (account_id, device_index, session_id, message_index, ciphertext, group_authorization)
+             VALUES (?, ?, ?, ?, ?, ?)",
+            (
+                account_id,
+                device_index,
+                session_id,
+                message_index,
+                ciphertext,
+                authorization.map(GroupAuthorization::encode),
+            ),
         )?;
         Ok(())
     }
@@ -57,8 +72,13 @@ impl UndecryptableTable<'_> {
         Ok(self.0.execute(sql, (account_id, device_index, session_id, max_count))? > 0)
     }
 
-    /// Deletes the first message of `session` from `min_index` on, and returns its index and its ciphertext.
-    pub fn take_first(&self, session: InboundSessionId, min_index: i64) -> Result<Option<(i64, Vec<u8>)>> {
+    /// Deletes the first message of `session` from `min_index` on, and returns its index, its ciphertext and its
+    /// envelope's authorization.
+    pub fn take_first(
+        &self,
+        session: InboundSessionId,
+        min_index: i64,
+    ) -> Result<Option<(i64, Bytes, Option<GroupAuthorization>)>> {
         let (account_id, device_index, session_id) = session.bind();
         self.0.query_optional(
             "DELETE FROM undecryptable_messages WHERE rowid = (
@@ -66,9 +86,9 @@ impl UndecryptableTable<'_> {
                  WHERE account_id = ? AND device_index = ? AND session_id = ? AND message_index >= ?
                      AND ciphertext NOT NULL
                  ORDER BY message_index LIMIT 1)
-             RETURNING message_index, ciphertext",
+             RETURNING message_index, ciphertext, group_authorization",
             (account_id, device_index, session_id, min_index),
-            |row| row.try_into(),
+            |row| Ok((row.get(0)?, row.get::<_, Vec<u8>>(1)?.into(), read_authorization(row, 2)?)),
         )
     }
 }

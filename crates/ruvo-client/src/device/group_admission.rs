@@ -1,0 +1,107 @@
+//! Decides which received operations of logged groups may enter the history.
+//!
+//! An operation names a version of the log, and a removed member can still name one at which it was a member. The relay
+//! checks each send against the sender's current record, so an operation needs that proof or a supplier that is trusted.
+
+use std::collections::BTreeMap;
+
+use ruvo_history::{ConversationId, Header, VersionVector};
+use ruvo_protocol::wire::GroupRight;
+use ruvo_protocol::{AccountId, DeviceAddress, GroupAuthorization, GroupId};
+
+use super::context::Context;
+use super::decryption::ParsedOperations;
+use crate::store::tables::unverified::SuppliedOperation;
+use crate::{GapCause, Result};
+
+/// The decisions for one batch of operations, by group, supplier, author and right.
+#[derive(Default)]
+pub struct GroupAdmission(BTreeMap<(ConversationId, AccountId, AccountId, GroupRight), Verdict>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    Admitted,
+    /// It may be genuine. Its dot becomes a hole, which a current member can fill.
+    Unproven,
+    /// Its author was never a member.
+    Refused,
+}
+
+/// Returns what the relay must check for a send of the operation `header`.
+pub fn find_needed_authorization(header: &Header) -> Option<GroupAuthorization> {
+    let payload = &header.payload;
+    payload.find_group_right().map(|right| GroupAuthorization { group_id: GroupId(payload.conversation_id.0), right })
+}
+
+impl GroupAdmission {
+    /// Appends the `operations` from `supplier` to `admitted`, except those that it refuses. `authorization` is that of their
+    /// envelope.
+    pub fn collect_operations(
+        &mut self,
+        context: &mut Context,
+        supplier: DeviceAddress,
+        operations: ParsedOperations,
+        authorization: Option<GroupAuthorization>,
+        admitted: &mut Vec<SuppliedOperation>,
+    ) -> Result<()> {
+        for operation in operations {
+            let header = operation.as_ref().ok().map(|operation| &*operation.header);
+            if header.map_or(Ok(true), |it| self.admit_operation(context, supplier.account_id, it, authorization))? {
+                admitted.push((supplier, operation));
+            }
+        }
+        Ok(())
+    }
+
+    fn admit_operation(
+        &mut self,
+        context: &mut Context,
+        supplier: AccountId,
+        header: &Header,
+        authorization: Option<GroupAuthorization>,
+    ) -> Result<bool> {
+        let (id, author) = (header.payload.conversation_id, header.payload.identity.author);
+        let needed = find_needed_authorization(header).filter(|&needed| authorization != Some(needed));
+        let Some(GroupAuthorization { right, .. }) =
+            needed.filter(|_| ![supplier, author].contains(&context.account_id()))
+        else {
+            return Ok(true);
+        };
+        let key = (id, supplier, author, right);
+        let verdict = self.0.get(&key).map_or_else(|| judge_supplier(context, key), |&verdict| Ok(verdict))?;
+        self.0.insert(key, verdict);
+        if verdict != Verdict::Unproven {
+            return Ok(verdict == Verdict::Admitted);
+        }
+        context.history.run(&context.store, |history| {
+            let mut dots = VersionVector::default();
+            dots.insert_dot(header.dot());
+            history.add_reported_dots(id, None, &dots)?;
+            // A stored header may await its content.
+            history.has_header(header)
+        })
+    }
+}
+
+fn judge_supplier(
+    context: &mut Context,
+    (id, supplier, author, right): (ConversationId, AccountId, AccountId, GroupRight),
+) -> Result<Verdict> {
+    // A sender can cause the other kinds of gaps by itself.
+    let has_gap = context.store.gaps().load_all()?.iter().any(|gap| {
+        gap.is_unbounded || (gap.account_id == author && gap.device_index.is_none() && gap.cause != GapCause::Block)
+    }) || context.store.gaps().list_unrecoverable()?.contains(&id);
+    context.history.run(&context.store, |history| {
+        let is_known = !history.has_unknown_members(id)? && !history.get_group_log_status(id)?.is_outdated();
+        let is_trusted = history.has_current_right(id, author, right)?
+            || (supplier != author && history.has_current_right(id, supplier, GroupRight::Member)?);
+        // The merge rules deny it in a group without a log.
+        Ok(if has_gap || is_trusted || (is_known && !history.has_group_log(id)?) {
+            Verdict::Admitted
+        } else if is_known && !history.is_shared(id, author)? {
+            Verdict::Refused
+        } else {
+            Verdict::Unproven
+        })
+    })
+}

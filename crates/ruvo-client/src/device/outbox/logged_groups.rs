@@ -1,0 +1,237 @@
+//! The outbox's rules for logged groups: when an operation gets its audience, and how an intent enters the log.
+//!
+//! Both wait for a check of the heads that follows their creation, and for the entries that it names. Neither waits for
+//! another device.
+
+use std::collections::BTreeMap;
+
+use ruvo_history::{ConversationId, IntentStep, OperationHandle};
+use ruvo_protocol::GroupAuthor;
+use ruvo_protocol::wire::{self, group_change};
+use web_time::{Duration, Instant};
+
+use super::failures::{FailureReason, classify_failure, record_entry_failure, record_undone_operation};
+use super::load_header;
+use super::mailbox_checks::MailboxChecks;
+use super::state_repeats::StateRepeats;
+use crate::device::context::Context;
+use crate::device::group_logs::{GroupLogs, Readiness, load_status};
+use crate::device::sync::HistorySync;
+use crate::device::uplink::Uplink;
+use crate::directory::load_entries;
+use crate::store::tables::outbox::{OutboxEntry, Prerequisite};
+use crate::{Event, Result};
+
+/// How long an operation waits for entries or a head that the relay has lost, while the device is logged in. It then fails,
+/// because it delays the operations of all other conversations.
+const LOG_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// What the outbox keeps about logged groups during one session.
+#[derive(Default)]
+pub struct LoggedGroups {
+    head_checks: MailboxChecks,
+    /// When each group's waiting operations fail.
+    deadlines: BTreeMap<ConversationId, Instant>,
+    pub state_repeats: StateRepeats,
+    /// Whether the last step left an entry that waits for the relay.
+    is_waiting: bool,
+    /// Whether it left a restored operation that waits for the review of the own gap.
+    is_waiting_for_review: bool,
+}
+
+/// The components that one step uses.
+pub struct GroupStep<'a, 'session> {
+    pub context: &'a mut Context,
+    pub uplink: &'a mut Uplink<'session>,
+    pub sync: &'a mut HistorySync,
+    pub logs: &'a mut GroupLogs,
+    pub mailbox_checks: &'a mut MailboxChecks,
+    pub now: Instant,
+}
+
+impl LoggedGroups {
+    pub fn start_step(&mut self, logs: &GroupLogs) {
+        self.head_checks.update(logs.find_passed_check_id());
+        (self.is_waiting, self.is_waiting_for_review) = (false, false);
+    }
+
+    pub fn handle_disconnection(&mut self) {
+        self.deadlines.clear();
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.is_waiting || self.state_repeats.is_checking()
+    }
+
+    pub fn is_waiting_for_review(&self) -> bool {
+        self.is_waiting_for_review
+    }
+
+    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        self.deadlines.values().copied().chain(self.state_repeats.poll_timeout()).filter(|&it| it > now).min()
+    }
+
+    /// Returns whether the stored log has every entry that was acknowledged before `entry` was created.
+    pub fn has_current_log(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
+        Ok(self.check_heads(step, entry)? && !load_status(step.context, entry.conversation_id)?.is_outdated())
+    }
+
+    /// Gives the operation of `entry` its audience, and returns whether it did. One that has failed is a no-op by then.
+    pub fn address_operation(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
+        let OutboxEntry { handle, conversation_id: id, .. } = *entry;
+        let mut has_own_operations = false;
+        if matches!(entry.prerequisite, Prerequisite::Mailbox | Prerequisite::Membership) {
+            let is_restored =
+                step.context.history.run(&step.context.store, |history| history.may_have_first_copy(handle))?;
+            // The mailbox and the relay's counts may show what the original of the restored store did.
+            let is_informed = !is_restored || (self.check_mailbox(step, entry)? && step.sync.has_reviewed_gaps());
+            self.is_waiting_for_review |= !is_informed && step.mailbox_checks.covers(entry.position);
+            self.is_waiting |= !is_informed;
+            if !self.check_heads(step, entry)? || !is_informed || !self.wait_for_log(step, entry)? {
+                return Ok(false);
+            }
+            has_own_operations = is_restored && step.sync.has_own_operations(step.context, id)?;
+        }
+        let context = &mut *step.context;
+        let failure =
+            context.history.run(&context.store, |it| it.address_group_operation(handle, has_own_operations))?;
+        if let Some(error) = failure {
+            let reason = classify_failure(context, id, &error)?;
+            record_undone_operation(context, handle, reason)?;
+        }
+        Ok(true)
+    }
+
+    /// Continues the intent of `entry`, and returns whether the group's later entries may follow. The relay must have
+    /// accepted the earlier ones.
+    pub fn upload_intent(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
+        let (id, address) = (entry.conversation_id, step.context.address());
+        let is_add = step.context.history.run(&step.context.store, |history| history.is_next_intent_an_add(id))?;
+        // An add tells its accounts whether there is conversation state.
+        let knows_state = !is_add || (self.check_mailbox(step, entry)? && step.sync.is_ready());
+        let knows_heads = load_status(step.context, id)?.position.version == 0 || self.check_heads(step, entry)?;
+        let context = &mut *step.context;
+        let is_next = !self.state_repeats.is_checking_group(id) && find_next_repeat(context, id)?.is_none();
+        let knows_keys = context.directory.resolve_device(&context.store, address)?.is_some();
+        match step.logs.prepare_append(context, id)? {
+            Readiness::Refused(error) => return refuse_intent(context, entry, error).map(|()| true),
+            Readiness::Ready if knows_state && knows_heads && knows_keys && is_next => {}
+            _ => {
+                self.is_waiting = true;
+                return Ok(false);
+            }
+        }
+        let has_gap = is_add && !step.sync.has_all_operations(context, id)?;
+        match context.history.run(&context.store, |history| history.plan_group_intent(id, has_gap))? {
+            IntentStep::Append(action) => {
+                self.is_waiting = true;
+                append_entry(step, id, action).map(|()| false)
+            }
+            IntentStep::Complete(version) => {
+                context.history.run(&context.store, |history| history.complete_group_intent(id, version))?;
+                context.store.outbox().mark_appended(entry.position, version).map(|()| true)
+            }
+            IntentStep::Fail(error) => {
+                let reason = classify_failure(context, id, &error)?;
+                fail_intent(context, entry, reason).map(|()| true)
+            }
+        }
+    }
+
+    /// Acknowledges the intents whose entries have reached every member's home shard, once the new members have the
+    /// conversation state that this device can give them.
+    pub fn acknowledge_intents(&mut self, step: &mut GroupStep<'_, '_>) -> Result<()> {
+        for (position, id, version) in step.context.store.outbox().list_appended_intents()? {
+            let outbox = step.context.store.outbox();
+            if step.logs.await_delivery(id, version)
+                && !self.state_repeats.is_checking_group(id)
+                && !outbox.has_automatic_operation(id)?
+            {
+                outbox.delete_entry(position)?;
+                step.context.events.push(Event::ConversationChanged(id));
+                step.uplink.require_durability();
+            } else {
+                self.is_waiting = true;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_heads(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
+        let is_covered = self.head_checks.covers(entry.position);
+        if !is_covered {
+            let last_position = step.context.store.outbox().find_last_position()?;
+            self.head_checks.request(|| step.logs.request_head_check(), entry.position, last_position);
+            self.is_waiting = true;
+        }
+        Ok(is_covered)
+    }
+
+    fn check_mailbox(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
+        let last_position = step.context.store.outbox().find_last_position()?;
+        step.mailbox_checks.request(|| step.uplink.check_mailbox(), entry.position, last_position);
+        Ok(step.mailbox_checks.covers(entry.position))
+    }
+
+    /// Returns false while the log is behind the account's head, or that is behind the entry that gives the operation of
+    /// `entry` its right. If the relay lacks that for [`LOG_TIMEOUT`], it replaces the operation with a no-op instead.
+    fn wait_for_log(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
+        let (id, context) = (entry.conversation_id, &mut *step.context);
+        let Some(right) = load_header(context, entry.handle)?.payload.find_group_right() else { return Ok(true) };
+        let (status, account_id) = (load_status(context, id)?, context.account_id());
+        let awaits_head = !status.head.has_right(right)
+            && status.head.version() < status.position.version
+            && context.history.run(&context.store, |history| history.has_current_right(id, account_id, right))?;
+        if awaits_head {
+            step.logs.await_head(context, step.uplink, id, status.position.version);
+        }
+        let is_waiting = status.is_outdated() || awaits_head;
+        if !is_waiting || !step.logs.has_lost_data(id) {
+            self.deadlines.remove(&id);
+            self.is_waiting |= is_waiting;
+            return Ok(!is_waiting);
+        } else if step.now < *self.deadlines.entry(id).or_insert(step.now + LOG_TIMEOUT) {
+            self.is_waiting = true;
+            return Ok(false);
+        } else if context.history.run(&context.store, |history| history.replace_with_no_op(entry.handle))? {
+            record_undone_operation(context, entry.handle, FailureReason::MembersChanged)?;
+        }
+        Ok(true)
+    }
+}
+
+/// Returns the operation of the logged group `id` that is sealed next, if it repeats conversation state. It precedes the
+/// remaining intents, which may end the account's right to it.
+pub fn find_next_repeat(context: &mut Context, id: ConversationId) -> Result<Option<OperationHandle>> {
+    let handle = context.history.run(&context.store, |history| {
+        if history.has_group_log(id)? { history.find_next_group_operation(id) } else { Ok(None) }
+    })?;
+    let entry = handle.map(|handle| context.store.outbox().find_entry(handle)).transpose()?.flatten();
+    Ok(entry.filter(|entry| entry.is_automatic).map(|entry| entry.handle))
+}
+
+fn append_entry(step: &mut GroupStep<'_, '_>, id: ConversationId, action: group_change::Action) -> Result<()> {
+    let context = &mut *step.context;
+    step.sync.record_published_group(context, id)?;
+    let device_list_entries = &load_entries(&context.store, context.account_id())?;
+    let signing_key = context.identity.public_keys().signing_key;
+    let (author, time_ms) =
+        (GroupAuthor { device: context.address(), signing_key, device_list_entries }, context.relay_time_ms);
+    let change =
+        context.history.run(&context.store, |history| history.prepare_group_change(id, author, action, time_ms))?;
+    let entry = change.sign(|text| context.identity.sign_text(text));
+    step.logs.append_entry(context, step.uplink, id, entry)
+}
+
+fn refuse_intent(context: &mut Context, entry: &OutboxEntry, error: wire::Error) -> Result<()> {
+    context.store.outbox().insert_refusal(entry.position, &error)?;
+    context.events.push(Event::OperationRefused { conversation_id: entry.conversation_id, error });
+    fail_intent(context, entry, FailureReason::Refused)
+}
+
+fn fail_intent(context: &mut Context, entry: &OutboxEntry, reason: FailureReason) -> Result<()> {
+    record_entry_failure(context, entry, reason)?;
+    context.store.outbox().delete_entry(entry.position)?;
+    let handles = context.history.run(&context.store, |history| history.fail_group_intent(entry.conversation_id))?;
+    handles.into_iter().try_for_each(|handle| record_undone_operation(context, handle, FailureReason::MembersChanged))
+}

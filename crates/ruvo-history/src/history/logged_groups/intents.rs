@@ -1,0 +1,221 @@
+//! The queue of a logged group's intents. They show in its members at once, and enter the log one at a time.
+
+use std::borrow::Cow;
+use std::collections::BTreeSet;
+
+use prost::Message;
+use ruvo_protocol::wire::group_change::Action as EntryAction;
+use ruvo_protocol::wire::{
+    CreateGroup, GroupChange, GroupPolicy, GroupRight, LeaveGroup, RemoveDeletedAccount, UpdateGroup,
+};
+use ruvo_protocol::{AccountId, GroupAuthor, encode_account_ids};
+
+use crate::group_log::{GroupLog, Intent, IntentAction, Roster};
+use crate::history::state::decode_state;
+use crate::{
+    Action, ConversationId, GroupRecordKind, History, HistoryError, Member, OperationHandle, OperationId, RoleChanges,
+    StoreError, wire,
+};
+
+/// What a group's first intent needs next.
+#[derive(Debug)]
+pub enum IntentStep {
+    /// An entry with this action, which [`History::prepare_group_change`] completes.
+    Append(EntryAction),
+    /// The log has its effect from this version on.
+    Complete(u64),
+    /// The log no longer allows it.
+    Fail(HistoryError),
+}
+
+impl History<'_> {
+    /// Returns the next step of the first intent of the group `id`, which must have one. `has_gap` tells whether the
+    /// device may lack conversation state.
+    pub fn plan_group_intent(&mut self, id: ConversationId, has_gap: bool) -> Result<IntentStep, HistoryError> {
+        let (log, intent, author) = (self.load_group_log(id)?, self.load_first_intent(id)?, self.local_account_id());
+        let Some(action) = find_remaining_action(&log, author, &intent) else {
+            return Ok(IntentStep::Complete(find_entry_version(&log, author, &intent).unwrap_or(log.version())));
+        };
+        let changes = match log.roster().plan(id, author, &action) {
+            Ok(changes) => changes,
+            Err(error) => return Ok(IntentStep::Fail(error)),
+        };
+        let encode_others = |ids: &[AccountId]| encode_account_ids(ids.iter().copied().filter(|&it| it != author));
+        Ok(IntentStep::Append(match (&*action, &changes.removed[..]) {
+            (IntentAction::Create(ids), _) => {
+                EntryAction::Create(CreateGroup { account_ids: encode_others(ids), policy: None })
+            }
+            (IntentAction::RemoveDeleted(_), [account_id]) => {
+                EntryAction::RemoveDeleted(RemoveDeletedAccount { account_id: account_id.to_bytes() })
+            }
+            (_, [account_id]) if *account_id == author => EntryAction::Leave(LeaveGroup {}),
+            (IntentAction::RemoveDeleted(_), _) => return Ok(IntentStep::Complete(log.version())),
+            _ if !log.roster().is_admin(author) => return Ok(IntentStep::Complete(log.version())),
+            // Even an empty update is appended, so that a restored backup does not apply the intent to later members.
+            _ => EntryAction::Update(UpdateGroup {
+                added_account_ids: encode_others(&changes.added),
+                removed_account_ids: encode_others(&changes.removed),
+                promoted_account_ids: encode_others(&changes.promoted),
+                demoted_account_ids: encode_account_ids(changes.demoted.iter().copied()),
+                policy: changes.policy,
+                awaits_state: !changes.added.is_empty() && (has_gap || self.has_conversation_state(id)?),
+            }),
+        }))
+    }
+
+    /// Returns the unsigned entry with the `action` of [`IntentStep::Append`], or one that must precede it.
+    pub fn prepare_group_change(
+        &mut self,
+        id: ConversationId,
+        author: GroupAuthor<'_>,
+        action: EntryAction,
+        relay_time_ms: u64,
+    ) -> Result<GroupChange, HistoryError> {
+        let change = self.load_group_state(id)?.prepare_change(author, action);
+        Ok(GroupChange { change_id: self.load_first_intent(id)?.id.to_bytes(), time_ms: relay_time_ms, ..change })
+    }
+
+    /// Whether the first intent of the group `id` adds members to it, who get its conversation state.
+    pub fn is_next_intent_an_add(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
+        Ok(matches!(self.load_first_intent(id)?.action, IntentAction::Add(_)))
+    }
+
+    /// Removes the first intent of the group `id`, after [`IntentStep::Complete`] with `version`.
+    pub fn complete_group_intent(&mut self, id: ConversationId, version: u64) -> Result<(), HistoryError> {
+        self.edit_log_state(id)?.last_intent_version = version;
+        Ok(self.save_intents(id, self.load_intents(id)?.get(1..).unwrap_or_default())?)
+    }
+
+    /// Removes the first intent of the group `id`, which has failed. If it was to remove an account that remains, the
+    /// pending operations must not reach that. They become no-ops, and their handles are returned.
+    pub fn fail_group_intent(&mut self, id: ConversationId) -> Result<Vec<OperationHandle>, HistoryError> {
+        let (log, intent, mut handles) = (self.load_group_log(id)?, self.load_first_intent(id)?, Vec::new());
+        if matches!(&intent.action, IntentAction::Remove(ids) if ids.iter().any(|&it| log.roster().is_member(it))) {
+            for record in self.list_pending_records(id)? {
+                if record.header.payload.action != Action::NoOp && self.replace_with_no_op(record.handle)? {
+                    handles.push(record.handle);
+                }
+            }
+        }
+        self.save_intents(id, &self.load_intents(id)?[1..])?;
+        Ok(handles)
+    }
+
+    /// Returns the policy of the conversation `id`, including that of an intent. Without a log it is the default.
+    pub fn get_group_policy(&mut self, id: ConversationId) -> Result<GroupPolicy, HistoryError> {
+        self.require_conversation(id)?;
+        let log = self.load_group_log(id)?;
+        Ok(self.build_intended_roster(id, &log)?.policy)
+    }
+
+    /// Checks `action` against the members after the earlier intents, and queues it as the intent `intent_id`.
+    pub(in crate::history) fn add_group_intent(
+        &mut self,
+        id: ConversationId,
+        intent_id: OperationId,
+        action: IntentAction,
+    ) -> Result<(), HistoryError> {
+        let (log, author) = (self.load_group_log(id)?, self.local_account_id());
+        let roster = self.build_intended_roster(id, &log)?;
+        if !matches!(action, IntentAction::Create(_)) {
+            self.require_roster(id, &roster)?;
+        }
+        roster.plan(id, author, &action)?;
+        if let IntentAction::Remove(ids) | IntentAction::Demote(ids) | IntentAction::RemoveDeleted(ids) = &action {
+            let needs_admin = matches!(action, IntentAction::Demote(_));
+            ids.iter().try_for_each(|&account_id| roster.check_role(id, account_id, needs_admin))?;
+        }
+        let mut intents = self.load_intents(id)?;
+        intents.push(Intent { id: intent_id, base_version: log.version(), action });
+        Ok(self.save_intents(id, &intents)?)
+    }
+
+    /// Fails unless the account has `right` in the logged group `id` after its intents, or in entries that it lacks.
+    pub(in crate::history) fn check_intended_right(
+        &mut self,
+        id: ConversationId,
+        right: GroupRight,
+    ) -> Result<(), HistoryError> {
+        let log = self.load_group_log(id)?;
+        let roster = self.build_intended_roster(id, &log)?;
+        let status = self.get_group_log_status(id)?;
+        if status.is_outdated() && status.head.has_right(right) && !self.has_group_intents(id)? {
+            return Ok(());
+        }
+        roster.check_right(id, self.local_account_id(), right)
+    }
+
+    /// Returns the members of the logged group `id` after its intents.
+    pub(in crate::history) fn list_intended_members(&mut self, id: ConversationId) -> Result<Vec<Member>, StoreError> {
+        let log = self.load_group_log(id)?;
+        let roster = self.build_intended_roster(id, &log)?;
+        Ok(roster
+            .list_members()
+            .map(|account_id| Member { account_id, is_admin: roster.is_admin(account_id) })
+            .collect())
+    }
+
+    pub(in crate::history) fn has_group_intents(&mut self, id: ConversationId) -> Result<bool, StoreError> {
+        Ok(self.load_conversation(id)?.state.log.as_ref().is_some_and(|log| log.has_intents))
+    }
+
+    /// Fails if the account is not in `roster` and may be in the entries that the device lacks.
+    fn require_roster(&mut self, conversation_id: ConversationId, roster: &Roster) -> Result<(), HistoryError> {
+        if !roster.is_member(self.local_account_id()) && self.get_group_log_status(conversation_id)?.is_outdated() {
+            return Err(HistoryError::MissingMembership { conversation_id });
+        }
+        Ok(())
+    }
+
+    fn build_intended_roster<'log>(
+        &mut self,
+        id: ConversationId,
+        log: &'log GroupLog,
+    ) -> Result<Cow<'log, Roster>, StoreError> {
+        let (mut roster, author) = (Cow::Borrowed(log.roster()), self.local_account_id());
+        if self.has_group_intents(id)? {
+            for intent in self.load_intents(id)? {
+                let action = find_remaining_action(log, author, &intent);
+                let changes: Option<RoleChanges> = action.and_then(|action| roster.plan(id, author, &action).ok());
+                changes.inspect(|changes| roster.to_mut().apply(changes));
+            }
+        }
+        Ok(roster)
+    }
+
+    fn load_first_intent(&self, id: ConversationId) -> Result<Intent, StoreError> {
+        self.load_intents(id)?.into_iter().next().ok_or_else(|| StoreError::new(format!("group {id} has no intent")))
+    }
+
+    fn load_intents(&self, id: ConversationId) -> Result<Vec<Intent>, StoreError> {
+        let record = self.store.get_group_record(id, GroupRecordKind::Intents, &[])?.unwrap_or_default();
+        decode_state::<wire::GroupIntents>(record)?.intents.into_iter().map(Intent::try_from).collect()
+    }
+
+    fn save_intents(&mut self, id: ConversationId, intents: &[Intent]) -> Result<(), StoreError> {
+        let record = wire::GroupIntents { intents: intents.iter().map(Into::into).collect() };
+        self.store.put_group_record(id, GroupRecordKind::Intents, &[], &record.encode_to_vec())?;
+        self.edit_log_state(id)?.has_intents = !intents.is_empty();
+        self.changes.memberships.insert(id);
+        self.flush()
+    }
+}
+
+/// Returns `account_ids` without repetitions, ascending.
+pub(in crate::history) fn deduplicate(account_ids: Vec<AccountId>) -> Vec<AccountId> {
+    BTreeSet::from_iter(account_ids).into_iter().collect()
+}
+
+/// Returns the version of the last entry with which `author` has carried out `intent`.
+fn find_entry_version(log: &GroupLog, author: AccountId, intent: &Intent) -> Option<u64> {
+    let mut entries = log.list_entries_after(intent.base_version).iter();
+    entries.rfind(|it| it.intent_id == Some(intent.id) && it.author.account_id == author).map(|entry| entry.version)
+}
+
+/// Returns the part of `intent` that is not in `log`. Only a removal of others together with its `author` has two entries.
+fn find_remaining_action<'a>(log: &GroupLog, author: AccountId, intent: &'a Intent) -> Option<Cow<'a, IntentAction>> {
+    let Some(version) = find_entry_version(log, author, intent) else { return Some(Cow::Borrowed(&intent.action)) };
+    let is_leaving = matches!(&intent.action, IntentAction::Remove(ids) if ids.contains(&author));
+    let has_stayed = log.find_join_version(author).is_some_and(|join_version| join_version < version);
+    (is_leaving && has_stayed).then(|| Cow::Owned(IntentAction::Remove(vec![author])))
+}

@@ -1,0 +1,277 @@
+//! Groups whose members the relay orders in a log.
+
+mod stalling_proxy;
+
+use ruvo_client::{AccountId, Change, Content, ConversationId, GroupPolicy, Receipt, StateScope};
+use stalling_proxy::StallingProxy;
+
+use crate::change_tags::build_removal;
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::relay_rollbacks::{roll_back_disks, save_disks};
+use crate::removals::stores_text;
+use crate::restores::{back_up_relay, restore_relay};
+use crate::sdk_device::{
+    SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry,
+};
+
+/// Returns new accounts, and a group that the first has created with those before `member_count`. They have it.
+fn create_group<const COUNT: usize>(
+    cluster: &TestCluster,
+    member_count: usize,
+) -> ([SdkDevice; COUNT], ConversationId) {
+    let devices = [(); COUNT].map(|()| SdkDevice::create_account(cluster));
+    devices[0].set_group_logs(true).unwrap();
+    let member_ids: Vec<_> = devices[1..member_count].iter().map(|device| device.account_id()).collect();
+    let group_id = devices[0].upload(devices[0].create_group(&member_ids)).conversation_id;
+    devices[1..member_count].iter().for_each(|device| _ = device.sync_once());
+    (devices, group_id)
+}
+
+fn build_add(device: &SdkDevice) -> Change {
+    Change::AddMembers(vec![device.account_id()])
+}
+
+fn build_promotion(device: &SdkDevice) -> Change {
+    Change::AddAdmins(vec![device.account_id()])
+}
+
+fn build_title(title: &'static str) -> Change {
+    Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: title.into() }
+}
+
+fn read_title(device: &SdkDevice, group_id: ConversationId) -> Option<String> {
+    let value = device.get_state(group_id, StateScope::Conversation, "title").unwrap();
+    value.map(|value| String::from_utf8(value.into()).unwrap())
+}
+
+fn is_member(observer: &SdkDevice, group_id: ConversationId, account_id: AccountId) -> bool {
+    observer.list_members(group_id).unwrap().iter().any(|member| member.account_id == account_id)
+}
+
+fn get_failure_code(device: &SdkDevice, receipt: &Receipt) -> &'static str {
+    device.wait_for_acknowledgement(receipt, TIMEOUT).unwrap_err().code()
+}
+
+/// Makes `admin` add `added` through an uplink that stalls until `overtake` has returned, and leaves `admin` offline.
+fn add_late(
+    cluster: &TestCluster,
+    group_id: ConversationId,
+    admin: &SdkDevice,
+    added: &SdkDevice,
+    overtake: impl FnOnce(),
+) {
+    let proxy = StallingProxy::attach(cluster, admin);
+    proxy.stall_upload(|| _ = admin.submit(group_id, build_add(added)).unwrap());
+    admin.disconnect();
+    admin.update_relay_config(cluster.client_config()).unwrap();
+    overtake();
+    proxy.resume_uplink();
+}
+
+#[test]
+fn member_of_a_concurrent_add_gets_every_message_after_its_acknowledgement() {
+    let cluster = TestCluster::start();
+    let ([creator, admin, sender, reader], group_id) = create_group(&cluster, 2);
+    creator.publish(group_id, build_promotion(&admin));
+    add_late(&cluster, group_id, &admin, &reader, || creator.publish(group_id, build_add(&sender)));
+    reader.sync_once();
+    assert_eq!(reader.list_conversations().unwrap(), [], "the relay has accepted an add that follows an old version");
+
+    sender.sync_once();
+    admin.sync_once();
+    sender.send(group_id, "after both adds");
+    sender.publish(group_id, build_removal(&sender));
+    reader.sync_once();
+    assert_converged(&[&reader], group_id, &["after both adds"]);
+}
+
+#[test]
+fn add_that_races_with_a_removal_reveals_nothing_to_the_removed_member() {
+    let cluster = TestCluster::start();
+    let ([creator, admin, removed, added], group_id) = create_group(&cluster, 3);
+    creator.publish(group_id, build_promotion(&admin));
+    add_late(&cluster, group_id, &admin, &added, || creator.publish(group_id, build_removal(&removed)));
+
+    admin.sync_once();
+    added.sync_once();
+    added.send(group_id, "secret");
+    run_sync_rounds(&[&removed, &creator, &admin, &added]);
+    assert!(!stores_text(&removed, "secret"));
+    assert_converged(&[&creator, &admin, &added], group_id, &["secret"]);
+}
+
+#[test]
+fn leave_after_a_rollback_hides_no_acknowledged_message() {
+    let cluster = TestCluster::start();
+    let ([admin, member, phone], group_id) = create_group(&cluster, 3);
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone]);
+    save_disks(&cluster);
+    phone.send(group_id, "saved");
+    admin.sync_once();
+    roll_back_disks(&cluster);
+
+    laptop.publish(group_id, build_removal(&laptop));
+    run_sync_rounds(&[&admin, &member, &phone, &laptop]);
+    assert_converged(&[&admin, &member, &phone, &laptop], group_id, &["saved"]);
+    assert_eq!(phone.list_failed_operations(group_id).unwrap(), []);
+}
+
+#[test]
+fn gap_in_an_offline_admin_delays_no_message() {
+    let cluster = TestCluster::start();
+    let ([admin, sender, recipient], group_id) = create_group(&cluster, 3);
+    let direct_id = sender.open_conversation(&recipient);
+    for is_blocked in [true, false] {
+        sender.set_blocked(admin.account_id(), is_blocked, TIMEOUT).unwrap();
+    }
+    sender.sync_once();
+    sender.send_text(group_id, "first").unwrap();
+    sender.send(direct_id, "second");
+    recipient.sync_once();
+    assert_eq!([group_id, direct_id].map(|id| recipient.read_texts(id)), [["first"], ["second"]]);
+}
+
+#[test]
+fn blocks_and_expiry_hide_no_removal() {
+    let cluster = start_cluster_with_short_retention();
+    let ([admin, sender, removed], group_id) = create_group(&cluster, 3);
+    sender.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
+    sender.disconnect();
+    admin.publish(group_id, build_removal(&removed));
+    wait_for_expiry();
+    sender.send(group_id, "secret");
+    run_sync_rounds(&[&removed, &sender]);
+    assert!(!stores_text(&removed, "secret") && !is_member(&sender, group_id, removed.account_id()));
+}
+
+#[test]
+fn offline_operations_follow_the_changes_before_them() {
+    let cluster = TestCluster::start();
+    let [admin, removed, added] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
+    admin.set_group_logs(true).unwrap();
+    let group_id = admin.create_group(&[removed.account_id()]).unwrap().conversation_id;
+    let message_id = admin.send_text(group_id, "first").unwrap().operation_id;
+    let (send, edit) = (Change::Send(Content::from_text("second")), Content::from_text("edited"));
+    let changes = [build_add(&added), build_removal(&removed), send, Change::Edit { message_id, content: edit }];
+    admin.submit_batch(group_id, changes).unwrap();
+    assert!(is_member(&admin, group_id, added.account_id()) && !is_member(&admin, group_id, removed.account_id()));
+    assert!(!admin.has_gap(group_id));
+
+    run_sync_rounds(&[&admin.restart(), &removed, &added]);
+    assert_converged(&[&removed], group_id, &["first"]);
+    assert_converged(&[&added], group_id, &["second"]);
+}
+
+#[test]
+fn message_fails_with_the_removal_before_it() {
+    let cluster = TestCluster::start();
+    let ([creator, admin, member], group_id) = create_group(&cluster, 3);
+    creator.publish(group_id, build_promotion(&admin));
+    admin.sync_once();
+    creator.publish(group_id, Change::RemoveAdmins(vec![admin.account_id()]));
+    let receipts = admin.submit_batch(group_id, [build_removal(&member), Change::Send(Content::from_text("secret"))]);
+    let codes: Vec<_> = receipts.unwrap().iter().map(|receipt| get_failure_code(&admin, receipt)).collect();
+    assert_eq!(codes, ["not_admin", "members_changed"]);
+
+    admin.send(group_id, "later");
+    run_sync_rounds(&[&member, &creator, &admin]);
+    assert_converged(&[&member, &creator, &admin], group_id, &["later"]);
+}
+
+#[test]
+fn removed_member_cannot_write_but_deletes() {
+    let cluster = TestCluster::start();
+    let ([admin, removed], group_id) = create_group(&cluster, 2);
+    let message_id = removed.send(group_id, "regretted");
+    admin.publish(group_id, build_removal(&removed));
+    assert_eq!(get_failure_code(&removed, &removed.send_text(group_id, "late").unwrap()), "not_member");
+    removed.publish(group_id, Change::Delete { message_id });
+    run_sync_rounds(&[&admin, &removed]);
+    assert!(!stores_text(&admin, "regretted") && !stores_text(&admin, "late") && !admin.has_gap(group_id));
+}
+
+#[test]
+fn successor_gets_only_the_current_state_from_an_admin_that_leaves_at_once() {
+    let cluster = TestCluster::start();
+    let ([admin, successor], group_id) = create_group(&cluster, 1);
+    admin.publish_all(
+        group_id,
+        [build_title("overwritten"), build_title("current"), build_add(&successor), build_removal(&admin)],
+    );
+    successor.sync_once();
+    assert_eq!(read_title(&successor, group_id).as_deref(), Some("current"));
+    assert!(!stores_text(&successor, "overwritten") && !successor.has_gap(group_id));
+    assert!(successor.list_members(group_id).unwrap()[0].is_admin);
+}
+
+#[test]
+fn new_member_has_a_gap_until_an_adder_with_a_gap_has_the_current_state() {
+    let cluster = start_cluster_with_short_retention();
+    let ([admin, writer, added], group_id) = create_group(&cluster, 2);
+    admin.publish(group_id, build_title("overwritten"));
+    writer.publish(group_id, build_title("current"));
+    wait_for_expiry();
+    admin.publish(group_id, build_add(&added));
+    added.sync_once();
+    assert_eq!((read_title(&added, group_id), added.has_gap(group_id)), (None, true));
+
+    run_sync_rounds(&[&admin, &writer, &added]);
+    assert_eq!((read_title(&added, group_id).as_deref(), added.has_gap(group_id)), (Some("current"), false));
+    assert!(!stores_text(&added, "overwritten"));
+}
+
+#[test]
+fn policy_limits_posts_to_admins_and_the_log_names_the_authors() {
+    let cluster = TestCluster::start();
+    let ([admin, member], group_id) = create_group(&cluster, 2);
+    let policy = GroupPolicy { only_admins_post: true, only_admins_write_state: false };
+    admin.publish(group_id, Change::SetPolicy(policy));
+    assert_eq!(get_failure_code(&member, &member.send_text(group_id, "stale").unwrap()), "not_admin");
+    assert_eq!(member.send_text(group_id, "informed").unwrap_err().code(), "not_admin");
+    member.publish(group_id, build_title("allowed"));
+    admin.publish(group_id, build_promotion(&member));
+    member.sync_once();
+    member.send(group_id, "promoted");
+    admin.sync_once();
+    assert_converged(&[&admin, &member], group_id, &["promoted"]);
+
+    assert_eq!(member.get_group_policy(group_id).unwrap(), policy);
+    let entries = member.read_group_log(group_id, 1, 10).unwrap();
+    assert!(entries.iter().all(|entry| entry.author.account_id == admin.account_id()));
+    assert_eq!(
+        (entries[0].changes.policy, &entries[1].changes.promoted[..]),
+        (Some(policy), &[member.account_id()][..])
+    );
+}
+
+#[test]
+fn restored_backup_repeats_no_change_and_sends_nothing_to_later_members() {
+    let cluster = TestCluster::start();
+    let ([admin, member, later], group_id) = create_group(&cluster, 2);
+    admin.submit_batch(group_id, [build_removal(&member), Change::Send(Content::from_text("alone"))]).unwrap();
+    let restored = admin.copy(&cluster);
+    admin.sync_once();
+    admin.publish_all(group_id, [build_add(&member), build_add(&later)]);
+
+    assert_eq!(restored.sync_once().held_count, 0);
+    run_sync_rounds(&[&member, &later, &restored]);
+    assert_eq!(restored.list_members(group_id).unwrap().len(), 3);
+    assert_eq!(restored.read_texts(group_id), ["alone"]);
+    assert!(!stores_text(&member, "alone") && !stores_text(&later, "alone"));
+}
+
+#[test]
+fn member_gives_a_restored_relay_its_lost_entries() {
+    let cluster = TestCluster::start();
+    let ([admin, member, sender, removed], group_id) = create_group(&cluster, 4);
+    back_up_relay(&cluster);
+    admin.publish(group_id, build_removal(&removed));
+    member.sync_once();
+    restore_relay(&cluster);
+    member.send(group_id, "by the informed member");
+    sender.send(group_id, "by the other");
+    run_sync_rounds(&[&removed, &sender, &member, &admin]);
+    assert_converged(&[&admin, &member, &sender], group_id, &["by the informed member", "by the other"]);
+    assert!(removed.read_texts(group_id).is_empty());
+}
