@@ -36,6 +36,11 @@ export interface SendOptions extends RelationOptions {
   isSilent?: boolean;
 }
 
+export interface RevokeOptions extends WaitOptions {
+  /** Revokes although that discards the only copy of some history, which otherwise fails with `only_copy`. */
+  force?: boolean;
+}
+
 export interface ReadOptions {
   /** The page starts beyond this position, or without it at that end of the history. */
   after?: Position | undefined;
@@ -144,8 +149,8 @@ export class Client {
   }
 
   /** Revokes a device of the account, which may be this one but not the last. */
-  revokeDevice(deviceId: DeviceId, options?: WaitOptions): Promise<void> {
-    return this.#caller.wait("revokeDevice", options, deviceId);
+  revokeDevice(deviceId: DeviceId, options?: RevokeOptions): Promise<void> {
+    return this.#caller.wait(options?.force ? "forceRevokeDevice" : "revokeDevice", options, deviceId);
   }
 
   /** Replaces the account's recovery key, and returns the new one only this once. After a failure, repeat the call. */

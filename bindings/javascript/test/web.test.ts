@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { createHash, randomBytes, X509Certificate } from "node:crypto";
-import { readdir, readFile, writeFile } from "node:fs/promises";
+import { readdir, readFile, rename, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test, type TestContext } from "node:test";
 
@@ -207,6 +207,63 @@ test("tabs share one device, and the second takes over without missing a message
     await second.evaluate(() => ruvo.deleteDevice("device").then(() => shared.getErrorCode(ruvo.openDevice("device")))),
     "no_device",
   );
+});
+
+test("each send of a tab that outlives several leaders is stored once, or reported as interrupted", async (context) => {
+  const { browser, page: first, friend, conversationId } = await createPair(context);
+  const leaders = [first];
+  while (leaders.length < 4) leaders.push(await openDevice(browser));
+  const sender = await openDevice(browser);
+  const sending = sender.evaluate(async (id) => {
+    await client.connect();
+    const outcomes: string[] = [];
+    while (document.title !== "stop")
+      outcomes.push(await shared.getErrorCode(client.sendText(id, String(outcomes.length))));
+    return outcomes;
+  }, conversationId);
+  const countMessages = () =>
+    sender.evaluate(async (id) => (await shared.readTexts(client, id)).length, conversationId);
+  for (const leader of leaders) {
+    await leader.close();
+    const messageCount = await countMessages();
+    await waitUntil("further sends", async () => (await countMessages()) > messageCount + 5);
+  }
+  await sender.evaluate(() => (document.title = "stop"));
+  const outcomes = await sending;
+
+  const texts = await sender.evaluate((id) => shared.readTexts(client, id), conversationId);
+  assert.deepEqual(
+    outcomes.filter((outcome) => !["no error", "interrupted"].includes(outcome)),
+    [],
+  );
+  const expectedTexts = outcomes.flatMap((outcome, index) =>
+    outcome === "no error" || texts.includes(String(index)) ? String(index) : [],
+  );
+  await assertDelivered(sender, friend, conversationId, expectedTexts);
+});
+
+test("a backlog is decrypted by other workers, or without them if their script is missing", async (context) => {
+  const { page, friend, conversationId } = await createPair(context);
+  const texts = generateTexts(4_000);
+  const assertBacklogDelivered = async (start: number, end: number) => {
+    await page.evaluate(() => client.disconnect());
+    await friend.sendBatch(conversationId, texts.slice(start, end));
+    await friend.flush();
+    await assertDelivered(page, friend, conversationId, texts.slice(0, end));
+  };
+  const assetDirectory = join(PAGE_DIRECTORY, "dist/assets");
+  const scriptPath = join(
+    assetDirectory,
+    (await readdir(assetDirectory)).find((name) => name.startsWith("decryption")) ?? "",
+  );
+  await rename(scriptPath, `${scriptPath}.hidden`);
+  await assertBacklogDelivered(0, 2_000).finally(() => rename(`${scriptPath}.hidden`, scriptPath));
+
+  const workerUrls: string[] = [];
+  page.on("worker", (worker) => workerUrls.push(worker.url()));
+  await assertBacklogDelivered(2_000, 4_000);
+  assert.match(workerUrls.join(), /decryption-worker/);
+  await waitUntil("the end of the idle workers", () => page.workers().length === 1);
 });
 
 test("a full quota refuses sends and downloads, and loses neither", async (context) => {

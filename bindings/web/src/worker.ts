@@ -1,7 +1,8 @@
 // The worker of one client, which serves all clients of its directory while it is the leader. See `protocol.ts`.
 
-import loadModule, { Host, mountStore } from "#wasm";
+import loadModule, { getModule, Host, mountStore, setDecryptionPool } from "#wasm";
 
+import { DecryptionPool } from "./decryption-pool.js";
 import { getStoreDirectory, retryWhileInUse, STORES_DIRECTORY } from "./files.js";
 import {
   type Announcement,
@@ -79,6 +80,8 @@ async function loadStore({ store }: Names): Promise<void> {
     loadModule(),
     createMarker(store),
   ]);
+  const pool = new DecryptionPool(getModule());
+  setDecryptionPool((request) => pool.decrypt(request));
   await retryWhileInUse(() => mountStore(`${STORES_DIRECTORY}/${store}/database`, headers, contents));
 }
 

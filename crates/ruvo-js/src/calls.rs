@@ -45,6 +45,8 @@ define_calls! {
     listDevices() => client.list_devices()?;
     approveLink(code: String, timeoutMs: Timeout) => client.approve_link_async(&code.parse()?, timeoutMs).await?;
     revokeDevice(deviceId: DeviceId, timeoutMs: Timeout) => client.revoke_device_async(deviceId, timeoutMs).await?;
+    forceRevokeDevice(deviceId: DeviceId, timeoutMs: Timeout) =>
+        client.force_revoke_device_async(deviceId, timeoutMs).await?;
     replaceRecoveryKey(timeoutMs: Timeout) => client.replace_recovery_key_async(timeoutMs).await?;
     computeSafetyNumber(accountId: AccountId, timeoutMs: Timeout) =>
         client.compute_safety_number_async(accountId, timeoutMs).await?;

@@ -2,11 +2,37 @@
 
 use std::rc::Rc;
 
+use ruvo_client::runtime;
 use sqlite_wasm_vfs::sahpool::{OpfsSAHPoolCfgBuilder, install};
 use wasm_bindgen::prelude::*;
 use web_sys::FileSystemSyncAccessHandle;
 
 use crate::host::Host;
+
+#[wasm_bindgen(start)]
+fn initialize_module() {
+    console_error_panic_hook::set_once();
+}
+
+/// Returns the compiled module, which other workers can instantiate.
+#[wasm_bindgen(js_name = getModule, unchecked_return_type = "WebAssembly.Module")]
+pub fn get_module() -> JsValue {
+    wasm_bindgen::module()
+}
+
+/// See [`runtime::set_decryption_pool`].
+#[wasm_bindgen(js_name = setDecryptionPool)]
+pub fn set_decryption_pool(
+    #[wasm_bindgen(unchecked_param_type = "(request: Uint8Array) => Promise<Uint8Array>")] decrypt: js_sys::Function,
+) {
+    runtime::set_decryption_pool(decrypt);
+}
+
+/// See [`runtime::decrypt_request`].
+#[wasm_bindgen(js_name = decryptRequest)]
+pub fn decrypt_request(request: Vec<u8>) -> Vec<u8> {
+    runtime::decrypt_request(request)
+}
 
 /// Makes the directory `pool_path` of OPFS hold the database and its log, and the two handles the payload files.
 #[wasm_bindgen(js_name = mountStore)]
@@ -15,7 +41,6 @@ pub async fn mount_store(
     headers: FileSystemSyncAccessHandle,
     contents: FileSystemSyncAccessHandle,
 ) -> Result<(), JsError> {
-    console_error_panic_hook::set_once();
     ruvo_client::store::set_payload_handles(headers, contents);
     install::<sqlite_wasm_rs::WasmOsCallback>(&OpfsSAHPoolCfgBuilder::new().directory(&pool_path).build(), true)
         .await?;

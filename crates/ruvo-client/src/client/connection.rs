@@ -358,7 +358,7 @@ impl Worker {
         });
         for job in device.take_decryption_jobs() {
             let handle = self.handle.clone();
-            runtime::spawn_job(move || handle.send_command(Command::Decrypted(job.run())));
+            runtime::spawn_decryption(job, move |batch| handle.send_command(Command::Decrypted(batch)));
         }
         self.handle.status.lock().has_incomplete_send =
             self.session.last_sequence() > self.session.completed_sequence();

@@ -93,7 +93,8 @@ impl Client {
             shared: Arc::new(Shared {
                 process_id: ProcessId::current(),
                 device: Mutex::new(Some(device)),
-                waiting_caller_count: Arc::default(),
+                // In a browser, a caller cannot run until the step ends, so there may always be one.
+                waiting_caller_count: Arc::new(AtomicUsize::new(cfg!(target_family = "wasm").into())),
                 listener: Mutex::new(None),
                 subscribers: Mutex::default(),
                 progress: Mutex::new(progress),

@@ -1,5 +1,8 @@
 //! The part of receiving that needs no stored state, and so runs on several cores: Megolm decryption and parsing.
 
+#[cfg(target_family = "wasm")]
+pub mod remote;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -88,7 +91,7 @@ impl DecryptionJob {
         // A ratchet advances cheaply only from one message to the next, so the messages of a key share one.
         let mut ratchets = HashMap::default();
         let decrypt_task = |task: &DecryptionTask| {
-            task.decrypt(ratchets.entry(Arc::as_ptr(&task.key)).or_insert_with(|| task.import_key()))
+            task.decrypt(ratchets.entry(Arc::as_ptr(&task.key)).or_insert_with(|| import_key(&task.key)))
         };
         DecryptedBatch { batch_id: self.batch_id, messages: self.tasks.iter().map(decrypt_task).collect() }
     }
@@ -96,30 +99,37 @@ impl DecryptionJob {
 
 impl DecryptionTask {
     pub fn run(&self) -> DecryptedMessage {
-        self.decrypt(&mut self.import_key())
-    }
-
-    fn import_key(&self) -> InboundGroupSession {
-        InboundGroupSession::import(&self.key, SessionConfig::version_1())
+        self.decrypt(&mut import_key(&self.key))
     }
 
     fn decrypt(&self, ratchet: &mut InboundGroupSession) -> DecryptedMessage {
-        let message = MegolmMessage::from_bytes(&self.ciphertext).ok();
-        let message = message.filter(|message| message.message_index() == self.message_index);
+        self.parse_plaintext(decrypt_message(ratchet, self.message_index, &self.ciphertext))
+    }
+
+    fn parse_plaintext(&self, plaintext: Option<Bytes>) -> DecryptedMessage {
         let mut key_cutoffs = Vec::new();
-        let result = match message.and_then(|message| ratchet.decrypt(&message).ok()) {
-            Some(decrypted) => Ok(match OperationBatch::decode(Bytes::from(decrypted.plaintext)) {
-                Ok(mut batch) => {
-                    key_cutoffs = std::mem::take(&mut batch.key_cutoffs);
-                    parse_operations(batch)
-                }
-                Err(error) => vec![Err(error.into())],
-            }),
+        let result = match plaintext.map(OperationBatch::decode) {
+            Some(Ok(mut batch)) => {
+                key_cutoffs = std::mem::take(&mut batch.key_cutoffs);
+                Ok(parse_operations(batch))
+            }
+            Some(Err(error)) => Ok(vec![Err(error.into())]),
             None => Err(self.ciphertext.clone()),
         };
         let Self { session, message_index, authorization, .. } = *self;
         DecryptedMessage { session, message_index, result, key_cutoffs, authorization }
     }
+}
+
+fn import_key(key: &ExportedSessionKey) -> InboundGroupSession {
+    InboundGroupSession::import(key, SessionConfig::version_1())
+}
+
+/// Returns `None` if the encoding, the index, the signature or the MAC of `ciphertext` is invalid.
+fn decrypt_message(ratchet: &mut InboundGroupSession, message_index: u32, ciphertext: &[u8]) -> Option<Bytes> {
+    let message =
+        MegolmMessage::from_bytes(ciphertext).ok().filter(|message| message.message_index() == message_index)?;
+    Some(ratchet.decrypt(&message).ok()?.plaintext.into())
 }
 
 /// Returns the index of an encoded [`MegolmMessage`] without copying its ciphertext. A version byte precedes Protobuf

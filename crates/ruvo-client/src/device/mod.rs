@@ -50,7 +50,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use changes::ChangeCursor;
 use context::Context;
-pub use decryption::{DecryptedBatch, get_thread_pool};
+#[cfg(target_family = "wasm")]
+pub use decryption::remote::decrypt_request;
+pub use decryption::{DecryptedBatch, DecryptionJob, get_thread_pool};
 pub use delivery_receipts::Delivery;
 pub use group_admission::find_needed_authorization;
 use group_logs::GroupLogs;

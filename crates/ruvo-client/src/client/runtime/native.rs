@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 pub(in crate::client) use tokio::task::yield_now;
 
 use super::{BoxFuture, Transport, await_with_timeout};
-use crate::device::get_thread_pool;
+use crate::device::{DecryptedBatch, DecryptionJob, get_thread_pool};
 use crate::{Error, ProcessId, Result};
 
 /// Runs all work of any number of clients on one thread. It has no influence on their keys.
@@ -89,7 +89,8 @@ pub(in crate::client) fn create_transport(connector: Connector) -> Box<dyn Trans
 }
 
 /// Runs `job` on the threads that decrypt.
-pub(in crate::client) fn spawn_job(job: impl FnOnce() + Send + 'static) {
+pub(in crate::client) fn spawn_decryption(job: DecryptionJob, report: impl FnOnce(DecryptedBatch) + Send + 'static) {
+    let job = move || report(job.run());
     match EXECUTOR.get() {
         Some(executor) => executor.spawn(Box::pin(async { job() })),
         None => get_thread_pool().spawn_fifo(job),
