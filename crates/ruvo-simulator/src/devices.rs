@@ -2,6 +2,7 @@
 
 mod clock_probe;
 mod device;
+mod groups;
 mod ledger;
 mod requests;
 mod workload;
@@ -67,6 +68,7 @@ impl Devices {
             may_lose_link_records,
             may_have_wrong_time,
             has_feature_version_1,
+            may_change_epoch: scenario.severity > Severity::Minority,
             ..Ledger::default()
         };
         let mut devices = Self { scenario, config, devices: Vec::new(), ledger, is_workload_running: true };
@@ -218,6 +220,7 @@ impl Devices {
     pub fn start_drain(&mut self) {
         tracing::debug!("the drain starts");
         self.ledger.late_operation_ids.clear();
+        self.ledger.groups.iter_mut().for_each(|group| group.acknowledged_version = group.version());
         for device in &mut self.devices {
             device.store.record.is_drained = false;
             device.process.iter_mut().for_each(|process| process.final_check_id = None);
@@ -238,6 +241,10 @@ impl Devices {
             if process.final_check_id.is_none() {
                 // A late proof of a rollback ends the session, and its successor must acknowledge the envelopes too.
                 device.store.credentials.subscribe = true;
+                let account_id = self.ledger.get_account_id(device.mailbox.account_index);
+                groups::build_final_requests(account_id, &self.ledger)
+                    .into_iter()
+                    .for_each(|it| device.send_request(it));
                 let check_id = device.check_mailbox(&mut self.ledger);
                 device.process.iter_mut().for_each(|process| process.final_check_id = check_id);
             }
@@ -324,6 +331,11 @@ impl Devices {
                 account.risk = cluster.oracle.get_risk(hash);
             }
         }
+        let Ledger { accounts, groups, may_lose_data, may_have_lost_groups, .. } = &mut self.ledger;
+        let group_risks = groups.iter().map(|group| cluster.oracle.get_risk(group.group_id().shard_hash()));
+        let mut risks = accounts.iter().map(|account| account.risk).chain(group_risks);
+        *may_have_lost_groups |=
+            *may_lose_data && risks.any(|risk| risk.loss_time.is_some() || risk.has_second_bootstrap);
     }
 
     fn install_device(&mut self, mailbox: MailboxKey, token_expiry_ms: Option<u64>, scheduler: &mut Scheduler) {

@@ -34,7 +34,7 @@ const OUTAGE_SHARE: f64 = 0.04;
 const SEVERITY_WEIGHTS: [(Severity, u32); 4] =
     [(Severity::Minority, 9), (Severity::EpochChange, 2), (Severity::MajorityPerShard, 5), (Severity::DataLoss, 4)];
 
-const ACTIVITY_WEIGHTS: [(Activity, u32); 14] = [
+const ACTIVITY_WEIGHTS: [(Activity, u32); 15] = [
     (Activity::Send, 100),
     (Activity::SendBurst, 8),
     (Activity::CheckMailbox, 15),
@@ -49,6 +49,7 @@ const ACTIVITY_WEIGHTS: [(Activity, u32); 14] = [
     (Activity::DeleteAccount, 1),
     (Activity::SetPushToken, 2),
     (Activity::Peek, 4),
+    (Activity::UseGroup, 50),
 ];
 
 const FAULT_WEIGHTS: [(Fault, u32); 29] = [

@@ -69,6 +69,8 @@ pub struct DeviceProcess {
     connect_time: Time,
     min_sequence: u64,
     min_device_list_version: u32,
+    /// That of the connection's `Welcome`, or of its last `GroupHeadChanged`.
+    group_sequence: u64,
     /// The least sequence that may answer each outstanding check.
     checks: VecDeque<(u64, u64)>,
 }
@@ -118,6 +120,7 @@ impl Device {
             connect_time: Time::ZERO,
             min_sequence: 0,
             min_device_list_version: 0,
+            group_sequence: 0,
             checks: VecDeque::new(),
         });
     }
@@ -211,7 +214,15 @@ impl Device {
                 next_cursor.is_some_and(|it| it.position.is_none());
         }
         match event {
-            Event::LoggedIn(welcome) => self.handle_welcome(&welcome, context)?,
+            Event::LoggedIn(welcome) => {
+                process.group_sequence = welcome.group_sequence();
+                self.handle_welcome(&welcome, context)?
+            }
+            Event::GroupHeadChanged(change) => {
+                let account_id = ledger.get_account_id(self.mailbox.account_index);
+                process.group_sequence = ledger.check_head_change(account_id, &change, process.group_sequence)?;
+                scheduler.add_count("groups.head_changes", 1);
+            }
             Event::Disconnected(DisconnectReason::Violation(violation)) => return Err(violation.to_string()),
             Event::Envelopes { first_sequence, envelopes, cursor } => {
                 let operation_ids = (first_sequence..)
@@ -252,6 +263,9 @@ impl Device {
             Event::SendCompleted { send_sequence, result } => {
                 ledger.record_completion(self.store.find_send(send_sequence).operation_id, result.as_deref())?;
                 scheduler.add_count("completed_sends", 1);
+                if let Some(refusal) = result.and_then(|result| result.refusal) {
+                    scheduler.add_count(&format!("refused_sends.{:?}", refusal.code()), 1);
+                }
                 process.unstored.push(Unstored::Completion { send_sequence });
             }
             Event::SendDeferred(error) => scheduler.add_count(&format!("deferred_sends.{:?}", error.code()), 1),
@@ -262,10 +276,7 @@ impl Device {
                     result => expectation.check_response(result, process.connect_time, ledger, scheduler)?,
                 }
             }
-            Event::Disconnected(_)
-            | Event::DeviceListChanged { .. }
-            | Event::GroupHeadChanged(_)
-            | Event::Stopped(_) => {}
+            Event::Disconnected(_) | Event::DeviceListChanged { .. } | Event::Stopped(_) => {}
         }
         Ok(())
     }

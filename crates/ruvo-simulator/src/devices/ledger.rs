@@ -12,6 +12,7 @@ use ruvo_protocol::{AccountId, DeviceIndex};
 use ruvo_replication::is_recovered_epoch;
 use ruvo_session::test_identity::TestAccount;
 
+use super::groups::{GroupModel, GroupSend};
 use crate::cluster::Risk;
 use crate::scheduler::Time;
 use crate::{CheckResult, ensure};
@@ -37,7 +38,11 @@ pub struct Ledger {
     pub may_have_early_time: bool,
     /// Whether the node of the current device may serve a fork of its home shard.
     pub may_serve_fork: bool,
+    pub may_change_epoch: bool,
+    /// Whether the range of a group or of an account has been at risk.
+    pub may_have_lost_groups: bool,
     pub accounts: Vec<AccountModel>,
+    pub groups: Vec<GroupModel>,
     pub operations: Vec<OperationModel>,
     /// The operations with an unknown outcome whose first receipt followed the start of the last drain.
     pub late_operation_ids: BTreeSet<OperationId>,
@@ -104,6 +109,8 @@ pub struct OperationModel {
     pub recipients: Vec<RecipientModel>,
     /// The send breaks a rule, so that the relay must refuse it permanently.
     pub is_invalid: bool,
+    /// With a group, only the result shows whether it was refused.
+    pub group: Option<GroupSend>,
     pub is_complete: bool,
     /// Whether any device has received it.
     pub is_received: bool,
@@ -253,7 +260,7 @@ impl Ledger {
     /// Records that the relay has promised to complete the operation without further action by its sender.
     pub fn record_acceptance(&mut self, operation_id: OperationId) -> CheckResult {
         let model = &mut self.operations[operation_id as usize];
-        if !model.is_invalid {
+        if !model.is_invalid && (model.group.is_none() || model.is_complete) {
             ensure!(
                 model.operation.outcome != Outcome::Refused,
                 "operation {operation_id} of a revoked device was accepted"
@@ -265,6 +272,22 @@ impl Ledger {
 
     /// Records and checks the outcome of a send. A sender that restarts may learn it again.
     pub fn record_completion(&mut self, operation_id: OperationId, result: Option<&SendResult>) -> CheckResult {
+        let model = &self.operations[operation_id as usize];
+        if let Some(send) = model.group.filter(|_| !model.is_complete && !model.is_invalid) {
+            let (sender, is_refused) = (model.sender, result.is_some_and(|result| result.refusal.is_some()));
+            // Another copy of the sender may have confirmed a refusal, so the outcome stays unknown.
+            if !is_refused && self.get_mailbox(sender).is_cloned {
+                return Ok(());
+            }
+            self.check_group_result(send, self.get_account_id(sender.account_index), result)?;
+            let model = &mut self.operations[operation_id as usize];
+            ensure!(
+                model.operation.outcome != Outcome::Refused,
+                "operation {operation_id} of a revoked device was accepted"
+            );
+            model.is_invalid = is_refused;
+            model.operation.outcome = if is_refused { Outcome::Refused } else { Outcome::Acknowledged };
+        }
         self.record_acceptance(operation_id)?;
         // Another copy of the sender may have confirmed the result, and so discarded it.
         if !self.get_mailbox(self.operations[operation_id as usize].sender).is_cloned {
@@ -304,7 +327,7 @@ impl Ledger {
         if !std::mem::replace(is_received, true) && operation.outcome == Outcome::Unknown {
             self.late_operation_ids.insert(operation_id);
         }
-        let OperationModel { sender, recipients, .. } = &self.operations[operation_id as usize];
+        let OperationModel { sender, recipients, group, .. } = &self.operations[operation_id as usize];
         let is_named = |recipient: &RecipientModel| {
             recipient.account_index == key.account_index && recipient.header_indexes.contains(&key.device_index)
         };
@@ -312,9 +335,10 @@ impl Ledger {
             if recipients.iter().any(is_named) { build_header(operation_id, key.device_index) } else { Bytes::new() };
         ensure!(
             envelope.header == header
+                && envelope.group_authorization == self.encode_authorization(*group)
                 && envelope.sender_account_id == self.get_account_id(sender.account_index).0[..]
                 && envelope.sender_device_index == sender.device_index.0,
-            "envelope {sequence}, of operation {operation_id}, has a wrong header or sender"
+            "envelope {sequence}, of operation {operation_id}, has a wrong header, group or sender"
         );
         let position = (if self.may_lose_data { epoch } else { 0 }, sequence);
         if self.accounts[key.account_index].risk.may_roll_back_silently() {

@@ -8,6 +8,7 @@ use ruvo_protocol::wire::{
 };
 
 use super::DeviceTask;
+use super::groups::GroupExpectation;
 use super::ledger::{Exclusion, Ledger, MailboxKey};
 use crate::scheduler::{Scheduler, Time};
 use crate::{CheckResult, ensure};
@@ -28,6 +29,7 @@ pub enum Expectation {
     Deletion { account_index: usize },
     PushToken,
     PeekedEnvelope { mailbox: MailboxKey, sequence: u64 },
+    Group(GroupExpectation),
 }
 
 /// Returns a request by which the account with `account_index` blocks a random other one.
@@ -159,6 +161,7 @@ impl Expectation {
                     ensure!(ledger.claimed_keys.insert(prekey.key) || may_repeat, "a one-time key was claimed twice");
                 }
             }
+            (Self::Group(expectation), result) => expectation.check_response(result, ledger, scheduler)?,
             (Self::PublishedPrekeys | Self::PushToken, Ok(None)) => {}
             (Self::Block { account_index, blocked_index }, Ok(None)) => {
                 ledger.accounts[account_index].blocks.insert(blocked_index, Exclusion::Confirmed);

@@ -2,9 +2,11 @@
 
 use ruvo_checker::payload::Stamp;
 use ruvo_checker::{Operation, OperationId, Outcome};
+use ruvo_protocol::GROUP_LOG_FEATURE_VERSION;
 use ruvo_protocol::wire::{DeleteAccount, DeviceHeader, PeekEnvelope, Recipient, Send, SetPushToken, request};
 
 use super::device::{Device, StoredSend};
+use super::groups::{self, GroupSend};
 use super::ledger::{Exclusion, Ledger, OperationModel, RecipientModel, build_header};
 use super::requests::Expectation;
 use super::{DeviceTask, Devices, requests};
@@ -45,6 +47,8 @@ pub enum Activity {
     SetPushToken,
     /// Reads an envelope shortly after its cursor, as for a notification.
     Peek,
+    /// Changes, reads or repairs a group, or sends to one.
+    UseGroup,
 }
 
 impl Devices {
@@ -71,7 +75,14 @@ impl Devices {
             Activity::SendMessage => {
                 let mut account_indexes = vec![index, scheduler.random.draw_index(active_count)];
                 account_indexes.dedup();
-                queue_operation_for_accounts(account_indexes, device, &self.scenario, &mut self.ledger, scheduler);
+                queue_operation_for_accounts(
+                    account_indexes,
+                    None,
+                    device,
+                    &self.scenario,
+                    &mut self.ledger,
+                    scheduler,
+                );
             }
             Activity::CheckMailbox => drop(device.check_mailbox(&mut self.ledger)),
             Activity::Request => request = Some(requests::build_request(&self.ledger, scheduler)),
@@ -139,7 +150,28 @@ impl Devices {
                 request =
                     Some((request::Kind::PeekEnvelope(PeekEnvelope { sequence, ..Default::default() }), expectation));
             }
-            Activity::ChangeDeviceList | Activity::Clone | Activity::DeleteAccount => {}
+            Activity::UseGroup if self.scenario.cluster_map.feature_version >= GROUP_LOG_FEATURE_VERSION => {
+                match groups::draw_group_send(&self.ledger, &mut scheduler.random)
+                    .filter(|_| scheduler.random.draw_bool(0.3))
+                {
+                    Some(group) => {
+                        let account_indexes = draw_account_indexes(&self.ledger, &mut scheduler.random);
+                        queue_operation_for_accounts(
+                            account_indexes,
+                            Some(group),
+                            device,
+                            &self.scenario,
+                            &mut self.ledger,
+                            scheduler,
+                        );
+                    }
+                    None => {
+                        request =
+                            Some(groups::build_group_request(device.mailbox, &mut self.ledger, &mut scheduler.random))
+                    }
+                }
+            }
+            Activity::ChangeDeviceList | Activity::Clone | Activity::DeleteAccount | Activity::UseGroup => {}
         }
         request.into_iter().for_each(|request| self.devices[index].send_request(request));
         Some(index)
@@ -165,14 +197,18 @@ impl Devices {
 
 /// Creates an operation for random recipients, stores it and queues it.
 fn queue_operation(device: &mut Device, scenario: &Scenario, ledger: &mut Ledger, scheduler: &mut Scheduler) {
-    let random = &mut scheduler.random;
+    let account_indexes = draw_account_indexes(ledger, &mut scheduler.random);
+    queue_operation_for_accounts(account_indexes, None, device, scenario, ledger, scheduler);
+}
+
+fn draw_account_indexes(ledger: &Ledger, random: &mut Random) -> Vec<usize> {
     let share = random.choose(&[0.15, 0.3, 0.6, 1.0]);
-    let account_indexes: Vec<_> = (0..ledger.accounts.len()).filter(|_| random.draw_bool(share)).collect();
-    queue_operation_for_accounts(account_indexes, device, scenario, ledger, scheduler);
+    (0..ledger.accounts.len()).filter(|_| random.draw_bool(share)).collect()
 }
 
 fn queue_operation_for_accounts(
     account_indexes: Vec<usize>,
+    group: Option<GroupSend>,
     device: &mut Device,
     scenario: &Scenario,
     ledger: &mut Ledger,
@@ -215,7 +251,14 @@ fn queue_operation_for_accounts(
 
     let stamp = Stamp { operation_id, sender: device.number, scheduled_us: 0, latency_class: 0 };
     let body = stamp.build_body(random.draw_size(scenario.body_bytes.clone()) as usize);
-    let send = Send { trace_id: operation_id.into(), ..process.session.build_send(recipients, body.into()) };
+    let group_id = group.map_or_else(Default::default, |it| ledger.groups[it.group_index].group_id().to_bytes());
+    let group_right = group.map_or(0, |it| it.right.into());
+    let send = Send {
+        trace_id: operation_id.into(),
+        group_id,
+        group_right,
+        ..process.session.build_send(recipients, body.into())
+    };
     tracing::debug!(device = device.number, operation_id, send.send_sequence, "created");
     process.session.queue_send(send.clone()).expect("the send is small and follows the last one");
     device.store.sends.push_back(StoredSend { send, operation_id, is_complete: false });
@@ -228,6 +271,7 @@ fn queue_operation_for_accounts(
         sender_epoch: device.store.credentials.epoch.unwrap_or(0),
         recipients: models,
         is_invalid,
+        group,
         is_complete: false,
         is_received: false,
     });

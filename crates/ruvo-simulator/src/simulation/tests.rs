@@ -177,3 +177,23 @@ fn clusters_of_feature_version_2_keep_every_promise() {
     let failures: Vec<_> = (0..200).into_par_iter().filter_map(find_failure).collect();
     assert!(failures.is_empty(), "{failures:#?}");
 }
+
+#[test]
+fn groups_that_change_all_the_time_keep_every_promise() {
+    let run_seed = |seed| {
+        let draw_scenario = |random: &mut Random| {
+            let mut scenario = Scenario::generate(random);
+            if scenario.outage.is_none() {
+                let total_weight = scenario.activity_weights.iter().map(|&(_, weight)| weight).sum::<u32>();
+                scenario.activity_weights.push((Activity::UseGroup, 4 * total_weight));
+                scenario.activity_interval /= 3;
+            }
+            scenario
+        };
+        let (result, _, counters) = Simulation::run(seed, draw_scenario);
+        result.map(|()| counters.get("groups.appends").copied().unwrap_or(0)).map_err(|it| format!("seed {seed}: {it}"))
+    };
+    let (append_counts, failures): (Vec<_>, Vec<_>) = (0..100).into_par_iter().map(run_seed).partition(Result::is_ok);
+    assert!(failures.is_empty(), "{failures:#?}");
+    assert!(append_counts.into_iter().flatten().sum::<u64>() > 1_000);
+}
