@@ -11,9 +11,14 @@ use ruvo_shard::format::group_request::Kind;
 use ruvo_shard::format::{CheckAccount, GroupRequest, ListAccountHeads};
 
 use super::DevicesView;
+use super::rate_limits::Usage;
 
-/// What a change of a group, and each entry of its key proof, counts toward the rate limit of requests.
-const GROUP_CHANGE_REQUEST_COUNT: u32 = 10;
+/// What a change counts toward the rate limit of requests, since each replica decodes the group's state.
+const CHANGE_REQUEST_COUNT: u32 = 10;
+/// The same for each entry of its key proof, whose signature each replica verifies.
+const PROOF_ENTRY_REQUEST_COUNT: u32 = 2;
+/// How often an entry's size counts toward the rate limit of bytes. Unlike an envelope, it never expires.
+const ENTRY_BYTE_WEIGHT: usize = 64;
 /// The size of a key, a hash or a signature.
 const MAX_FIELD_BYTES: usize = 64;
 
@@ -65,17 +70,17 @@ pub fn require_group_logs(cluster_map: &ClusterMap, code: ErrorCode) -> Result<(
     Ok(())
 }
 
-/// Returns the number of requests as which `kind` counts, if it sends heads. Each replica decodes the group's state, and
-/// verifies the signatures of a key proof.
-pub fn compute_change_weight(kind: Option<&request::Kind>) -> Option<u32> {
-    let proof_length = match kind? {
-        request::Kind::AppendGroupLog(append) => {
-            append.entry.as_ref().and_then(|entry| entry.decode_change().ok()).map_or(0, |it| it.key_proof.len())
-        }
-        request::Kind::ResendGroupHead(_) => 0,
+/// Returns what `kind` counts toward the rate limits, if it sends heads. Its response tells the other recipients.
+pub fn compute_change_usage(kind: Option<&request::Kind>) -> Option<Usage> {
+    let entry = match kind? {
+        request::Kind::AppendGroupLog(append) => append.entry.as_ref(),
+        request::Kind::ResendGroupHead(_) => None,
         _ => return None,
     };
-    Some(GROUP_CHANGE_REQUEST_COUNT * (1 + proof_length as u32))
+    let change = entry.and_then(|entry| Some((entry.change.len(), entry.decode_change().ok()?.key_proof.len() as u32)));
+    let (size, proof_length) = change.unwrap_or_default();
+    let request_count = CHANGE_REQUEST_COUNT + PROOF_ENTRY_REQUEST_COUNT * proof_length;
+    Some(Usage::build_request(ENTRY_BYTE_WEIGHT * size, request_count).add_recipient())
 }
 
 /// Validates `append`, and returns what the home shards of the accounts in its entry must confirm.

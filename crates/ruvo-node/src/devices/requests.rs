@@ -17,7 +17,7 @@ use ruvo_storage::StorageError;
 
 use super::DevicesView;
 use super::connection::MessageError;
-use super::group_requests::compute_change_weight;
+use super::group_requests::compute_change_usage;
 use super::rate_limits::Usage;
 use super::unresponsive_shards::UnresponsiveShards;
 use crate::effect::ConnectionId;
@@ -119,8 +119,8 @@ impl DevicesView<'_> {
         }
         let reads_mailbox = is_peek || matches!(request.kind, Some(request::Kind::ListMailboxSenders(_)));
         let size = if reads_mailbox { PEEK_COST_BYTES } else { request.encoded_len() };
-        let usage = match compute_change_weight(request.kind.as_ref()) {
-            Some(weight) => Usage::build_request(size, weight).add_recipient(),
+        let usage = match compute_change_usage(request.kind.as_ref()) {
+            Some(usage) => usage,
             None => Usage::build_request(size, self.compute_request_weight(connection_id, &request)?),
         };
         let admission = account_id

@@ -23,6 +23,8 @@ const MAX_ACCOUNT_BYTES: usize = 1 << 20;
 const MAX_TOTAL_BYTES: usize = 16 << 20;
 /// The typical size of a device list entry. The whole list is read, even if the answer omits most of it.
 const DEVICE_LIST_ENTRY_BYTES: usize = 192;
+/// The size of a value with 25 heads of groups. Each listed head may be from another of an account's 256 values.
+const HEAD_BUCKET_BYTES: usize = 2 << 10;
 
 /// What the answers since the last tick have cost.
 #[derive(Default)]
@@ -43,6 +45,7 @@ impl QueryUsage {
             Some(response::Kind::DeviceList(list)) => {
                 (list.version as usize).min(MAX_DEVICE_LIST_PAGE_LENGTH) * DEVICE_LIST_ENTRY_BYTES
             }
+            Some(response::Kind::GroupHeads(list)) => list.heads.len().min(256) * HEAD_BUCKET_BYTES,
             _ => 0,
         };
         self.add_bytes(account_id, read_bytes.max(response.encoded_len()));

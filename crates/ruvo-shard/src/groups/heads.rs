@@ -21,6 +21,9 @@ use crate::recipients::Recipients;
 use crate::{PositionStatus, Shard, ShardEvent};
 
 const MAX_LISTED_HEAD_COUNT: usize = 4_096;
+/// Anyone can add an account to groups, and choose IDs in one bucket. Without a limit, each change would rewrite a larger
+/// value. It decides what a log entry does, so all replicas must have the same.
+const MAX_BUCKET_HEAD_COUNT: usize = 128;
 
 impl Shard {
     /// Returns the permanent refusal of a send of `account_id` that claims the encoded `authorization`, if there is one.
@@ -117,7 +120,7 @@ impl Shard {
         let has_group = |record: &GroupHeadRecord| record.head.as_ref().is_some_and(|it| it.group_id == head.group_id);
         match bucket.heads.iter().position(has_group) {
             Some(index) if replaces_head(&head, update, &bucket.heads[index]) => _ = bucket.heads.swap_remove(index),
-            None if role != GroupRole::Unknown => {}
+            None if role != GroupRole::Unknown && bucket.reserve_head() => {}
             _ => return Ok(()),
         }
         let account = self.accounts.modify(account_id)?.expect("the account was found above");
@@ -151,6 +154,18 @@ impl Shard {
 
     fn read_bucket(&self, account_id: AccountId, bucket: u8) -> Result<GroupHeadBucket, StorageError> {
         Ok(self.records.get(&build_bucket_key(account_id, bucket))?.unwrap_or_default())
+    }
+}
+
+impl GroupHeadBucket {
+    /// Returns whether another head fits, if necessary without that of the group which the account has left first.
+    fn reserve_head(&mut self) -> bool {
+        if self.heads.len() < MAX_BUCKET_HEAD_COUNT {
+            return true;
+        }
+        let heads = self.heads.iter().enumerate().filter_map(|(index, record)| Some((index, record.head.as_ref()?)));
+        let former_head = heads.filter(|(_, head)| !head.is_member).min_by_key(|(_, head)| head.sequence);
+        former_head.map(|(index, _)| index).map(|index| self.heads.swap_remove(index)).is_some()
     }
 }
 

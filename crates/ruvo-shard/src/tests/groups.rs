@@ -464,6 +464,28 @@ fn list_has_each_changed_head_once_and_a_deletion_removes_all() {
 }
 
 #[test]
+fn full_bucket_keeps_its_memberships_and_takes_a_new_head_once_one_has_ended() {
+    let mut fixture = Fixture::new();
+    let (creator_id, first_state) = (fixture.accounts[0].id(), fixture.state.clone());
+    let change_ids = (1 << 20..).map(u32::to_be_bytes);
+    let change_ids = change_ids.filter(|it| GroupId::derive(creator_id, it).0[0] == first_state.group_id().0[0]);
+    for change_id in change_ids.take(128) {
+        (fixture.change_id, fixture.state) = (change_id, GroupState::new(GroupId::derive(creator_id, &change_id)));
+        let account_ids = fixture.encode_accounts(&[2]);
+        fixture.append_action(0, Action::Create(CreateGroup { account_ids, policy: None })).unwrap();
+    }
+    assert_eq!(fixture.send_message(2, GroupRight::Post), Some(ErrorCode::NotMember));
+    let last_state = std::mem::replace(&mut fixture.state, first_state);
+    assert_eq!(fixture.send_message(2, GroupRight::Post), None);
+
+    fixture.append_action(2, LEAVE).unwrap();
+    fixture.state = last_state;
+    fixture.resend_head(2, 2).unwrap();
+    assert_eq!(fixture.send_message(2, GroupRight::Post), None);
+    assert_eq!(fixture.list_heads(2, None).heads.len(), 128);
+}
+
+#[test]
 fn salvaged_log_is_a_prefix_that_devices_can_repair() {
     let mut fixture = Fixture::new();
     let mut checkpoints = vec![fixture.back_up(0)];
