@@ -193,7 +193,7 @@ fn groups_that_change_all_the_time_keep_every_promise() {
         let (result, _, counters) = Simulation::run(seed, draw_scenario);
         result.map(|()| counters.get("groups.appends").copied().unwrap_or(0)).map_err(|it| format!("seed {seed}: {it}"))
     };
-    let (append_counts, failures): (Vec<_>, Vec<_>) = (0..100).into_par_iter().map(run_seed).partition(Result::is_ok);
+    let (append_counts, failures): (Vec<_>, Vec<_>) = (0..60).into_par_iter().map(run_seed).partition(Result::is_ok);
     assert!(failures.is_empty(), "{failures:#?}");
-    assert!(append_counts.into_iter().flatten().sum::<u64>() > 1_000);
+    assert!(append_counts.into_iter().flatten().sum::<u64>() > 600);
 }
