@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -17,6 +18,8 @@ pub(crate) struct DiskState {
     pub data_directory: Arc<dyn Directory>,
     /// Whether a store commit has failed. A release that was queued behind it would discard records that nothing replaces.
     pub has_failed_commit: AtomicBool,
+    /// The end and the duration of the last WAL append.
+    pub last_append: Mutex<Option<(Instant, Duration)>>,
     runtime_directory: Arc<dyn Directory>,
     manifest: Mutex<Manifest>,
     counter: Mutex<CounterState>,
@@ -39,6 +42,7 @@ impl DiskState {
         Self {
             data_directory,
             has_failed_commit: AtomicBool::new(false),
+            last_append: Mutex::default(),
             runtime_directory,
             manifest: Mutex::new(manifest),
             counter: Mutex::new(counter),

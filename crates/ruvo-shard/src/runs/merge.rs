@@ -19,6 +19,8 @@ const MIN_READ_BYTES: u64 = 64 << 10;
 const MAX_READ_BYTES: u64 = 512 << 10;
 /// Skipping more than this between two shared bodies takes longer than another read.
 pub const MAX_SKIPPED_BYTES: u64 = 64 << 10;
+/// A merge may yield to the WAL after reading this much.
+const PACING_BYTES: usize = 1 << 20;
 
 /// Numbers the shared bodies of several inputs, so that they keep their order in the output.
 pub struct SharedBodySources<'a> {
@@ -44,31 +46,32 @@ impl<'a> SharedBodySources<'a> {
         Ok(SharedBody { number: first_number + run.check_shared_body(body)?.number, ..body })
     }
 
-    /// Appends the bodies that have the ascending `numbers` in the output.
+    /// Calls `append` with the bodies that have the ascending `numbers` in the output.
     pub fn append_bodies(
         &self,
         mut numbers: &[usize],
         max_skipped_bytes: u64,
-        output: &mut FileWriter,
+        mut append: impl FnMut(&[u8]) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         for (first_number, run) in self.inputs.iter().filter_map(|&(number, run)| Some((number, run?))) {
             let own_numbers;
             (own_numbers, numbers) =
                 numbers.split_at(numbers.partition_point(|&it| it < first_number + run.shared_body_ends.len()));
             let own_numbers = Vec::from_iter(own_numbers.iter().map(|number| number - first_number));
-            run.read_shared_bodies(&own_numbers, max_skipped_bytes, |_, body| output.append(body))?;
+            run.read_shared_bodies(&own_numbers, max_skipped_bytes, |_, body| append(body))?;
         }
         Ok(())
     }
 }
 
 /// Writes what the accounts in `range` still need of `inputs`, which are in the order of their numbers, to `file`. Returns
-/// `None` if that is nothing.
+/// `None` if that is nothing. Unless it `is_urgent`, it pauses while the WAL is slow.
 pub fn merge_runs(
     inputs: &[Run],
     range: HashRange,
     trims: &StoredTrims,
     retention: &RetentionRecord,
+    is_urgent: bool,
     file: FileWriter,
 ) -> Result<Option<StoredFile>, StorageError> {
     let expired_period = retention.expired_period;
@@ -85,12 +88,22 @@ pub fn merge_runs(
         cursors.push(GroupCursor::new(run.file.clone(), start, run.groups_end, read_bytes));
         heap.extend(cursors[input_index].peek_account()?.map(|account_id| Reverse((account_id, input_index))));
     }
+    let mut unpaced_bytes = 0;
+    let mut count_read_bytes = |byte_count| {
+        unpaced_bytes += byte_count;
+        if unpaced_bytes >= PACING_BYTES && !is_urgent {
+            inputs[0].file.yield_to_wal();
+            unpaced_bytes = 0;
+        }
+    };
     let mut account = (first_account_id, trims.find_account(first_account_id));
     while let Some(Reverse((account_id, input_index))) = heap.pop().filter(|it| it.0.0.shard_hash() <= range.last) {
         if account.0 != account_id {
             account = (account_id, trims.find_account(account_id));
         }
-        let (trims, group) = (account.1, Group::decode(cursors[input_index].take_group())?);
+        let bytes = cursors[input_index].take_group();
+        count_read_bytes(bytes.len());
+        let (trims, group) = (account.1, Group::decode(bytes)?);
         let live_spans =
             group.spans.iter().enumerate().filter_map(|(index, &span)| Some((index, trims.clip_span(span)?)));
         if group.kind == GroupKind::Gap {
@@ -114,6 +127,9 @@ pub fn merge_runs(
         run.first_time_ms.max(if run.first_period <= expired_period { expired_time_ms } else { 0 })
     });
     writer.finish(list_first_times.min().unwrap_or(last_time_ms)..=last_time_ms, |numbers, output| {
-        shared_bodies.append_bodies(numbers, MAX_SKIPPED_BYTES, output)
+        shared_bodies.append_bodies(numbers, MAX_SKIPPED_BYTES, |body| {
+            count_read_bytes(body.len());
+            output.append(body)
+        })
     })
 }

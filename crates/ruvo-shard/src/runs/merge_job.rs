@@ -186,7 +186,7 @@ impl MergeJob {
             let step = MigrationStep::write(&self.snapshot, self.range, trims, &self.retention, self.limits, file)?;
             return Ok(step.map(Change::Migration));
         };
-        let output = merge_runs(inputs, self.range, trims, &self.retention, file)?;
+        let output = merge_runs(inputs, self.range, trims, &self.retention, self.limits.is_disk_low, file)?;
         tracing::debug!(first_hash = self.range.first, input_count = inputs.len(), ?output, "merged runs");
         Ok(Some(Change::Merge { inputs: inputs.to_vec(), output }))
     }

@@ -207,7 +207,11 @@ impl<'a> RunRepair<'a> {
         let shared_bodies = SharedBodySources::new(self.runs.iter().map(Option::as_ref));
         let time_ms = retention.get_latest_time_ms();
         let times_ms = time_ms.saturating_sub(retention.retention_ms)..=time_ms;
-        self.files.extend(writer.finish(times_ms, |numbers, output| shared_bodies.append_bodies(numbers, 0, output))?);
+        self.files.extend(
+            writer.finish(times_ms, |numbers, output| {
+                shared_bodies.append_bodies(numbers, 0, |body| output.append(body))
+            })?,
+        );
         Ok(())
     }
 

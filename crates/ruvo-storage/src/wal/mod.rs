@@ -7,7 +7,7 @@ mod segments;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -95,6 +95,7 @@ impl Wal {
         record::encode_record(&mut buffer, self.salt, position, counts, parts);
         let length = buffer.len();
         buffer.pad();
+        let started_at = Instant::now();
         // A record that is longer than a whole segment extends it.
         while let Err(error) = tail.segment.file.write_direct(block_offset, buffer.as_slice()) {
             if !error.is_disk_full() {
@@ -103,6 +104,7 @@ impl Wal {
             self.state.data_directory.wait_for_space(buffer.len() as u64, &|| false)?;
         }
         tail.segment.file.sync()?;
+        *self.state.last_append.lock() = Some((Instant::now(), started_at.elapsed()));
         self.state.count_write(|counts| counts.wal_record_count += 1)?;
 
         // A new segment becomes visible only now, so that a crash cannot move `end_position` backwards.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
@@ -12,6 +13,11 @@ use crate::file_system::{Directory, File, limit_open_file_count};
 
 const FILE_PREFIX: &str = "run-";
 const MAX_OPEN_FILE_COUNT: usize = 4_096;
+/// Background work pauses while WAL appends take longer than this. The limit of a pause keeps it from stopping.
+const MAX_UNDISTURBED_APPEND_TIME: Duration = Duration::from_millis(5);
+const MAX_PAUSE: Duration = Duration::from_millis(50);
+/// An append that ended earlier says nothing about the present load.
+const APPEND_TIME_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Each start continues from a random one, so a file from another copy of the disk never passes as one of this copy.
 pub(super) type FileId = u64;
@@ -21,6 +27,8 @@ pub(crate) struct FileDirectory {
     pub(super) directory: Arc<dyn Directory>,
     /// `None` if the disk must not be changed.
     state: Option<Arc<DiskState>>,
+    /// False for a simulated disk, whose results must not depend on real time.
+    pub(super) may_pause: bool,
     next_id: AtomicU64,
     open_files: Mutex<BTreeMap<FileId, Arc<dyn File>>>,
     /// The files that nothing refers to. The last reference may end on the event loop, which must not remove them.
@@ -41,11 +49,17 @@ pub(super) fn list_file_ids(directory: &dyn Directory) -> Result<BTreeSet<FileId
     Ok(directory.list_names()?.iter().filter_map(|name| parse_stored_file_name(name)).collect())
 }
 
+/// Returns how long background work pauses at `now`, given the end and the duration of the last WAL append.
+fn compute_pause((ended_at, duration): (Instant, Duration), now: Instant) -> Option<Duration> {
+    (duration > MAX_UNDISTURBED_APPEND_TIME && now < ended_at + APPEND_TIME_LIFETIME).then_some(duration.min(MAX_PAUSE))
+}
+
 impl FileDirectory {
     pub fn new(directory: Arc<dyn Directory>, state: Option<Arc<DiskState>>, first_id: FileId) -> Self {
         Self {
             directory,
             state,
+            may_pause: false,
             next_id: first_id.into(),
             open_files: Mutex::default(),
             released_ids: Mutex::default(),
@@ -71,6 +85,13 @@ impl FileDirectory {
         }))
     }
 
+    pub(super) fn yield_to_wal(&self) {
+        let last_append = self.state.as_ref().filter(|_| self.may_pause).and_then(|state| *state.last_append.lock());
+        if let Some(pause) = last_append.and_then(|append| compute_pause(append, Instant::now())) {
+            std::thread::sleep(pause);
+        }
+    }
+
     pub(super) fn record_failure(&self, error: &StorageError) {
         self.state.iter().for_each(|state| state.record_failure(error));
     }
@@ -87,5 +108,18 @@ impl FileDirectory {
             self.directory.remove_file(&format_file_name(id))?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_recent_slow_append_causes_a_pause() {
+        let (ended_at, millis) = (Instant::now(), Duration::from_millis);
+        let pauses = [(1, 0), (20, 0), (900, 0), (20, 2_000)]
+            .map(|(duration_ms, age_ms)| compute_pause((ended_at, millis(duration_ms)), ended_at + millis(age_ms)));
+        assert_eq!(pauses, [None, Some(millis(20)), Some(MAX_PAUSE), None]);
     }
 }

@@ -105,6 +105,14 @@ impl StoredFile {
         Ok(())
     }
 
+    /// Sleeps for up to 50 ms if the WAL's appends on this file's disk are slow. Background work that could use all of the
+    /// disk's bandwidth calls it after each MiB.
+    pub fn yield_to_wal(&self) {
+        if let Location::Disk(directory) = &self.contents.location {
+            directory.yield_to_wal();
+        }
+    }
+
     /// Returns a clone whose failed checksums do not make the next start discard the disk.
     pub fn to_unrecorded(&self) -> Self {
         Self { records_corruption: false, ..self.clone() }

@@ -121,7 +121,9 @@ impl FileStore {
         first_id: FileId,
         uses_threads: bool,
     ) -> Result<Self> {
-        let directory = Arc::new(FileDirectory::new(Arc::clone(&state.data_directory), Some(state), first_id));
+        let mut directory = FileDirectory::new(Arc::clone(&state.data_directory), Some(state), first_id);
+        directory.may_pause = uses_threads;
+        let directory = Arc::new(directory);
         let mut files_by_id = BTreeMap::new();
         let files = list.0.into_iter().map(|(key, id, length)| {
             (key, files_by_id.entry(id).or_insert_with(|| StoredFile::new(id, length, Arc::clone(&directory))).clone())
