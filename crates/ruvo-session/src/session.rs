@@ -55,6 +55,8 @@ pub struct Session {
     parallel_attempt_delay_ms: u16,
     /// Whether the transport has yet to start that.
     is_parallel_attempt_due: bool,
+    /// Whether the node has queued the handshake of the current attempt, whose duration then says nothing about the link.
+    is_handshake_queued: bool,
     backoff: Backoff,
     detector: FailureDetector,
     /// The relay's wall clock in Unix milliseconds, and when it was received.
@@ -163,6 +165,7 @@ impl Session {
             replaced_attempt_count: None,
             parallel_attempt_delay_ms: 0,
             is_parallel_attempt_due: false,
+            is_handshake_queued: false,
             detector: FailureDetector::new(now),
             relay_time: None,
             challenge_time_ms: 0,

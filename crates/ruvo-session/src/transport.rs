@@ -22,9 +22,28 @@ use open_link::{OpenLink, Timer};
 #[cfg(not(target_family = "wasm"))]
 pub use socket::Socket;
 
+/// Tells the owner of a connection attempt that the node has queued the handshake. Clones share their state.
+#[derive(Clone, Debug, Default)]
+pub struct QueueNotice(std::sync::Arc<std::sync::atomic::AtomicBool>);
+
+impl QueueNotice {
+    /// Returns true once, after the poll of the attempt that has read the notice. Then call
+    /// [`Session::handle_queued_handshake`](crate::Session::handle_queued_handshake).
+    pub fn take(&self) -> bool {
+        self.0.swap(false, std::sync::atomic::Ordering::Relaxed)
+    }
+
+    #[cfg(not(target_family = "wasm"))]
+    fn set(&self) {
+        self.0.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
+}
+
 /// What a link has received.
 enum Input {
     Frame(bytes::Bytes),
     /// Bytes that complete no frame.
     Bytes,
+    /// The node has queued the handshake.
+    HandshakeQueued,
 }

@@ -216,10 +216,10 @@ impl<'a> Worker<'a> {
             if index & STANDBY_FLAG != 0 {
                 let index = index & !STANDBY_FLAG;
                 match self.devices[index].standby_link {
-                    Link::Connecting(_) => self.standby_handshake_indexes.push_back(index),
+                    Link::Connecting(..) => self.standby_handshake_indexes.push_back(index),
                     _ => self.read_standby_frames(index)?,
                 }
-            } else if matches!(self.devices[index].link, Link::Connecting(_)) {
+            } else if matches!(self.devices[index].link, Link::Connecting(..)) {
                 self.handshake_indexes.push_back(index);
             } else if self.devices[index].drain_started_us.is_some() {
                 self.backlog_indexes.push_back(index);
@@ -337,6 +337,7 @@ impl<'a> Worker<'a> {
                     }
                     device.session.handle_frame(frame, now);
                 }
+                Ok(None) if device.link.take_queue_notice() => device.session.handle_queued_handshake(now),
                 Ok(None) => break,
                 Err(cause) => {
                     device.link = Link::Closed;

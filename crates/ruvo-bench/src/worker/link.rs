@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use parking_lot::Mutex;
-use ruvo_session::transport::{Connection, Connector, TransportError};
+use ruvo_session::transport::{Connection, Connector, QueueNotice, TransportError};
 use tungstenite::Message;
 
 /// Set in an index of the [`ReadyQueue`] if the socket is that of the standby connection.
@@ -68,7 +68,7 @@ impl Wake for DeviceWaker {
 /// The primary or the standby connection of one session.
 pub enum Link {
     Closed,
-    Connecting(Pin<Box<dyn Future<Output = Result<Connection, TransportError>>>>),
+    Connecting(Pin<Box<dyn Future<Output = Result<Connection, TransportError>>>>, QueueNotice),
     Open(Box<OpenLink>),
 }
 
@@ -83,7 +83,13 @@ pub struct OpenLink {
 impl Link {
     /// Starts to connect to `address`. Nothing happens before the first [`Self::poll_frame`].
     pub fn open(connector: Connector, address: String) -> Self {
-        Self::Connecting(Box::pin(async move { connector.connect(&address).await }))
+        let [notice, sender] = std::array::repeat(QueueNotice::default());
+        Self::Connecting(Box::pin(async move { connector.connect_with_notice(&address, sender).await }), notice)
+    }
+
+    /// Returns true once, if the node has queued the handshake.
+    pub fn take_queue_notice(&self) -> bool {
+        matches!(self, Self::Connecting(_, notice) if notice.take())
     }
 
     /// Returns the next frame from the relay, if one has arrived, or the cause of the connection's end.
@@ -92,7 +98,7 @@ impl Link {
         loop {
             match self {
                 Self::Closed => return Ok(None),
-                Self::Connecting(future) => {
+                Self::Connecting(future, _) => {
                     let Poll::Ready(result) = future.as_mut().poll(&mut context) else { return Ok(None) };
                     let connection = result.map_err(|error| error.to_string())?;
                     let link = OpenLink { connection, unsent_frames: VecDeque::new(), needs_flush: false };

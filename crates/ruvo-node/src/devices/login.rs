@@ -33,8 +33,8 @@ use crate::effect::{ConnectionId, Effect};
 use crate::shards::ReadWaiter;
 use crate::timing::ELECTION_TIMEOUT;
 
-/// The logins that one round advances. Each verifies a signature, and a storm of them must not delay Raft.
-const LOGINS_PER_ROUND: usize = 32;
+/// The logins that one round advances. Each verifies a signature, and a storm of them must not delay other traffic.
+const LOGINS_PER_ROUND: usize = 16;
 
 pub struct PendingLogin {
     pub shard_id: ShardId,

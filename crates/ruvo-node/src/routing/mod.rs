@@ -103,6 +103,11 @@ impl RoutingView<'_> {
         self.state.paths.avoid_hop(destination, hop, self.context.now.instant);
     }
 
+    /// Like [`Self::avoid_hop`], only if `hop` is the grid's first choice. Returns whether another hop now replaces it.
+    pub fn avoid_preferred_hop(&mut self, destination: NodeId, hop: NodeId) -> bool {
+        self.state.paths.avoid_preferred_hop(destination, hop, self.context.now.instant)
+    }
+
     pub fn handle_link_up(&mut self, node_id: NodeId) {
         self.state.paths.handle_link_up(node_id, self.context.now.instant);
         self.state.router.record_activity(node_id);

@@ -101,6 +101,15 @@ impl Paths {
         }
     }
 
+    /// Like [`Self::avoid_hop`], only if `hop` is the grid's first choice. Returns whether another hop now replaces it.
+    pub fn avoid_preferred_hop(&mut self, destination: NodeId, hop: NodeId, now: Instant) -> bool {
+        let is_preferred = self.list_hops(destination).and_then(|mut hops| hops.next()) == Some(hop);
+        if is_preferred {
+            self.avoid_hop(destination, hop, now);
+        }
+        is_preferred && self.select_hop(destination, now) != hop
+    }
+
     /// Records that a message from `origin` arrived through `hop`, which thus works. Returns whether that changes the
     /// hop toward it. The first message of an `origin` that was silent does so at once.
     pub fn record_arrival(&mut self, origin: NodeId, hop: NodeId, was_silent: bool, now: Instant) -> bool {

@@ -17,6 +17,8 @@ use crate::timing::{
 
 /// A batch ends with the item that reaches this size.
 const BATCH_BYTES: usize = 256 << 10;
+/// A stream with at most this much in its queue tries the grid's second path at the stall timeout already.
+const MAX_EARLY_RETRY_BYTES: u64 = 64 << 10;
 /// The stall timeout is at least this multiple of the mean time to an answer, up to [`MAX_STALL_TIMEOUT`].
 const ANSWER_TIME_MULTIPLIER: u32 = 4;
 /// How long an answer waits for other commands to share its entry, if a `SendAck` or a backlog may wait for that entry.
@@ -168,7 +170,7 @@ impl ShardsView<'_> {
         let min_timeout =
             if self.context.replication.is_congested() { CONGESTED_RETRY_TIMEOUT } else { Duration::ZERO };
         let (mut rewound, mut stalled_keys, mut queued_bytes) = (Vec::new(), Vec::new(), BTreeMap::new());
-        let mut routing = self.routes.as_view(self.context);
+        let (mut rerouted, mut routing) = (Vec::new(), self.routes.as_view(self.context));
         for (&shard_id, replica) in &mut self.state.replicas {
             replica.streams.retain(|&first_hash, stream| {
                 let Some(progress) = replica.shard.outbox().find_progress(first_hash) else { return false };
@@ -193,6 +195,13 @@ impl ShardsView<'_> {
                     rewound.push((shard_id, first_hash));
                 } else if stream.is_waiting() && (leader.is_none() || now >= stream.silent_since + stall_timeout) {
                     stalled_keys.push((stream.destination, now - stream.silent_since));
+                    // The intermediate node may be paused. If the destination is instead, it gets the batches twice.
+                    if replica.shard.outbox().get_queue_bytes(first_hash) <= MAX_EARLY_RETRY_BYTES
+                        && let Some((leader, hop)) = leader.zip(stream.intermediate_node)
+                        && routing.avoid_preferred_hop(leader, hop)
+                    {
+                        rerouted.push((shard_id, first_hash));
+                    }
                 }
                 true
             });
@@ -200,7 +209,7 @@ impl ShardsView<'_> {
         routing.set_queued_bytes(queued_bytes);
         self.context.counters.forward_timeout_count += rewound.len() as u64;
         stalled_keys.into_iter().for_each(|(key, silence)| self.routing().search_silent_leader(key, silence));
-        rewound.into_iter().for_each(|(shard_id, first_hash)| self.send_batches(shard_id, first_hash));
+        rewound.into_iter().chain(rerouted).for_each(|(shard_id, first_hash)| self.send_batches(shard_id, first_hash));
     }
 
     /// Sends the rest of one queue, or of a backlog's loaded pages. Both are bounded, so a stream needs no window.

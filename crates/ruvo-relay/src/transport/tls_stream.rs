@@ -32,6 +32,8 @@ pub struct TlsStream {
     /// Records, of which the socket has taken the first `written_bytes`.
     output: Vec<u8>,
     written_bytes: usize,
+    /// Whether the socket has taken the first byte of the output ahead of it.
+    is_announced: bool,
     is_readable: bool,
     is_writable: bool,
     has_hung_up: bool,
@@ -130,6 +132,7 @@ impl TlsStream {
             retained_input: Vec::new(),
             output: Vec::new(),
             written_bytes: 0,
+            is_announced: false,
             is_readable: false,
             is_writable: false,
             has_hung_up: false,
@@ -222,6 +225,17 @@ impl TlsStream {
         Ok(read_bytes)
     }
 
+    /// Shows a client whose ClientHello is unread that this process runs, with the first byte of the answer, which is
+    /// always the same. Call it at most once, before the first read.
+    pub fn announce_handshake(&mut self) {
+        let mut first_byte = [self.retained_input.first().copied().unwrap_or(0)];
+        let has_input = !self.retained_input.is_empty() || matches!(self.socket.peek(&mut first_byte), Ok(1));
+        // The next read reports a failed socket.
+        self.is_announced = has_input
+            && first_byte == [u8::from(rustls::ContentType::Handshake)]
+            && matches!(self.socket.write(&first_byte), Ok(1));
+    }
+
     /// Reads with one system call and drops the bytes. [`Self::read`] must not be called afterwards.
     pub fn discard_input(&mut self, buffers: &mut ReadBuffers) -> Result<usize, StreamError> {
         self.read_socket(&mut buffers.ciphertext[..MAX_READ_BYTES])
@@ -300,6 +314,7 @@ impl TlsStream {
         if self.output.is_empty() || !self.is_writable {
             return Ok(false);
         }
+        self.written_bytes += usize::from(std::mem::take(&mut self.is_announced));
         match self.socket.write(&self.output[self.written_bytes..]) {
             Ok(written_bytes) => {
                 self.written_bytes += written_bytes;

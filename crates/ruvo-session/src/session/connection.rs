@@ -25,6 +25,8 @@ const LEADER_WAIT_RETRY_COUNT: u32 = 5;
 const MAX_IDLE_ATTEMPT_COUNT: usize = 8;
 /// The `leader_wait_ms` of a takeover. It outlasts a second round of an election.
 const TAKEOVER_LEADER_WAIT: Duration = Duration::from_secs(3);
+/// How long a handshake may wait in a node's queue. It is the default of the relay's `handshake_timeout`.
+const QUEUED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Session {
     /// Handles one binary WebSocket message of the current connection.
@@ -46,6 +48,15 @@ impl Session {
             }
             State::Established { .. } => self.detector.record_partial_input(&self.config.options, now),
             _ => {}
+        }
+    }
+
+    /// Handles the notice that the node runs and has queued the current attempt's handshake. Another attempt would only
+    /// lengthen a queue.
+    pub fn handle_queued_handshake(&mut self, now: Instant) {
+        if let State::AwaitingChallenge(timer) = &mut self.state {
+            self.detector.record_handshake(*timer, now);
+            (timer.timeout, self.is_handshake_queued) = (timer.timeout.max(QUEUED_HANDSHAKE_TIMEOUT), true);
         }
     }
 
@@ -80,7 +91,7 @@ impl Session {
             match self.state {
                 State::Established { .. } => self.detector.record_timeout(pong_timeout),
                 // A replica has just answered that it lacks the others, so their silence is not a slow link.
-                State::AwaitingChallenge(_) if self.leaderless_attempt_count > 0 => {}
+                State::AwaitingChallenge(_) if self.leaderless_attempt_count > 0 || self.is_handshake_queued => {}
                 State::AwaitingWelcome { leader_wait, .. } => self.detector.record_timeout(timeout - leader_wait),
                 _ => self.detector.record_timeout(timeout),
             }
@@ -172,7 +183,7 @@ impl Session {
         let min_timeout = if self.is_failing_over { options.failover_connect_timeout } else { options.connect_timeout };
         let timeout = self.detector.scale_timeout(min_timeout);
         self.state = State::AwaitingChallenge(Timer { start: now, timeout });
-        (self.parallel_attempt_delay_ms, self.is_parallel_attempt_due) = (0, false);
+        (self.parallel_attempt_delay_ms, self.is_parallel_attempt_due, self.is_handshake_queued) = (0, false, false);
         Some(Action::Connect(address))
     }
 
@@ -355,9 +366,11 @@ impl Session {
             }
             (Kind::Error(error), _) => Err(StopReason::Refused(error).into()),
             (Kind::Challenge(challenge), &State::AwaitingChallenge(timer)) => {
-                self.detector.record_handshake(timer, now);
-                let handshake_ms = now.saturating_duration_since(timer.start).as_millis();
-                self.inbox.handshake_ms = handshake_ms.try_into().unwrap_or(u16::MAX);
+                if !self.is_handshake_queued {
+                    self.detector.record_handshake(timer, now);
+                    let handshake_ms = now.saturating_duration_since(timer.start).as_millis();
+                    self.inbox.handshake_ms = handshake_ms.try_into().unwrap_or(u16::MAX);
+                }
                 self.handle_challenge(&challenge, now)
             }
             (Kind::Welcome(welcome), &State::AwaitingWelcome { is_takeover, .. }) => {

@@ -53,6 +53,15 @@ impl Connector {
         });
         if is_open.await { Ok(connection) } else { Err(TransportError { url }) }
     }
+
+    /// Like [`Self::connect`]. A browser does not show that the node has queued the handshake.
+    pub async fn connect_with_notice(
+        &self,
+        address: &str,
+        _: super::QueueNotice,
+    ) -> Result<Connection, TransportError> {
+        self.connect(address).await
+    }
 }
 
 /// A WebSocket, which closes when it is dropped.

@@ -13,7 +13,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::{WebSocketStream, tungstenite};
 
-use super::Socket;
+use super::{QueueNotice, Socket};
 
 /// tungstenite zeroes its whole read buffer before each read, and its default of 128 KiB would dominate the memory of a
 /// load generator.
@@ -78,6 +78,11 @@ impl Connector {
     /// Connects to the node at `address`, which is `host:port` or `node-<node_id>@host:port`. It has no timeout of its
     /// own.
     pub async fn connect(&self, address: &str) -> Result<Connection, TransportError> {
+        self.connect_with_notice(address, QueueNotice::default()).await
+    }
+
+    /// Like [`Self::connect`], and sets `notice` if the node queues the handshake.
+    pub async fn connect_with_notice(&self, address: &str, notice: QueueNotice) -> Result<Connection, TransportError> {
         let (node_id, endpoint) = parse_device_address(address);
         let name = match node_id.map(|node_id| build_node_name(node_id, &self.server_name.to_str())) {
             Some(name) => ServerName::try_from(name.clone())
@@ -85,7 +90,7 @@ impl Connector {
             None => ServerName::clone(&self.server_name),
         };
         let stream = self
-            .connect_tls(endpoint, name)
+            .connect_tls(endpoint, name, notice)
             .await
             .map_err(|cause| TransportError::Connect { address: address.to_owned(), cause })?;
         let config = build_websocket_config();
@@ -95,8 +100,13 @@ impl Connector {
             .map_err(|cause| TransportError::Upgrade { address: address.to_owned(), cause: Box::new(cause) })
     }
 
-    async fn connect_tls(&self, address: &str, name: ServerName<'static>) -> io::Result<TlsStream<Socket>> {
-        let socket = Socket::connect(tokio::net::lookup_host(address).await?, self.local_address).await?;
+    async fn connect_tls(
+        &self,
+        address: &str,
+        name: ServerName<'static>,
+        notice: QueueNotice,
+    ) -> io::Result<TlsStream<Socket>> {
+        let socket = Socket::connect(tokio::net::lookup_host(address).await?, self.local_address, notice).await?;
         self.tls.connect(name, socket).await
     }
 }

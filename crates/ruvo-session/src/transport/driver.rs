@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use web_time::Instant;
 
-use super::{Connection, Connector, Input, OpenLink, Timer, TransportError};
+use super::{Connection, Connector, Input, OpenLink, QueueNotice, Timer, TransportError};
 use crate::{Action, Event, Session};
 
 /// With the timeouts that double, the first attempt thus gets 7 times `connect_timeout`.
@@ -33,6 +33,7 @@ enum Link {
     Connecting {
         address: String,
         attempt: Attempt,
+        queue_notice: QueueNotice,
         /// The latest one. Its failure is not reported.
         parallel_attempt: Option<Attempt>,
     },
@@ -70,10 +71,11 @@ impl Driver {
                     session.handle_frame(frame, Instant::now());
                 }
                 Poll::Ready(Ok(Input::Bytes)) => session.handle_partial_input(Instant::now()),
+                Poll::Ready(Ok(Input::HandshakeQueued)) => session.handle_queued_handshake(Instant::now()),
                 Poll::Ready(Err(cause)) => self.handle_link_failure(session, cause),
                 Poll::Pending => match self.standby_link.poll_input(context) {
                     Poll::Ready(Ok(Input::Frame(frame))) => session.handle_standby_frame(frame, Instant::now()),
-                    Poll::Ready(Ok(Input::Bytes)) => {}
+                    Poll::Ready(Ok(Input::Bytes | Input::HandshakeQueued)) => {}
                     Poll::Ready(Err(_)) => self.handle_standby_failure(session),
                     Poll::Pending => {
                         ready!(self.poll_timer(session, context));
@@ -136,7 +138,7 @@ impl Driver {
         if let Some(address) = session.take_parallel_attempt()
             && let Link::Connecting { parallel_attempt, .. } = &mut self.link
         {
-            *parallel_attempt = Some(start_attempt(self.connector.clone(), address.to_owned()));
+            *parallel_attempt = Some(start_attempt(self.connector.clone(), address.to_owned(), QueueNotice::default()));
         }
     }
 
@@ -184,7 +186,9 @@ impl Driver {
 
 impl Link {
     fn open(connector: Connector, address: String) -> Self {
-        Self::Connecting { attempt: start_attempt(connector, address.clone()), address, parallel_attempt: None }
+        let queue_notice = QueueNotice::default();
+        let attempt = start_attempt(connector, address.clone(), queue_notice.clone());
+        Self::Connecting { address, attempt, queue_notice, parallel_attempt: None }
     }
 
     fn queue_frame(&mut self, frame: Bytes) -> Result<(), String> {
@@ -204,14 +208,17 @@ impl Link {
         loop {
             match self {
                 Self::Closed => return Poll::Pending,
-                Self::Connecting { attempt, parallel_attempt, .. } => {
+                Self::Connecting { attempt, queue_notice, parallel_attempt, .. } => {
                     let connection = match parallel_attempt.as_mut().map(|attempt| attempt.as_mut().poll(context)) {
                         Some(Poll::Ready(Ok(connection))) => connection,
                         Some(Poll::Ready(Err(_))) => {
                             *parallel_attempt = None;
                             continue;
                         }
-                        _ => ready!(attempt.as_mut().poll(context)).map_err(|error| error.to_string())?,
+                        _ => match attempt.as_mut().poll(context) {
+                            Poll::Pending if queue_notice.take() => return Poll::Ready(Ok(Input::HandshakeQueued)),
+                            result => ready!(result).map_err(|error| error.to_string())?,
+                        },
                     };
                     *self = Self::Open(OpenLink::new(connection));
                 }
@@ -221,6 +228,6 @@ impl Link {
     }
 }
 
-fn start_attempt(connector: Connector, address: String) -> Attempt {
-    Box::pin(async move { connector.connect(&address).await })
+fn start_attempt(connector: Connector, address: String, notice: QueueNotice) -> Attempt {
+    Box::pin(async move { connector.connect_with_notice(&address, notice).await })
 }

@@ -10,6 +10,8 @@ use futures_util::future::select_ok;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 
+use super::QueueNotice;
+
 /// The time between the attempts for two addresses of one host. Three start within the first `connect_timeout`.
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(150);
 
@@ -18,6 +20,8 @@ const ATTEMPT_INTERVAL: Duration = Duration::from_millis(150);
 pub struct Socket {
     stream: TcpStream,
     received_bytes: u64,
+    /// Until the first input has been read.
+    queue_notice: Option<QueueNotice>,
 }
 
 impl Socket {
@@ -25,6 +29,7 @@ impl Socket {
     pub(super) async fn connect(
         remote_addresses: impl Iterator<Item = SocketAddr>,
         local_address: Option<IpAddr>,
+        queue_notice: QueueNotice,
     ) -> io::Result<Self> {
         let addresses = remote_addresses.filter(|it| local_address.is_none_or(|local| local.is_ipv4() == it.is_ipv4()));
         let start_attempt = |(index, address): (u32, SocketAddr)| {
@@ -46,7 +51,7 @@ impl Socket {
         // Each segment of the handshakes has an answer, which can carry its acknowledgement.
         #[cfg(any(target_os = "linux", target_os = "android"))]
         stream.set_quickack(false)?;
-        Ok(Self { stream, received_bytes: 0 })
+        Ok(Self { stream, received_bytes: 0, queue_notice: Some(queue_notice) })
     }
 
     pub(super) fn received_bytes(&self) -> u64 {
@@ -69,6 +74,10 @@ impl AsyncRead for Socket {
         let old_length = buffer.filled().len();
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
         self.received_bytes += (buffer.filled().len() - old_length) as u64;
+        if result.is_pending() && self.received_bytes > 0 {
+            let is_queued = self.received_bytes == 1;
+            self.queue_notice.take().filter(|_| is_queued).inspect(QueueNotice::set);
+        }
         result
     }
 }
@@ -101,7 +110,8 @@ impl AsyncWrite for Socket {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncReadExt;
+    use futures_util::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
 
     use super::*;
@@ -116,14 +126,33 @@ mod tests {
         let addresses = [&silent_listener, &listener].map(|listener| listener.local_addr().unwrap());
         let _queued_stream = TcpStream::connect(addresses[0]).await.unwrap();
 
-        let socket = tokio::time::timeout(Duration::from_secs(30), Socket::connect(addresses.into_iter(), None)).await;
+        let socket = tokio::time::timeout(
+            Duration::from_secs(30),
+            Socket::connect(addresses.into_iter(), None, QueueNotice::default()),
+        )
+        .await;
         assert_eq!(socket.unwrap().unwrap().stream.peer_addr().unwrap(), addresses[1]);
+    }
+
+    #[tokio::test]
+    async fn only_a_single_first_byte_is_a_queue_notice() {
+        for input in [&b"\x16"[..], b"\x16\x03"] {
+            let (listener, notice) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), QueueNotice::default());
+            let addresses = [listener.local_addr().unwrap()].into_iter();
+            let mut socket = Socket::connect(addresses, None, notice.clone()).await.unwrap();
+            let mut peer = listener.accept().await.unwrap().0;
+            peer.write_all(input).await.unwrap();
+            assert_eq!(socket.read(&mut [0; 16]).await.unwrap(), input.len());
+            assert!(socket.read(&mut [0; 16]).now_or_never().is_none());
+            assert_eq!([notice.take(), notice.take()], [input.len() == 1, false]);
+        }
     }
 
     #[tokio::test]
     async fn abandoned_socket_sends_nothing_more() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let socket = Socket::connect([listener.local_addr().unwrap()].into_iter(), None).await.unwrap();
+        let socket =
+            Socket::connect([listener.local_addr().unwrap()].into_iter(), None, QueueNotice::default()).await.unwrap();
         let mut peer = listener.accept().await.unwrap().0;
         socket.stream.writable().await.unwrap();
         let written_bytes: usize = std::iter::from_fn(|| socket.stream.try_write(&[0; 1 << 16]).ok()).sum();

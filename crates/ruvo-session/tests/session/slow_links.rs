@@ -25,6 +25,18 @@ fn receive_packets(fixture: &mut Fixture, packet_count: u32, interval: Duration)
 }
 
 #[test]
+fn queued_handshake_outlasts_the_connect_timeout_and_lengthens_no_later_one() {
+    let mut fixture = Fixture::new(|_| {});
+    fixture.wait_for_connect();
+    fixture.session.handle_queued_handshake(fixture.now);
+    fixture.now += Duration::from_secs(9);
+    fixture.session.handle_timeout(fixture.now);
+    assert_eq!(fixture.take_events(), []);
+    fixture.answer_challenge();
+    assert_eq!(fixture.session.poll_timeout(), Some(fixture.now + SessionOptions::default().login_timeout));
+}
+
+#[test]
 fn login_and_send_outlast_their_timeouts_while_bytes_arrive() {
     let mut fixture = Fixture::new(|_| {});
     fixture.wait_for_connect();

@@ -16,6 +16,10 @@ impl Simulation {
     pub fn run_load(seed: u64, load: &LoadScenario) -> CheckResult<LoadReport> {
         let mut simulation = Self::new(seed, |random| load.draw_scenario(random));
         simulation.max_task_count = u64::MAX;
+        for options in simulation.cluster.hosts.iter_mut().map(|host| &mut host.config.options) {
+            options.send_burst_count =
+                (options.send_burst_count as f64 / load.operation_weight.max(1.0)).ceil() as usize;
+        }
         for ([first, second], round_trip_ms) in [[0, 1], [0, 2], [1, 2]].into_iter().zip(load.zone_round_trips_ms) {
             let zones = [first, second].map(|index| simulation.scenario.nodes[index].zone.clone());
             simulation.cluster.zone_delays.insert(zones, Duration::from_millis(round_trip_ms.into()) / 2);

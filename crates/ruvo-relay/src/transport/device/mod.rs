@@ -28,7 +28,7 @@ use super::listener::Listener;
 use super::poller::{Poller, find_earliest};
 
 /// The sockets that one round accepts. An accept is cheap; its handshake waits for the server's admission.
-const MAX_ROUND_ACCEPT_COUNT: usize = 64;
+const MAX_ROUND_ACCEPT_COUNT: usize = 128;
 /// The least `max_buffered_bytes` of one thread: a message of the largest size in each direction.
 pub const MIN_BUFFERED_BYTES: usize = 2 * MAX_FRAME_BYTES;
 

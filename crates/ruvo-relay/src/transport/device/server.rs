@@ -25,9 +25,12 @@ const MAX_ROUND_READ_BYTES: usize = 1 << 20;
 /// The connections that are prefetched and then written together, which takes about 0.25 ms.
 const WRITE_GROUP_SIZE: usize = 16;
 const MAX_PREFETCHED_FRAME_BYTES: usize = 256;
-/// The most time per round for connections that start or end. A storm of them makes the rounds long, in which live
-/// traffic batches well and backlogs wait, so that the storm is over sooner.
-const CHURN_TIME: Duration = Duration::from_millis(6);
+/// The most time per round for connections that start or end. A delivery passes about eight rounds, so this bounds what a
+/// storm of them adds to its latency.
+const CHURN_TIME: Duration = Duration::from_millis(2);
+/// A device whose ClientHello has waited this long is told so. It then waits, instead of opening another connection
+/// after its `connect_timeout`. See `journal/reconnect-storms.md`.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(50);
 /// The time that a closing connection has to take its last output and close its side.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 /// At this interval, an unfinished handshake is closed if the node has no capacity for another socket.
@@ -77,6 +80,7 @@ pub struct DeviceServer {
     flush_queue: Vec<ConnectionId>,
     /// Each kind of timeout has one length, so its deadlines are in order.
     handshake_deadlines: VecDeque<(Instant, ConnectionId)>,
+    announcement_deadlines: VecDeque<(Instant, ConnectionId)>,
     close_deadlines: VecDeque<(Instant, ConnectionId)>,
     eviction_checks: VecDeque<(Instant, ConnectionId)>,
     round_start: Instant,
@@ -88,6 +92,7 @@ pub struct DeviceServer {
 struct Slot {
     connection: Connection,
     client_address: SocketAddr,
+    has_read: bool,
     is_read_queued: bool,
     is_flush_queued: bool,
     has_close_deadline: bool,
@@ -121,6 +126,7 @@ impl DeviceServer {
             applied_command_count: 0,
             flush_queue: Vec::new(),
             handshake_deadlines: VecDeque::new(),
+            announcement_deadlines: VecDeque::new(),
             close_deadlines: VecDeque::new(),
             eviction_checks: VecDeque::new(),
             round_start: Instant::now(),
@@ -178,6 +184,19 @@ impl DeviceServer {
             self.update_slot(connection_id, |slot, _, events| slot.connection.abort(events));
         }
         self.evict_unfinished_handshakes(now);
+        self.announce_waiting_handshakes(now);
+    }
+
+    /// It needs no timer, since rounds follow each other while a handshake waits.
+    fn announce_waiting_handshakes(&mut self, now: Instant) {
+        while let Some((_, connection_id)) = self.announcement_deadlines.pop_front_if(|&mut (due_at, _)| due_at <= now)
+        {
+            self.update_slot(connection_id, |slot, _, _| {
+                if !slot.has_read && slot.is_read_queued {
+                    slot.connection.stream.announce_handshake();
+                }
+            });
+        }
     }
 
     fn evict_unfinished_handshakes(&mut self, now: Instant) {
@@ -214,6 +233,7 @@ impl DeviceServer {
         entry.insert(Box::new(Slot {
             connection: Connection::new(connection_id, stream, permit),
             client_address,
+            has_read: false,
             is_read_queued: false,
             is_flush_queued: false,
             has_close_deadline: false,
@@ -310,7 +330,7 @@ impl DeviceServer {
     fn read_connection(&mut self, connection_id: ConnectionId) -> usize {
         let mut read_bytes = 0;
         self.update_slot(connection_id, |slot, buffers, events| {
-            slot.is_read_queued = false;
+            (slot.is_read_queued, slot.has_read) = (false, true);
             read_bytes = slot.connection.read(buffers, events);
         });
         read_bytes
@@ -365,6 +385,9 @@ impl DeviceServer {
                 ReadKind::KeyExchange => &mut self.key_exchange_queue,
             };
             queue.push_back(connection.id);
+            if !slot.has_read && !connection.stream.has_hung_up() {
+                self.announcement_deadlines.push_back((self.round_start + ANNOUNCEMENT_DELAY, connection.id));
+            }
         }
         if connection.needs_flush() && !std::mem::replace(&mut slot.is_flush_queued, true) {
             self.flush_queue.push(connection.id);

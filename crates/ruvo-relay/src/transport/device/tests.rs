@@ -126,6 +126,37 @@ fn read_message(client: &mut WebSocket<ClientStream>) -> Message {
 }
 
 #[test]
+fn queued_handshake_gets_one_byte_and_completes_later() {
+    let cluster = TestCluster::new(1);
+    let mut settings = cluster.build_settings(0);
+    settings.devices.io_thread_count = 0;
+    let ((mut transport, address), mut events) = (cluster.start_transport(settings), TransportEvents::default());
+    let mut client = connect_tls(address, &cluster.issue_node_files(0));
+    client.conn.write_tls(&mut client.sock).unwrap();
+    client.sock.set_nonblocking(true).unwrap();
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    let mut receive_events = |transport: &mut crate::transport::Transport| {
+        assert!(Instant::now() < deadline);
+        transport.receive(Some(Instant::now() + Duration::from_millis(5)), &mut events).unwrap();
+        events.devices.iter().any(|(_, event)| *event == DeviceEvent::Connected)
+    };
+    // Without a flush, no round has time for a key exchange.
+    while client.sock.peek(&mut [0]).is_err() {
+        receive_events(&mut transport);
+    }
+    assert_eq!(client.sock.peek(&mut [0; 16]).unwrap(), 1);
+
+    client.sock.set_nonblocking(false).unwrap();
+    let upgrade = std::thread::spawn(move || {
+        client.write_all(UPGRADE_REQUEST.as_ref()).and_then(|()| client.flush()).map(|()| client)
+    });
+    while !receive_events(&mut transport) {
+        transport.flush();
+    }
+    upgrade.join().unwrap().unwrap();
+}
+
+#[test]
 fn slow_upload_gets_heartbeats() {
     run_test(|server| {
         let (mut client, payload) = (server.log_in(), generate_payload(1_000));

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use ruvo_controller::{ClusterMap, Policy};
-use ruvo_node::Routing;
+use ruvo_node::{Node, Routing};
 
 use super::*;
 use crate::scenario::{LONG_RETENTION, build_node_info};
@@ -146,6 +146,25 @@ fn silent_zone_delays_forwarding_by_one_election_and_its_return_causes_no_timeou
         let relayed_count = simulation.count_relayed_messages();
         simulation.run_for(Duration::from_secs(1));
         assert_eq!(simulation.count_relayed_messages() > relayed_count, routing == Routing::Grid, "seed {seed}");
+    }
+}
+
+#[test]
+fn paused_intermediate_node_delays_forwarding_by_one_stall_timeout() {
+    for seed in 0..4 {
+        let mut simulation = start_traffic(seed, Routing::Grid);
+        let count_relayed = |node: &Node| node.status().counters.relayed_message_count;
+        let node_id = simulation.list_nodes().max_by_key(|node| count_relayed(node)).unwrap().status().node_id;
+        // The node hands its leaderships over, so that no stream ends at it.
+        let node = &mut simulation.cluster.get_host(node_id).process.as_mut().unwrap().node;
+        node.status().shards.iter().for_each(|shard| node.set_replica_damaged(shard.shard_id, true));
+        simulation.run_for(Duration::from_secs(2));
+        assert!(!simulation.has_leader_on_node(node_id.0 as usize), "seed {seed}");
+        for (from, to) in list_links(&[node_id.0]) {
+            simulation.cluster.get_peer_link(from, to).partition_count += 1;
+        }
+        let stall = simulation.measure_outbox_stall(&[node_id.0], Duration::from_millis(900));
+        assert!((STALL_TIMEOUT..2 * STALL_TIMEOUT).contains(&stall), "seed {seed} stalled for {stall:?}");
     }
 }
 
