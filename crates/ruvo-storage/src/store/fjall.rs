@@ -7,7 +7,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use fjall::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy, PartitioningPolicy};
+use fjall::config::{
+    BlockSizePolicy, BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PartitioningPolicy,
+    PinningPolicy,
+};
 use fjall::{AbstractTree, Database, KeyspaceCreateOptions, KvSeparationOptions, LsmError, OwnedWriteBatch};
 
 use super::compaction::{CompactionThread, build_inactive_strategy};
@@ -21,6 +24,8 @@ use crate::options::{StorageOptions, ValuePlacement};
 
 pub(super) const KEYSPACE_NAME: &str = "data";
 const BLOCK_BYTES: u32 = 16 << 10;
+/// It has 1% false positives. A store keeps the setting with which it was created, so those of version 0.2.0 have no filters.
+const FILTER_SIZE: BloomConstructionPolicy = BloomConstructionPolicy::BitsPerKey(10.0);
 /// One worker rotates the memtable while the other waits for a flush. Compactions have their own thread.
 const WORKER_THREAD_COUNT: usize = 2;
 /// fjall's minimum. It bounds the journal that a start replays.
@@ -71,9 +76,12 @@ impl FjallStore {
                 // A table's whole index would not fit into one shard of the block cache.
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
                 .data_block_size_policy(BlockSizePolicy::all(BLOCK_BYTES))
-                // Ciphertext does not compress, and scans, the most frequent reads, do not use filters.
+                // Ciphertext and keys do not compress.
                 .data_block_compression_policy(CompressionPolicy::disabled())
-                .filter_policy(FilterPolicy::disabled())
+                // With all filters in memory, a point read accesses one table, and none if the key is absent.
+                .filter_policy(FilterPolicy::all(FilterPolicyEntry::Bloom(FILTER_SIZE)))
+                .filter_block_partitioning_policy(PartitioningPolicy::all(false))
+                .filter_block_pinning_policy(PinningPolicy::all(true))
         };
         let keyspace =
             database.keyspace(KEYSPACE_NAME, create_options).map_err(|error| convert_error("open", &path, error))?;

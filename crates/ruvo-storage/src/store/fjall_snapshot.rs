@@ -1,8 +1,8 @@
 //! Snapshots of fjall that can be read without its locks.
 //!
 //! Each of fjall's own reads locks the version history. A flush or compaction holds that lock while it syncs the new
-//! version and deletes the replaced tables, at the store's low priority. The event loop reads the store for each login and
-//! each uncached account, so it would stop for that time. See `journal/no-fault-stalls.md`.
+//! version and deletes the replaced tables, at the store's low priority. Logins and log entries wait for
+//! reads, so they would stop for that time. See `journal/no-fault-stalls.md`.
 
 use std::ops::Bound;
 use std::path::Path;
@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use fjall::{AbstractTree, AnyTree, Database, Keyspace, KvPair, OwnedWriteBatch, Readable, Snapshot};
-use lsm_tree::Tree;
+use lsm_tree::table::filter::standard_bloom;
+use lsm_tree::{InternalValue, SeqNo, Tree};
 use parking_lot::Mutex;
 
 use super::fjall::convert_error;
@@ -20,11 +21,14 @@ use crate::error::Result;
 type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
 type Entries = Box<dyn Iterator<Item = fjall::Result<KvPair>>>;
 type RangeReader = Box<dyn Fn(&Snapshot, KeyRange<'_>) -> Entries + Send + Sync>;
+type PointReader = Box<dyn Fn(&[u8], SeqNo) -> lsm_tree::Result<Option<InternalValue>> + Send + Sync>;
 
 /// The contents of a keyspace at one time.
 pub(super) struct FjallSnapshot {
     /// Owns the memtables and tables, whose type lsm-tree does not export.
     range_reader: RangeReader,
+    /// Unlike a range, it uses the tables' filters.
+    point_reader: Option<PointReader>,
     /// Dropped last. Until then fjall retains them too, so a reader never frees a memtable or deletes a table.
     snapshot: Snapshot,
     path: Arc<Path>,
@@ -45,6 +49,7 @@ impl FjallSnapshot {
     /// Waits for a running change of the version. No commit may be in progress.
     pub fn open(database: &Database, keyspace: Keyspace, path: Arc<Path>) -> Self {
         let snapshot = database.snapshot();
+        let point_reader = create_point_reader(&keyspace.tree);
         let range_reader: RangeReader = match &keyspace.tree {
             AnyTree::Standard(tree) => {
                 let version = tree.get_version_history_lock().get_version_for_snapshot(snapshot.seqno());
@@ -59,7 +64,7 @@ impl FjallSnapshot {
                 Box::new(snapshot.range::<&[u8], _>(&keyspace, range).map(|entry| entry.into_inner()))
             }),
         };
-        Self { range_reader, snapshot, path }
+        Self { range_reader, point_reader, snapshot, path }
     }
 
     fn read_range(&self, range: KeyRange<'_>) -> impl Iterator<Item = Result<KvPair>> {
@@ -68,11 +73,31 @@ impl FjallSnapshot {
     }
 }
 
+/// Returns `None` while a memtable is being flushed, since lsm-tree does not export those. No commit may be in progress.
+fn create_point_reader(tree: &AnyTree) -> Option<PointReader> {
+    let AnyTree::Standard(tree) = tree else { return None };
+    // In this order, an entry that a concurrent rotation and flush move is in the memtable or in the version.
+    let memtable = tree.active_memtable();
+    let version = (tree.sealed_memtable_count() == 0).then(|| tree.current_version())?;
+    Some(Box::new(move |key, sequence_number| {
+        let key_hash = standard_bloom::Builder::get_hash(key);
+        let tables = version.iter_levels().flat_map(|level| level.iter()).filter_map(|run| run.get_for_key(key));
+        let stored_entries = tables.filter_map(|table| table.get(key, sequence_number, key_hash).transpose());
+        memtable.get(key, sequence_number).map(Ok).into_iter().chain(stored_entries).next().transpose()
+    }))
+}
+
 // Values are copied, because a reference to a small value would retain its whole block.
 impl StoreView for FjallSnapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let entry = self.read_range((Bound::Included(key), Bound::Included(key))).next().transpose()?;
-        Ok(entry.map(|(_, value)| Bytes::copy_from_slice(&value)))
+        let value = match &self.point_reader {
+            Some(point_reader) => point_reader(key, self.snapshot.seqno())
+                .map_err(|error| convert_error("read", &self.path, error.into()))?
+                .filter(|entry| !entry.is_tombstone())
+                .map(|entry| entry.value),
+            None => self.read_range((Bound::Included(key), Bound::Included(key))).next().transpose()?.map(|it| it.1),
+        };
+        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut ScanVisitor<'_>) -> Result<()> {
