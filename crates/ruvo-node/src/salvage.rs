@@ -56,6 +56,7 @@ pub fn salvage_disk(
         configurations: collect_member_configurations(&cluster_map, node_id),
         is_excluded: &is_excluded,
         incomplete_shards,
+        prepare: ruvo_shard::unpack_accounts,
         merge: ruvo_shard::Shard::merge_stored_pair,
         merge_files: ruvo_shard::merge_salvaged_files,
         measure_damage: ruvo_shard::Shard::measure_damage,

@@ -37,6 +37,8 @@ pub struct SalvageRequest<'a> {
     pub is_excluded: &'a dyn Fn(ShardId) -> bool,
     /// The shards that may get an incomplete state.
     pub incomplete_shards: &'a BTreeSet<ShardId>,
+    /// Runs first on each incomplete state, and on the other damaged disks' copies of it.
+    pub prepare: StateRepair,
     /// Runs on each incomplete state, for each key of the other damaged disks' copies.
     pub merge: StateMerge,
     /// Runs after that, with the files of those copies.

@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use std::ops::ControlFlow;
 
 use foldhash::{HashMap, HashSet};
-use ruvo_protocol::{AccountId, DeviceIndex};
+use ruvo_protocol::{AccountId, DeviceIndex, HashRange};
 use ruvo_replication::StateReader;
 use ruvo_storage::{StorageError, prefetch};
 use smallvec::SmallVec;
@@ -15,7 +15,8 @@ use smallvec::SmallVec;
 use crate::account::{Account, AccountCapture};
 use crate::format::AccountRecord;
 use crate::idle_accounts::IdleAccounts;
-use crate::keys::{Table, decode_value};
+use crate::keys::decode_value;
+use crate::stored_accounts::scan_accounts;
 
 /// What a modified account adds to the node's memory until its checkpoint completes: the copy for the write.
 const CAPTURE_BYTES: usize = 512;
@@ -56,20 +57,16 @@ struct Slot {
 }
 
 impl AccountCache {
-    /// Reads all accounts of `state`.
-    pub fn load(state: &StateReader, capacity: usize) -> Result<Self, StorageError> {
-        let (mut idle_accounts, mut blocking_ids, mut result) = (IdleAccounts::default(), HashSet::default(), Ok(()));
-        state.scan(&[Table::Account as u8], &[Table::Account as u8 + 1], &mut |key, value| {
-            result = decode_value(value).and_then(|record: AccountRecord| {
-                let account_id = AccountId::try_from(&key[1..])
-                    .map_err(|_| StorageError::corrupt(format!("the key of an account has {} bytes", key.len())))?;
-                blocking_ids.extend((!record.blocked_account_ids.is_empty()).then_some(account_id));
-                idle_accounts.insert(account_id, record);
-                Ok(())
-            });
-            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    /// Reads all accounts of the shard with `range`.
+    pub fn load(state: &StateReader, range: HashRange, capacity: usize) -> Result<Self, StorageError> {
+        let (mut idle_accounts, mut blocking_ids) = (IdleAccounts::default(), HashSet::default());
+        scan_accounts(state, range, &[], |account_id, value| {
+            let record: AccountRecord = decode_value(value)?;
+            blocking_ids.extend((!record.blocked_account_ids.is_empty()).then_some(account_id));
+            idle_accounts.insert(account_id, record);
+            Ok(ControlFlow::Continue(()))
         })?;
-        result.map(|()| Self {
+        Ok(Self {
             idle_accounts,
             blocking_ids,
             capacity,
@@ -128,6 +125,19 @@ impl AccountCache {
             }
             if let Some(device) = device_index.and_then(|index| account.find_device(index)) {
                 prefetch(&*device.sends);
+            }
+        }
+    }
+
+    /// Starts to load all that [`Self::take_capture`] reads of `account_ids` into the CPU's caches.
+    pub fn prefetch_captures(&self, account_ids: &[AccountId]) {
+        let slots = account_ids.iter().filter_map(|account_id| self.slots.get(account_id)).map(Box::as_ref);
+        let slots: SmallVec<[_; 128]> = slots.inspect(|&slot| prefetch(slot)).collect();
+        slots.iter().filter(|slot| slot.account.devices.spilled()).for_each(|slot| prefetch(&slot.account.devices[..]));
+        for slot in slots {
+            match &slot.capture {
+                Some(capture) => prefetch(&**capture),
+                None => slot.account.devices.iter().for_each(|device| prefetch(&*device.sends)),
             }
         }
     }

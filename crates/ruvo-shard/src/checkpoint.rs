@@ -27,10 +27,13 @@ use crate::runs::{
     write_checkpoint_run,
 };
 use crate::shard::Shard;
+use crate::stored_accounts::{MIN_FILE_ACCOUNT_COUNT, write_accounts};
 use crate::{CHUNKED_FORMAT_VERSION, COMPACT_FORMAT_VERSION, FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
 
 /// In a step of a checkpoint, this many pending sends count as one more account.
 const PENDING_SENDS_PER_ACCOUNT: usize = 256;
+/// The accounts whose misses of the CPU's caches overlap.
+const PREFETCHED_ACCOUNT_COUNT: usize = 32;
 
 /// How a checkpoint stores its envelopes.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +85,7 @@ pub struct CheckpointWrite {
     /// Decides which envelopes are deleted. It may be later than the one in `shard`.
     latest_retention: RetentionRecord,
     accounts: Vec<(AccountId, AccountRecord)>,
+    min_file_account_count: usize,
     /// `None` until the first account is prepared, unless the checkpoint is compact.
     layout: Option<EnvelopeLayout>,
     chunks: Vec<(DeviceAddress, MailboxChanges)>,
@@ -204,6 +208,8 @@ impl Shard {
             shard,
             latest_retention: self.get_latest_retention().clone(),
             accounts: Vec::with_capacity(self.checkpoint.account_ids.len()),
+            // The small caches of simulations make their few accounts use files too.
+            min_file_account_count: self.accounts.capacity.clamp(1, MIN_FILE_ACCOUNT_COUNT),
             layout: None,
             chunks: Vec::new(),
             new_envelopes: Vec::new(),
@@ -242,10 +248,15 @@ impl Shard {
             self.checkpoint.last_run_number = number;
             EnvelopeLayout::Run { number }
         });
-        let mut account_count = 0;
-        while account_count < max_account_count
-            && let Some(account_id) = self.checkpoint.account_ids.pop()
-        {
+        let (mut account_count, mut prefetched_count) = (0, 0);
+        while account_count < max_account_count && !self.checkpoint.account_ids.is_empty() {
+            if prefetched_count == 0 {
+                let account_ids = self.checkpoint.account_ids.rchunks(PREFETCHED_ACCOUNT_COUNT).next().unwrap_or(&[]);
+                self.accounts.prefetch_captures(account_ids);
+                prefetched_count = account_ids.len();
+            }
+            prefetched_count -= 1;
+            let account_id = self.checkpoint.account_ids.pop().expect("account_ids is not empty");
             let (AccountCapture { mut record, tails }, account) = self.accounts.take_capture(account_id);
             let sends = record.devices.iter().flat_map(|device| &device.sends);
             account_count += 1 + sends.map(|it| it.pending_sequences.len()).sum::<usize>() / PENDING_SENDS_PER_ACCOUNT;
@@ -322,9 +333,8 @@ impl CheckpointWrite {
         if run_number > 0 {
             self.write_run(run_number, state, writer)?;
         }
-        for (account_id, record) in self.accounts {
-            writer.put(&Table::Account.build_account_key(account_id), record.encode_to_vec());
-        }
+        let uses_file = run_number > 0 && self.accounts.len() >= self.min_file_account_count;
+        write_accounts(self.accounts, uses_file, (self.range, self.child_range), state, writer)?;
         if uses_chunks {
             write_chunk_changes(state, writer, &Arc::new(self.envelope_log), self.chunks, self.has_expired)?;
             for device in self.revoked_devices {

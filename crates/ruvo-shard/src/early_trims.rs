@@ -6,20 +6,22 @@
 use std::ops::ControlFlow;
 
 use bytes::Bytes;
-use ruvo_protocol::AccountId;
+use ruvo_protocol::{AccountId, HashRange};
 use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
 
 use crate::format::{AccountRecord, AccountTrims, DestinationPosition, RetentionRecord, TrimPage, TrimRequest};
 use crate::history::PositionStatus;
-use crate::keys::{Table, decode_value};
+use crate::keys::decode_value;
 use crate::shard::Shard;
+use crate::stored_accounts::scan_accounts;
 
 const MAX_PAGE_ACCOUNT_COUNT: usize = 512;
 
 /// A blocking read of the store, which runs outside the event loop.
 pub struct TrimScan {
     state: StateReader,
+    range: HashRange,
     request: TrimRequest,
     retention: RetentionRecord,
 }
@@ -35,8 +37,9 @@ impl Shard {
     pub fn prepare_trim_scan(&self, request: TrimRequest) -> Option<TrimScan> {
         let DestinationPosition { epoch, position, .. } = request.position?;
         let is_valid = request.first_account_id.len() <= size_of::<AccountId>();
-        (is_valid && epoch == self.epoch && self.check_position(position?) == PositionStatus::Included)
-            .then(|| TrimScan { state: self.state.snapshot(), request, retention: self.retention.clone() })
+        (is_valid && epoch == self.epoch && self.check_position(position?) == PositionStatus::Included).then(|| {
+            TrimScan { state: self.state.snapshot(), range: self.range, request, retention: self.retention.clone() }
+        })
     }
 
     /// Returns whether a checkpoint now frees more. It ignores a page that was requested at another position.
@@ -89,23 +92,17 @@ impl TrimScan {
     pub fn run(self) -> Result<TrimPage, StorageError> {
         let TrimRequest { first_hash, position, first_account_id } = self.request;
         let mut page = TrimPage { first_hash, position, retention: Some(self.retention), ..TrimPage::default() };
-        let (start_key, mut result) = (Table::Account.build_key(&[&first_account_id]), Ok(()));
-        self.state.scan(&start_key, &[Table::Account as u8 + 1], &mut |key, value| {
-            let account_id = Bytes::copy_from_slice(&key[1..]);
+        scan_accounts(&self.state, self.range, &first_account_id, |account_id, value| {
+            let account_id = account_id.to_bytes();
             if page.accounts.len() == MAX_PAGE_ACCOUNT_COUNT {
                 page.next_account_id = account_id;
-                return ControlFlow::Break(());
+                return Ok(ControlFlow::Break(()));
             }
-            result = decode_value(value).map(|AccountRecord { device_list_version, devices, .. }| {
-                let trims = devices.iter().map(|it| (it.device_index, it.mailbox.unwrap_or_default().trimmed_sequence));
-                page.accounts.push(AccountTrims {
-                    account_id,
-                    device_list_version,
-                    trimmed_sequences: trims.collect(),
-                });
-            });
-            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            let AccountRecord { device_list_version, devices, .. } = decode_value(value)?;
+            let trims = devices.iter().map(|it| (it.device_index, it.mailbox.unwrap_or_default().trimmed_sequence));
+            page.accounts.push(AccountTrims { account_id, device_list_version, trimmed_sequences: trims.collect() });
+            Ok(ControlFlow::Continue(()))
         })?;
-        result.map(|()| page)
+        Ok(page)
     }
 }

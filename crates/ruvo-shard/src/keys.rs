@@ -58,6 +58,8 @@ pub enum Table {
     GroupHeads = 23,
     /// Account: `GroupHeadIndex`.
     GroupHeadIndex = 24,
+    /// Shard, number: a file of `AccountRecord`s.
+    AccountFile = 26,
     /// Account, the version of the page's last entry: `DeviceListRecord`.
     DeviceListPage = 28,
     /// Account, a signing key that an archived page adds: the device's index.

@@ -52,6 +52,7 @@ mod sender_set;
 mod sends;
 mod shard;
 mod split;
+mod stored_accounts;
 mod watermarks;
 
 pub use account::{Account, Device};
@@ -88,6 +89,7 @@ pub use runs::{
 pub use sends::{check_limit, prepare_send};
 pub use shard::{Shard, ShardEvent, ShardOptions, TraceStep, WakeUp};
 pub use split::split_state;
+pub use stored_accounts::unpack_accounts;
 
 /// The messages of the log and store formats.
 #[allow(missing_docs, clippy::large_enum_variant)]

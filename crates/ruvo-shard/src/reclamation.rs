@@ -5,6 +5,7 @@
 //! of each account repeats its deletions.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use prost::Message;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
@@ -17,6 +18,7 @@ use crate::format::{AccountRecord, RetentionRecord, ShardRecord};
 use crate::keys::{Table, decode_value};
 use crate::runs::has_chunks;
 use crate::shard::Shard;
+use crate::stored_accounts::scan_accounts;
 
 /// The blocking part of a reclamation, which runs outside the event loop.
 pub struct ReclamationWrite {
@@ -47,16 +49,16 @@ impl Shard {
 
 impl ReclamationWrite {
     /// Writes the deletions on top of `state`.
-    pub fn write(self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
+    pub fn write(mut self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
         // A state without a shard record has no chunks, and must stay empty.
         let Some(shard) = state.get(&Table::Shard.build_shard_key(self.range, &[]))? else { return Ok(()) };
         if decode_value::<ShardRecord>(shard)?.last_run_number == 0 || has_chunks(state, self.range)? {
             // The deletions below override the sweep's markers.
             sweep_chunks(state, writer, self.range, &self.retention, MAX_STEP_COST)?;
         }
-        for (account_id, trims) in self.trims {
-            let key = Table::Account.build_account_key(account_id);
-            let Some(value) = state.get(&key)? else { continue };
+        let Some(first_id) = self.trims.keys().next().copied() else { return Ok(()) };
+        scan_accounts(state, self.range, &first_id.0, |account_id, value| {
+            let Some(trims) = self.trims.remove(&account_id) else { return Ok(ControlFlow::Continue(())) };
             let (mut record, mut is_changed) = (decode_value::<AccountRecord>(value)?, false);
             for (device_index, sequence) in trims {
                 let device = record.devices.iter_mut().find(|device| device.device_index == device_index.0);
@@ -68,9 +70,9 @@ impl ReclamationWrite {
                 (mailbox.trimmed_sequence, is_changed) = (sequence, true);
             }
             if is_changed {
-                writer.put(&key, record.encode_to_vec());
+                writer.put(&Table::Account.build_account_key(account_id), record.encode_to_vec());
             }
-        }
-        Ok(())
+            Ok(if self.trims.is_empty() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        })
     }
 }

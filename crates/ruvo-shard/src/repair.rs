@@ -21,6 +21,7 @@ use crate::groups::{is_head_update, repair_group_heads, repair_group_logs};
 use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
 use crate::outbox::Outbox;
 use crate::runs::{FIRST_CHECKPOINT_RUN_NUMBER, RunRepair};
+use crate::stored_accounts::list_account_files;
 
 /// The tables whose keys start with an account ID, other than that of the chunks.
 const ACCOUNT_TABLES: [Table; 10] = [
@@ -48,8 +49,12 @@ struct PendingSends {
 /// Writes the changes after which the shard with `range` can load `state`, and nothing is missing silently.
 ///
 /// Missing envelopes become a marker, like expired ones, so their device gets `ResyncRequired` there. An account without
-/// its device list or keys is removed, as if the state preceded it.
+/// its device list or keys is removed, as if the state preceded it. [`crate::unpack_accounts`] must precede it.
 pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
+    assert!(
+        list_account_files(state, range)?.is_empty(),
+        "the state has a file of accounts, which the repair would not see"
+    );
     let shard_key = Table::Shard.build_shard_key(range, &[]);
     let mut shard: ShardRecord = state.get(&shard_key)?.map(decode_value).transpose()?.unwrap_or_default();
     let outbox = repair_outbox(&shard, state, writer)?;

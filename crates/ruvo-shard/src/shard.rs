@@ -180,7 +180,7 @@ impl Shard {
             feature_version: record.feature_version,
             history: record.history.unwrap_or_default(),
             destination_positions: record.destination_positions,
-            accounts: AccountCache::load(&stored, options.account_cache_capacity)?,
+            accounts: AccountCache::load(&stored, range, options.account_cache_capacity)?,
             envelope_log: EnvelopeLog::default(),
             records: RecordOverlay::load(state.clone())?,
             prepared_entries: PreparedEntries::new(),

@@ -51,7 +51,7 @@ pub use prefetch::prefetch;
 pub use simulation::{DiskImage, MachineImage, SimulatedDisk};
 pub use storage::{DiskCondition, Storage};
 pub use store::{
-    FileWriter, FullDiskAction, KeyVisitor, MAX_KEY_BYTES, MemoryStore, RESERVED_KEY_PREFIX, ScanVisitor, Store,
-    StoreView, StoredFile, Value, WriteBatch, split_value_header, write_value_header,
+    FileWriter, FullDiskAction, KeyVisitor, MAX_KEY_BYTES, MemoryStore, PAGE_CONTENT_BYTES, RESERVED_KEY_PREFIX,
+    ScanVisitor, Store, StoreView, StoredFile, Value, WriteBatch, split_value_header, write_value_header,
 };
 pub use wal::{MAX_RECORD_BYTES, Wal, WalPosition};

@@ -77,6 +77,11 @@ impl CopiedState<'_> {
         storage: &Storage,
         request: &SalvageRequest<'_>,
     ) -> Result<StateDamage, StorageError> {
+        for &state_id in self.other_state_ids.iter().chain([&self.state_id]) {
+            let prepare = request.prepare;
+            let reader = StateReader::new(storage.store.clone(), StateRegion::new_full(state_id));
+            reader.commit_rewrite(Box::new(move |state, writer| prepare(range, state, writer)))?;
+        }
         let region = StateRegion::new_full(self.state_id);
         let reader = StateReader::new(storage.store.clone(), region);
         for (table, &state_id) in (0..=u8::MAX).flat_map(|table| self.other_state_ids.iter().map(move |id| (table, id)))

@@ -150,7 +150,7 @@ impl MergeJob {
         if self.is_measurement_due(&runs)
             && (self.limits.is_disk_low || (selections.is_empty() && small_runs.is_none()))
         {
-            let trims = trims.insert(StoredTrims::read(&self.snapshot)?);
+            let trims = trims.insert(StoredTrims::read(&self.snapshot, self.range)?);
             // A run that has begun to expire is soon deleted whole, so its expired entries count only on a low disk.
             let expired_period = if self.limits.is_disk_low { self.retention.expired_period } else { 0 };
             let live_bytes = runs.iter().map(|run| trims.estimate_live_bytes(run, expired_period));
@@ -165,7 +165,7 @@ impl MergeJob {
         for selection in selections.into_iter().map(Some).chain(migrates.then_some(None)) {
             let trims = match &mut trims {
                 Some(trims) => trims,
-                None => trims.insert(StoredTrims::read(&self.snapshot)?),
+                None => trims.insert(StoredTrims::read(&self.snapshot, self.range)?),
             };
             match self.write_change(selection.map(|range| &runs[range]), trims) {
                 Ok(Some(change)) => {

@@ -2,14 +2,15 @@
 
 use std::ops::ControlFlow;
 
-use ruvo_protocol::AccountId;
+use ruvo_protocol::{AccountId, HashRange};
 use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
 
 use super::group::Span;
 use super::{Run, build_format_error};
 use crate::format::{AccountRecord, RunSamples};
-use crate::keys::{Table, decode_value};
+use crate::keys::decode_value;
+use crate::stored_accounts::scan_accounts;
 
 /// The mailboxes that have untrimmed envelopes, in the order of their accounts, each with those sequences.
 pub struct StoredTrims {
@@ -23,15 +24,14 @@ pub struct StoredTrims {
 pub struct AccountTrims<'a>(&'a [(AccountId, Span)]);
 
 impl StoredTrims {
-    /// Reads all accounts of `state`.
-    pub fn read(state: &StateReader) -> Result<Self, StorageError> {
-        let (mut trims, mut result) = (Self { mailboxes: Vec::new(), account_count: 0 }, Ok(()));
-        state.scan(&[Table::Account as u8], &[Table::Account as u8 + 1], &mut |key, value| {
-            let Ok(account_id) = AccountId::try_from(&key[1..]) else { return ControlFlow::Continue(()) };
-            result = decode_value(value).map(|record| trims.add_account(account_id, &record));
-            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    /// Reads all accounts of the shard with `range`.
+    pub fn read(state: &StateReader, range: HashRange) -> Result<Self, StorageError> {
+        let mut trims = Self { mailboxes: Vec::new(), account_count: 0 };
+        scan_accounts(state, range, &[], |account_id, value| {
+            trims.add_account(account_id, &decode_value(value)?);
+            Ok(ControlFlow::Continue(()))
         })?;
-        result.map(|()| trims)
+        Ok(trims)
     }
 
     pub fn find_account(&self, account_id: AccountId) -> AccountTrims<'_> {

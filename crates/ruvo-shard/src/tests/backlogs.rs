@@ -271,6 +271,7 @@ fn repair_skips_a_lost_page() {
     (0..6).for_each(|_| fixture.send_operation(0, &[0]));
     fixture.spill_range(DESTINATION_RANGE);
     fixture.source.write_checkpoint();
+    fixture.source.unpack_accounts();
     let TestShard { shard, store, .. } = &fixture.source;
     let delete_page = |_: &_, writer: &mut ruvo_replication::StateWriter| {
         writer.delete(&build_backlog_key(SOURCE_RANGE, 1, 1));

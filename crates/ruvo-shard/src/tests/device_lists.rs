@@ -111,6 +111,7 @@ fn salvage_takes_a_lost_page_from_another_copy_or_removes_the_account() {
         let mut fixture = Fixture::new();
         fixture.grow_list(130, FEATURE_VERSION);
         fixture.shard.write_checkpoint();
+        fixture.shard.unpack_accounts();
         let key = Table::DeviceListPage.build_key(&[&fixture.account.id().0, &64_u32.to_be_bytes()]);
         let page = fixture.shard.shard.state.get(&key).unwrap().unwrap();
         let lost_key = key.clone();

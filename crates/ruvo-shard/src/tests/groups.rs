@@ -187,6 +187,7 @@ impl Fixture {
 
     fn back_up(&mut self, index: usize) -> Pairs {
         self.shards[index].write_checkpoint();
+        self.shards[index].unpack_accounts();
         let mut pairs = Pairs::new();
         let mut add_pair = |key: &[u8], value| {
             pairs.insert(key.to_vec(), value);

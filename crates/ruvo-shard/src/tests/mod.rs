@@ -15,6 +15,7 @@ mod known_issues;
 mod mailboxes;
 mod peeks;
 mod reclamations;
+mod record_loads;
 mod repairs;
 mod requests;
 mod rollbacks;
@@ -38,7 +39,7 @@ use ruvo_storage::{MemoryStore, Store};
 use crate::format::{
     AdvanceTime, Command, CreateAccount, LogEntry, Origin, ShardRequest, StartIncarnation, Trim, command, shard_request,
 };
-use crate::{CheckpointWrite, ReadStatus, Shard, ShardEvent, ShardOptions, prepare_send};
+use crate::{CheckpointWrite, LoadPriority, ReadStatus, Shard, ShardEvent, ShardOptions, prepare_send};
 
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 const INCARNATION: u64 = 7;
@@ -110,6 +111,10 @@ fn build_prekey(key: &'static str) -> Prekey {
     Prekey { key: key.into(), signature: Bytes::new() }
 }
 
+fn encode_command(kind: command::Kind) -> Bytes {
+    LogEntry { commands: vec![Command { kind: Some(kind) }], ..LogEntry::default() }.encode_to_vec().into()
+}
+
 fn build_time(time_ms: u64) -> command::Kind {
     command::Kind::AdvanceTime(AdvanceTime { earliest_ms: time_ms, latest_ms: time_ms, retention_ms: RETENTION_MS })
 }
@@ -154,16 +159,26 @@ impl TestShard {
         *self = Self::load_with_layout(self.shard.range, self.store.clone(), self.uses_runs);
     }
 
+    /// Applies `kind` as a node does, and checks that it has named every record that it reads.
     fn apply(&mut self, kind: command::Kind) -> Vec<ShardEvent> {
-        self.shard
-            .apply_entry(
-                LogEntry { commands: vec![Command { kind: Some(kind) }], ..LogEntry::default() }.encode_to_vec().into(),
-            )
-            .unwrap();
+        let entry = encode_command(kind);
+        while !self.shard.prepare_entry(1, &entry).unwrap() {
+            self.run_record_loads(LoadPriority::Entry);
+        }
+        self.shard.take_blocking_read_count();
+        self.shard.apply_prepared_entry(1, &entry).unwrap();
+        let is_query = |command: &Command| matches!(&command.kind, Some(command::Kind::Request(it)) if it.is_query());
+        let has_query = LogEntry::decode(entry).unwrap().commands.iter().any(is_query);
+        assert!(self.shard.take_blocking_read_count() == 0 || has_query, "the command has read the store");
         let mut events = Vec::new();
         self.shard.take_events(&mut events);
         self.shard.evict_accounts(usize::MAX);
         events
+    }
+
+    fn run_record_loads(&mut self, priority: LoadPriority) {
+        let load = self.shard.start_record_load(priority, usize::MAX).expect("a load is queued");
+        self.shard.complete_record_load(load.run().unwrap());
     }
 
     fn request(&mut self, origin: Origin, kind: shard_request::Kind) -> Option<response::Kind> {
@@ -183,6 +198,13 @@ impl TestShard {
     fn commit(&self, write: CheckpointWrite) {
         let batch = self.shard.state.build_batch(Box::new(|state, writer| write.write(state, writer))).unwrap();
         self.store.commit(batch).unwrap();
+    }
+
+    /// Gives each stored account a key, as a salvage does first.
+    fn unpack_accounts(&self) {
+        let range = self.shard.range;
+        let unpack = move |state: &_, writer: &mut _| crate::unpack_accounts(range, state, writer);
+        self.shard.state.commit_rewrite(Box::new(unpack)).unwrap();
     }
 
     fn write_checkpoint(&mut self) {

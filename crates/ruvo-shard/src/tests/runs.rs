@@ -440,7 +440,8 @@ fn run_of_format_version_1_is_readable() {
 /// Returns a copy of `store` in which some runs are missing, and some have damaged pages.
 fn damage_runs(store: &MemoryStore, random: &mut ChaCha8Rng) -> Arc<MemoryStore> {
     let (store, mut batch) = (store.clone(), WriteBatch::new());
-    for (key, file) in store.list_files(&[], &[0xff]).unwrap() {
+    for (key, file) in store.list_files(&[], &[0xff]).unwrap().into_iter().filter(|(key, _)| key[9] == Table::Run as u8)
+    {
         match random.random_range(0..4) {
             0 => batch.put(key, "the reference to a lost file"),
             1 => {}
@@ -452,9 +453,14 @@ fn damage_runs(store: &MemoryStore, random: &mut ChaCha8Rng) -> Arc<MemoryStore>
 
 /// Repairs `store` with the keys and files of `others`. Returns the envelopes that the devices then get as gaps.
 fn repair_and_count_losses(model: &Model, store: Arc<MemoryStore>, others: &[&MemoryStore], seed: u64) -> u64 {
-    let state = StateReader::new_standalone(store.clone());
+    let open_unpacked = |store| {
+        let state = StateReader::new_standalone(store);
+        state.commit_rewrite(Box::new(|state, writer| crate::unpack_accounts(HashRange::FULL, state, writer))).unwrap();
+        state
+    };
+    let state = open_unpacked(store.clone());
     let (mut pairs, mut files) = (Vec::new(), Vec::new());
-    for other in others.iter().map(|&other| StateReader::new_standalone(Arc::new(other.clone()))) {
+    for other in others.iter().map(|&other| open_unpacked(Arc::new(other.clone()))) {
         let mut add_pair = |key: &[u8], value| {
             pairs.push((key.to_vec(), value));
             ControlFlow::Continue(())

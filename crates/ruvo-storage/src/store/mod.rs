@@ -25,7 +25,7 @@ use bytes::Bytes;
 pub use self::batch::{MAX_KEY_BYTES, RESERVED_KEY_PREFIX, Value, WriteBatch};
 pub(crate) use self::counted::CountedStore;
 pub(crate) use self::files::{FILE_LIST_PREFIX, FileList, FileStore, copy_damaged_file};
-pub use self::files::{FileWriter, FullDiskAction, StoredFile};
+pub use self::files::{FileWriter, FullDiskAction, PAGE_CONTENT_BYTES, StoredFile};
 pub(crate) use self::fjall::FjallStore;
 pub(crate) use self::fjall_copy::FjallCopy;
 pub use self::memory::MemoryStore;

@@ -11,8 +11,8 @@ use crate::error::{Result, StorageError};
 use crate::file_system::File;
 
 const PAGE_BYTES: usize = DIRECT_ALIGNMENT_BYTES;
-/// The contents of one page. Its checksum follows them.
-pub(super) const PAGE_CONTENT_BYTES: usize = PAGE_BYTES - size_of::<u32>();
+/// The contents of one page of a [`StoredFile`]. Its checksum follows them, so damage affects whole pages.
+pub const PAGE_CONTENT_BYTES: usize = PAGE_BYTES - size_of::<u32>();
 /// A file is written in pieces of this size. A sync of the WAL may wait behind one.
 const WRITE_BYTES: usize = 1 << 20;
 

@@ -17,8 +17,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::directory::{FileDirectory, parse_stored_file_name};
 use self::directory::{FileId, format_file_name, list_file_ids};
-use self::file::PAGE_CONTENT_BYTES;
-pub use self::file::{FileWriter, FullDiskAction, StoredFile};
+pub use self::file::{FileWriter, FullDiskAction, PAGE_CONTENT_BYTES, StoredFile};
 pub(crate) use self::map::FileMap;
 use super::{KeyVisitor, RESERVED_KEY_PREFIX, ScanVisitor, Store, StoreView, Value, WriteBatch};
 use crate::background::BackgroundThread;
