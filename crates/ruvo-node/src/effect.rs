@@ -40,6 +40,11 @@ pub enum Effect {
 /// The result of a disk job, opaque to the runtime.
 pub struct JobResult(pub(crate) JobOutput);
 
+impl JobResult {
+    /// The result of a job that the runtime has started itself.
+    pub const UNUSED: Self = Self(JobOutput::Unused);
+}
+
 pub(crate) enum JobOutput {
     Replication(ruvo_replication::JobResult),
     Page { connection_id: ConnectionId, page: Page },
@@ -48,7 +53,7 @@ pub(crate) enum JobOutput {
     BacklogPages { shard_id: ShardId, read_id: u64, pages: BacklogPages },
     TrimPage { node_id: NodeId, page: Box<TrimPage> },
     Records { shard_id: ShardId, priority: LoadPriority, records: LoadedRecords },
-    ShardFreed,
+    Unused,
     Merged { shard_id: ShardId, outcome: Box<MergeOutcome> },
     MergeCommitted,
     MapStored,

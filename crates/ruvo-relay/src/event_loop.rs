@@ -4,11 +4,12 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use prometheus_client::metrics::histogram::Histogram;
-use ruvo_node::{Node, NodeError, ShardStatus};
+use ruvo_node::{JobResult, Node, NodeError, ShardStatus};
 use ruvo_protocol::{DeviceAddress, Now, ShardId};
 use ruvo_push::Dispatcher;
 use ruvo_replication::LogSuffix;
-use ruvo_storage::{DiskSpace, StorageError};
+use ruvo_storage::{DiskSpace, Job, JobQueue, StorageError};
+use serde::Serialize;
 use serde_json::Value;
 
 use crate::RelayError;
@@ -128,6 +129,14 @@ impl EventLoop {
         }
         while let Ok(message) = self.control_receiver.try_recv() {
             match message {
+                ControlMessage::Admin(AdminRequest::InspectAccount { account_id }, sender) => {
+                    let job = self.node.inspect_account(account_id);
+                    self.start_admin_job(job, sender);
+                }
+                ControlMessage::Admin(AdminRequest::TraceSends { trace_id }, sender) => {
+                    let job = self.node.trace_sends(trace_id);
+                    self.start_admin_job(job, sender);
+                }
                 // Sending fails only if the admin connection has timed out.
                 ControlMessage::Admin(request, sender) => drop(sender.send(self.handle_admin_request(&request, now))),
                 ControlMessage::GetStatus(sender) => drop(sender.send(self.build_status())),
@@ -179,13 +188,10 @@ impl EventLoop {
                 let history = self.node.inspect_history(shard_id, position);
                 serde_json::to_value(history.ok_or_else(|| format!("this node has no history of shard {shard_id}"))?)
             }
-            AdminRequest::InspectAccount { account_id } => serde_json::to_value(
-                self.node.inspect_account(account_id).map_err(|error| self.handle_read_error(error, now))?,
-            ),
+            AdminRequest::InspectAccount { .. } | AdminRequest::TraceSends { .. } => {
+                unreachable!("a job answers {request:?}")
+            }
             AdminRequest::SetAccountState { change } => Ok(self.node.submit_account_state(change, now).into()),
-            AdminRequest::TraceSends { trace_id } => serde_json::to_value(
-                self.node.trace_sends(trace_id).map_err(|error| self.handle_read_error(error, now))?,
-            ),
             AdminRequest::RecoverShard { shard_id, scope, dry_run } => serde_json::to_value(
                 self.node
                     .force_recovery(shard_id, scope.unwrap_or_default(), dry_run, now)
@@ -226,13 +232,21 @@ impl EventLoop {
         result.map_err(|error| error.to_string())
     }
 
-    /// Returns the message of `error`. Corruption ends the node as at any other read, since the store has marked the disk.
-    fn handle_read_error(&mut self, error: NodeError, now: Now) -> String {
-        let message = error.to_string();
-        if let NodeError::Storage(error @ StorageError::Corrupt { .. }) = error {
-            self.node.handle_job_result(Err(error), now);
-        }
-        message
+    /// Sends the result of `job` to `sender`. Corruption ends the node as at any other read, since the store has marked the disk.
+    fn start_admin_job<T: Serialize + 'static>(
+        &self,
+        job: Result<Job<T>, NodeError>,
+        sender: mpsc::Sender<AdminResponse>,
+    ) {
+        self.runtime.jobs.submit(Job::new(JobQueue::StoreRead, move || {
+            let result = job.and_then(|job| Ok(job.run()?));
+            let value = result.as_ref().map_err(NodeError::to_string);
+            _ = sender.send(value.and_then(|value| serde_json::to_value(value).map_err(|error| error.to_string())));
+            match result {
+                Err(NodeError::Storage(error @ StorageError::Corrupt { .. })) => Err(error),
+                _ => Ok(JobResult::UNUSED),
+            }
+        }));
     }
 
     fn build_status(&self) -> RelayStatus {

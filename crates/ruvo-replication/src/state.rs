@@ -235,6 +235,11 @@ impl StateReader {
         Self { view, store: None, ..*self }
     }
 
+    /// Makes [`Self::get_initial_view`] empty, for a state machine that gets what it would load from another.
+    pub fn without_initial_view(self) -> Self {
+        Self { was_empty: true, ..self }
+    }
+
     /// Returns a reader for loading the state, before any checkpoint has changed it. If the replica is new and empty, it
     /// does not access the store.
     pub fn get_initial_view(&self) -> Self {

@@ -17,7 +17,7 @@ use crate::recipients::RecipientView;
 const KEPT_PENDING_CAPACITY: usize = 32;
 
 /// What sends and deliveries need to know of an account.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Account {
     pub(crate) device_list_version: u32,
     pub(crate) is_suspended: bool,
@@ -32,6 +32,7 @@ pub struct Account {
 }
 
 /// An active device.
+#[derive(Clone)]
 pub struct Device {
     /// The device within its account.
     pub index: DeviceIndex,

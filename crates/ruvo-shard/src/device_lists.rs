@@ -23,6 +23,8 @@ use crate::shard::Shard;
 
 /// The feature version from which a list is archived in pages, and has no maximum length.
 pub const DEVICE_LIST_ARCHIVE_FEATURE_VERSION: u32 = 4;
+/// The tables that have a list's entries.
+pub const DEVICE_LIST_TABLES: [Table; 2] = [Table::DeviceList, Table::DeviceListPage];
 /// The entries of an archived page. It is part of the stored format.
 const PAGE_LENGTH: u32 = 64;
 

@@ -8,6 +8,7 @@ mod account;
 mod account_cache;
 mod account_log;
 mod account_settings;
+mod account_snapshot;
 mod account_state;
 mod answered_sends;
 mod archived_watermarks;
@@ -58,6 +59,7 @@ mod watermarks;
 pub use account::{Account, Device};
 pub use account_cache::DECODED_ACCOUNT_BYTES;
 pub use account_log::{ACCOUNT_LOG_FEATURE_VERSION, CHANGE_TAG_FEATURE_VERSION};
+pub use account_snapshot::AccountSnapshot;
 pub use account_state::ACCOUNT_STATE_FEATURE_VERSION;
 pub use answered_sends::AnsweredSend;
 pub use authorization::{

@@ -9,6 +9,7 @@ use crate::format::MailboxRecord;
 
 /// The envelopes above `trimmed_sequence` through `last_sequence`. The latest are in the shard's envelope log, and the
 /// others in the store.
+#[derive(Clone)]
 pub struct Mailbox {
     tail: Tail,
     /// The highest sequence that an applied entry, the loaded checkpoint or another replica has trimmed.

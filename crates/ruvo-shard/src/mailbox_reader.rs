@@ -199,7 +199,7 @@ impl Shard {
     }
 }
 
-fn load_mailbox(accounts: &mut AccountCache, address: DeviceAddress) -> Result<&Mailbox, StorageError> {
+pub fn load_mailbox(accounts: &mut AccountCache, address: DeviceAddress) -> Result<&Mailbox, StorageError> {
     let device = accounts.get(address.account_id)?.and_then(|account| account.find_device(address.device_index));
     Ok(&device.unwrap_or_else(|| panic!("device {address} is read but not active")).mailbox)
 }

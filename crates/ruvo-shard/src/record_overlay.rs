@@ -145,6 +145,15 @@ impl RecordOverlay {
         self.changes.insert(key, value);
     }
 
+    /// Repeats those changes of `other` that the store may lack, and whose keys start with `prefix`.
+    pub fn copy_changes(&mut self, other: &Self, prefix: &[u8]) {
+        for changes in [&*other.checkpoint_changes, &other.changes] {
+            for (key, value) in changes.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix)) {
+                self.change_record(key.clone(), value.clone());
+            }
+        }
+    }
+
     /// The memory of what was put since the last checkpoint began.
     pub fn written_bytes(&self) -> usize {
         self.written_bytes

@@ -278,7 +278,7 @@ impl Cluster {
     pub fn inspect_replicas(&mut self, account_id: AccountId) -> Vec<AccountStatus> {
         let members = self.hosts.iter_mut().filter(|host| host.membership == Membership::Member);
         let processes = members.flat_map(|host| &mut host.process);
-        processes.filter_map(|process| process.node.inspect_account(account_id).ok()?).collect()
+        processes.filter_map(|process| process.node.inspect_account(account_id).ok()?.run().ok()?).collect()
     }
 
     pub fn collect_counters(&mut self, scheduler: &mut Scheduler) {

@@ -1,10 +1,10 @@
 //! The latest steps of the sends with a trace ID, as this node applied them while it led their shards.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, NodeId, ShardId};
-use ruvo_shard::TraceStep;
-use ruvo_storage::StorageError;
+use ruvo_shard::{AccountSnapshot, TraceStep};
+use ruvo_storage::{Job, JobQueue, StorageError};
 use serde::{Deserialize, Serialize};
 
 use super::DevicesView;
@@ -85,10 +85,24 @@ pub enum EnvelopeState {
     Revoked,
 }
 
+impl TraceEntry {
+    /// Adds what only the store knows about the entry's `device`.
+    fn complete(mut self, device: DeviceAddress, snapshot: &mut AccountSnapshot) -> Result<Self, StorageError> {
+        self.device_id = snapshot.find_device_id(device)?;
+        if let TraceEvent::Appended { sequence, state: Some(state), .. } = &mut self.event
+            && matches!(state, EnvelopeState::Waiting | EnvelopeState::Unacknowledged)
+            && snapshot.has_envelope_expired(device, *sequence)?
+        {
+            *state = EnvelopeState::Expired;
+        }
+        Ok(self)
+    }
+}
+
 impl DevicesView<'_> {
-    pub fn trace_sends(&mut self, trace_id: u64) -> Result<Vec<TraceEntry>, NodeError> {
+    pub fn trace_sends(&mut self, trace_id: u64) -> Result<Job<Vec<TraceEntry>>, NodeError> {
         let records: Vec<_> = self.state.traces.iter().filter(|record| record.trace_id == trace_id).copied().collect();
-        let mut entries = Vec::new();
+        let (mut entries, mut account_ids) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for record @ TraceRecord { wall_time_ms, step, .. } in records {
             let event = match step {
                 TraceStep::Accepted { device, incarnation, send_sequence, is_refused } => {
@@ -107,15 +121,27 @@ impl DevicesView<'_> {
                 TraceStep::Blocked { account_id } => TraceEvent::Blocked { account_id },
                 TraceStep::Undeliverable { account_id } => TraceEvent::Undeliverable { account_id },
             };
-            let device_id = match event {
+            let stored_device = match event {
                 TraceEvent::Accepted { device, .. } | TraceEvent::Appended { device, .. } => {
-                    self.find_device_id(device)?
+                    self.find_home_shard(device).map(|shard_id| (shard_id, device))
                 }
                 TraceEvent::Blocked { .. } | TraceEvent::Undeliverable { .. } => None,
             };
-            entries.push(TraceEntry { node_id: self.context.node_id, time_ms: wall_time_ms, device_id, event });
+            if let Some((shard_id, device)) = stored_device {
+                account_ids.entry(shard_id).or_default().push(device.account_id);
+            }
+            let entry = TraceEntry { node_id: self.context.node_id, time_ms: wall_time_ms, device_id: None, event };
+            entries.push((entry, stored_device));
         }
-        Ok(entries)
+        let mut snapshots = BTreeMap::new();
+        for (shard_id, account_ids) in account_ids {
+            snapshots.insert(shard_id, self.shards.get_shard_mut(shard_id).snapshot_accounts(account_ids)?);
+        }
+        let complete_entry = move |(entry, stored_device): (TraceEntry, Option<(ShardId, DeviceAddress)>)| {
+            let Some((shard_id, device)) = stored_device else { return Ok(entry) };
+            entry.complete(device, snapshots.get_mut(&shard_id).expect("each listed shard has a snapshot"))
+        };
+        Ok(Job::new(JobQueue::StoreRead, || entries.into_iter().map(complete_entry).collect()))
     }
 
     pub fn record_trace_step(&mut self, shard_id: ShardId, trace_id: u64, step: TraceStep) {
@@ -152,6 +178,7 @@ impl DevicesView<'_> {
         Ok(sends.map(|sends| if sends.is_pending(send_sequence) { SendStage::Forwarding } else { SendStage::Complete }))
     }
 
+    /// [`TraceEntry::complete`] tells whether an unacknowledged envelope has expired.
     fn find_envelope_state(
         &mut self,
         address: DeviceAddress,
@@ -169,18 +196,11 @@ impl DevicesView<'_> {
         let trimmed_sequence = device.mailbox.trimmed_sequence();
         Ok(Some(if sequence <= trimmed_sequence {
             if has_expired { EnvelopeState::AcknowledgedOrExpired } else { EnvelopeState::Acknowledged }
-        } else if sequence <= trimmed_sequence + shard.count_expired_envelopes(address)? {
-            EnvelopeState::Expired
         } else if self.state.registry.get(shard_id).find_connection(address).is_some() {
             EnvelopeState::Unacknowledged
         } else {
             EnvelopeState::Waiting
         }))
-    }
-
-    fn find_device_id(&self, device: DeviceAddress) -> Result<Option<DeviceId>, StorageError> {
-        self.find_home_shard(device)
-            .map_or(Ok(None), |shard_id| self.shards.get_replica(shard_id).shard().find_device_id(device))
     }
 
     fn find_home_shard(&self, device: DeviceAddress) -> Option<ShardId> {

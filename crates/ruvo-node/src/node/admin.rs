@@ -5,6 +5,7 @@ use ruvo_protocol::wire::HistoryPosition;
 use ruvo_protocol::{Now, ShardId};
 use ruvo_replication::{ForceRecoveryError, LogSuffix, RecoveryPlan, RecoveryScope};
 use ruvo_shard::PositionStatus;
+use ruvo_storage::Job;
 
 use super::Node;
 use crate::control::DiscardedHistory;
@@ -49,8 +50,8 @@ impl Node {
         self.devices.is_drained()
     }
 
-    /// Returns the remembered steps of the sends with `trace_id`, oldest first.
-    pub fn trace_sends(&mut self, trace_id: u64) -> Result<Vec<TraceEntry>, NodeError> {
+    /// Returns a job that lists the remembered steps of the sends with `trace_id`, oldest first.
+    pub fn trace_sends(&mut self, trace_id: u64) -> Result<Job<Vec<TraceEntry>>, NodeError> {
         self.devices().trace_sends(trace_id)
     }
 

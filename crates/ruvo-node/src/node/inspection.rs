@@ -1,7 +1,8 @@
 //! Collects the status of the node and of an account from the components.
 
 use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
-use ruvo_protocol::{AccountId, DeviceAddress};
+use ruvo_protocol::{AccountId, DeviceAddress, ShardId};
+use ruvo_storage::{Job, JobQueue};
 
 use super::Node;
 use crate::error::NodeError;
@@ -93,9 +94,31 @@ impl Node {
         }
     }
 
-    /// Returns the account, unless it does not exist or its home shard has no replica on this node.
-    pub fn inspect_account(&mut self, account_id: AccountId) -> Result<Option<AccountStatus>, NodeError> {
-        let Some(shard_id) = self.shards.find_local_shard(account_id.shard_hash()) else { return Ok(None) };
+    /// Returns a job that describes the account as it is now, unless it does not exist or its home shard has no replica on
+    /// this node.
+    pub fn inspect_account(&mut self, account_id: AccountId) -> Result<Job<Option<AccountStatus>>, NodeError> {
+        let Some(shard_id) = self.shards.find_local_shard(account_id.shard_hash()) else {
+            return Ok(Job::new(JobQueue::StoreRead, || Ok(None)));
+        };
+        let mut status = self.describe_account(shard_id, account_id)?;
+        let mut snapshot = self.shards.get_shard_mut(shard_id).snapshot_accounts([account_id])?;
+        Ok(Job::new(JobQueue::StoreRead, move || {
+            for mailbox in status.iter_mut().flat_map(|status| &mut status.mailboxes) {
+                let device = DeviceAddress { account_id, device_index: mailbox.device_index };
+                mailbox.device_id = snapshot.find_device_id(device)?;
+                mailbox.expired_count = snapshot.count_expired_envelopes(device)?;
+                mailbox.waiting_count -= mailbox.expired_count;
+            }
+            Ok(status)
+        }))
+    }
+
+    /// Omits what only the store has.
+    fn describe_account(
+        &mut self,
+        shard_id: ShardId,
+        account_id: AccountId,
+    ) -> Result<Option<AccountStatus>, NodeError> {
         let reverted_state =
             self.shards.find_reverted_state(shard_id, account_id, self.context.cluster_map.feature_version)?;
         let shard = self.shards.get_shard_mut(shard_id);
@@ -116,20 +139,13 @@ impl Node {
             pending_send_count: device.sends.count_pending_sends(),
             has_push_token: device.push_token.is_some(),
         });
-        let mut status = AccountStatus {
+        Ok(Some(AccountStatus {
             shard_id,
             state: reverted_state.or(Some(account.state())),
             state_change_id: account.state_change_id(),
             device_list_version: account.device_list_version(),
             blocked_account_count: account.blocked_account_count(),
             mailboxes: mailboxes.collect(),
-        };
-        for mailbox in &mut status.mailboxes {
-            let device = DeviceAddress { account_id, device_index: mailbox.device_index };
-            mailbox.device_id = shard.find_device_id(device)?;
-            mailbox.expired_count = shard.count_expired_envelopes(device)?;
-            mailbox.waiting_count -= mailbox.expired_count;
-        }
-        Ok(Some(status))
+        }))
     }
 }

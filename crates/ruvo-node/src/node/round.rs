@@ -81,7 +81,7 @@ impl Node {
             Ok(JobResult(JobOutput::Records { shard_id, priority, records })) => {
                 self.shards().complete_record_load(shard_id, priority, records)
             }
-            Ok(JobResult(JobOutput::MapStored | JobOutput::ShardFreed | JobOutput::AccountChangesStored)) => {}
+            Ok(JobResult(JobOutput::MapStored | JobOutput::Unused | JobOutput::AccountChangesStored)) => {}
             Ok(JobResult(JobOutput::BootstrapIdStored(id))) => self.control.handle_bootstrap_id_stored(id),
             Err(error) => self.record_failure(Err(error)),
         }

@@ -12,7 +12,7 @@ use ruvo_storage::{Job, JobQueue, StorageError};
 use super::replica::Replica;
 use super::{Shards, ShardsView};
 use crate::control::read_stored_delta;
-use crate::effect::{Effect, JobOutput, JobResult};
+use crate::effect::{Effect, JobResult};
 use crate::routing::RouteKey;
 
 /// The [`ruvo_replication::StateLoader`] of a node. Only the controller's group has no range.
@@ -93,7 +93,7 @@ impl ShardsView<'_> {
     /// Freeing 100,000 accounts takes longer than a round should.
     fn free_replica(&mut self, replica: Option<Replica>) {
         if let Some(Replica { shard, .. }) = replica {
-            let job = Job::new(JobQueue::BackgroundRead, || Ok(shard)).map(|_| JobResult(JobOutput::ShardFreed));
+            let job = Job::new(JobQueue::BackgroundRead, || Ok(shard)).map(|_| JobResult::UNUSED);
             self.context.output.effects.push_back(Effect::RunJob(job));
         }
     }
