@@ -20,6 +20,8 @@ const BYTES_PER_INODE: u64 = 16 << 20;
 const RESERVED_INODE_COUNT: u64 = 16;
 /// fjall's minimum.
 const MIN_CACHED_FILE_COUNT: usize = 10;
+/// About the runs of a terabyte. Opening another one costs a few microseconds.
+const MAX_OPEN_STORED_FILE_COUNT: usize = 4_096;
 pub(crate) const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The capacity of a file system.
@@ -52,10 +54,19 @@ pub fn read_disk_space(path: &Path) -> Result<DiskSpace> {
 }
 
 /// Returns how many files a cache of up to `max_count` may keep open. Under a small limit, sockets get half of the process's
-/// descriptors, and each of the store's three caches an eighth.
+/// descriptors, and the caches of tables and value files an eighth each.
 pub(crate) fn limit_open_file_count(max_count: usize) -> usize {
-    let file_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
-    file_limit.map_or(max_count, |limit| (limit as usize / 8).clamp(MIN_CACHED_FILE_COUNT, max_count))
+    (read_file_limit() / 8).clamp(MIN_CACHED_FILE_COUNT, max_count)
+}
+
+/// Returns how many [stored files](crate::StoredFile) a store keeps open in a process that may open `file_limit` files.
+/// Sockets must leave those descriptors.
+pub fn compute_max_open_stored_file_count(file_limit: usize) -> usize {
+    (file_limit / 64).clamp(MIN_CACHED_FILE_COUNT, MAX_OPEN_STORED_FILE_COUNT)
+}
+
+pub(crate) fn read_file_limit() -> usize {
+    rustix::process::getrlimit(rustix::process::Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
 
 /// One flat directory. A creation, rename or removal is durable only after [`Directory::sync`].

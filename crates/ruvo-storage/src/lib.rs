@@ -42,7 +42,7 @@ mod wal;
 
 pub use damaged_disk::DamagedDisk;
 pub use error::StorageError;
-pub use file_system::{DiskSpace, read_disk_space};
+pub use file_system::{DiskSpace, compute_max_open_stored_file_count, read_disk_space};
 pub use job::{Job, JobQueue};
 pub use local_disk::{is_on_tmpfs, read_store_size};
 pub use options::{StorageOptions, ValuePlacement};

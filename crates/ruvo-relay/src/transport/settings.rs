@@ -13,8 +13,8 @@ use super::peer::{MAX_UNIDENTIFIED_LINK_COUNT, PeerSettings};
 use crate::node_tls::NodeTls;
 use crate::{LoadBalancerOptions, RelayConfig};
 
-/// The file descriptors that devices cannot take, besides those of the peers: for the store's tables, the WAL's
-/// segments, the admin connections and the threads' epoll instances.
+/// The file descriptors that devices cannot take, besides those of the peers and of runs: for the store's tables, the
+/// WAL's segments, the admin connections and the threads' epoll instances.
 const RESERVED_FILE_COUNT: usize = 768;
 /// Each takes 8 bytes of kernel memory.
 const MAX_PREALLOCATED_DESCRIPTOR_COUNT: usize = 1 << 18;
@@ -129,7 +129,8 @@ fn grow_descriptor_table(descriptor_count: usize) -> std::io::Result<()> {
 
 /// Under a small `file_limit`, devices and the reserve get half each.
 fn compute_max_socket_count(file_limit: usize, node_count: usize) -> usize {
-    let reserved_count = RESERVED_FILE_COUNT + MAX_UNIDENTIFIED_LINK_COUNT + node_count;
+    let run_count = ruvo_storage::compute_max_open_stored_file_count(file_limit);
+    let reserved_count = RESERVED_FILE_COUNT + run_count + MAX_UNIDENTIFIED_LINK_COUNT + node_count;
     (file_limit - reserved_count.min(file_limit / 2)).min(MAX_SOCKET_COUNT)
 }
 
@@ -147,6 +148,14 @@ mod tests {
             slot_count >= Some(max_socket_count.min(MAX_PREALLOCATED_DESCRIPTOR_COUNT)),
             "FDSize is {slot_count:?}"
         );
+    }
+
+    #[test]
+    fn sockets_leave_the_descriptors_of_the_open_runs() {
+        for file_limit in [2_048, 8_192, 20_000, 1 << 20] {
+            let run_count = ruvo_storage::compute_max_open_stored_file_count(file_limit);
+            assert!(compute_max_socket_count(file_limit, 3) + run_count + RESERVED_FILE_COUNT < file_limit);
+        }
     }
 
     #[test]

@@ -34,6 +34,8 @@ pub struct MergeSchedule {
     trim_count: u64,
     /// `None` if the next job must measure.
     last_measurement: Option<Measurement>,
+    /// The `max_output_bytes` and the shard's clock when a step of the migration last did not fit.
+    failed_migration: Option<(u64, u64)>,
 }
 
 /// A measurement that found no run to rewrite.
@@ -56,6 +58,7 @@ pub struct MergeJob {
     limits: MergeLimits,
     trim_count: u64,
     last_measurement: Option<Measurement>,
+    may_migrate: bool,
 }
 
 /// The result of a [`MergeJob`].
@@ -66,6 +69,7 @@ pub struct MergeOutcome {
     /// Whether work remains that needs more free space.
     pub lacks_space: bool,
     measurement: Option<Measurement>,
+    failed_migration: Option<(u64, u64)>,
 }
 
 /// A blocking write of the store.
@@ -82,7 +86,7 @@ enum Change {
 
 impl Default for MergeSchedule {
     fn default() -> Self {
-        Self { is_due: true, trim_count: 0, last_measurement: None }
+        Self { is_due: true, trim_count: 0, last_measurement: None, failed_migration: None }
     }
 }
 
@@ -103,10 +107,25 @@ impl Shard {
         }
         schedule.is_due = false;
         schedule.last_measurement.take_if(|_| has_disk_filled);
-        let (trim_count, last_measurement) = (schedule.trim_count, schedule.last_measurement);
+        let MergeSchedule { trim_count, last_measurement, failed_migration, .. } = *schedule;
         let (state, snapshot, retention) =
             (self.state.clone(), self.state.snapshot(), self.get_latest_retention().clone());
-        Some(MergeJob { state, snapshot, range: self.range, retention, limits, trim_count, last_measurement })
+        // An attempt writes all that it may, so the next one waits for much more space, or for trims.
+        let may_migrate = !limits.is_disk_low
+            && failed_migration.is_none_or(|(bytes, time_ms)| {
+                limits.max_output_bytes / 2 >= bytes
+                    || retention.get_latest_time_ms().abs_diff(time_ms) >= MAX_MEASUREMENT_INTERVAL_MS
+            });
+        Some(MergeJob {
+            state,
+            snapshot,
+            range: self.range,
+            retention,
+            limits,
+            trim_count,
+            last_measurement,
+            may_migrate,
+        })
     }
 
     /// Records what a job has found. The shard may have been loaded anew since it was prepared.
@@ -119,6 +138,7 @@ impl Shard {
             schedule.trim_count = schedule.trim_count.saturating_sub(measurement.trim_count);
             schedule.last_measurement = Some(measurement);
         }
+        schedule.failed_migration = outcome.failed_migration.or(schedule.failed_migration);
         schedule.is_due |= outcome.commit.is_some();
     }
 
@@ -161,7 +181,9 @@ impl MergeJob {
             }
         }
         selections.extend(small_runs.into_iter().chain(select_runs(select_overdue_run)));
-        let migrates = has_chunks(&self.snapshot, self.range)?;
+        let has_chunks = has_chunks(&self.snapshot, self.range)?;
+        let migrates = has_chunks && self.may_migrate;
+        outcome.lacks_space |= has_chunks && !migrates;
         for selection in selections.into_iter().map(Some).chain(migrates.then_some(None)) {
             let trims = match &mut trims {
                 Some(trims) => trims,
@@ -173,13 +195,22 @@ impl MergeJob {
                     return Ok(MergeOutcome { commit, ..outcome });
                 }
                 Err(error) if !error.is_disk_full() => return Err(error),
-                Ok(None) | Err(_) => outcome.lacks_space = true,
+                Err(_) => outcome.lacks_space = true,
+                Ok(None) => {
+                    let MergeLimits { max_output_bytes, .. } = self.limits;
+                    tracing::warn!(
+                        first_hash = self.range.first,
+                        max_output_bytes,
+                        "an account's chunks need more space to move to a run"
+                    );
+                    outcome.failed_migration = Some((max_output_bytes, self.retention.get_latest_time_ms()));
+                }
             }
         }
         Ok(outcome)
     }
 
-    /// Merges `inputs`, or without them migrates chunks. Returns `None` if the limits permit no migration.
+    /// Merges `inputs`, or without them migrates chunks. Returns `None` if those exceed the limits.
     fn write_change(&self, inputs: Option<&[Run]>, trims: &StoredTrims) -> Result<Option<Change>, StorageError> {
         let file = self.state.create_file(FullDiskAction::Fail);
         let Some(inputs) = inputs else {

@@ -95,7 +95,7 @@ pub fn list_chunk_entries(chunk: &ChunkView, span: Span) -> impl Iterator<Item =
 }
 
 impl MigrationStep {
-    /// Writes the chunks of the next accounts in `state` to `file`. Returns `None` if `limits` permit no step.
+    /// Writes the chunks of the next accounts in `state` to `file`. Returns `None` if the last of them exceeds `limits`.
     pub fn write(
         state: &StateReader,
         range: HashRange,
@@ -104,14 +104,13 @@ impl MigrationStep {
         limits: MergeLimits,
         file: FileWriter,
     ) -> Result<Option<Self>, StorageError> {
-        let Some(previous_value) = state.get(&build_record_key(range))?.filter(|_| !limits.is_disk_low) else {
-            return Ok(None);
-        };
+        let previous_value =
+            state.get(&build_record_key(range))?.expect("the caller has found that the shard has chunks");
         let record: ChunkMigrationRecord = decode_value(previous_value.clone())?;
         let (range, number) = (HashRange { last: record.last_hash, ..range }, record.last_run_number.saturating_add(1));
         let (has_later_number, max_bytes) = (
             number < FIRST_CHECKPOINT_RUN_NUMBER - 1,
-            MAX_STEP_BYTES.min(limits.max_run_bytes).min(limits.max_output_bytes),
+            MAX_STEP_BYTES.min(limits.max_run_bytes).min(limits.max_output_bytes / 2),
         );
         let mut writer = RunWriter::new(file, max_bytes, retention.expired_period)?;
         let (mut chunk_keys, mut previous_end) = (Vec::new(), None::<(DeviceAddress, u64)>);
@@ -122,6 +121,9 @@ impl MigrationStep {
                 && has_later_number
                 && previous_end.is_some_and(|(previous, _)| previous.account_id != account_id)
             {
+                return Ok(Some(account_id));
+            }
+            if writer.count_bytes() > limits.max_output_bytes {
                 return Ok(Some(account_id));
             }
             let (chunk, trims) = (ChunkView::decode(value)?, trims.find_account(account_id));
@@ -149,7 +151,11 @@ impl MigrationStep {
             next_account_id = add_chunk(key, value);
             if matches!(next_account_id, Ok(None)) { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
-        let record = next_account_id?.map(|id| ChunkMigrationRecord {
+        let next_account_id = next_account_id?;
+        if writer.count_bytes() > limits.max_output_bytes {
+            return Ok(None);
+        }
+        let record = next_account_id.map(|id| ChunkMigrationRecord {
             next_account_id: id.to_bytes(),
             last_run_number: number,
             ..record

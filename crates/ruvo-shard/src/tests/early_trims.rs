@@ -16,10 +16,11 @@ struct Replicas {
 }
 
 impl Replicas {
-    fn new() -> Self {
+    fn new(uses_runs: bool) -> Self {
         let (sender, recipients) = (TestAccount::new(1), [2, 3].map(TestAccount::new));
         let [leader, follower] = [(); 2].map(|()| {
-            let mut shard = TestShard::new_chunked(HashRange::FULL, &[&sender, &recipients[0], &recipients[1]]);
+            let mut shard =
+                TestShard::new_with_layout(HashRange::FULL, &[&sender, &recipients[0], &recipients[1]], uses_runs);
             shard.apply(command::Kind::StartBranch(1));
             for sequence in 1..=2 {
                 shard.apply(sender.build_send(sequence, &recipients.each_ref(), build_body(sequence)));
@@ -49,7 +50,10 @@ impl Replicas {
 
 #[test]
 fn trims_deletions_and_expiry_free_the_store_and_the_log_still_applies() {
-    let mut replicas = Replicas::new();
+    [false, true].map(Replicas::new).into_iter().for_each(check_early_trims);
+}
+
+fn check_early_trims(mut replicas: Replicas) {
     let [first, second] = &replicas.recipients;
     let entries = [
         replicas.sender.build_send(3, &[first], build_body(3)),
@@ -75,7 +79,7 @@ fn trims_deletions_and_expiry_free_the_store_and_the_log_still_applies() {
 
 #[test]
 fn replica_of_another_history_gets_no_trims() {
-    let mut replicas = Replicas::new();
+    let mut replicas = Replicas::new(true);
     replicas.leader.apply(replicas.recipients[0].build_trim(2));
     let page = replicas.read_page().unwrap();
     replicas.follower.apply(command::Kind::StartBranch(2));
@@ -85,7 +89,10 @@ fn replica_of_another_history_gets_no_trims() {
 
 #[test]
 fn expiry_of_another_replica_spares_the_envelopes_that_are_appended_later() {
-    let mut replicas = Replicas::new();
+    [false, true].map(Replicas::new).into_iter().for_each(check_early_expiry);
+}
+
+fn check_early_expiry(mut replicas: Replicas) {
     replicas.leader.apply(replicas.sender.build_send(3, &[&replicas.recipients[0]], "lost"));
     replicas.leader.apply(build_time(300));
     replicas.leader.apply(build_time(300 + RETENTION_MS));
@@ -95,5 +102,6 @@ fn expiry_of_another_replica_spares_the_envelopes_that_are_appended_later() {
     let (mut follower, recipient) = (replicas.follower, &replicas.recipients[0]);
     follower.apply(replicas.sender.build_send(3, &[recipient], "new"));
     (0..3).for_each(|_| follower.write_checkpoint());
+    assert_eq!(follower.count_stored_bodies(), 0);
     assert_eq!(follower.read_bodies(recipient, 2).unwrap(), ["new"]);
 }

@@ -8,14 +8,16 @@ use ruvo_protocol::wire::ResyncReason;
 use ruvo_storage::StoreView;
 
 use super::*;
+use crate::MergeLimits;
 
 const BODY_BYTES: usize = 70_000;
 
 impl TestShard {
-    pub(super) fn reclaim_chunks(&self) {
+    pub(super) fn reclaim_chunks(&mut self) {
         let write = self.shard.prepare_reclamation();
         let batch = self.shard.state.build_batch(Box::new(|state, writer| write.write(state, writer))).unwrap();
         self.store.commit(batch).unwrap();
+        self.shard.complete_reclamation();
     }
 
     pub(super) fn finish_checkpoint(&mut self) {
@@ -24,8 +26,10 @@ impl TestShard {
         self.shard.complete_checkpoint();
     }
 
-    pub(super) fn count_stored_bodies(&self) -> usize {
-        let mut stored_bytes = 0;
+    /// Counts after the merges of a low disk.
+    pub(super) fn count_stored_bodies(&mut self) -> usize {
+        self.merge_runs(MergeLimits { is_disk_low: true, ..MergeLimits::new_unlimited(32) });
+        let mut stored_bytes = self.list_run_lengths().iter().sum::<u64>() as usize;
         let mut add_value = |_: &[u8], value: Bytes| {
             stored_bytes += value.len();
             ControlFlow::Continue(())
@@ -40,11 +44,11 @@ pub(super) fn build_body(sequence: u64) -> Bytes {
 }
 
 #[test]
-fn reclamation_deletes_exactly_the_trimmed_chunks_and_survives_restarts() {
+fn reclamation_frees_the_trimmed_envelopes_and_survives_restarts() {
     let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
-    for seed in 0..50 {
+    for (seed, uses_runs) in (0..50).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut fixture = TestShard::new_chunked(HashRange::FULL, &[&sender, &recipient]);
+        let mut fixture = TestShard::new_with_layout(HashRange::FULL, &[&sender, &recipient], uses_runs);
         fixture.write_checkpoint();
         // The entries after the stored checkpoint, of which it has `stored_count` sends.
         let (mut entries, mut stored_count, mut send_count, mut trimmed_count) = (Vec::new(), 0, 0, 0);
@@ -78,7 +82,12 @@ fn reclamation_deletes_exactly_the_trimmed_chunks_and_survives_restarts() {
                 (_, Some(_)) => {
                     fixture.reclaim_chunks();
                     let expected_count = stored_count.saturating_sub(trimmed_count);
-                    assert_eq!(fixture.count_stored_bodies() as u64, expected_count, "seed {seed}");
+                    // Runs are rewritten below 90% of live bytes, which is an estimate.
+                    let max_count = expected_count + if uses_runs { expected_count / 8 } else { 0 };
+                    assert!(
+                        (expected_count..=max_count).contains(&(fixture.count_stored_bodies() as u64)),
+                        "seed {seed}"
+                    );
                 }
             }
             let expected_bodies = Vec::from_iter((trimmed_count + 1..=send_count).map(build_body));
@@ -88,9 +97,13 @@ fn reclamation_deletes_exactly_the_trimmed_chunks_and_survives_restarts() {
 }
 
 #[test]
-fn expiry_frees_the_stored_chunks_and_empties_the_waiting_checkpoint() {
+fn expiry_frees_the_stored_envelopes_and_empties_the_waiting_checkpoint() {
+    [false, true].into_iter().for_each(check_expiry_of_a_waiting_checkpoint);
+}
+
+fn check_expiry_of_a_waiting_checkpoint(uses_runs: bool) {
     let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
-    let mut fixture = TestShard::new_chunked(HashRange::FULL, &[&sender, &recipient]);
+    let mut fixture = TestShard::new_with_layout(HashRange::FULL, &[&sender, &recipient], uses_runs);
     fixture.apply(sender.build_send(1, &[&recipient], build_body(1)));
     fixture.apply(build_time(100));
     fixture.write_checkpoint();

@@ -33,7 +33,7 @@ struct Model {
 
 impl TestShard {
     /// Runs merges until none is due.
-    fn merge_runs(&mut self, limits: MergeLimits) {
+    pub(super) fn merge_runs(&mut self, limits: MergeLimits) {
         while let Some(commit) = self.prepare_merge_commit(limits) {
             commit.run().unwrap();
         }
@@ -57,7 +57,7 @@ impl TestShard {
         outcome.commit
     }
 
-    fn list_run_lengths(&self) -> Vec<u64> {
+    pub(super) fn list_run_lengths(&self) -> Vec<u64> {
         list_run_files(&self.shard.state, self.shard.range, 0).unwrap().iter().map(|(_, file)| file.length()).collect()
     }
 
@@ -243,7 +243,7 @@ fn check_random_history(seed: u64) {
     let (mut model, mut shard) = Model::create(12, seed % 2 == 1);
     let (mut stored_length, mut captured_length, mut phase, mut commit) = (0, 0, 0, None::<MergeCommit>);
     let (upgrade_step, max_time_step_ms) = (random.random_range(0..390), *[10, 100, 500].choose(&mut random).unwrap());
-    let limits = MergeLimits { max_output_bytes: *[20_000, u64::MAX].choose(&mut random).unwrap(), ..LIMITS };
+    let limits = MergeLimits { max_run_bytes: *[20_000, u64::MAX].choose(&mut random).unwrap(), ..LIMITS };
     for step in 0..400 {
         if step == upgrade_step {
             shard.uses_runs = true;
@@ -264,10 +264,7 @@ fn check_random_history(seed: u64) {
                 model.log[stored_length..].iter().for_each(|command| drop(shard.apply(command.clone())));
                 phase = 0;
             }
-            13 if phase == 1 => {
-                shard.reclaim_chunks();
-                shard.shard.complete_reclamation();
-            }
+            13 if phase == 1 => shard.reclaim_chunks(),
             13..17 => match commit.take() {
                 Some(commit) => commit.run().unwrap(),
                 None => {
@@ -340,6 +337,40 @@ fn body_is_stored_once_per_account_and_a_large_one_once_per_shard() {
         let (stored_bytes, body_bytes) = (shard.list_run_lengths()[0], 10 * expected_copy_count * body_bytes as u64);
         assert!((body_bytes..body_bytes + 50_000).contains(&stored_bytes), "{stored_bytes} bytes");
         assert!((stored_bytes..body_bytes + 150_000).contains(&bound_bytes), "the bound is {bound_bytes}");
+    }
+}
+
+#[test]
+fn estimate_of_a_checkpoint_covers_its_run() {
+    for seed in 0..40 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut model, mut shard) = Model::create(12, true);
+        (0..random.random_range(10..40)).for_each(|_| model.send_random_body(&mut shard, &mut random));
+        shard.shard.begin_checkpoint();
+        for device in Vec::from_iter((0..seed).map(|_| model.choose_device(&mut random))) {
+            model.trim(&mut shard, device, model.mailboxes[&device].1.len() as u64);
+        }
+        let estimated_bytes = shard.shard.get_unstored_bytes().captured;
+        shard.finish_checkpoint();
+        // The index has up to 128 samples.
+        let stored_bytes = shard.list_run_lengths().iter().sum::<u64>();
+        assert!(stored_bytes <= estimated_bytes + 8_192, "seed {seed}: {stored_bytes} exceeds {estimated_bytes}");
+    }
+}
+
+#[test]
+fn account_whose_chunks_exceed_the_free_space_stays_readable_until_it_fits() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let (mut model, mut shard) = Model::create(4, false);
+    (0..20).for_each(|_| model.send(&mut shard, 50_000, 1.0, &mut random));
+    shard.write_checkpoint();
+    shard.shard.enable_runs();
+    // The second limit would suffice, but is not worth another attempt.
+    for (max_output_bytes, has_chunks) in [(700_000, true), (1_200_000, true), (1_400_000, false)] {
+        shard.write_checkpoint();
+        shard.merge_runs(MergeLimits { max_output_bytes, ..LIMITS });
+        assert_eq!(shard.count_keys(Table::Chunk) > 0, has_chunks, "max_output_bytes {max_output_bytes}");
+        model.check_mailbox(&mut shard, model.choose_device(&mut random), &mut random, 0);
     }
 }
 

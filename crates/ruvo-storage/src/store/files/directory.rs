@@ -9,10 +9,9 @@ use parking_lot::Mutex;
 
 use crate::disk_state::DiskState;
 use crate::error::{Result, StorageError};
-use crate::file_system::{Directory, File, limit_open_file_count};
+use crate::file_system::{Directory, File, compute_max_open_stored_file_count, read_file_limit};
 
 const FILE_PREFIX: &str = "run-";
-const MAX_OPEN_FILE_COUNT: usize = 4_096;
 /// Background work pauses while WAL appends take longer than this. The limit of a pause keeps it from stopping.
 const MAX_UNDISTURBED_APPEND_TIME: Duration = Duration::from_millis(5);
 const MAX_PAUSE: Duration = Duration::from_millis(50);
@@ -78,7 +77,7 @@ impl FileDirectory {
             // The WAL's syncs would wait behind the kernel's much larger requests.
             file.disable_readahead();
             let mut open_files = self.open_files.lock();
-            if open_files.len() >= limit_open_file_count(MAX_OPEN_FILE_COUNT) {
+            if open_files.len() >= compute_max_open_stored_file_count(read_file_limit()) {
                 open_files.pop_first();
             }
             open_files.insert(id, Arc::clone(file));
