@@ -14,9 +14,9 @@ use ruvo_storage::{FullDiskAction, StorageError};
 use crate::account::AccountCapture;
 use crate::archived_watermarks::copy_archive;
 use crate::backlog::split_backlogs;
-use crate::chunk::{MailboxChanges, delete_chunks, write_chunk_changes};
-use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
-use crate::envelope_log::{EnvelopeLog, EnvelopeRun, UnstoredBytes};
+use crate::chunks::sweep::{MAX_STEP_COST, sweep_chunks};
+use crate::chunks::{MailboxChanges, delete_chunks, write_chunk_changes};
+use crate::envelope_log::{EnvelopeLog, LoggedEnvelopes, UnstoredBytes};
 use crate::format::{AccountRecord, EnvelopeLogRecord, RetentionRecord, ShardRecord};
 use crate::keys::{Table, parse_run_number};
 use crate::mailbox::Mailbox;
@@ -90,7 +90,7 @@ pub struct CheckpointWrite {
     layout: Option<EnvelopeLayout>,
     chunks: Vec<(DeviceAddress, MailboxChanges)>,
     /// The new envelopes, unless they become chunks. `chunks` then has only deletions.
-    new_envelopes: Vec<(DeviceAddress, EnvelopeRun)>,
+    new_envelopes: Vec<(DeviceAddress, LoggedEnvelopes)>,
     is_previous_compact: bool,
     envelope_log: EnvelopeLog,
     /// Whether every new envelope expired before the write, which then omits their contents.

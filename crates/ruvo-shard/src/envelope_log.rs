@@ -47,7 +47,7 @@ pub struct LogAddress(u64);
 
 /// The last envelopes of one mailbox in the log.
 #[derive(Clone, Copy)]
-pub struct EnvelopeRun {
+pub struct LoggedEnvelopes {
     pub envelope_count: u64,
     pub last_address: LogAddress,
     pub last_sequence: u64,

@@ -3,8 +3,8 @@
 use ruvo_protocol::limits::ENVELOPE_OVERHEAD_BYTES;
 
 use crate::checkpoint::EnvelopeLayout;
-use crate::chunk::{CHUNK_BYTES, MailboxChanges};
-use crate::envelope_log::{EnvelopeLog, EnvelopeRun, LogAddress, UnstoredBytes};
+use crate::chunks::{CHUNK_BYTES, MailboxChanges};
+use crate::envelope_log::{EnvelopeLog, LogAddress, LoggedEnvelopes, UnstoredBytes};
 use crate::format::MailboxRecord;
 
 /// The envelopes above `trimmed_sequence` through `last_sequence`. The latest are in the shard's envelope log, and the
@@ -86,9 +86,9 @@ impl Mailbox {
     }
 
     /// Returns the untrimmed envelopes that no planned checkpoint has put into chunks.
-    pub(crate) fn find_unstored_run(&self) -> EnvelopeRun {
+    pub(crate) fn find_unstored_run(&self) -> LoggedEnvelopes {
         let envelope_count = self.tail.sequence - self.trimmed_sequence().max(self.stored.last_sequence);
-        EnvelopeRun { envelope_count, last_address: self.tail.address, last_sequence: self.tail.sequence }
+        LoggedEnvelopes { envelope_count, last_address: self.tail.address, last_sequence: self.tail.sequence }
     }
 
     /// Removes the envelopes after `sequence`, which no chunk has, so that they can be appended to an emptied log.
@@ -228,7 +228,8 @@ impl Mailbox {
         if is_compact {
             self.exclude_from_chunks(tail.sequence - envelope_count);
         }
-        let new_envelopes = EnvelopeRun { envelope_count, last_address: tail.address, last_sequence: tail.sequence };
+        let new_envelopes =
+            LoggedEnvelopes { envelope_count, last_address: tail.address, last_sequence: tail.sequence };
         let trim_count = trimmed_sequence.min(previous.last_sequence).saturating_sub(previous.trimmed_sequence);
         (record, MailboxChanges { trim_count, trimmed_ends, new_envelopes })
     }

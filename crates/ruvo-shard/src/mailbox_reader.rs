@@ -9,7 +9,7 @@ use ruvo_storage::StorageError;
 use smallvec::SmallVec;
 
 use crate::account_cache::AccountCache;
-use crate::chunk::read_chunks;
+use crate::chunks::read_chunks;
 use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress};
 use crate::history::PositionStatus;
 use crate::mailbox::Mailbox;

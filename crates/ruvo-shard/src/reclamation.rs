@@ -12,8 +12,8 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
-use crate::chunk::delete_chunks;
-use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
+use crate::chunks::delete_chunks;
+use crate::chunks::sweep::{MAX_STEP_COST, sweep_chunks};
 use crate::format::{AccountRecord, RetentionRecord, ShardRecord};
 use crate::keys::{Table, decode_value};
 use crate::runs::has_chunks;

@@ -1,7 +1,6 @@
 //! Makes a state consistent after a salvage has lost any of its keys or commits.
 
-mod merge;
-mod merge_log;
+pub mod merge;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
@@ -10,15 +9,16 @@ use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
 use ruvo_replication::{StateReader, StateWriter};
-use ruvo_storage::{StorageError, write_value_header};
+use ruvo_storage::StorageError;
 
 use crate::FORMAT_VERSION;
 use crate::backlog::repair_backlogs;
+use crate::chunks::repair::repair_chunks;
 use crate::device_lists::has_whole_list;
-use crate::format::{AccountRecord, ChunkHeader, EnvelopeLogRecord, MailboxRecord, OutboxRecord, ShardRecord};
+use crate::format::{AccountRecord, EnvelopeLogRecord, MailboxRecord, OutboxRecord, ShardRecord};
 use crate::forwards::parse_sender;
 use crate::groups::{is_head_update, repair_group_heads, repair_group_logs};
-use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
+use crate::keys::{Table, decode_value, parse_chunk_device};
 use crate::outbox::Outbox;
 use crate::runs::{FIRST_CHECKPOINT_RUN_NUMBER, RunRepair};
 use crate::stored_accounts::list_account_files;
@@ -166,42 +166,6 @@ fn has_identity(state: &StateReader, account_id: AccountId, account: &AccountRec
     }
     // A deleted account stays deleted.
     Ok(is_complete || account.devices.is_empty())
-}
-
-/// Makes the chunks of `device` cover exactly the sequences of `mailbox` through `last_chunk_sequence`.
-fn repair_chunks(
-    state: &StateReader,
-    writer: &mut StateWriter,
-    device: DeviceAddress,
-    mailbox: &MailboxRecord,
-    last_chunk_sequence: u64,
-) -> Result<(), StorageError> {
-    let mut headers = Vec::new();
-    state.scan_headers(&build_chunk_key(device, 0), &build_chunk_key(device, u64::MAX), &mut |key, header| {
-        headers.push((parse_chunk_sequence(key), header));
-        ControlFlow::Continue(())
-    })?;
-    let mut marker = Vec::new();
-    write_value_header(&mut marker, |output| {
-        ChunkHeader { senders_incomplete: true, ..ChunkHeader::default() }.encode_raw(output)
-    });
-    let mut covered_sequence = mailbox.trimmed_sequence;
-    for (last_sequence, header) in headers {
-        if last_sequence <= mailbox.trimmed_sequence || last_sequence > last_chunk_sequence {
-            writer.delete(&build_chunk_key(device, last_sequence));
-            continue;
-        }
-        // A marker has no envelopes, and covers everything before it.
-        let envelope_count = decode_value::<ChunkHeader>(header)?.periods.len() as u64;
-        if envelope_count > 0 && last_sequence - envelope_count > covered_sequence {
-            writer.put(&build_chunk_key(device, last_sequence - envelope_count), marker.clone());
-        }
-        covered_sequence = last_sequence;
-    }
-    if covered_sequence < last_chunk_sequence {
-        writer.put(&build_chunk_key(device, last_chunk_sequence), marker);
-    }
-    Ok(())
 }
 
 pub fn scan_table(

@@ -3,26 +3,21 @@
 //! The copies have different checkpoints and chunk boundaries, so no key is overwritten. But within one history, a
 //! mailbox's sequence always has the same envelope, and a device list only grows.
 
-use std::ops::{ControlFlow, RangeInclusive};
-
 use bytes::Bytes;
-use prost::Message;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 use ruvo_replication::{StateDamage, StateReader, StateWriter};
-use ruvo_storage::{StorageError, write_value_header};
+use ruvo_storage::StorageError;
 
-use super::merge_log::{StoredLog, find_first_key, merge_log};
 use super::{has_identity, parse_account_id, scan_table};
 use crate::Shard;
-use crate::chunk::CHUNK_ENVELOPES_TAG;
-use crate::chunk_view::ChunkView;
+use crate::chunks::merge_log::{StoredLog, merge_log};
+use crate::chunks::repair::{list_gaps, merge_chunk};
+use crate::chunks::view::ChunkView;
 use crate::device_lists::merge_list_pair;
-use crate::envelope_log::EnvelopeView;
-use crate::format::{AccountRecord, ChunkHeader, MailboxRecord};
+use crate::format::AccountRecord;
 use crate::groups::merge_group_pair;
-use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
+use crate::keys::{Table, decode_value, parse_chunk_device};
 use crate::runs::RunRepair;
-use crate::sender_set::SenderSet;
 
 /// A removed account counts like this many lost envelopes.
 const ACCOUNT_LOSS_WEIGHT: u64 = 4_096;
@@ -112,71 +107,6 @@ impl Shard {
     }
 }
 
-pub(super) fn read_account(state: &StateReader, account_id: AccountId) -> Result<Option<AccountRecord>, StorageError> {
+pub fn read_account(state: &StateReader, account_id: AccountId) -> Result<Option<AccountRecord>, StorageError> {
     state.get(&Table::Account.build_account_key(account_id))?.map(decode_value).transpose()
-}
-
-/// Writes each run of the envelopes of `chunk`, which is stored at `key`, that `mailbox` has lost.
-fn merge_chunk(
-    key: &[u8],
-    chunk: &ChunkView,
-    mailbox: &MailboxRecord,
-    state: &StateReader,
-    writer: &mut StateWriter,
-) -> Result<(), StorageError> {
-    let (device, last_sequence) = (parse_chunk_device(key), parse_chunk_sequence(key));
-    let previous_sequence = last_sequence.saturating_sub(chunk.header.periods.len() as u64);
-    let has_log = mailbox.logged_count > 0 && find_first_key(state, Table::EnvelopeLog)?.is_some();
-    let last_chunk_sequence = mailbox.last_sequence.saturating_sub(if has_log { mailbox.logged_count } else { 0 });
-    let sequences = previous_sequence.max(mailbox.trimmed_sequence) + 1..=last_sequence.min(last_chunk_sequence);
-    for gap in list_gaps(state, device, sequences)? {
-        let indexes = (gap.start() - previous_sequence - 1) as usize..(gap.end() - previous_sequence) as usize;
-        let envelopes = Vec::from_iter(chunk.iterate_envelopes().take(indexes.end).skip(indexes.start));
-        write_chunk(writer, device, *gap.end(), &envelopes, chunk.header.periods[indexes].to_vec());
-    }
-    Ok(())
-}
-
-pub(super) fn write_chunk(
-    writer: &mut StateWriter,
-    device: DeviceAddress,
-    last_sequence: u64,
-    envelopes: &[EnvelopeView<'_>],
-    periods: Vec<u64>,
-) {
-    let (mut senders, mut value) = (SenderSet::default(), Vec::new());
-    envelopes.iter().for_each(|envelope| senders.add_sender(envelope.sender_account_id));
-    write_value_header(&mut value, |output| senders.into_header(periods).encode_raw(output));
-    envelopes.iter().for_each(|envelope| envelope.encode_field(CHUNK_ENVELOPES_TAG, &mut value));
-    writer.put(&build_chunk_key(device, last_sequence), value);
-}
-
-/// Lists the runs of `sequences` that no chunk or marker of `device` covers.
-pub(super) fn list_gaps(
-    state: &StateReader,
-    device: DeviceAddress,
-    sequences: RangeInclusive<u64>,
-) -> Result<Vec<RangeInclusive<u64>>, StorageError> {
-    let ((mut next_sequence, last_sequence), mut headers) = (sequences.into_inner(), Vec::new());
-    state.scan_headers(
-        &build_chunk_key(device, next_sequence),
-        &build_chunk_key(device, u64::MAX),
-        &mut |key, header| {
-            let end = parse_chunk_sequence(key);
-            headers.push((end, header));
-            if end >= last_sequence { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        },
-    )?;
-    let mut gaps = Vec::new();
-    for (end, header) in headers {
-        // A marker has no envelopes, and covers everything before it.
-        let envelope_count = decode_value::<ChunkHeader>(header)?.periods.len() as u64;
-        if envelope_count > 0 {
-            gaps.push(next_sequence..=last_sequence.min(end.saturating_sub(envelope_count)));
-        }
-        next_sequence = end + 1;
-    }
-    gaps.push(next_sequence..=last_sequence);
-    gaps.retain(|gap| !gap.is_empty());
-    Ok(gaps)
 }

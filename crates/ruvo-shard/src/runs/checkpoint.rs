@@ -6,7 +6,7 @@ use ruvo_storage::{FileWriter, StorageError, StoredFile};
 
 use super::group::{Entry, Part, SharedBody, pop_next_entry};
 use super::writer::RunWriter;
-use crate::envelope_log::{EnvelopeLog, EnvelopeRun, LogAddress, UnstoredBytes};
+use crate::envelope_log::{EnvelopeLog, LogAddress, LoggedEnvelopes, UnstoredBytes};
 
 /// A body whose copies in a run would exceed this is stored once for all accounts. Reading it then takes another read.
 pub const MAX_COPIED_BODY_BYTES: u64 = 32 << 10;
@@ -41,7 +41,7 @@ impl RunSizeBound {
 /// `time_ms` is the shard's clock.
 pub fn write_checkpoint_run(
     log: &EnvelopeLog,
-    mut mailboxes: Vec<(DeviceAddress, EnvelopeRun)>,
+    mut mailboxes: Vec<(DeviceAddress, LoggedEnvelopes)>,
     expired_period: u64,
     time_ms: u64,
     file: FileWriter,
@@ -77,7 +77,7 @@ pub fn write_checkpoint_run(
 /// Returns the operations whose body is stored once, in ascending order, and about the size of the other copies.
 fn select_shared_bodies(
     log: &EnvelopeLog,
-    mailboxes: &[(DeviceAddress, EnvelopeRun)],
+    mailboxes: &[(DeviceAddress, LoggedEnvelopes)],
     address_lists: &[Vec<LogAddress>],
 ) -> (Vec<LogAddress>, u64) {
     // The number of each operation's accounts, and the last of them.

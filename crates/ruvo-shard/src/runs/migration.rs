@@ -16,7 +16,7 @@ use super::group::{Entry, Part, Span};
 use super::policy::MergeLimits;
 use super::trims::StoredTrims;
 use super::writer::RunWriter;
-use crate::chunk_view::ChunkView;
+use crate::chunks::view::ChunkView;
 use crate::format::{ChunkMigrationRecord, RetentionRecord};
 use crate::keys::{Table, decode_value, parse_chunk_device, parse_chunk_sequence};
 

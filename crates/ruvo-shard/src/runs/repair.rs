@@ -18,7 +18,7 @@ use super::index::{HEADER_BYTES, check_header};
 use super::merge::SharedBodySources;
 use super::migration::{find_chunk_span, list_chunk_entries};
 use super::writer::RunWriter;
-use crate::chunk_view::ChunkView;
+use crate::chunks::view::ChunkView;
 use crate::format::RetentionRecord;
 use crate::keys::{Table, build_chunk_key, parse_chunk_device};
 use crate::sender_set::SenderSet;

@@ -10,8 +10,8 @@ use ruvo_protocol::limits::MAX_BODY_BYTES;
 use ruvo_protocol::wire::{ErrorCode, ResyncReason};
 
 use super::*;
-use crate::chunk::scan_chunks;
-use crate::chunk_sweep::{MAX_STEP_COST, sweep_chunks};
+use crate::chunks::scan_chunks;
+use crate::chunks::sweep::{MAX_STEP_COST, sweep_chunks};
 use crate::keys::Table;
 
 fn count_stored_bytes(shard: &TestShard, table: Table) -> usize {

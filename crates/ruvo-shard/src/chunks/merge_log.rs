@@ -9,13 +9,14 @@ use ruvo_protocol::DeviceAddress;
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
-use super::merge::{list_gaps, read_account, write_chunk};
+use super::repair::{list_gaps, write_chunk};
 use crate::envelope_log::EnvelopeView;
 use crate::format::{EnvelopeLogRecord, LoggedMailboxRecord, MailboxRecord};
 use crate::keys::{Table, decode_value};
+use crate::repair::merge::read_account;
 
 /// The envelope log of a state that has one shard, or an empty one.
-pub(super) struct StoredLog {
+pub struct StoredLog {
     record: EnvelopeLogRecord,
     mailbox_indexes: BTreeMap<DeviceAddress, usize>,
 }
@@ -38,7 +39,7 @@ impl StoredLog {
     }
 }
 
-pub(super) fn find_first_key(state: &StateReader, table: Table) -> Result<Option<Vec<u8>>, StorageError> {
+pub fn find_first_key(state: &StateReader, table: Table) -> Result<Option<Vec<u8>>, StorageError> {
     let mut first_key = None;
     state.scan_keys(&[table as u8], &[table as u8 + 1], &mut |key| {
         first_key = Some(key.to_vec());
@@ -49,7 +50,7 @@ pub(super) fn find_first_key(state: &StateReader, table: Table) -> Result<Option
 
 /// Writes the envelopes that `state` lacks and `other`, which is stored at `key`, has. The last ones of a mailbox join the
 /// state's own log, since their copies may not fit on the disk.
-pub(super) fn merge_log(
+pub fn merge_log(
     key: &[u8],
     other: EnvelopeLogRecord,
     state: &StateReader,

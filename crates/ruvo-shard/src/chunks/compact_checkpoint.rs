@@ -13,8 +13,8 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
 use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
 
-use crate::chunk::read_stored_envelope;
-use crate::envelope_log::{EnvelopeLog, EnvelopeRun, EnvelopeView};
+use crate::chunks::read_stored_envelope;
+use crate::envelope_log::{EnvelopeLog, EnvelopeView, LoggedEnvelopes};
 use crate::format::{EnvelopeLogRecord, LoggedMailboxRecord, LoggedOperationRecord};
 use crate::keys::{Table, decode_value};
 use crate::mailbox::LoggedOperation;
@@ -75,7 +75,7 @@ impl Shard {
         Ok(())
     }
 
-    fn list_unstored_runs(&self, account_ids: &[AccountId]) -> impl Iterator<Item = (DeviceAddress, EnvelopeRun)> {
+    fn list_unstored_runs(&self, account_ids: &[AccountId]) -> impl Iterator<Item = (DeviceAddress, LoggedEnvelopes)> {
         account_ids.iter().flat_map(|&account_id| {
             let account = self.accounts.find_cached(account_id).expect("a modified account is cached");
             account.devices.iter().map(move |device| {
@@ -99,7 +99,7 @@ impl EnvelopeLogRecord {
     pub(crate) fn build(
         log: &EnvelopeLog,
         expired_period: u64,
-        runs: impl Iterator<Item = (DeviceAddress, EnvelopeRun)>,
+        runs: impl Iterator<Item = (DeviceAddress, LoggedEnvelopes)>,
     ) -> Self {
         let (mut record, mut operation_indexes) = (Self::default(), HashMap::default());
         for (device, run) in runs.filter(|(_, run)| run.envelope_count > 0) {

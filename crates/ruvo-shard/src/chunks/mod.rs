@@ -1,5 +1,11 @@
 //! Chunks: consecutive envelopes of one mailbox under one key. Checkpoints write them until the cluster has
-//! [`crate::RUN_FEATURE_VERSION`], and runs then replace them.
+//! [`crate::RUN_FEATURE_VERSION`], and runs then replace them. This module has what only that layout needs.
+
+pub mod compact_checkpoint;
+pub mod merge_log;
+pub mod repair;
+pub mod sweep;
+pub mod view;
 
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
@@ -9,8 +15,8 @@ use ruvo_protocol::DeviceAddress;
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{StorageError, write_value_header};
 
-use crate::chunk_view::ChunkView;
-use crate::envelope_log::{EnvelopeLog, EnvelopeRun, EnvelopeView, LogAddress};
+use crate::chunks::view::ChunkView;
+use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress, LoggedEnvelopes};
 use crate::keys::{build_chunk_key, parse_chunk_sequence};
 use crate::page::PageContents;
 use crate::sender_set::SenderSet;
@@ -30,7 +36,7 @@ pub struct MailboxChanges {
     pub trim_count: u64,
     /// The chunks that end in this range are trimmed.
     pub trimmed_ends: Option<RangeInclusive<u64>>,
-    pub new_envelopes: EnvelopeRun,
+    pub new_envelopes: LoggedEnvelopes,
 }
 
 /// Visits each chunk of `device` that ends at or after `first_end`, with its last sequence.
