@@ -28,12 +28,16 @@ The simulator found one bug of the store. An intent's row first had the handle -
 2. **Lost entries that no device has, or that their holders do not notice.** A device compares its logs only when its own home shard has lost data. Let a device that lacks entries ask the
    members, and let an admin append an empty update after the timeout. Send `ResendGroupHead` for a removed author whose envelope arrives.
 3. **The oracle for relay restores.** It expects holds after a lost removal. State the accepted cost instead: a removal binds again once a device that has it has connected. Then drop `--without relay-restore`.
-4. **Older relays and members.** Store at enrollment and at each login whether the relay has logs, and create an old group otherwise; now the creation fails with `refused`. A member of version
-   0.2.0 shows a logged group as a gap, so refuse that version or announce support in the device list.
-5. **Notifications.** `fetch_notification` does not fetch the log, so the first message after any change is `Unavailable`. Peek with `GetGroupLog`, and preview against the extended log.
-6. **Blocks.** A blocked admin's add shows the group. Hide it until the unblock.
-7. **Successors.** If the last admin leaves, an earliest member that never existed becomes the admin. Remove such members first, as `remove_deleted_members` does for known ones.
-8. **The existing tests** that expect holds, voiding or supplements must create old groups explicitly.
+4. **Members of version 0.2.0** show a logged group as a gap. Refuse that version, or announce support in the device list.
+5. **Blocks.** A blocked admin's add shows the group. Hide it until the unblock.
+6. **The existing tests** that expect holds, voiding or supplements must create old groups explicitly. These expect behavior that has changed, and need a decision:
+
+| Test | With a log |
+|---|---|
+| `message_written_offline_does_not_reach_a_member_that_was_removed_meanwhile` | A message that precedes its device's pending removal reaches that member |
+| Two in `backfills.rs` | A group cannot be created while its shard is down. Choosing an ID on the creator's home shard would avoid that, for about 4,096 hashes |
+| `account_that_never_existed_does_not_succeed_the_last_admin` | That account stays an ordinary member |
+| `notice_has_no_effect_while_the_relay_has_the_account` | The relay refuses the repair of that entry, which step 1 covers |
 
 ## After that
 

@@ -133,7 +133,9 @@ impl Reader<'_> {
         let status = history.preview(message, &unapplied)?;
         // An admin's unreadable envelope may remove the author, and one of the author may delete the message.
         if status == Status::Original && !unreadable_senders.is_empty() {
-            let members = history.list_known_members(conversation_id)?;
+            let mut members = history.list_known_members(conversation_id)?;
+            // No removal hides a message of a logged group.
+            members.retain(|_| header.payload.find_group_right().is_none());
             let stored_admins = members.iter().filter(|member| member.is_admin).map(|member| &member.account_id);
             let payloads = unapplied.iter().map(|operation| &operation.operation().header.payload);
             let new_admins = payloads.filter(|it| it.conversation_id == conversation_id).flat_map(list_new_admins);

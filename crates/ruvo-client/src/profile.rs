@@ -76,6 +76,9 @@ pub struct Progress {
     /// How far the relay's time has jumped back in total. The sync clock keeps running that far ahead.
     #[serde(default)]
     pub sync_clock_offset_ms: u64,
+    /// Whether the relay had group logs at the last login.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_group_logs: bool,
     /// The logged groups in which this device may have to repeat conversation state.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub state_repeat_group_ids: BTreeSet<[u8; 16]>,

@@ -154,6 +154,7 @@ impl Client {
             Ok(response) => {
                 response.result?;
                 device.progress.incarnation.epoch = response.epoch;
+                device.progress.has_group_logs = response.has_group_logs;
             }
             // The store is a backup, and its original has completed the account. The next login handles the restore.
             Err(Error::IncompatibleRelay(StopReason::CloneDetected { .. }) | Error::DeviceSuperseded) => {}

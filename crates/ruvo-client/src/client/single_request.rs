@@ -21,6 +21,8 @@ pub struct SingleResponse {
     pub relay_time_ms: u64,
     /// That of the account's shard, or `None` without a login.
     pub epoch: Option<u64>,
+    /// Whether a login has shown that the relay has group logs.
+    pub has_group_logs: bool,
 }
 
 /// Connects, makes one request and disconnects. Dropping the future abandons the request.
@@ -41,7 +43,7 @@ pub async fn run_single_request(
     let deadline = deadline.clone();
     let (mut caller, _caller_guard) = oneshot::channel::<()>();
     let task = NetworkTask::spawn(async move {
-        let (mut disconnect_reason, mut epoch) = (None, None);
+        let (mut disconnect_reason, mut epoch, mut has_group_logs) = (None, None, false);
         while !deadline.has_passed() && !caller.is_closed() {
             // The transport transmits whenever it is polled.
             let next_event = poll_fn(|context| {
@@ -58,9 +60,11 @@ pub async fn run_single_request(
                 SessionEvent::Response { result, .. } => {
                     let relay_time_ms = session.estimate_relay_time_ms(Instant::now()).unwrap_or(0);
                     transport.close(&mut session).await;
-                    return Ok(SingleResponse { result, relay_time_ms, epoch });
+                    return Ok(SingleResponse { result, relay_time_ms, epoch, has_group_logs });
                 }
-                SessionEvent::LoggedIn(welcome) => epoch = Some(welcome.epoch),
+                SessionEvent::LoggedIn(welcome) => {
+                    (epoch, has_group_logs) = (Some(welcome.epoch), welcome.group_sequence.is_some())
+                }
                 SessionEvent::Stopped(reason) => return Err(reason.into()),
                 SessionEvent::Disconnected(reason) if reason != DisconnectReason::Redirected => {
                     disconnect_reason = Some(reason)

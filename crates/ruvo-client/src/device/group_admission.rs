@@ -78,7 +78,7 @@ impl GroupAdmission {
             dots.insert_dot(header.dot());
             history.add_reported_dots(id, None, &dots)?;
             // A stored header may await its content.
-            history.has_header(header)
+            Ok(history.has_header(header)? || history.precedes_damage(header)?)
         })
     }
 }

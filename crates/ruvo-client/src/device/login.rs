@@ -93,6 +93,7 @@ impl Device {
         self.context.progress.incarnation.position = welcome.position.map(Into::into);
         self.context.progress.incarnation.replaced_id = 0;
         self.context.progress.has_deleted_account = false;
+        self.context.progress.has_group_logs = welcome.group_sequence.is_some();
         self.context.progress.replica_addresses = welcome.replica_addresses;
         self.context.progress.replica_addresses.sort();
         self.context.prekeys.handle_login(welcome.one_time_key_count as usize);

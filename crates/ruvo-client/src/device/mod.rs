@@ -93,8 +93,8 @@ pub struct Device {
     /// Whether the files may still contain erased text.
     has_erasures: bool,
     registration: registration::Registration,
-    /// Whether a new group gets a log.
-    creates_logged_groups: bool,
+    /// Whether a new group gets a log, if the app has decided that.
+    creates_logged_groups: Option<bool>,
 
     // The rest belongs to the current session. A new one starts again from the store.
     inbox: Inbox,
@@ -141,8 +141,7 @@ impl Device {
             session_number: 0,
             transaction: None,
             registration: registration::Registration::default(),
-            creates_logged_groups: CREATES_LOGGED_GROUPS
-                || std::env::var_os("RUVO_GROUP_LOGS").is_some_and(|it| it == "1"),
+            creates_logged_groups: None,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             sync: HistorySync::default(),
@@ -222,7 +221,13 @@ impl Device {
     }
 
     pub fn set_group_logs(&mut self, is_enabled: bool) {
-        self.creates_logged_groups = is_enabled;
+        self.creates_logged_groups = Some(is_enabled);
+    }
+
+    /// Whether a new group gets a log. A device that has never logged in does not know whether the relay has logs.
+    fn must_create_logged_group(&self) -> bool {
+        let is_enabled = CREATES_LOGGED_GROUPS || std::env::var_os("RUVO_GROUP_LOGS").is_some_and(|value| value == "1");
+        self.creates_logged_groups.unwrap_or(is_enabled && self.context.progress.has_group_logs)
     }
 
     /// Makes the next sync compare version vectors and digests with the account's other devices.

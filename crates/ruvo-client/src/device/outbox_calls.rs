@@ -17,7 +17,7 @@ impl Device {
         let result = self.run_transaction(|device| {
             let add_draft = |draft| {
                 let draft = match draft {
-                    Draft::CreateGroup { members } if device.creates_logged_groups => {
+                    Draft::CreateGroup { members } if device.must_create_logged_group() => {
                         Draft::CreateLoggedGroup { members }
                     }
                     draft => draft,

@@ -116,14 +116,24 @@ impl Roster {
             IntentAction::RemoveDeleted(_) => self.check_role(id, author, false)?,
             _ => self.check_admin_changes(id, author, &changes)?,
         }
-        let remains_admin = |account_id| self.is_admin(account_id) && !changes.demoted.contains(&account_id);
-        if changes.demoted.contains(&author) && !self.list_members().any(remains_admin) {
-            match self.find_earliest_member(&changes.demoted) {
+        if changes.demoted.contains(&author) && self.ends_last_admin(&changes) {
+            match self.find_successor(&changes, &[]) {
                 Some(successor) => changes.promoted.push(successor),
                 None => changes.demoted.retain(|&account_id| account_id != author),
             }
         }
         check_limit("member_count", self.members.len() + changes.added.len(), MAX_MEMBER_COUNT).map(|()| changes)
+    }
+
+    /// If `changes` end the role of every present admin, returns the earliest other member that is not among `avoided_ids`.
+    pub fn find_successor(&self, changes: &RoleChanges, avoided_ids: &[AccountId]) -> Option<AccountId> {
+        let excluded_ids = [&changes.removed[..], &changes.demoted, avoided_ids].concat();
+        self.ends_last_admin(changes).then(|| self.find_earliest_member(&excluded_ids))?
+    }
+
+    fn ends_last_admin(&self, changes: &RoleChanges) -> bool {
+        let mut admin_ids = self.list_members().filter(|&account_id| self.is_admin(account_id));
+        admin_ids.all(|account_id| changes.removed.contains(&account_id) || changes.demoted.contains(&account_id))
     }
 
     fn check_admin_changes(

@@ -53,6 +53,8 @@ impl History<'_> {
     /// Returns the status that an operation of the message lane would have if it were applied now, which for a known one
     /// is [`Status::Inactive`]. The membership operations and deletes among `unapplied` count as stored. A
     /// former member's message is at best [`Status::Buffered`], since a confirmation may still void it. It changes nothing.
+    ///
+    /// A message of a logged group must have the relay's authorization, which stands in for a missing entry.
     pub fn preview(
         &mut self,
         AuthenticOperation(operation): &AuthenticOperation,
@@ -77,8 +79,11 @@ impl History<'_> {
         let deletes = unapplied.iter().map(|it| &it.0).filter(|it| is_delete(&it.header.payload));
         records.extend(deletes.chain([operation]).map(build_new_record));
         let winners = Winners::select(&records);
-        resolve(&subject, &mut records, &winners, &membership, self.local_account_id());
-        let status = records[records.len() - 1].resolution.status;
+        let is_deleted = resolve(&subject, &mut records, &winners, &membership, self.local_account_id());
+        let Resolution { status, lacks_membership, .. } = records[records.len() - 1].resolution;
+        if lacks_membership && payload.find_group_right().is_some() && operation.content.is_some() {
+            return Ok(if is_deleted { Status::Deleted } else { Status::Original });
+        }
         let is_removed = payload.conversation_id.is_group()
             && membership.log().is_none()
             && !membership.has_role(payload.identity.author, Role::Member);

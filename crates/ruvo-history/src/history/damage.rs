@@ -10,7 +10,7 @@ use crate::membership::list_new_roles;
 use crate::merge::Subject;
 use crate::version_vector::subtract;
 use crate::{
-    Content, ConversationId, HistoryError, Lane, OperationHandle, Record, RemovedRecord, Status, StoreError,
+    Content, ConversationId, Header, HistoryError, Lane, OperationHandle, Record, RemovedRecord, Status, StoreError,
     VersionVector,
 };
 
@@ -71,6 +71,12 @@ impl History<'_> {
             }
         }
         Ok(dots)
+    }
+
+    /// Whether this device has removed a damaged header at or after the dot of `header`, in its stream.
+    pub fn precedes_damage(&mut self, header: &Header) -> Result<bool, HistoryError> {
+        let dot = header.dot();
+        Ok(dot.counter <= self.load_stream(header.payload.conversation_id, dot.stream)?.last_removed_counter)
     }
 
     /// Returns those of the damaged `dots` of the conversation `id` that may have been a no-op.

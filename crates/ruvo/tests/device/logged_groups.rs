@@ -2,7 +2,9 @@
 
 mod stalling_proxy;
 
-use ruvo_client::{AccountId, Change, Content, ConversationId, GroupPolicy, Receipt, StateScope};
+use ruvo_client::{
+    AccountId, Change, Content, ConversationId, GroupPolicy, Notification, Receipt, StateScope, fetch_notification,
+};
 use stalling_proxy::StallingProxy;
 
 use crate::change_tags::build_removal;
@@ -274,4 +276,27 @@ fn member_gives_a_restored_relay_its_lost_entries() {
     run_sync_rounds(&[&removed, &sender, &member, &admin]);
     assert_converged(&[&admin, &member, &sender], group_id, &["by the informed member", "by the other"]);
     assert!(removed.read_texts(group_id).is_empty());
+}
+
+#[test]
+fn account_that_does_not_exist_never_succeeds_the_last_admin() {
+    let cluster = TestCluster::start();
+    for build_change in [Change::RemoveMembers, Change::RemoveAdmins] {
+        let ([admin, member], group_id) = create_group(&cluster, 1);
+        let adds = [Change::AddMembers(vec![AccountId([7; 16])]), build_add(&member)];
+        admin.publish_all(group_id, adds.into_iter().chain([build_change(vec![admin.account_id()])]));
+        member.sync_once();
+        let admins = member.list_members(group_id).unwrap().into_iter().filter(|it| it.is_admin);
+        assert_eq!(admins.map(|it| it.account_id).collect::<Vec<_>>(), [member.account_id()]);
+    }
+}
+
+#[test]
+fn notification_needs_no_entry_of_the_log() {
+    let cluster = TestCluster::start();
+    let ([admin, added], group_id) = create_group(&cluster, 1);
+    admin.publish(group_id, build_add(&added));
+    admin.send(group_id, "welcome");
+    let notification = fetch_notification(added.close(), 1, TIMEOUT).unwrap();
+    assert!(matches!(notification, Notification::Message { content, .. } if content.as_text() == Some("welcome")));
 }

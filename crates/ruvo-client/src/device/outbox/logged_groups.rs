@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use ruvo_history::{ConversationId, IntentStep, OperationHandle};
-use ruvo_protocol::GroupAuthor;
 use ruvo_protocol::wire::{self, group_change};
+use ruvo_protocol::{AccountId, GroupAuthor};
 use web_time::{Duration, Instant};
 
 use super::failures::{FailureReason, classify_failure, record_entry_failure, record_undone_operation};
@@ -121,13 +121,19 @@ impl LoggedGroups {
                 return Ok(false);
             }
         }
+        let Some(avoided_ids) = list_unusable_successors(context, id)? else {
+            self.is_waiting = true;
+            return Ok(false);
+        };
         let has_gap = is_add && !step.sync.has_all_operations(context, id)?;
-        match context.history.run(&context.store, |history| history.plan_group_intent(id, has_gap))? {
+        match context.history.run(&context.store, |history| history.plan_group_intent(id, has_gap, &avoided_ids))? {
             IntentStep::Append(action) => {
                 self.is_waiting = true;
                 append_entry(step, id, action).map(|()| false)
             }
             IntentStep::Complete(version) => {
+                // The successor of a deleted admin may be deleted too.
+                context.admin_check_group_ids.extend(entry.is_automatic.then_some(id));
                 context.history.run(&context.store, |history| history.complete_group_intent(id, version))?;
                 context.store.outbox().mark_appended(entry.position, version).map(|()| true)
             }
@@ -208,6 +214,22 @@ pub fn find_next_repeat(context: &mut Context, id: ConversationId) -> Result<Opt
     })?;
     let entry = handle.map(|handle| context.store.outbox().find_entry(handle)).transpose()?.flatten();
     Ok(entry.filter(|entry| entry.is_automatic).map(|entry| entry.handle))
+}
+
+/// Returns the members that would succeed the last admin after the group's first intent, and are deleted or do not exist.
+/// It is `None` while a device list is being fetched.
+fn list_unusable_successors(context: &mut Context, id: ConversationId) -> Result<Option<Vec<AccountId>>> {
+    let mut account_ids = Vec::new();
+    while let Some(successor) =
+        context.history.run(&context.store, |it| it.find_intended_successor(id, &account_ids))?
+    {
+        let Some(list) = context.directory.resolve_list(&context.store, successor, 1)? else { return Ok(None) };
+        if list.version() > 0 && !context.store.sync_peers().is_deleted(successor)? {
+            break;
+        }
+        account_ids.push(successor);
+    }
+    Ok(Some(account_ids))
 }
 
 fn append_entry(step: &mut GroupStep<'_, '_>, id: ConversationId, action: group_change::Action) -> Result<()> {

@@ -30,16 +30,28 @@ pub enum IntentStep {
 
 impl History<'_> {
     /// Returns the next step of the first intent of the group `id`, which must have one. `has_gap` tells whether the
-    /// device may lack conversation state.
-    pub fn plan_group_intent(&mut self, id: ConversationId, has_gap: bool) -> Result<IntentStep, HistoryError> {
+    /// device may lack conversation state. One of `avoided_ids` succeeds the last admin only if no other member remains.
+    pub fn plan_group_intent(
+        &mut self,
+        id: ConversationId,
+        has_gap: bool,
+        avoided_ids: &[AccountId],
+    ) -> Result<IntentStep, HistoryError> {
         let (log, intent, author) = (self.load_group_log(id)?, self.load_first_intent(id)?, self.local_account_id());
         let Some(action) = find_remaining_action(&log, author, &intent) else {
             return Ok(IntentStep::Complete(find_entry_version(&log, author, &intent).unwrap_or(log.version())));
         };
-        let changes = match log.roster().plan(id, author, &action) {
+        let mut changes = match log.roster().plan(id, author, &action) {
             Ok(changes) => changes,
             Err(error) => return Ok(IntentStep::Fail(error)),
         };
+        if let Some(successor) = log.roster().find_successor(&changes, avoided_ids)
+            && !avoided_ids.is_empty()
+        {
+            // A leave then follows as a second entry.
+            changes.removed.retain(|&account_id| account_id != author);
+            changes.promoted = vec![successor];
+        }
         let encode_others = |ids: &[AccountId]| encode_account_ids(ids.iter().copied().filter(|&it| it != author));
         Ok(IntentStep::Append(match (&*action, &changes.removed[..]) {
             (IntentAction::Create(ids), _) => {
@@ -61,6 +73,21 @@ impl History<'_> {
                 awaits_state: !changes.added.is_empty() && (has_gap || self.has_conversation_state(id)?),
             }),
         }))
+    }
+
+    /// If the first intent of the group `id` ends the account's role as its last admin, returns the earliest member that is
+    /// not among `avoided_ids`.
+    pub fn find_intended_successor(
+        &mut self,
+        id: ConversationId,
+        avoided_ids: &[AccountId],
+    ) -> Result<Option<AccountId>, HistoryError> {
+        let (log, intent, author) = (self.load_group_log(id)?, self.load_first_intent(id)?, self.local_account_id());
+        let changes =
+            find_remaining_action(&log, author, &intent).and_then(|it| log.roster().plan(id, author, &it).ok());
+        Ok(changes
+            .filter(|_| log.roster().is_admin(author))
+            .and_then(|it| log.roster().find_successor(&it, avoided_ids)))
     }
 
     /// Returns the unsigned entry with the `action` of [`IntentStep::Append`], or one that must precede it.
@@ -212,7 +239,7 @@ fn find_entry_version(log: &GroupLog, author: AccountId, intent: &Intent) -> Opt
     entries.rfind(|it| it.intent_id == Some(intent.id) && it.author.account_id == author).map(|entry| entry.version)
 }
 
-/// Returns the part of `intent` that is not in `log`. Only a removal of others together with its `author` has two entries.
+/// Returns the part of `intent` that is not in `log`. Only a leave may follow another entry of its intent.
 fn find_remaining_action<'a>(log: &GroupLog, author: AccountId, intent: &'a Intent) -> Option<Cow<'a, IntentAction>> {
     let Some(version) = find_entry_version(log, author, intent) else { return Some(Cow::Borrowed(&intent.action)) };
     let is_leaving = matches!(&intent.action, IntentAction::Remove(ids) if ids.contains(&author));
