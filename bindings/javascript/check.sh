@@ -8,6 +8,9 @@ work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 
 cd "$checkout"
+for package in "${packages[@]}"; do
+    [[ $package == *-"$(ruvo --version | cut -d ' ' -f 2)".tgz ]] || { echo "$package lacks the version of ruvo" >&2; exit 1; }
+done
 (
     npm run --silent lint
     # shellcheck source=bindings/web/toolchain.sh
@@ -26,5 +29,5 @@ npm pkg set --workspace examples/web-chat "dependencies.ruvo-web=file:${packages
 npm install --silent --no-audit --no-fund "${packages[@]}"
 npx --no-install tsc --project examples/web-chat
 npx --no-install tsc --project bindings/javascript/test
-node --test --test-concurrency 3 --test-reporter spec bindings/javascript/test/dist/*.test.js
+node --test --test-concurrency 3 --test-timeout 600000 --test-reporter spec bindings/javascript/test/dist/*.test.js
 wait $!

@@ -100,6 +100,15 @@ test("a person creates an account, adds a contact, and sends, edits and deletes"
   await friend.sendText(conversationId, "Are you there?");
   await waitForHistory(laptop, history);
 
+  await pressButton(laptop, "Contact");
+  await pressButton(laptop, "Show");
+  await waitForText(
+    laptop,
+    await friend.computeSafetyNumber((await friend.getConversation(conversationId)).directPeer ?? ""),
+  );
+  await checkScreen(laptop, "03-contact");
+  await laptop.keyboard.press("Escape");
+
   await sendMessage(laptop, "x".repeat(100_000));
   await laptop.getByRole("alert").waitFor();
   assert.equal((await laptop.getByLabel("Message", { exact: true }).inputValue()).length, 100_000);
@@ -191,4 +200,19 @@ test("a revoked phone is erased, and recovers the account with a gap until the l
   await pressButton(phone, /^Vodník/);
   await waitForHistory(phone, history);
   await phone.getByText("Some history may be missing").waitFor({ state: "detached" });
+});
+
+test("a backlog shows its progress, and the user can erase the device", async () => {
+  await phone.goto("about:blank");
+  await friend.sendBatch(conversationId, generateTexts(20_000));
+  await friend.flush({ timeoutMs: 300_000 });
+  await phone.emulateMedia({ colorScheme: "dark" });
+  await phone.goto(url);
+  await phone.locator("progress[max]").waitFor();
+  await checkScreen(phone, "16-progress");
+  await waitForText(phone, "message 19999");
+  await pressButton(phone, "Devices");
+  await checkScreen(phone, "17-devices");
+  await pressButton(phone, "Erase this device");
+  await waitForText(phone, "Already have an account?");
 });

@@ -290,6 +290,18 @@ test("a full quota refuses sends and downloads, and loses neither", async (conte
   await friend.flush();
   assert.equal(await page.evaluate(() => shared.getErrorCode(client.sync())), "io_failure");
 
+  // A quota can also shrink below the usage.
+  await session.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1_000 });
+  await page.reload();
+  await page.evaluate(async () => {
+    globalThis.client = await ruvo.openDevice("device", { storeKey: new Uint8Array(32).fill(7) });
+  });
+  const storedTexts = await page.evaluate((id) => shared.readTexts(client, id), conversationId);
+  assert.deepEqual(
+    storedTexts.filter((text) => text?.endsWith("x")),
+    sentTexts,
+  );
+
   await session.send("Storage.overrideQuotaForOrigin", { origin });
   await page.evaluate(() => client.sync());
   await friend.sync();
@@ -308,6 +320,18 @@ test("an evicted store is an error", async (context) => {
   );
   await page.reload();
   assert.equal(await page.evaluate(() => shared.getErrorCode(ruvo.openDevice("device"))), "no_device");
+});
+
+test("a tab that opens after an eviction finds no device, although an earlier one still has it open", async (context) => {
+  const { browser, page, conversationId } = await createPair(context);
+  const follower = await openDevice(browser);
+  const session = await browser.newCDPSession(page);
+  await session.send("Storage.clearDataForOrigin", { origin: new URL(url).origin, storageTypes: "all" });
+  await assert.rejects(openDevice(browser), /has no device/);
+  for (const tab of [page, follower]) {
+    const code = await tab.evaluate((id) => shared.getErrorCode(client.sendText(id, "lost?")), conversationId);
+    assert.equal(code, "store_evicted");
+  }
 });
 
 test("a link of 256 kbit/s repeats no download and no upload", async (context) => {

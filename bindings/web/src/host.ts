@@ -59,8 +59,9 @@ class TabHost implements Host {
     const responses = new BroadcastChannel(clientName);
     this.#requests = new BroadcastChannel(names.requestChannel);
     this.#channels = [announcements, responses, this.#requests];
-    responses.onmessage = ({ data }: MessageEvent<Response>) => {
-      this.#handleResponse(data);
+    responses.onmessage = ({ data }: MessageEvent<Response | WorkerFailure>) => {
+      if ("code" in data) this.#failAllCalls(buildErrorResponse(data.code, data.message));
+      else this.#handleResponse(data);
     };
     this.#worker.onmessage = ({ data }: MessageEvent<WorkerFailure>) => {
       this.#failAllCalls(buildErrorResponse(data.code, data.message));

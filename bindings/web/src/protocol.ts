@@ -37,7 +37,7 @@ export interface Response {
 /** From a client to its own worker. After `stop`, a leader still serves other clients until they or its tab end. */
 export type WorkerCommand = { type: "start"; directory: string } | { type: "stop" };
 
-/** From a worker that cannot continue to its own client. */
+/** From a worker that cannot continue to its own client, and after an eviction to all of its clients. */
 export interface WorkerFailure {
   code: string;
   message: string;

@@ -18,14 +18,16 @@ type Names = ReturnType<typeof buildNames>;
 /** No client uses this ID. */
 const CLOSING_CALL_ID = 0xffff_ffff;
 
+/** The time for the clients of an evicted store to stop their workers, which would otherwise take over. */
+const EVICTION_DELAY_MS = 500;
 /** The requests whose responses promise nothing about the store's future. */
 const QUERY_REQUEST = /^\["(get|list|is|readMessages|readPage|close)/;
 
 const leaderId = crypto.randomUUID();
 const clients = new Map<string, { host: Host; responses: BroadcastChannel }>();
 let isStopped = false;
-/** Contains a file named `leaderId`, unless the browser has deleted the store. */
-let markerDirectory: FileSystemDirectoryHandle;
+/** Rejects once the browser has deleted the store. */
+let findMarker: () => Promise<unknown>;
 
 addEventListener("message", ({ data: command }: MessageEvent<WorkerCommand>) => {
   if (command.type === "start") {
@@ -64,43 +66,53 @@ async function serveClients(names: Names): Promise<never> {
   };
   announce();
   await loadStore(names);
+  // Another leader exists only after an eviction, and cannot open the new files until this one has ended.
+  announcements.onmessage = () => void hasStore(names);
   for (const request of queuedRequests) handleRequest(names, request);
   queuedRequests = undefined;
   return new Promise(() => undefined);
 }
 
 async function loadStore({ store }: Names): Promise<void> {
+  const storeDirectory = await getStoreDirectory(store);
   const openFile = async (name: string) => {
-    const file = await (await getStoreDirectory(store)).getFileHandle(name, { create: true });
+    const file = await storeDirectory.getFileHandle(name, { create: true });
     return retryWhileInUse(() => file.createSyncAccessHandle());
   };
   const [headers, contents] = await Promise.all([
     openFile("headers"),
     openFile("contents"),
     loadModule(),
-    createMarker(store),
+    loadMarker(storeDirectory),
   ]);
   const pool = new DecryptionPool(getModule());
   setDecryptionPool((request) => pool.decrypt(request));
   await retryWhileInUse(() => mountStore(`${STORES_DIRECTORY}/${store}/database`, headers, contents));
 }
 
-async function createMarker(store: string): Promise<void> {
-  markerDirectory = await (await getStoreDirectory(store)).getDirectoryHandle("leader", { create: true });
-  for await (const name of markerDirectory.keys()) await markerDirectory.removeEntry(name);
-  await markerDirectory.getFileHandle(leaderId, { create: true });
+/** A store has one file with a random name, which tells it from a later store at the same path. */
+async function loadMarker(storeDirectory: FileSystemDirectoryHandle): Promise<void> {
+  const directory = await storeDirectory.getDirectoryHandle("marker", { create: true });
+  const { value: name = crypto.randomUUID() } = await directory.keys().next();
+  await directory.getFileHandle(name, { create: true });
+  findMarker = () => directory.getFileHandle(name);
 }
 
 /** Open files stay writable after the user or the browser has deleted the site's data, so a commit proves nothing. */
-async function hasStore(): Promise<boolean> {
+async function hasStore(names: Names): Promise<boolean> {
   try {
-    await markerDirectory.getFileHandle(leaderId);
+    await findMarker();
     return true;
   } catch (error) {
-    reportFailure(
-      "store_evicted",
-      `the browser has deleted this device, with its history and its outbox: ${String(error)}`,
-    );
+    const message = `the browser has deleted this device, with its history and its outbox: ${String(error)}`;
+    for (const { responses } of clients.values())
+      responses.postMessage({ code: "store_evicted", message } satisfies WorkerFailure);
+    // Chromium deletes the locks with the store, so that a later tab's worker may already be a leader too.
+    const requests = new BroadcastChannel(names.requestChannel);
+    setTimeout(() => {
+      requests.postMessage({ type: "findLeader" } satisfies Request);
+      reportFailure("store_evicted", message);
+    }, EVICTION_DELAY_MS);
     return false;
   }
 }
@@ -113,7 +125,7 @@ function handleRequest(names: Names, request: Request): void {
     host.cancelCall(callId);
   } else {
     void host.executeCall(callId, request.request).then(async (response) => {
-      if (!QUERY_REQUEST.test(request.request) && !(await hasStore())) return;
+      if (!QUERY_REQUEST.test(request.request) && !(await hasStore(names))) return;
       if (clients.has(clientId)) responses.postMessage({ leaderId, callId, response } satisfies Response);
     });
   }

@@ -1,6 +1,6 @@
 // What the page knows about its device besides the client.
 
-import { RuvoError } from "ruvo-web";
+import { type Client, deleteDevice, RuvoError } from "ruvo-web";
 
 /** Each `?device=NAME` is a device of its own. */
 export const DIRECTORY = new URLSearchParams(location.search).get("device") ?? "web-chat";
@@ -15,6 +15,14 @@ export function hasUnsavedKey(): boolean {
 export function setUnsavedKey(isUnsaved: boolean): void {
   if (isUnsaved) localStorage.setItem(UNSAVED_KEY_ITEM, "");
   else localStorage.removeItem(UNSAVED_KEY_ITEM);
+}
+
+/** Fails while another tab has the device open. */
+export async function eraseDevice(client: Client): Promise<void> {
+  await client.close();
+  await deleteDevice(DIRECTORY, { timeoutMs: 5_000 });
+  setUnsavedKey(false);
+  location.reload();
 }
 
 export async function fetchConfig(): Promise<string> {

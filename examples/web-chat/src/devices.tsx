@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 
-import { setUnsavedKey } from "./device.js";
+import { eraseDevice, setUnsavedKey } from "./device.js";
 import { RecoveryKey } from "./enrollment.js";
 import { useModel, useQuery } from "./model.js";
 import { ActionButton, Dialog, Field, Form } from "./widgets.js";
@@ -65,6 +65,13 @@ export function DevicesDialog({ scannedCode, onClose }: { scannedCode: string | 
       <h3>Recovery key</h3>
       <ActionButton action={replaceKey} question="Replace the recovery key? The old one will stop working.">
         Replace the recovery key
+      </ActionButton>
+      <h3>This browser</h3>
+      <ActionButton
+        action={() => eraseDevice(client)}
+        question="Erase the history and the unsent messages in this browser? Without another device or the recovery key, the account is lost."
+      >
+        Erase this device
       </ActionButton>
     </Dialog>
   );

@@ -109,7 +109,7 @@ function ContactDetails({ accountId }: { accountId: AccountId }) {
       <h3>Account ID</h3>
       <CopyableText label="Account ID" text={accountId} />
       <h3>Safety number</h3>
-      <p>If you both see the same digits, nobody is reading along.</p>
+      <p>If you both see the same digits, you have the right account, and the relay hides no device from you.</p>
       {safetyNumber ? (
         <output>{safetyNumber}</output>
       ) : (

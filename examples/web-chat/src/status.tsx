@@ -1,9 +1,9 @@
 // The banners about the whole device: its connection, its progress, its gaps and its failures.
 
 import { useEffect, useState } from "preact/hooks";
-import { deleteDevice, type RuvoEvent, type SyncProgress } from "ruvo-web";
+import type { RuvoEvent, SyncProgress } from "ruvo-web";
 
-import { DIRECTORY, hasUnsavedKey, setUnsavedKey } from "./device.js";
+import { eraseDevice, hasUnsavedKey } from "./device.js";
 import { useModel, useQuery } from "./model.js";
 import { ActionButton, describeError } from "./widgets.js";
 
@@ -43,12 +43,6 @@ export function Status({ openDevices }: { openDevices: () => void }) {
     };
   }, []);
 
-  const eraseDevice = async () => {
-    await client.close();
-    await deleteDevice(DIRECTORY, { timeoutMs: 5_000 });
-    setUnsavedKey(false);
-    location.reload();
-  };
   const { backlogCount = 0, downloadedCount = 0, appliedCount = 0, pendingCount = 0 } = progress ?? {};
   const isDownloading = isConnected && downloadedCount < backlogCount;
   return (
@@ -57,7 +51,7 @@ export function Status({ openDevices }: { openDevices: () => void }) {
         <div class="banner failure" role="alert">
           {describeError(stop.reason)}
           {FINAL_CODES.includes(stop.code) ? (
-            <ActionButton action={eraseDevice} question="Erase this device's history from this browser?">
+            <ActionButton action={() => eraseDevice(client)} question="Erase this device's history from this browser?">
               Erase and start again
             </ActionButton>
           ) : (
