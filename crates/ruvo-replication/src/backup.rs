@@ -119,7 +119,7 @@ pub fn write_backup_with_log(
     let cluster_id = record::read_cluster_id(view)?.ok_or(BackupError::EmptyDisk)?;
     let (mut replicas, mut has_files) = (Vec::new(), false);
     for (shard, suffix) in shards {
-        let record = ReplicaRecord::read(view, shard)?.filter(|record| record.checkpoint.position.index > 0);
+        let record = ReplicaRecord::read(view, shard)?.filter(|it| it.checkpoint.position.index > 0 && !it.is_log_only);
         let record = record.ok_or(BackupError::EmptyReplica { shard })?;
         has_files |= !record.region().list_files(view, &[], None)?.is_empty();
         replicas.push((shard, record, suffix));

@@ -11,6 +11,8 @@ use crate::position::MAX_NUMBER;
 
 /// The most voters that a shard can have.
 pub const MAX_VOTER_COUNT: usize = 9;
+/// In a group with log-only voters, each commit includes this many full replicas.
+const COMMIT_FULL_REPLICA_COUNT: usize = 2;
 /// The first version of a child whose parent had not changed since the bootstrap.
 const MIN_CHILD_VERSION: u64 = 2;
 
@@ -52,6 +54,10 @@ pub struct Configuration {
     #[prost(uint64, tag = "12")]
     #[serde(default)]
     move_version: u64,
+    /// The members and target voters that keep only the log, and no state. A member never changes that role.
+    #[prost(uint32, repeated, tag = "13")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    log_only_nodes: Vec<u32>,
 }
 
 /// A [`HashRange`] in Protobuf.
@@ -80,6 +86,9 @@ pub(crate) struct Split {
     /// The child is from an entry that a recovery has lost, so this history only gives up its hashes.
     #[prost(bool, tag = "6")]
     pub is_repeated: bool,
+    #[prost(uint32, repeated, tag = "7")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    log_only_nodes: Vec<u32>,
 }
 
 impl Configuration {
@@ -88,6 +97,18 @@ impl Configuration {
     pub fn new(range: Option<HashRange>, voters: &[NodeId]) -> Self {
         let voters = to_numbers(voters);
         Self { version: 1, range: range.map(Range::from), target_voters: voters.clone(), voters, ..Self::default() }
+    }
+
+    /// Like [`Self::new`], with further voters that keep only the log. They must be fewer than `full_voters`.
+    pub fn new_with_log_only_voters(
+        range: Option<HashRange>,
+        full_voters: &[NodeId],
+        log_only_voters: &[NodeId],
+    ) -> Self {
+        Self {
+            log_only_nodes: to_numbers(log_only_voters),
+            ..Self::new(range, &[full_voters, log_only_voters].concat())
+        }
     }
 
     /// Creates the configuration of a shard that no longer exists. It is newer than any other, and has no members.
@@ -147,6 +168,11 @@ impl Configuration {
         self.voters.contains(&node.0) || (self.is_joint && self.next_voters.contains(&node.0))
     }
 
+    /// Whether `node` keeps only the log. It then serves no device, and leads only until a full replica has that log.
+    pub fn is_log_only(&self, node: NodeId) -> bool {
+        self.log_only_nodes.contains(&node.0)
+    }
+
     /// Lists the nodes that count toward a quorum, in order of preference for leadership.
     pub fn list_voters(&self) -> impl Iterator<Item = NodeId> {
         let incoming = if self.is_joint { &self.next_voters[..] } else { &[] };
@@ -192,6 +218,9 @@ impl Configuration {
             && ((self.next_voters.is_empty() && !self.is_joint) || is_valid_voter_list(&self.next_voters))
             && to_nodes(&self.next_voters).all(|node| self.has_member(node))
             && self.splits.iter().all(is_valid_split)
+            && [&self.voters, &self.next_voters, &self.target_voters]
+                .into_iter()
+                .all(|it| self.has_enough_full_voters(it))
     }
 
     /// Whether this is the configuration of the bootstrap, which no leader has changed.
@@ -261,6 +290,31 @@ impl Configuration {
             && (!self.is_joint || count_spare_nodes(&self.next_voters, &is_included) >= 0)
     }
 
+    /// Whether the nodes that satisfy `is_included` can commit entries: they are a quorum, with enough full replicas.
+    pub(crate) fn can_commit(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
+        self.count_spare_voters(&self.voters, &is_included) >= 0
+            && (!self.is_joint || self.count_spare_voters(&self.next_voters, &is_included) >= 0)
+    }
+
+    pub(crate) fn has_log_only_nodes(&self) -> bool {
+        !self.log_only_nodes.is_empty()
+    }
+
+    /// Returns how many of the included `voters` may fail before they can commit nothing.
+    fn count_spare_voters(&self, voters: &[u32], is_included: &impl Fn(NodeId) -> bool) -> isize {
+        let spare_count = count_spare_nodes(voters, is_included);
+        if !to_nodes(voters).any(|node| self.is_log_only(node)) {
+            return spare_count;
+        }
+        let full_count = to_nodes(voters).filter(|&node| is_included(node) && !self.is_log_only(node)).count();
+        spare_count.min(full_count as isize - COMMIT_FULL_REPLICA_COUNT as isize)
+    }
+
+    /// Whether the full replicas among `voters` are a quorum by themselves.
+    fn has_enough_full_voters(&self, voters: &[u32]) -> bool {
+        voters.is_empty() || count_spare_nodes(voters, &|node| !self.is_log_only(node)) >= 0
+    }
+
     /// Whether the nodes that satisfy `is_included` could have committed entries without any other, in this
     /// configuration or in one that ends it.
     pub(crate) fn could_commit_alone(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
@@ -309,7 +363,16 @@ impl Configuration {
         let mut successor = self.build_successor();
         successor.range = Some(Range { first, last: first_hash - 1 });
         let (version, range, voters) = (successor.version, Range { first: first_hash, last }, self.voters.clone());
-        successor.splits.push(Split { child: child.0, position, version, range, voters, is_repeated: false });
+        let log_only_nodes = self.log_only_nodes.iter().copied().filter(|node| voters.contains(node)).collect();
+        successor.splits.push(Split {
+            child: child.0,
+            position,
+            version,
+            range,
+            voters,
+            is_repeated: false,
+            log_only_nodes,
+        });
         Some(successor)
     }
 
@@ -332,6 +395,15 @@ impl Configuration {
         let mut successor = self.build_successor();
         if is_new_target {
             (successor.target_version, successor.target_voters) = (target.version, target.voters.clone());
+            let is_log_only = |&node: &u32| match self.has_member(NodeId(node)) {
+                true => self.is_log_only(NodeId(node)),
+                false => target.log_only_voters.contains(&node),
+            };
+            let nodes = BTreeSet::from_iter(self.voters.iter().chain(&target.voters).copied());
+            successor.log_only_nodes = nodes.into_iter().filter(is_log_only).collect();
+            if !successor.has_enough_full_voters(&successor.target_voters) {
+                return None;
+            }
         }
         let target_voters = &successor.target_voters;
         successor.learners = target_voters.iter().copied().filter(|node| !self.voters.contains(node)).collect();
@@ -360,23 +432,25 @@ impl Configuration {
     /// No voter becomes a learner: it could have the longest log without being able to campaign.
     pub(crate) fn leave_joint(&self, is_completed: bool) -> Self {
         let voters = if is_completed { &self.next_voters } else { &self.voters }.clone();
-        let successor = self.build_successor();
+        let mut successor = self.build_successor();
+        successor.log_only_nodes.retain(|node| voters.contains(node) || self.target_voters.contains(node));
         let move_version = if is_completed { successor.version } else { successor.move_version };
         Self { voters, learners: Vec::new(), next_voters: Vec::new(), is_joint: false, move_version, ..successor }
     }
 
     /// Whether `next_voters` tolerate as many more failures as the voters, or as many as their number permits.
     fn keeps_tolerance(&self, next_voters: &[u32], is_healthy: &impl Fn(NodeId) -> bool) -> bool {
-        let max_spare_count = count_spare_nodes(next_voters, &|_| true);
-        count_spare_nodes(next_voters, is_healthy)
-            >= count_spare_nodes(&self.voters, is_healthy).clamp(0, max_spare_count)
+        let max_spare_count = self.count_spare_voters(next_voters, &|_| true);
+        self.count_spare_voters(next_voters, is_healthy)
+            >= self.count_spare_voters(&self.voters, is_healthy).clamp(0, max_spare_count)
     }
 }
 
 impl Split {
     pub fn build_child_configuration(&self) -> Configuration {
         let voters = Vec::from_iter(to_nodes(&self.voters));
-        Configuration { version: self.version, ..Configuration::new(Some(self.range.into()), &voters) }
+        let log_only_nodes = self.log_only_nodes.clone();
+        Configuration { version: self.version, log_only_nodes, ..Configuration::new(Some(self.range.into()), &voters) }
     }
 }
 
@@ -385,12 +459,15 @@ impl Split {
 pub(crate) struct Target {
     pub version: u64,
     voters: Vec<u32>,
+    /// Those of `voters` that keep only the log if they join.
+    log_only_voters: Vec<u32>,
 }
 
 impl Target {
-    /// Panics unless `voters` are 1 to [`MAX_VOTER_COUNT`] distinct nodes.
-    pub fn new(version: u64, voters: &[NodeId]) -> Self {
-        let target = Self { version, voters: to_numbers(voters) };
+    /// Panics unless all voters together are 1 to [`MAX_VOTER_COUNT`] distinct nodes.
+    pub fn new(version: u64, full_voters: &[NodeId], log_only_voters: &[NodeId]) -> Self {
+        let voters = [full_voters, log_only_voters].concat();
+        let target = Self { version, voters: to_numbers(&voters), log_only_voters: to_numbers(log_only_voters) };
         assert!(is_valid_voter_list(&target.voters), "voters {voters:?} are not 1 to {MAX_VOTER_COUNT} distinct nodes");
         target
     }

@@ -39,6 +39,9 @@ pub enum Event {
     SplitCommitted { shard: ShardId, child: ShardId, child_range: HashRange },
     /// The replica no longer exists, and its keys are being deleted.
     ReplicaRemoved { shard: ShardId },
+    /// A [log-only](crate::Replication::is_log_only) replica has opened, has another status or configuration, or no longer
+    /// exists. It has no other event.
+    LogOnlyReplicaChanged { shard: ShardId },
     /// The replica on `requester` takes this node for a voter of `shard`, of which the node neither has nor expects a
     /// replica. Call [`crate::Replication::create_replica`] if the map may have lost the move to this node.
     ReplicaRequested { shard: ShardId, requester: NodeId },
@@ -70,6 +73,7 @@ impl Event {
             | Self::ConfigurationChanged { shard }
             | Self::SplitCommitted { shard, .. }
             | Self::ReplicaRemoved { shard }
+            | Self::LogOnlyReplicaChanged { shard }
             | Self::ReadIndexReached { shard, .. }
             | Self::CheckpointRequired { shard }
             | Self::CheckpointCompleted { shard } => Some(shard),

@@ -291,6 +291,9 @@ pub(crate) struct RecoveryResponse {
     /// Whether it answers a [`Redemption`] of a ticket that the responder has held, and that no other recovery has used.
     #[prost(bool, tag = "9")]
     pub is_ticket_valid: bool,
+    /// The entry after which the responder's log starts, if it is log-only.
+    #[prost(message, optional, tag = "10")]
+    pub log_only_base: Option<LogPosition>,
 }
 
 /// An operator has ended the sender's survey, which had a report of the receiver.
@@ -325,6 +328,9 @@ pub(crate) struct SnapshotRequest {
     /// The sender's files that the receiver has from an earlier transfer, in ascending order.
     #[prost(fixed64, repeated, tag = "4")]
     pub known_file_ids: Vec<u64>,
+    /// Whether the receiver is log-only, and needs no keys.
+    #[prost(bool, tag = "15")]
+    pub is_log_only: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

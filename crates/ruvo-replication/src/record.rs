@@ -77,13 +77,16 @@ pub(crate) struct ReplicaRecord {
     /// membership, and name it as a voter in a group that no longer exists.
     #[prost(message, optional, tag = "6")]
     pub observed_configuration: Option<Configuration>,
+    /// Whether the state has no keys, whatever entries `checkpoint` covers. It never changes, and no configuration overrides it.
+    #[prost(bool, tag = "15")]
+    pub is_log_only: bool,
 }
 
 impl ReplicaRecord {
     /// Describes a replica that owns all keys of its state, and is lost unless the WAL shows otherwise.
     pub fn new(replica_id: u64, checkpoint: Checkpoint, configuration: Configuration) -> Self {
         let (key_range, initial_condition) = (Some(HashRange::FULL.into()), ReplicaCondition::Lost.into());
-        Self { replica_id, checkpoint, configuration, key_range, initial_condition, observed_configuration: None }
+        Self { replica_id, checkpoint, configuration, key_range, initial_condition, ..Self::default() }
     }
 
     pub fn new_tombstone(configuration: Configuration) -> Self {

@@ -210,7 +210,7 @@ fn read_logs(source: &DamagedDisk) -> Result<BTreeMap<ShardId, SalvagedLog>, Sto
     let mut logs = BTreeMap::new();
     for (shard, record) in ReplicaRecord::read_undamaged(source)? {
         let LogPosition { term, index } = record.checkpoint.position;
-        if !record.is_tombstone() && index > 0 {
+        if !record.is_tombstone() && !record.is_log_only && index > 0 {
             logs.insert(shard, SalvagedLog { record, entries: Vec::new(), term });
         }
     }

@@ -62,7 +62,9 @@ pub(crate) fn bootstrap_replicas(
             return Err(OpenError::InvalidGroup { shard, node_id });
         }
         let checkpoint = Checkpoint { state_id, position: BOOTSTRAP_POSITION, ..Checkpoint::default() };
-        let mut replica = StoredReplica::new(shard, ReplicaRecord::new(0, checkpoint, configuration));
+        let is_log_only = configuration.is_log_only(node_id);
+        let record = ReplicaRecord { is_log_only, ..ReplicaRecord::new(0, checkpoint, configuration) };
+        let mut replica = StoredReplica::new(shard, record);
         replica.record.write(shard, &mut batch);
         replica.hard_state.set_condition(ReplicaCondition::Bootstrapped);
         header.updates.push(replica.hard_state);

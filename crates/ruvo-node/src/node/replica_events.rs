@@ -53,6 +53,7 @@ impl Node {
                     self.devices().detach_replica(shard);
                     self.shards().remove_replica(shard);
                 }
+                Event::LogOnlyReplicaChanged { .. } => self.control.request_reconciliation(),
                 Event::ReplicaRequested { shard, requester } => self.control().handle_replica_request(shard, requester),
                 Event::ProcessReplaced => self.control().stop_replaced_process(),
                 Event::PeersChanged => self.context.output.effects.push_back(Effect::UpdatePeers),

@@ -77,6 +77,7 @@ impl Replica {
         let committed = self.newest_committed_configuration();
         ReplicaRecord {
             initial_condition: self.find_initial_condition().into(),
+            is_log_only: self.is_log_only(),
             observed_configuration: (committed.version() > configuration.version())
                 .then(|| Configuration::clone(committed)),
             ..ReplicaRecord::new(self.replica_id, checkpoint, configuration)
@@ -130,7 +131,7 @@ impl Replica {
                 }
                 break;
             };
-            if entry.has_commands() && !prepare_entry(self.shard, index, &entry.data) {
+            if entry.has_commands() && !self.is_log_only() && !prepare_entry(self.shard, index, &entry.data) {
                 self.unprepared_since = unprepared_since.or(Some(context.instant));
                 break;
             }
@@ -145,6 +146,9 @@ impl Replica {
 
     /// Passes the entries that have not been applied or announced to `prepare_entry`, up to one flush's worth ahead.
     pub fn announce_new_entries(&mut self, context: &Context, prepare_entry: &mut EntryPreparer<'_>) {
+        if self.is_log_only() {
+            return;
+        }
         let (log, applied_index) = (self.raft.log(), self.applied.position.index);
         let announced_index = if log.contains(self.announced_position) { self.announced_position.index } else { 0 };
         let first_index = announced_index.max(applied_index).max(log.last_evicted_index()) + 1;

@@ -125,7 +125,12 @@ impl Replica {
         // A follower with devices gets every entry at once anyway.
         followers.sort_by_key(|node| {
             let follower = &leadership.followers[node];
-            (!follower.needs_commit_notification, is_distant(node), follower.timeout_count)
+            (
+                self.membership.active.is_log_only(*node),
+                !follower.needs_commit_notification,
+                is_distant(node),
+                follower.timeout_count,
+            )
         });
         let quorum = raft::majority(leadership.followers.len() + 1);
         // A distant quorum is always late, and a nearer follower may be among the deferred ones.

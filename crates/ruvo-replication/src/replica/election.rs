@@ -33,14 +33,14 @@ pub(super) struct ElectionTimer {
     is_leader_missing: bool,
     /// The terms since the last one with a known leader.
     leaderless_term_count: u32,
-    /// Whether this learner may campaign, until the shard has a leader.
-    is_nominated: bool,
+    /// The last generation in which this learner or log-only voter may campaign, until the shard has a leader.
+    nominated_generation: Option<u64>,
 }
 
 impl ElectionTimer {
     pub fn record_change(&mut self, is_new_term: bool, has_leader: bool) {
         self.is_leader_missing = !has_leader;
-        self.is_nominated &= !has_leader;
+        self.nominated_generation.take_if(|_| has_leader);
         self.leaderless_term_count = if has_leader { 0 } else { self.leaderless_term_count + u32::from(is_new_term) };
     }
 }
@@ -95,11 +95,12 @@ impl Replica {
         }
     }
 
-    /// Handles a voter whose recovery needs the log of this learner.
+    /// Handles a voter whose recovery needs the log of this learner or log-only voter.
     pub(super) fn handle_nomination(&mut self, term: u64, context: &mut Context) {
         if extract_generation(term) >= extract_generation(self.raft.term())
             && self.leader().is_none()
-            && !std::mem::replace(&mut self.election_timer.is_nominated, true)
+            && self.election_timer.nominated_generation.replace(extract_generation(term))
+                != Some(extract_generation(term))
         {
             self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
         }
@@ -155,7 +156,7 @@ impl Replica {
             if last_position < self.log().last_position() {
                 // That candidate cannot get this vote, and this replica can get the candidate's.
                 if self.raft.role() == StateRole::Follower {
-                    self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
+                    self.handle_outdated_candidate(from, term, last_position, context);
                 }
             } else if self.raft.role() == StateRole::PreCandidate && self.is_preferred_to_self(from) {
                 self.step_down(self.raft.term(), context);
@@ -208,7 +209,8 @@ impl Replica {
 
     /// A replica that skipped its shard's split is intact and empty.
     fn can_campaign(&self) -> bool {
-        let is_eligible = self.is_voter() || (self.election_timer.is_nominated && self.find_removal().is_none());
+        let is_nominated = self.election_timer.nominated_generation >= Some(extract_generation(self.raft.term()));
+        let is_eligible = self.is_full_voter() || (is_nominated && self.find_removal().is_none());
         self.recovery.is_intact() && is_eligible && !self.is_empty()
     }
 

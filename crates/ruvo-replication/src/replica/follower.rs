@@ -77,6 +77,7 @@ impl Replica {
         Body::HeartbeatResponse(HeartbeatResponse {
             read_context,
             can_lead: self.is_current()
+                && !self.has_other_role()
                 && !context.is_shutting_down
                 && !context.is_wal_overloaded()
                 && !self.is_withdrawn(self.node_id(), context),

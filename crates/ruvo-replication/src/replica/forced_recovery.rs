@@ -18,10 +18,11 @@ impl Replica {
     ) -> Result<RecoveryPlan, ForceRecoveryError> {
         let shard = self.shard;
         self.recovery.remove_expired_reports();
-        let result = self.collect_reports().filter(|result| result.voters.contains(&self.node_id()));
+        let result =
+            self.collect_reports().filter(|result| result.voters.contains(&self.node_id()) && !self.is_log_only());
         let result = result.ok_or(ForceRecoveryError::NotWaiting { shard })?;
         let has_quorums = result.has_quorums(|_| true);
-        let (source, last_position) = result.find_best_log(true).filter(|_| has_quorums).ok_or({
+        let (source, last_position) = result.find_best_usable_log().filter(|_| has_quorums).ok_or({
             let (running_count, quorum) = (result.reports.len(), raft::majority(result.voters.len()));
             ForceRecoveryError::NoQuorum { shard, running_count, quorum: quorum.max(running_count + 1) }
         })?;
@@ -33,7 +34,7 @@ impl Replica {
             let recovery_ids = Vec::from_iter(peer_reports.filter_map(|(&node, it)| Some((node, it.recovery_id?))));
             self.override_conflicting_removal();
             let target = self.adopt_fence(highest_term, last_position, true, context);
-            self.nominate_if_learner(source, is_candidate);
+            self.nominate_source(source, is_candidate, true);
             let committed = self.newest_committed_configuration();
             let scoped_configuration = match scope {
                 // A new, empty state has no hashes to take back.

@@ -95,7 +95,7 @@ impl Replica {
         }
         // A survey need not wait for a learner, so one that leads must not count acknowledgements of new entries.
         if self.raft.is_transferring_leadership()
-            || !self.is_voter()
+            || !self.is_full_voter()
             || self.log().count_bytes_after(self.commit_index()) > context.options.max_uncommitted_bytes
             || context.is_wal_overloaded()
         {
@@ -107,16 +107,17 @@ impl Replica {
         Ok(())
     }
 
-    /// Starts a transfer from a learner to any voter that has its log, to any current replica at a shutdown or a
-    /// withdrawal, to any stable one if this node's disk cannot keep up, from a damaged replica to an undamaged one, from
-    /// a degraded node to one with room, or else to a stable, fit one that is preferred.
+    /// Starts a transfer from a learner or a log-only voter to any full voter that has its log, to any current replica at a
+    /// shutdown or a withdrawal, to any stable one if this node's disk cannot keep up, from a damaged replica to an undamaged
+    /// one, from a degraded node to one with room, or else to a stable, fit one that is preferred.
     pub fn transfer_leadership_if_needed(&mut self, context: &mut Context) {
         let Some(leadership) = self.leadership.as_ref().filter(|_| !self.raft.is_transferring_leadership()) else {
             return;
         };
         let active = &self.membership.active;
-        let list_candidates = || active.list_voters().filter_map(|node| Some((node, leadership.followers.get(&node)?)));
-        let successor = if !self.is_voter() {
+        let list_full_voters = || active.list_voters().filter(|&node| !active.is_log_only(node));
+        let list_candidates = || list_full_voters().filter_map(|node| Some((node, leadership.followers.get(&node)?)));
+        let successor = if !self.is_full_voter() {
             let has_log = |node| self.raft.get_progress(node).matched == self.log().last_index();
             list_candidates().find(|&(node, follower)| follower.is_responsive() && has_log(node))
         } else if context.is_shutting_down {
@@ -204,7 +205,7 @@ impl Replica {
 
     /// Whether this leader commits without waiting for `follower`.
     pub(super) fn has_quorum_without(&self, follower: NodeId) -> bool {
-        self.membership.active.is_quorum(|node| node != follower && self.is_healthy(node))
+        self.membership.active.can_commit(|node| node != follower && self.is_healthy(node))
     }
 
     pub(super) fn count_joint_ticks(&self) -> u32 {
@@ -278,6 +279,9 @@ impl Replica {
             ..build_raft_message(MessageType::MsgAppendResponse, from, term)
         };
         self.step_raft(message, context);
+        if self.is_log_only() {
+            self.transfer_leadership_if_needed(context);
+        }
     }
 
     pub(super) fn handle_heartbeat_response(

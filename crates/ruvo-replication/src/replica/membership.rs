@@ -215,7 +215,7 @@ impl Replica {
     /// Whether this is a leader that may append a configuration.
     pub(super) fn can_change_configuration(&self) -> bool {
         self.is_leader()
-            && self.is_voter()
+            && self.is_full_voter()
             && !self.raft.is_transferring_leadership()
             && self.raft.has_committed_in_current_term()
             && self.is_configuration_committed()
@@ -306,7 +306,7 @@ impl Replica {
         if active.list_next_voters().any(|node| node == self.node_id()) {
             return Some(active.leave_joint(true));
         }
-        let successor = active.list_next_voters().find(|&node| self.is_healthy(node))?;
+        let successor = active.list_next_voters().find(|&node| self.is_healthy(node) && !active.is_log_only(node))?;
         self.transfer_leadership(successor, context);
         None
     }

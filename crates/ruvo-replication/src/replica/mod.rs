@@ -6,6 +6,7 @@ mod election;
 mod follower;
 mod forced_recovery;
 mod leader;
+mod log_only;
 mod lost_history;
 mod membership;
 mod partial_survey;
@@ -39,6 +40,7 @@ pub(crate) use self::apply::EntryReader;
 use self::election::ElectionTimer;
 pub use self::election::{LEASE_TICKS, MAX_CAMPAIGN_DELAY_TICKS};
 use self::leader::Leadership;
+use self::log_only::EmptyState;
 use self::membership::Membership;
 use self::persistence::Persistence;
 use self::preservation::Preservation;
@@ -66,6 +68,8 @@ const COMMIT_STALL_TICKS: u32 = 30;
 pub(crate) struct Replica {
     shard: ShardId,
     pub replica_id: u64,
+    /// `Some` if the replica keeps only the log.
+    empty_state: Option<EmptyState>,
     membership: Membership,
     raft: RaftCore,
     /// Whether the next flush visits this replica.
@@ -144,6 +148,7 @@ impl Replica {
                 context,
             ),
             replica_id: record.replica_id,
+            empty_state: record.is_log_only.then(EmptyState::default),
             membership: Membership::new(&record, &hard_state),
             is_touched: false,
 
@@ -371,6 +376,7 @@ impl Replica {
         self.compact_log(context);
         self.preservation.tick();
         self.announce_conflict(context);
+        self.tick_role(context);
         self.check_removal(context);
     }
 

@@ -53,7 +53,7 @@ impl Replica {
     /// Like [`Self::preserve_state`], through `position`. The replica must apply no later entry until it returns true.
     pub(super) fn preserve_state_at(&mut self, position: LogPosition, context: &mut Context) -> bool {
         let shard = self.shard;
-        if !position.has_entries() || self.preservation == Preservation::Written(position) {
+        if self.is_log_only() || !position.has_entries() || self.preservation == Preservation::Written(position) {
             return true;
         }
         if self.checkpoint.position.index < position.index {

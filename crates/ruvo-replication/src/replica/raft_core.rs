@@ -340,7 +340,10 @@ fn set_raft_members(raft: &mut Raft<Log>, configuration: &Configuration) {
         if let Some(previous_progress) = raft.mut_prs().get_mut(raft_id) {
             mem::swap(progress, previous_progress);
         }
+        // A commit needs two different groups, and 0 is none.
+        progress.commit_group_id = if configuration.is_log_only(to_node_id(raft_id)) { 0 } else { raft_id };
     }
+    tracker.enable_group_commit(configuration.has_log_only_nodes());
     *raft.mut_prs() = tracker;
     raft.post_conf_change();
 }

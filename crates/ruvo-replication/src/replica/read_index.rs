@@ -89,7 +89,7 @@ impl Replica {
         let Some(leader) = self.leader() else { return };
         // raft-rs would drop the request. An index before the epoch's entry would leave followers waiting for a heartbeat.
         if self.is_leader()
-            && !(self.is_voter()
+            && !(self.is_full_voter()
                 && self.raft.has_committed_in_current_term()
                 && (self.has_current_epoch() || self.is_configuration_committed()))
         {

@@ -30,7 +30,7 @@ pub(super) struct Recovery {
     pub condition: ReplicaCondition,
     /// Bounds what the replica may have acknowledged and forgotten. `None` if it is intact or does not know yet.
     target: Option<LogPosition>,
-    /// The learner whose log is the target, if no voter's reaches it.
+    /// The learner or log-only voter whose log is the target, if no full voter's reaches it.
     nominee: Option<NodeId>,
     pub survey: Option<Survey>,
     /// The ticks for which its surveys could have ended without a silent voter.
@@ -248,6 +248,7 @@ impl Replica {
             active_configuration,
             recovery_id,
             requester_incarnation: Some(context.incarnations.get_peer_number(from)),
+            log_only_base: self.find_log_only_base(),
             is_ticket_valid: self.shutdown.redeem_ticket(from, redemption),
         };
         if !context.incarnations.is_peer_number_durable(from) {
@@ -266,7 +267,7 @@ impl Replica {
     ) {
         let RecoveryResponse { nonce, condition, last_position, target, active_configuration, recovery_id, .. } =
             response;
-        let RecoveryResponse { requester_incarnation, is_ticket_valid, .. } = response;
+        let RecoveryResponse { requester_incarnation, is_ticket_valid, log_only_base, .. } = response;
         context.incarnations.record_reported_number(requester_incarnation.unwrap_or(0));
         self.observe_configuration(&response.committed_configuration, context);
         self.record_log_position(from, nonce, last_position, context);
@@ -283,6 +284,7 @@ impl Replica {
                     active_configuration,
                     requester_incarnation,
                     is_ticket_valid,
+                    log_only_base,
                 },
             );
             self.evaluate_survey(context);
@@ -347,8 +349,9 @@ impl Replica {
         self.recovery.leaderless_ticks = 0;
         let nonce = context.random.random();
         let recovery_id = self.recovery.find_recovery_id().unwrap_or(nonce);
-        self.recovery.survey =
-            Some(Survey::new(nonce, recovery_id, configuration, confirmation, context.feature_version));
+        let mut survey = Survey::new(nonce, recovery_id, configuration, confirmation, context.feature_version);
+        self.recovery.survey.iter().for_each(|previous| survey.inherit_log_bases(previous));
+        self.recovery.survey = Some(survey);
         self.send_recovery_requests(context);
         self.evaluate_survey(context);
     }
@@ -371,7 +374,13 @@ impl Replica {
             }
             Decision::AwaitData => {}
             Decision::Wait(reason) => self.set_wait_reason(Some(reason)),
-            Decision::KeepTarget => self.recovery.survey = None,
+            Decision::KeepTarget { source } => {
+                // The full replica that can continue from a log-only one may have answered only now.
+                if self.membership.active.is_log_only(source) {
+                    self.nominate_source(source, true, result.can_lead(source));
+                }
+                self.recovery.survey = None;
+            }
             Decision::RepeatedBootstrap => {
                 // The first time, the reports may precede the shard's first election.
                 if std::mem::replace(&mut self.recovery.has_seen_entries, true) {
@@ -381,6 +390,7 @@ impl Replica {
             }
             Decision::CatchUp { source, target, starts_generation } => {
                 let (highest_term, is_candidate) = (result.find_highest_term(), result.is_candidate(source));
+                let can_lead = result.can_lead(source);
                 let has_unverified_majority = result.has_unverified_majority();
                 let has_target = |node: &NodeId| result.reports.get(node).is_some_and(|it| it.last_position == target);
                 let is_first_candidate = self.membership.active.list_voters().find(has_target) == Some(self.node_id());
@@ -401,7 +411,7 @@ impl Replica {
                     let fences = &mut self.recovery.fences;
                     fences.resumption = Some(Resumption { claim, fence_term: fences.recovery_term });
                 }
-                self.nominate_if_learner(source, is_candidate);
+                self.nominate_source(source, is_candidate, can_lead);
                 // The election timer would leave the first turns to the silent voters.
                 if is_partial && is_first_candidate {
                     self.campaign(raft::CAMPAIGN_PRE_ELECTION, context);
@@ -434,11 +444,13 @@ impl Replica {
         }
     }
 
-    /// Call it after a fence whose target is the log of `source`, with [`SurveyResult::is_candidate`].
-    pub(super) fn nominate_if_learner(&mut self, source: NodeId, is_candidate: bool) {
-        let is_learner = !is_candidate || !self.membership.active.has_voter(source);
-        let needs_learner = !self.recovery.is_intact() && self.is_voter() && is_learner;
-        self.recovery.nominee = needs_learner.then_some(source);
+    /// Call it after a fence whose target is the log of `source`, with [`SurveyResult::is_candidate`] and
+    /// [`SurveyResult::can_lead`].
+    pub(super) fn nominate_source(&mut self, source: NodeId, is_candidate: bool, can_lead: bool) {
+        let active = &self.membership.active;
+        let needs_nomination = !is_candidate || !active.has_voter(source) || active.is_log_only(source);
+        let needs_source = !self.recovery.is_intact() && self.is_voter();
+        self.recovery.nominee = (needs_source && needs_nomination && can_lead).then_some(source);
     }
 
     /// Returns `target`, or the position of a new, empty state if every log is empty.
@@ -502,6 +514,7 @@ impl Replica {
             active_configuration,
             requester_incarnation: None,
             is_ticket_valid: false,
+            log_only_base: self.find_log_only_base(),
         }
     }
 }

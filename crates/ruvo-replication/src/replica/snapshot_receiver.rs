@@ -320,6 +320,7 @@ impl Replica {
         if let Some(leader) = leader.filter(|_| transfer.term == self.raft.term()) {
             transfer.phase = Phase::Requested { elapsed_ticks: 0 };
             let request = SnapshotRequest {
+                is_log_only: self.empty_state.is_some(),
                 snapshot_id: transfer.offer.snapshot_id,
                 start_key: transfer.next_key.clone(),
                 value_offset: Some(transfer.partial_value.len() as u64),

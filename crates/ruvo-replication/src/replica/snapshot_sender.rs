@@ -135,7 +135,10 @@ impl Replica {
 
     pub(super) fn handle_snapshot_request(&mut self, node: NodeId, request: SnapshotRequest, context: &mut Context) {
         let (shard, term, max_bytes) = (self.shard, self.raft.term(), context.options.snapshot_chunk_bytes);
-        let Some(snapshot) = self.find_outgoing_snapshot(node, request.snapshot_id) else { return };
+        let has_state = request.is_log_only || !self.is_log_only();
+        let Some(snapshot) = self.find_outgoing_snapshot(node, request.snapshot_id).filter(|_| has_state) else {
+            return;
+        };
         snapshot.idle_ticks = 0;
         if snapshot.is_read_running || !snapshot.admit_request(&request) {
             return;
@@ -148,7 +151,11 @@ impl Replica {
         self.run_job(JobQueue::StoreRead, context, move |_| {
             let record = ReplicaRecord::read(&*view, shard)?;
             let record = record.ok_or_else(|| StorageError::corrupt(format!("shard {shard} has no replica record")))?;
-            let page = record.region().read_page(&*view, &request.start_key, max_bytes, &request.known_file_ids)?;
+            let page = if request.is_log_only {
+                Default::default()
+            } else {
+                record.region().read_page(&*view, &request.start_key, max_bytes, &request.known_file_ids)?
+            };
             let ReplicaRecord { checkpoint, configuration, .. } = record;
             let chunk = SnapshotChunk { request, checkpoint, page, configuration, is_value_incomplete: false };
             Ok(ReplicaCompletion::ChunkRead { node, term, chunk })
@@ -172,6 +179,9 @@ impl Replica {
     }
 
     fn offer_new_snapshot(&mut self, node: NodeId, lost_position: Option<LogPosition>, context: &mut Context) {
+        if self.is_log_only() && !self.membership.active.is_log_only(node) {
+            return;
+        }
         let initial_matched_index = self.raft.get_progress(node).matched;
         let Some(leadership) = &mut self.leadership else { return };
         leadership.last_snapshot_id += 1;

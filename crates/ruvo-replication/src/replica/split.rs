@@ -155,6 +155,7 @@ impl Replica {
         }
         context.claims.insert(shard, ShardClaim::Pending(configuration.clone()));
         let mut record = ReplicaRecord::new(0, checkpoint, configuration);
+        record.is_log_only = self.is_log_only();
         record.set_initial_condition(self.recovery.find_inherited_condition(split.position));
         Some(NewReplica { shard, record, starts_election: false })
     }

@@ -50,6 +50,8 @@ pub(super) struct Survey {
     may_be_partial: bool,
     /// The term that each voter must have stored before its report counts, if the survey lacks an answer.
     pub fence_term: Option<u64>,
+    /// The `log_only_base` of each node in the survey that has requested `confirmation`.
+    earlier_log_bases: BTreeMap<NodeId, LogPosition>,
     elapsed_ticks: u32,
     pub wait_reason: Option<RecoveryWaitReason>,
 }
@@ -68,6 +70,8 @@ pub(super) struct Report {
     pub requester_incarnation: Option<u64>,
     /// Whether the reporting node has confirmed its ticket in the surveying replica's [`ShutdownProof`].
     pub is_ticket_valid: bool,
+    /// The entry after which its log starts, if it is log-only. A full replica must have that entry to continue from it.
+    pub log_only_base: Option<LogPosition>,
 }
 
 /// The part of a survey that counts.
@@ -93,8 +97,10 @@ pub(super) enum Decision {
     /// Only an operator may start a shard from nothing: the disks may just not be mounted.
     AwaitData,
     Wait(RecoveryWaitReason),
-    /// The replica's present target is still reachable.
-    KeepTarget,
+    /// The replica's present target is still reachable, from the log of `source`.
+    KeepTarget {
+        source: NodeId,
+    },
     /// The replica's disk was bootstrapped, although its shard has had a leader.
     RepeatedBootstrap,
     CatchUp {
@@ -122,6 +128,7 @@ impl Survey {
             is_upgraded,
             may_be_partial: feature_version >= PARTIAL_SURVEY_FEATURE_VERSION,
             fence_term: None,
+            earlier_log_bases: BTreeMap::new(),
             may_start_generation,
             is_reboot_confirmation: request.is_some_and(|request| request.is_reboot),
             recovery_id,
@@ -133,6 +140,11 @@ impl Survey {
             elapsed_ticks,
             wait_reason,
         }
+    }
+
+    pub fn inherit_log_bases(&mut self, previous: &Self) {
+        let bases = previous.reports.iter().filter_map(|(&node, report)| Some((node, report.log_only_base?)));
+        self.earlier_log_bases = bases.collect();
     }
 
     pub fn tick(&mut self) {
@@ -199,6 +211,7 @@ impl Report {
             recovery_id: None,
             requester_incarnation: None,
             is_ticket_valid: false,
+            log_only_base: None,
         }
     }
 
@@ -244,7 +257,7 @@ impl SurveyResult<'_> {
         } else if best_position == LogPosition::default() {
             return Decision::AwaitData;
         } else if is_covered(own_report) {
-            return Decision::KeepTarget;
+            return Decision::KeepTarget { source };
         } else if !is_voter {
             return catch_up(false);
         }
@@ -370,15 +383,53 @@ impl SurveyResult<'_> {
         self.configurations.iter().all(|configuration| configuration.is_quorum(is_included))
     }
 
-    /// Returns the most up-to-date log, and its node.
-    pub fn find_best_log(&self, includes_learners: bool) -> Option<(NodeId, LogPosition)> {
+    /// Returns the most up-to-date log from which the nodes that have answered can continue, and its node.
+    pub fn find_best_usable_log(&self) -> Option<(NodeId, LogPosition)> {
+        self.select_best_log(true, |node| self.can_lead(node))
+    }
+
+    /// Whether `node` has a state, or a full replica that has answered can continue from its log.
+    pub fn can_lead(&self, node: NodeId) -> bool {
+        let report = self.reports.get(&node).or(self.learner_reports.get(&node));
+        report.and_then(|it| it.log_only_base).is_none_or(|base| self.has_full_replica_with(base))
+    }
+
+    /// Returns the most up-to-date log that is not stranded, and its node.
+    fn find_best_log(&self, includes_learners: bool) -> Option<(NodeId, LogPosition)> {
+        self.select_best_log(includes_learners, |node| !self.is_stranded(node))
+    }
+
+    fn has_full_replica_with(&self, position: LogPosition) -> bool {
+        self.reports.values().any(|report| report.log_only_base.is_none() && report.last_position >= position)
+    }
+
+    /// Whether every full voter has answered without the committed entry after which the log of `node` starts.
+    ///
+    /// A running shard compacts that log, so after a confirmation only a base that precedes every answer counts.
+    fn is_stranded(&self, node: NodeId) -> bool {
+        let report = self.reports.get(&node).or(self.learner_reports.get(&node));
+        let Some(mut base) = report.and_then(|it| it.log_only_base) else { return false };
+        if self.survey.confirmation.is_some() && node != self.node_id {
+            base = base.min(self.survey.earlier_log_bases.get(&node).copied().unwrap_or_default());
+        }
+        let is_log_only = |node: NodeId| self.configurations.iter().any(|it| it.is_log_only(node));
+        !self.has_full_replica_with(base)
+            && self.voters.iter().all(|&it| self.reports.contains_key(&it) || is_log_only(it))
+    }
+
+    fn select_best_log(
+        &self,
+        includes_learners: bool,
+        is_included: impl Fn(NodeId) -> bool,
+    ) -> Option<(NodeId, LogPosition)> {
         let candidates = self.reports.iter().filter(|&(&node, _)| self.is_candidate(node));
-        // Of equal logs, the last one wins.
+        // Of equal logs, the last one of a full replica wins.
         let learners = self.learner_reports.iter().filter(|_| includes_learners && self.survey.is_upgraded);
         learners
             .chain(candidates)
+            .filter(|&(&node, _)| is_included(node))
+            .max_by_key(|(_, report)| (report.last_position, report.log_only_base.is_none()))
             .map(|(&node, report)| (node, report.last_position))
-            .max_by_key(|&(_, position)| position)
     }
 
     /// Whether `node` has answered, and can campaign without a nomination.
@@ -397,6 +448,7 @@ impl SurveyResult<'_> {
         let generation = extract_generation(self.find_highest_term());
         (has_lost_disk && self.could_commit_alone(is_uncovered) && !self.tolerates_unknown_voters(best_position))
             || self.loss_term.is_some_and(|term| extract_generation(term) == generation)
+            || self.reports.iter().any(|(&node, it)| it.last_position > best_position && self.is_stranded(node))
     }
 
     /// Whether each quorum has a voter whose entries reach `best_position`, even if one more disk is old than is known.
@@ -467,7 +519,7 @@ mod tests {
     fn voter_whose_own_log_makes_it_a_learner_is_a_source_that_needs_a_nomination() {
         let (voters, learner) = ([0, 1, 3].map(NodeId), NodeId(3));
         let committed = Configuration::new(None, &voters);
-        let target = crate::configuration::Target::new(1, &voters);
+        let target = crate::configuration::Target::new(1, &voters, &[]);
         let active = Configuration::new(None, &[0, 1, 2].map(NodeId)).plan_step(&target, |_| true).unwrap();
         let last_position = LogPosition { term: 5, index: 9 };
         let mut survey = Survey::new(1, 1, committed.clone(), None, RECOVERY_EVIDENCE_FEATURE_VERSION);

@@ -93,9 +93,9 @@ impl Replica {
         let Some(leadership) = &self.leadership else { return };
         let is_current = |node: NodeId| leadership.followers.get(&node).is_none_or(|follower| follower.can_take_over());
         let active = &self.membership.active;
-        let quorum_space = if !active.is_quorum(is_current) || self.commit_wait.1 as usize >= LEASE_TICKS {
+        let quorum_space = if !active.can_commit(is_current) || self.commit_wait.1 as usize >= LEASE_TICKS {
             QuorumSpace::NoQuorum
-        } else if active.is_quorum(|node| is_current(node) && context.has_disk_space(node)) {
+        } else if active.can_commit(|node| is_current(node) && context.has_disk_space(node)) {
             QuorumSpace::Sufficient
         } else {
             QuorumSpace::Low

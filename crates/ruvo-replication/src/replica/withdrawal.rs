@@ -11,7 +11,7 @@ impl Replica {
     /// follower may itself be cut off.
     pub fn is_withdrawn(&self, node: NodeId, context: &Context) -> bool {
         let is_fit = |node: NodeId| !context.reports_unfitness(node) && !self.unresponsive_nodes.contains(&node.0);
-        !is_fit(node) && !self.lacks_fit_quorum && self.membership.active.is_quorum(is_fit)
+        !is_fit(node) && !self.lacks_fit_quorum && self.membership.active.can_commit(is_fit)
     }
 
     /// Whether the devices of `node` must leave it. A silent node serves nobody, however unfit the others are.
@@ -28,7 +28,7 @@ impl Replica {
     /// Updates the verdicts in this leader's heartbeats. If they have changed, this tick's heartbeats do not wait.
     pub(super) fn update_withdrawals(&mut self, context: &mut Context) {
         let Some(leadership) = &mut self.leadership else { return };
-        let has_fit_quorum = self.membership.active.is_quorum(|node| {
+        let has_fit_quorum = self.membership.active.can_commit(|node| {
             context.is_fit(node) && leadership.followers.get(&node).is_none_or(|follower| follower.can_take_over())
         });
         leadership.unfit_quorum_ticks =

@@ -21,7 +21,23 @@ impl Replication {
     ///
     /// Panics unless `voters` are 1 to [`crate::MAX_VOTER_COUNT`] distinct nodes.
     pub fn set_target_members(&mut self, shard: ShardId, target_version: u64, voters: Vec<NodeId>) {
-        let target = Target::new(target_version, &voters);
+        self.set_target_with_log_only_voters(shard, target_version, &voters, &[]);
+    }
+
+    /// Like [`Self::set_target_members`], with further voters that keep only the log. A present member keeps its role, and
+    /// the leader ignores a target whose full replicas would then be no majority.
+    ///
+    /// Two such voters give three replicas the tolerance of reboots that five have, without their stores. No node passes
+    /// any yet, since the map, backups and the operator's commands take every replica for a full one. Enable them once
+    /// those do not, and their cost is measured: `journal/log-only-voters.md`.
+    pub fn set_target_with_log_only_voters(
+        &mut self,
+        shard: ShardId,
+        target_version: u64,
+        full_voters: &[NodeId],
+        log_only_voters: &[NodeId],
+    ) {
+        let target = Target::new(target_version, full_voters, log_only_voters);
         self.update_replica(shard, |replica, _| replica.set_target(target));
     }
 
@@ -95,7 +111,8 @@ impl Replication {
         }
         tracing::info!(%shard, ?configuration, "creating an empty replica");
         let checkpoint = Checkpoint { state_id: self.context.allocate_state_id(), ..Checkpoint::default() };
-        let record = ReplicaRecord::new(self.context.random.random(), checkpoint, configuration.clone());
+        let mut record = ReplicaRecord::new(self.context.random.random(), checkpoint, configuration.clone());
+        record.is_log_only = configuration.is_log_only(node_id);
         // It need not wait for the record: a crash leaves it as lost as it is now.
         let mut batch = WriteBatch::new();
         record.write(shard, &mut batch);
@@ -209,12 +226,17 @@ impl Replication {
             && let Some(shard) = self.context.removable_shards.pop_first()
         {
             if self.update_replica(shard, Replica::prepare_removal) == Some(true) {
+                let is_log_only = self.is_log_only(shard);
                 self.replicas.remove(&shard)?.destroy(&mut self.context);
                 self.touched_shards.retain(|&touched_shard| touched_shard != shard);
                 self.context.fitness.damaged_shards.remove(&shard);
                 self.context.budgets.replica_count = self.replicas.len();
                 self.context.have_members_changed = true;
-                return Some(Event::ReplicaRemoved { shard });
+                return Some(if is_log_only {
+                    Event::LogOnlyReplicaChanged { shard }
+                } else {
+                    Event::ReplicaRemoved { shard }
+                });
             }
         }
         None

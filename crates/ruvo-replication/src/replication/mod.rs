@@ -444,12 +444,19 @@ impl Replication {
             if let Some(event) = self.destroy_removed_replica() {
                 return Some(event);
             }
-            match self.context.outputs.pop_front()? {
-                Output::Event(event) => return Some(event),
+            let event = match self.context.outputs.pop_front()? {
+                Output::Event(event) => Some(event),
                 Output::Applied(shard, state, event) => {
                     find_replica(&mut self.replicas, shard).polled = state;
-                    if event.is_some() {
-                        return event;
+                    event
+                }
+            };
+            let Some(event) = event else { continue };
+            match event.get_shard().and_then(|shard| self.replicas.get_mut(&shard)).filter(|it| it.is_log_only()) {
+                None => return Some(event),
+                Some(replica) => {
+                    if let Some(event) = replica.handle_log_only_event(&event, &mut self.context) {
+                        return Some(event);
                     }
                 }
             }
@@ -470,6 +477,11 @@ impl Replication {
     /// Whether [`Self::configuration`] is from the committed part of the replica's own log, and not from a peer or a map.
     pub fn is_configuration_logged(&self, shard: ShardId) -> bool {
         self.replicas[&shard].is_newest_configuration_logged()
+    }
+
+    /// Whether this node has a replica of `shard` that keeps only the log, and has no state to load.
+    pub fn is_log_only(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(Replica::is_log_only)
     }
 
     /// Lists the shards that have a replica on this node.

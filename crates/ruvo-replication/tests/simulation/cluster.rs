@@ -114,12 +114,25 @@ impl Machine {
 impl Cluster {
     /// Bootstraps and starts `node_count` nodes. Shard N prefers node N, and has replicas on the nodes after it.
     pub fn new(seed: u64, node_count: usize, shard_count: usize, replica_count: usize, options: Options) -> Self {
+        Self::new_with_log_only_voters(seed, node_count, shard_count, [replica_count, 0], options)
+    }
+
+    /// Like [`Self::new`]. The full replicas of a shard precede its log-only ones.
+    pub fn new_with_log_only_voters(
+        seed: u64,
+        node_count: usize,
+        shard_count: usize,
+        [full_count, log_only_count]: [usize; 2],
+        options: Options,
+    ) -> Self {
+        let replica_count = full_count + log_only_count;
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut map = ShardMap::default();
         for first in 0..shard_count {
             let voters = Vec::from_iter((first..first + replica_count).map(|node| NodeId((node % node_count) as u32)));
             let shard = ShardId(first as u32);
-            map.add_shard(shard, Configuration::new(Some(build_initial_range(shard)), &voters));
+            let (range, (full_voters, log_only_voters)) = (build_initial_range(shard), voters.split_at(full_count));
+            map.add_shard(shard, Configuration::new_with_log_only_voters(Some(range), full_voters, log_only_voters));
         }
         let mut cluster = Self {
             machines: (0..node_count).map(|_| Machine::new(random.random())).collect(),
@@ -270,7 +283,7 @@ impl Cluster {
     pub fn propose(&mut self, shard: ShardId, length: usize) {
         for node in self.list_leaders(shard) {
             self.last_id += 1;
-            let range = self.get_process(node).shards[&shard].range;
+            let Some(range) = self.get_process(node).shards.get(&shard).map(|state| state.range) else { continue };
             let value = extract_hash(self.random.random_range(range.first..=range.last)) | self.last_id;
             let mut data = value.to_be_bytes().to_vec();
             data.put_bytes(self.last_id as u8, length);
@@ -305,7 +318,8 @@ impl Cluster {
 
     pub fn get_status(&self, node: usize, shard: ShardId) -> Option<ReplicaStatus> {
         let process = self.machines[node].process.as_ref()?;
-        process.shards.contains_key(&shard).then(|| process.replication.replica_status(shard))
+        (process.shards.contains_key(&shard) || process.replication.is_log_only(shard))
+            .then(|| process.replication.replica_status(shard))
     }
 
     pub fn get_process(&self, node: usize) -> &Process {
@@ -328,7 +342,7 @@ impl Cluster {
 
     /// Returns the history of `shard` if exactly its target voters are members, and have applied the same whole log.
     pub fn find_converged_history(&self, shard: ShardId) -> Option<&History> {
-        let mut histories = self.list_members(shard).into_iter().map(|node| {
+        let histories = self.list_members(shard).into_iter().map(|node| {
             self.get_status(node, shard).filter(|status| {
                 status.is_current && status.leader.is_some() && status.applied_index == status.last_index
             })?;
@@ -336,8 +350,13 @@ impl Cluster {
             let configuration = process.replication.configuration(shard);
             let is_settled =
                 configuration.is_settled() && configuration.list_voters().eq(info.target_voters.iter().copied());
-            (is_settled && process.shards[&shard].range == info.range()).then_some(&process.shards[&shard].history)
+            let state = process.shards.get(&shard);
+            let has_role = state.is_none() == configuration.is_log_only(NodeId(node as u32));
+            (is_settled && has_role && state.is_none_or(|it| it.range == info.range()))
+                .then(|| state.map(|it| &it.history))
         });
+        // A log-only voter has no history.
+        let mut histories = histories.filter_map(|history| history.map_or(Some(None), |it| it.map(Some)));
         let history = histories.next()??;
         histories.all(|other| other == Some(history)).then_some(history)
     }

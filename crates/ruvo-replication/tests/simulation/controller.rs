@@ -17,6 +17,8 @@ pub struct ShardInfo {
     /// The newest one that a replica has reported.
     pub configuration: Configuration,
     pub target_voters: Vec<NodeId>,
+    /// How many of them, at the end, keep only the log.
+    pub log_only_count: usize,
     pub target_version: u64,
     /// The nodes of the targets since the shard last reported that it had met one.
     joining_nodes: Vec<NodeId>,
@@ -26,6 +28,10 @@ pub struct ShardInfo {
 }
 
 impl ShardInfo {
+    pub fn is_target_met(&self) -> bool {
+        self.configuration.is_settled() && self.configuration.target_version() >= self.target_version
+    }
+
     pub fn range(&self) -> HashRange {
         self.configuration.range().unwrap()
     }
@@ -34,11 +40,13 @@ impl ShardInfo {
 impl ShardMap {
     pub fn add_shard(&mut self, shard: ShardId, configuration: Configuration) {
         let target_voters = configuration.list_voters().collect();
+        let log_only_count = configuration.list_voters().filter(|&node| configuration.is_log_only(node)).count();
         self.shards.insert(
             shard,
             ShardInfo {
                 configuration,
                 target_voters,
+                log_only_count,
                 target_version: 0,
                 joining_nodes: Vec::new(),
                 has_started: false,
@@ -49,9 +57,29 @@ impl ShardMap {
     }
 
     pub fn set_target(&mut self, shard: ShardId, voters: Vec<NodeId>) {
+        self.set_target_with_log_only_voters(shard, voters, 0);
+    }
+
+    /// The last `log_only_count` of `voters` keep only the log.
+    pub fn set_target_with_log_only_voters(&mut self, shard: ShardId, voters: Vec<NodeId>, log_only_count: usize) {
         let (target_version, info) = (self.allocate_number().into(), self.shards.get_mut(&shard).unwrap());
         info.joining_nodes.extend(&voters);
-        (info.target_version, info.target_voters) = (target_version, voters);
+        (info.target_version, info.target_voters, info.log_only_count) = (target_version, voters, log_only_count);
+    }
+
+    /// Makes the voters of `configuration`, or the next ones if it is joint, the target of `shard`.
+    pub fn adopt_voters(&mut self, shard: ShardId, configuration: &Configuration) {
+        let (log_only_voters, full_voters): (Vec<_>, Vec<_>) = match configuration.list_quorum_sets().last() {
+            Some(voters) if voters.iter().any(|&node| configuration.is_log_only(node)) => {
+                voters.into_iter().partition(|&node| configuration.is_log_only(node))
+            }
+            _ => (Vec::new(), configuration.list_voters().filter(|&node| !configuration.is_log_only(node)).collect()),
+        };
+        self.set_target_with_log_only_voters(
+            shard,
+            [&full_voters[..], &log_only_voters].concat(),
+            log_only_voters.len(),
+        );
     }
 
     /// Returns the child, unless a split is pending already.
@@ -79,7 +107,7 @@ impl ShardMap {
             }
             if configuration.target_version() > info.target_version {
                 // The shard was taken for an orphan, and its target was forgotten.
-                self.set_target(shard, configuration.list_voters().collect());
+                self.adopt_voters(shard, configuration);
             }
             // A recovery may have lost splits. Their children are orphans.
             let new_children =
@@ -102,7 +130,9 @@ impl ShardMap {
             } else {
                 replication.observe_configuration(shard, &info.configuration);
             }
-            replication.set_target_members(shard, info.target_version, info.target_voters.clone());
+            let (full_voters, log_only_voters) =
+                info.target_voters.split_at(info.target_voters.len() - info.log_only_count);
+            replication.set_target_with_log_only_voters(shard, info.target_version, full_voters, log_only_voters);
             if let Some((child, first_hash)) = info.pending_split {
                 _ = replication.propose_split(shard, info.configuration.version(), child, first_hash);
             }

@@ -14,6 +14,7 @@ mod incarnations;
 mod invalid_input;
 mod known_issues;
 mod large_values;
+mod log_only_voters;
 mod moves;
 mod old_disks;
 mod partial_surveys;

@@ -24,7 +24,7 @@ fn start_voters(seed: u64, voter_count: usize) -> (Cluster, Vec<DiskImage>) {
     (cluster, images)
 }
 
-fn is_intact(cluster: &Cluster, node: usize) -> bool {
+pub fn is_intact(cluster: &Cluster, node: usize) -> bool {
     cluster.get_status(node, SHARD).is_some_and(|status| status.condition == ReplicaCondition::Intact)
 }
 
@@ -34,7 +34,7 @@ fn get_term(cluster: &Cluster, node: usize) -> u64 {
 
 /// Ends all faults, and checks that every replica has every committed entry, in the first epoch.
 #[track_caller]
-fn assert_no_loss(cluster: &mut Cluster) {
+pub fn assert_no_loss(cluster: &mut Cluster) {
     cluster.network.cut_links.clear();
     cluster.machines.iter_mut().for_each(|machine| machine.paused_until_ms = 0);
     (0..cluster.machines.len()).for_each(|node| cluster.start_node(node));

@@ -139,6 +139,13 @@ impl Process {
                     let status = self.replication.replica_status(shard);
                     status.leader.into_iter().for_each(|leader| checker.check_leader(shard, status.term, leader));
                 }
+                Event::LogOnlyReplicaChanged { shard } if self.replication.is_log_only(shard) => {
+                    assert!(!self.shards.contains_key(&shard), "the log-only replica of shard {shard} has a state");
+                    checker.check_configuration(shard, self.replication.configuration(shard));
+                    let status = self.replication.replica_status(shard);
+                    status.leader.into_iter().for_each(|leader| checker.check_leader(shard, status.term, leader));
+                }
+                Event::LogOnlyReplicaChanged { .. } => {}
                 Event::ProcessReplaced => self.is_replaced = true,
                 Event::ReplicaRequested { .. } | Event::PeersChanged => {}
             }

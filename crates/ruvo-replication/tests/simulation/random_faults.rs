@@ -27,20 +27,25 @@ const SETTLE_MS: u64 = 2500;
 
 #[test]
 fn random_faults_with_fixed_shards_lose_nothing_and_end_in_convergence() {
-    run_seeds(&REGRESSION_SEEDS, false);
+    run_seeds(&REGRESSION_SEEDS, |seed| run_seed(seed, false, 0));
 }
 
 #[test]
 fn random_faults_with_moves_and_splits_lose_nothing_and_end_in_convergence() {
-    run_seeds(&RECONFIGURATION_REGRESSION_SEEDS, true);
+    run_seeds(&RECONFIGURATION_REGRESSION_SEEDS, |seed| run_seed(seed, true, 0));
+}
+
+#[test]
+fn random_faults_with_log_only_voters_lose_nothing_and_end_in_convergence() {
+    run_seeds(&[], |seed| run_seed(seed, seed % 4 >= 2, 2));
 }
 
 #[test]
 fn equal_seeds_give_equal_runs() {
-    assert_eq!(run_seed(1, true), run_seed(1, true));
+    assert_eq!(run_seed(1, true, 0), run_seed(1, true, 0));
 }
 
-fn run_seeds(regression_seeds: &[u64], changes_shards: bool) {
+fn run_seeds(regression_seeds: &[u64], run_seed: fn(u64) -> Vec<History>) {
     let seeds = std::env::var("RUVO_SEEDS").map_or(DEFAULT_SEEDS, |text| {
         let (start, end) = text.split_once("..").expect("RUVO_SEEDS has the form START..END");
         start.parse().unwrap()..end.parse().unwrap()
@@ -52,9 +57,7 @@ fn run_seeds(regression_seeds: &[u64], changes_shards: bool) {
         .into_par_iter()
         .chain(regression_seeds.to_vec())
         .filter(|&seed| {
-            panic::catch_unwind(|| run_seed(seed, changes_shards))
-                .inspect_err(|_| eprintln!("seed {seed} failed"))
-                .is_err()
+            panic::catch_unwind(|| run_seed(seed)).inspect_err(|_| eprintln!("seed {seed} failed")).is_err()
         })
         .collect();
     assert!(
@@ -66,10 +69,14 @@ fn run_seeds(regression_seeds: &[u64], changes_shards: bool) {
 }
 
 /// Odd seeds may lose a majority of the disks. Even seeds never do, so they must never change an epoch.
-fn run_seed(seed: u64, changes_shards: bool) -> Vec<History> {
+///
+/// With a `log_only_count`, each shard starts with three full replicas.
+fn run_seed(seed: u64, changes_shards: bool, log_only_count: usize) -> Vec<History> {
     let mut random = ChaCha8Rng::seed_from_u64(!seed);
     let &(node_count, replica_count) =
         [(3, 3), (3, 3), (3, 3), (4, 3), (5, 5), (5, 5), (6, 5), (7, 7), (2, 2), (1, 1)].choose(&mut random).unwrap();
+    let (node_count, replica_count) =
+        if log_only_count > 0 { (3 + log_only_count, 3) } else { (node_count, replica_count) };
     let node_count = node_count + if changes_shards { random.random_range(0..=3) } else { 0 };
     let mut choose_size = |sizes: &[u64]| *sizes.choose(&mut random).unwrap();
     let options = Options {
@@ -86,15 +93,31 @@ fn run_seed(seed: u64, changes_shards: bool) -> Vec<History> {
         max_incoming_snapshot_count: choose_size(&[1, 3]) as usize,
         ..Options::default()
     };
-    let mut cluster = Cluster::new(seed, node_count, random.random_range(1..=4), replica_count, options);
+    let mut cluster = Cluster::new_with_log_only_voters(
+        seed,
+        node_count,
+        random.random_range(1..=4),
+        [replica_count, log_only_count],
+        options,
+    );
     cluster.checker.permits_epoch_change = seed % 2 == 1;
     let fault_probability = *[0.005, 0.02, 0.08].choose(&mut random).unwrap();
     let change_probability = if changes_shards { *[0.003, 0.01, 0.05].choose(&mut random).unwrap() } else { 0.0 };
     let (maps, images) = (vec![cluster.map.clone()], vec![Vec::new(); node_count]);
     let damages = (0..node_count).map(|node| (node, (Damage::Bootstrap, 0))).collect();
     let (shutdown_images, absence) = Default::default();
-    let mut run =
-        Run { cluster, random, replica_count, changes_shards, maps, images, shutdown_images, damages, absence };
+    let mut run = Run {
+        cluster,
+        random,
+        replica_count,
+        log_only_count,
+        changes_shards,
+        maps,
+        images,
+        shutdown_images,
+        damages,
+        absence,
+    };
     while run.cluster.time_ms < FAULT_PHASE_MS {
         run.generate_load();
         run.update_damages();
@@ -119,7 +142,10 @@ fn run_seed(seed: u64, changes_shards: bool) -> Vec<History> {
 struct Run {
     cluster: Cluster,
     random: ChaCha8Rng,
+    /// The fewest full replicas of a shard.
     replica_count: usize,
+    /// The most log-only voters of a shard.
+    log_only_count: usize,
     changes_shards: bool,
     /// Earlier maps, any of which a node may get.
     maps: Vec<ShardMap>,
@@ -193,7 +219,8 @@ impl Run {
     fn change_shard(&mut self) {
         let Self { cluster, random, .. } = self;
         let (&shard, info) = cluster.map.shards.iter().choose(random).unwrap();
-        let (mut voters, range) = (info.target_voters.clone(), info.range());
+        let (mut voters, range, mut log_only_count) = (info.target_voters.clone(), info.range(), info.log_only_count);
+        let full_count = voters.len() - log_only_count;
         let mut nodes = Vec::from_iter((0..cluster.machines.len() as u32).map(NodeId));
         nodes.shuffle(random);
         match random.random_range(0..8) {
@@ -204,14 +231,27 @@ impl Run {
                 }
                 return;
             }
-            2 => voters.shuffle(random),
+            2 => voters[..full_count].shuffle(random),
+            3 if self.log_only_count > 0 => {
+                log_only_count = self.log_only_count - log_only_count;
+                voters.truncate(full_count);
+                nodes.retain(|node| !voters.contains(node));
+                voters.extend(&nodes[..log_only_count]);
+            }
             3 => voters = nodes.into_iter().take(self.replica_count + 2 * random.random_range(0..2)).collect(),
             _ => {
                 let rank = random.random_range(0..voters.len());
                 voters[rank] = nodes.into_iter().find(|node| !voters.contains(node)).unwrap_or(voters[rank]);
             }
         }
-        cluster.map.set_target(shard, voters);
+        // As in the controller, a member leaves before it returns in another role.
+        let has_role = |(index, &node): (usize, &NodeId)| {
+            let configurations = [&info.configuration].into_iter().chain(cluster.checker.configurations.get(&shard));
+            configurations.filter(|it| it.has_member(node)).all(|it| it.is_log_only(node) == (index >= full_count))
+        };
+        if self.log_only_count == 0 || (info.is_target_met() && voters.iter().enumerate().all(has_role)) {
+            cluster.map.set_target_with_log_only_voters(shard, voters, log_only_count);
+        }
     }
 
     fn inject_fault(&mut self) {
@@ -322,7 +362,11 @@ impl Run {
         let damages = Vec::from_iter(other_damages.chain([own_damage]));
         let loss_count = damages.iter().filter(|&&damage| damage >= Damage::DetectedLoss).count();
         let minority_count = self.replica_count / 2;
-        let has_spare_voter = loss_count < minority_count && !damages.contains(&Damage::Bootstrap);
+        let has_spare_voter = loss_count < minority_count;
+        // Log-only voters make up for reboots, but a move may remove them. Two lost stores can lose compacted entries.
+        let has_log_only_voters = self.log_only_count > 0 && !self.changes_shards;
+        let has_spare_voter =
+            (has_spare_voter || (has_log_only_voters && loss_count == 1)) && !damages.contains(&Damage::Bootstrap);
         loss_count == 0 || has_spare_voter || damages.len() <= minority_count
     }
 
@@ -446,9 +490,10 @@ fn retire_orphans(cluster: &mut Cluster) {
     cluster.map = map;
 }
 
-/// Acts as the operator of a shard whose voters are all empty, or have all lost a split.
+/// Acts as the operator of a shard whose full voters are all empty, or have all lost a split.
 fn force_recovery_if_needed(cluster: &mut Cluster, shard: ShardId) {
-    let voters = cluster.map.shards[&shard].configuration.list_voters();
+    let configuration = &cluster.map.shards[&shard].configuration;
+    let voters = configuration.list_voters().filter(|&node| !configuration.is_log_only(node));
     let members = Vec::from_iter(voters.map(|node| node.0 as usize));
     let statuses = Vec::from_iter(members.iter().map(|&node| cluster.get_status(node, shard)));
     if statuses.iter().all(|status| status.is_some_and(|status| status.last_index == 0))
