@@ -66,3 +66,21 @@ Two dead nodes may both be voters of the controller, and every rebooted shard ne
 The leader also polled every node for a newer map, and waited for any two silent nodes in different zones. That poll is the third line of defense. A move stays hidden only if a majority of the
 shard's former voters has old disks, a majority of the controller's too, and no node that answers has a later map. For a reboot it now continues after 1 s if two thirds of the nodes have answered. A simple
 majority was the first idea. But when three first nodes return with old disks beside two silent later ones, the three are such a majority. A new epoch keeps the old rule.
+
+## Measurements
+
+Six nodes with one core each ran 20,000 operations per second. These are three alternating runs on a busy machine, which explains the tails.
+
+| Replicas | 3 | 5 |
+|---|---|---|
+| Operations per CPU second | 4,132, 4,254, 4,388 | 3,768, 3,862, 4,009 |
+| p99, ms | 32, 107, 18 | 152, 2,146, 62 |
+| WAL bytes per operation | 6,871 | 11,205 |
+| Memory of a node, MiB | 188 | 234 to 287 |
+
+Each case of `workloads/outages/` ran once, and no operation was lost.
+
+| Shards of 18 that serve on nine nodes | Before | 3 replicas | 5 replicas |
+|---|---|---|---|
+| One node is dead, and the others reboot | 0 to 14 | 12 | 18, after 3 s |
+| All lose power, and two stay dead | 0 | 10 | 10, which are those that lost at most one voter |

@@ -37,7 +37,9 @@ pub struct Policy {
     /// Without it, the controller only empties dead, draining and withdrawn nodes.
     pub is_balancing_enabled: bool,
     /// Whether leaders leave a region whose quorums are further away than another region's.
-    #[serde(skip_serializing_if = "is_true")]
+    ///
+    /// It is off by default: it halves the p99 at low load, but costs a fifth of the capacity. See `journal/regions.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub prefers_near_leaders: bool,
 }
 
@@ -52,7 +54,7 @@ impl Default for Policy {
             hot_shard_load: 8_000,
             load_interval: Duration::from_secs(5 * 60),
             is_balancing_enabled: true,
-            prefers_near_leaders: true,
+            prefers_near_leaders: false,
         }
     }
 }
@@ -62,7 +64,7 @@ impl Policy {
     pub fn find_min_feature_version(&self) -> u32 {
         let is_new = self.shard_replica_count != REPLICA_COUNT
             || self.controller_replica_count > 5
-            || !self.prefers_near_leaders;
+            || self.prefers_near_leaders;
         if is_new { VOTER_COUNT_FEATURE_VERSION } else { 1 }
     }
 
@@ -83,10 +85,6 @@ impl Policy {
 }
 
 // Earlier releases refuse these keys, so their defaults are omitted.
-
-fn is_true(value: &bool) -> bool {
-    *value
-}
 
 fn is_min_replica_count(count: &usize) -> bool {
     *count == REPLICA_COUNT
