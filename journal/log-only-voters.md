@@ -23,6 +23,7 @@ For Raft and for a survey, a log-only voter is an ordinary voter. It stores term
 1. **Each commit includes two full replicas,** by Raft's group commit. They are a majority of the three, so every committed entry is wherever it would be without V and W.
 2. **A log-only voter never supplies a state.** It sends no snapshot to a full replica, takes no proposal or read, and is no source of a backup, a salvage or a forced recovery.
 3. **It leads only to pass on its log.** It campaigns if a full replica that has the start of that log nominates it, and transfers to the first full voter that has caught up.
+   It steps down after 3 s without one that can, since only a shard without a leader has surveys. Without that, 4 of 1,000 seeds never recovered.
 4. **A role is fixed when the replica is created.** A replica that finds itself in the other role ignores the shard's messages, and is discarded once that is committed.
 5. **A log that no full replica can continue is lost.** If every full voter has answered a survey without the entry after which that log starts, the shard starts an epoch. It waits while one is silent.
 

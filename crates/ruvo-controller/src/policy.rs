@@ -62,9 +62,8 @@ impl Default for Policy {
 impl Policy {
     /// Returns the lowest feature version at which every node accepts these settings.
     pub fn find_min_feature_version(&self) -> u32 {
-        let is_new = self.shard_replica_count != REPLICA_COUNT
-            || self.controller_replica_count > 5
-            || self.prefers_near_leaders;
+        let is_new =
+            self.shard_replica_count != REPLICA_COUNT || self.controller_replica_count > 5 || self.prefers_near_leaders;
         if is_new { VOTER_COUNT_FEATURE_VERSION } else { 1 }
     }
 

@@ -203,6 +203,10 @@ impl Replica {
         node == self.node_id() || follower.is_some_and(|follower| follower.stable_ticks > 0 && follower.is_responsive())
     }
 
+    pub(super) fn is_follower_responsive(&self, node: NodeId) -> bool {
+        self.leadership.as_ref().and_then(|it| it.followers.get(&node)).is_some_and(Follower::is_responsive)
+    }
+
     /// Whether this leader commits without waiting for `follower`.
     pub(super) fn has_quorum_without(&self, follower: NodeId) -> bool {
         self.membership.active.can_commit(|node| node != follower && self.is_healthy(node))

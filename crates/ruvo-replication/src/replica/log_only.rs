@@ -5,7 +5,7 @@
 //! | Commits | Each includes two full replicas, so whatever this voter compacts is on two stores |
 //! | Its log | It keeps the entries that any member lacks, within the usual limits. A snapshot gives it only a position |
 //! | Elections | It campaigns only if nominated, by a full replica whose log it can continue or by a survey that has found one |
-//! | As the leader | It takes no proposal or read, and transfers to the first full replica that has its log |
+//! | As the leader | It takes no proposal or read, and transfers to the first full replica that has its log. It steps down if none can get that |
 //!
 //! `journal/log-only-voters.md` has the argument.
 
@@ -17,12 +17,15 @@ use crate::{Event, LogPosition};
 
 /// A checkpoint costs only one small write, and lets the log be compacted.
 const CHECKPOINT_ENTRY_COUNT: u64 = 4_096;
+/// A leader steps down after this long without a full follower that can continue its log.
+const STRANDED_TIMEOUT_TICKS: u32 = 30;
 
 /// Stands in for the state machine.
 #[derive(Default)]
 pub(super) struct EmptyState {
     is_checkpoint_required: bool,
     is_checkpoint_running: bool,
+    stranded_ticks: u32,
 }
 
 impl Replica {
@@ -56,7 +59,7 @@ impl Replica {
             _ => {}
         }
         if state.is_checkpoint_required && !state.is_checkpoint_running {
-            *state = EmptyState { is_checkpoint_required: false, is_checkpoint_running: true };
+            (state.is_checkpoint_required, state.is_checkpoint_running) = (false, true);
             self.write_checkpoint(self.polled, Box::new(|_, _| Ok(())), context);
         }
         let is_change = matches!(
@@ -67,6 +70,7 @@ impl Replica {
     }
 
     pub(super) fn tick_role(&mut self, context: &mut Context) {
+        self.tick_stranded_leader(context);
         let committed = self.newest_committed_configuration();
         if self.has_other_role() && committed.is_log_only(self.node_id()) != self.is_log_only() {
             tracing::warn!(shard = %self.shard, "the node has joined again in another role, so its replica starts again");
@@ -75,6 +79,22 @@ impl Replica {
             && self.applied.position.index >= self.checkpoint.position.index + CHECKPOINT_ENTRY_COUNT
         {
             self.request_checkpoint(context);
+        }
+    }
+
+    /// The full replica that has nominated this leader may have lost its disk since. Surveys run only without a leader.
+    fn tick_stranded_leader(&mut self, context: &mut Context) {
+        let active = &self.membership.active;
+        let can_continue = |node| {
+            !active.is_log_only(node)
+                && self.is_follower_responsive(node)
+                && self.raft.get_progress(node).matched >= self.log().base().index
+        };
+        let is_stranded = self.is_log_only() && self.leadership.is_some() && !active.list_voters().any(can_continue);
+        let Some(state) = &mut self.empty_state else { return };
+        state.stranded_ticks = if is_stranded { state.stranded_ticks + 1 } else { 0 };
+        if state.stranded_ticks >= STRANDED_TIMEOUT_TICKS {
+            self.step_down(self.raft.term(), context);
         }
     }
 

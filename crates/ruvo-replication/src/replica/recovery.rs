@@ -191,6 +191,8 @@ impl Replica {
     pub(super) fn tick_recovery(&mut self, context: &mut Context) {
         if self.leader().is_some() {
             (self.recovery.leaderless_ticks, self.recovery.survey) = (0, None);
+            // Only another survey shows whether a full replica can still continue that log.
+            self.recovery.nominee.take_if(|nominee| self.membership.active.is_log_only(*nominee));
             return;
         }
         self.recovery.leaderless_ticks = self.recovery.leaderless_ticks.saturating_add(1);

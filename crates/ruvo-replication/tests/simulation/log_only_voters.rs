@@ -139,6 +139,23 @@ fn shard_starts_an_epoch_if_every_full_replica_lacks_a_compacted_entry() {
 }
 
 #[test]
+fn log_only_leader_steps_down_if_its_only_successor_loses_its_disk() {
+    let mut cluster = start_cluster(1);
+    cluster.checker.permits_epoch_change = true;
+    compact_logs_without_node_2(&mut cluster);
+    cluster.partition_nodes(&[0], &[1]);
+    cluster.propose(SHARD, 10);
+    cluster.run_for(50);
+    wipe_node(&mut cluster, 0);
+    cluster.network.cut_links.clear();
+    (0..3).for_each(|node| cluster.start_node(node));
+    cluster.step_until(10_000, |cluster| matches!(cluster.list_leaders(SHARD)[..], [3 | 4]));
+    wipe_node(&mut cluster, 1);
+    cluster.start_node(1);
+    cluster.run_until(20_000, |cluster| cluster.is_converged());
+}
+
+#[test]
 fn log_only_voters_are_removed_and_added_and_a_node_returns_in_another_role() {
     let mut cluster = start_cluster(1);
     // Node 4 misses its removal.
