@@ -175,8 +175,8 @@ impl ClusterSurvey {
             let is_stopped = |node_id: &NodeId| stopped_ids.contains(node_id);
             // During a move, either set of voters may have to form a majority.
             let voters = std::iter::once(&shard.replicas).chain(&shard.target).find(|voters| {
-                let remaining_ids = voters.iter().filter(|id| !is_stopped(id) && !unready_ids.contains(id));
-                voters.iter().any(is_stopped) && remaining_ids.count() <= voters.len() / 2
+                voters.iter().any(is_stopped)
+                    && !shard.can_commit(voters, |id| !is_stopped(&id) && !unready_ids.contains(&id))
             })?;
             let awaited_ids = voters.iter().filter(|id| !is_stopped(id) && unready_ids.contains(id)).collect_vec();
             let description = match awaited_ids.is_empty() {
@@ -225,7 +225,7 @@ impl ClusterSurvey {
 
     fn find_replica(&self, shard: &ShardInfo, node_id: NodeId) -> Option<&ReplicaStatus> {
         let node = &self.find_status(node_id)?.node;
-        node.shards.iter().find(|status| status.shard_id == shard.shard_id).map(|status| &status.replica)
+        node.list_replicas().find(|status| status.shard_id == shard.shard_id).map(|status| &status.replica)
     }
 
     fn find_leader(&self, shard: &ShardInfo) -> Option<&ReplicaStatus> {
@@ -281,7 +281,7 @@ impl ClusterSurvey {
                     .is_some_and(|status| status.disk_stall.is_none() || status.node.is_disk_low)
         };
         let missing_ids = replicas.iter().filter(|pair| !is_durable(pair)).map(|&(id, _)| id).collect_vec();
-        let has_majority = missing_ids.len() * 2 < replicas.len();
+        let has_majority = shard.can_commit(&shard.replicas, |id| !missing_ids.contains(&id));
         let mut statuses = shard.replicas.iter().filter_map(|&node_id| self.find_status(node_id));
         if has_majority && self.find_leader(shard).is_some() {
             return None;
@@ -329,7 +329,7 @@ impl ClusterSurvey {
             let is_damaged =
                 |&id: &NodeId| self.find_status(id).is_some_and(|it| it.damaged_shards.contains(&shard_id));
             let group = self.cluster_map.find_group(shard_id);
-            group.is_none_or(|it| !it.replicas.iter().all(is_damaged))
+            group.is_none_or(|it| !it.partition_voters(&it.replicas).0.iter().all(is_damaged))
         };
         let shard = format_shard_argument(*status.damaged_shards.last()?);
         let format_command = |shard_id| {

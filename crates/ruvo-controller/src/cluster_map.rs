@@ -123,6 +123,9 @@ pub struct ShardInfo {
     /// The nodes of abandoned targets. They may have become members, until the shard reports the present target as met.
     #[serde(default, skip_serializing_if = "is_default")]
     pub cancelled_nodes: Vec<NodeId>,
+    /// Those of [`Self::list_nodes`] that keep only the log. They are last in `replicas` and in `target`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub log_only_nodes: Vec<NodeId>,
     /// The version of the map in which the result of [`Self::get_desired_replicas`] last changed, or a higher number if
     /// the shard has met a target of an abandoned map.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -218,7 +221,7 @@ impl ClusterMap {
             }
             for replicas in [&shard.replicas, shard.get_desired_replicas()] {
                 let listed_nodes: BTreeSet<_> = replicas.iter().filter(|&&id| self.find_node(id).is_some()).collect();
-                if replicas.is_empty() || listed_nodes.len() != replicas.len() {
+                if replicas.iter().all(|&id| shard.is_log_only(id)) || listed_nodes.len() != replicas.len() {
                     return Err(ClusterMapError::InvalidReplicas { shard_id });
                 }
             }
@@ -329,6 +332,7 @@ impl ShardInfo {
             has_started: false,
             target: None,
             cancelled_nodes: Vec::new(),
+            log_only_nodes: Vec::new(),
             target_version: 0,
             is_splitting: false,
             parent_version: None,
@@ -349,6 +353,27 @@ impl ShardInfo {
         self.replicas.iter().chain(joining_nodes.filter(|node_id| !self.replicas.contains(node_id))).copied()
     }
 
+    /// Lists those of [`Self::list_nodes`] that have the shard's state, and may serve its devices.
+    pub fn list_full_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.list_nodes().filter(|&node_id| !self.is_log_only(node_id))
+    }
+
+    /// Whether the replica on `node_id` keeps only the log.
+    pub fn is_log_only(&self, node_id: NodeId) -> bool {
+        self.log_only_nodes.contains(&node_id)
+    }
+
+    /// Divides `voters` into the full replicas and the log-only ones.
+    pub fn partition_voters(&self, voters: &[NodeId]) -> (Vec<NodeId>, Vec<NodeId>) {
+        voters.iter().partition(|&&node_id| !self.is_log_only(node_id))
+    }
+
+    /// Whether those of `voters` that satisfy `is_included` can commit: they are a majority, also of the full replicas.
+    pub fn can_commit(&self, voters: &[NodeId], is_included: impl Fn(NodeId) -> bool) -> bool {
+        let is_majority = |voters: &[NodeId]| 2 * voters.iter().filter(|&&id| is_included(id)).count() > voters.len();
+        is_majority(voters) && (self.log_only_nodes.is_empty() || is_majority(&self.partition_voters(voters).0))
+    }
+
     /// Whether `node_id` has, or is about to have, a replica.
     pub fn has_node(&self, node_id: NodeId) -> bool {
         self.list_nodes().any(|listed_id| listed_id == node_id)
@@ -360,9 +385,12 @@ impl ShardInfo {
     }
 
     /// Sets the reported and the desired voters. The shard has a `target` unless they are the same nodes.
-    pub(crate) fn set_replicas(&mut self, reported: Vec<NodeId>, desired: Vec<NodeId>) {
+    pub(crate) fn set_replicas(&mut self, mut reported: Vec<NodeId>, mut desired: Vec<NodeId>) {
+        reported.sort_by_key(|&node_id| self.is_log_only(node_id));
+        desired.sort_by_key(|&node_id| self.is_log_only(node_id));
         let is_same_set = reported.len() == desired.len() && reported.iter().all(|node_id| desired.contains(node_id));
         (self.replicas, self.target) = if is_same_set { (desired, None) } else { (reported, Some(desired)) };
+        self.log_only_nodes = self.log_only_nodes.iter().copied().filter(|&node_id| self.has_node(node_id)).collect();
     }
 }
 

@@ -188,6 +188,7 @@ impl MapDelta {
             parent_version: Some(parent.configuration_version),
             split_version: parent.configuration_version + 1,
             retired_ids,
+            log_only_nodes: parent.log_only_nodes.clone(),
             ..ShardInfo::new(child_id, first_hash, parent.list_nodes().collect())
         });
     }

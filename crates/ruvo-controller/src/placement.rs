@@ -17,6 +17,7 @@ pub const REPLICA_COUNT: usize = 3;
 pub fn plan_shards(nodes: &[NodeInfo], policy: &Policy) -> Vec<ShardInfo> {
     let ring = build_ring(nodes);
     let replica_count = compute_replica_count(policy.shard_replica_count, &ring);
+    let full_count = policy.count_full_replicas(replica_count);
     let reversed_ring: Vec<_> = ring.iter().rev().copied().collect();
     let shard_count = ring.len() * policy.shards_per_node;
     (0..shard_count)
@@ -28,10 +29,11 @@ pub fn plan_shards(nodes: &[NodeInfo], policy: &Policy) -> Vec<ShardInfo> {
                 _ => select_replicas(&reversed_ring, ring.len() - 1 - leader_index, replica_count),
             };
             if round % 4 >= 2 {
-                replicas[1..].reverse();
+                replicas[1..full_count.min(ring.len())].reverse();
             }
             let first_hash = (((index as u128) << 64) / shard_count as u128) as u64;
-            ShardInfo::new(ShardId(index as u32), first_hash, replicas)
+            let log_only_nodes = replicas.iter().copied().skip(full_count).collect();
+            ShardInfo { log_only_nodes, ..ShardInfo::new(ShardId(index as u32), first_hash, replicas) }
         })
         .collect()
 }

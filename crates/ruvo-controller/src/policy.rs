@@ -21,7 +21,12 @@ pub struct Policy {
     /// replica is dead, at 5/3 of the disk space and more CPU time, which is why the default is 3 (`journal/five-voters.md`).
     #[serde(skip_serializing_if = "is_min_replica_count")]
     pub shard_replica_count: usize,
-    /// The same for the controller's own Raft group: 3, 5 or 7.
+    /// Whether two of five replicas keep only the log. The shard then needs two of the other three.
+    ///
+    /// It is off by default, since recoveries by an operator are not tested with it. See `journal/log-only-voters.md`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_log_only_voters: bool,
+    /// The replicas of the controller's own Raft group: 3, 5 or 7.
     pub controller_replica_count: usize,
     /// How long a node must be silent or withdrawn before its replicas are rebuilt on other nodes.
     #[serde(with = "humantime_serde")]
@@ -48,6 +53,7 @@ impl Default for Policy {
         Self {
             shards_per_node: 2,
             shard_replica_count: REPLICA_COUNT,
+            has_log_only_voters: false,
             controller_replica_count: 7,
             dead_node_timeout: Duration::from_secs(5 * 60),
             max_shard_bytes: 16 << 30,
@@ -67,6 +73,11 @@ impl Policy {
         if is_new { VOTER_COUNT_FEATURE_VERSION } else { 1 }
     }
 
+    /// Returns how many of a shard's `replica_count` replicas have its state.
+    pub(crate) fn count_full_replicas(&self, replica_count: usize) -> usize {
+        if self.has_log_only_voters { replica_count.min(REPLICA_COUNT) } else { replica_count }
+    }
+
     /// Checks that each setting is in its range.
     pub fn validate(&self) -> Result<(), ClusterMapError> {
         let check = |key, is_valid: bool, expectation| match is_valid {
@@ -76,6 +87,8 @@ impl Policy {
         check("shards_per_node", (1..=MAX_SHARDS_PER_NODE).contains(&self.shards_per_node), "1 to 256")?;
         check("controller_replica_count", [3, 5, 7].contains(&self.controller_replica_count), "3, 5 or 7")?;
         check("shard_replica_count", [3, 5].contains(&self.shard_replica_count), "3 or 5")?;
+        let has_five_replicas = self.shard_replica_count == 5;
+        check("has_log_only_voters", has_five_replicas || !self.has_log_only_voters, "false with 3 replicas")?;
         check("dead_node_timeout", self.dead_node_timeout >= Duration::from_secs(1), "at least 1s")?;
         check("max_shard_bytes", self.max_shard_bytes >= 1 << 20, "at least 1048576")?;
         check("hot_shard_load", self.hot_shard_load >= 1, "at least 1")?;

@@ -1,6 +1,6 @@
 //! Writes a Raft group's reported configuration to the map, which completes its moves and splits.
 
-use ruvo_protocol::extract_generation;
+use ruvo_protocol::{NodeId, extract_generation};
 
 use crate::{CONTROLLER_SHARD_ID, ClusterMap, ConfigurationReport, MapDelta, ShardInfo, ShardReport};
 
@@ -46,7 +46,8 @@ fn record_children(map: &ClusterMap, report: &ShardReport, delta: &mut MapDelta)
         && report.children.iter().all(|(_, child)| child.first_hash != row.first_hash)
     {
         let empty_row = ShardInfo::new(row.shard_id, row.first_hash, report.configuration.voters.clone());
-        delta.add_group(ShardInfo { retired_ids: row.retired_ids.clone(), ..empty_row });
+        let log_only_nodes = report.configuration.log_only_nodes.clone();
+        delta.add_group(ShardInfo { retired_ids: row.retired_ids.clone(), log_only_nodes, ..empty_row });
     }
     for (child_id, configuration) in &report.children {
         let row = map.find_shard(configuration.first_hash);
@@ -105,6 +106,11 @@ fn update_row(map: &ClusterMap, row: &ShardInfo, configuration: &ConfigurationRe
     if configuration.met_target_version >= Some(row.target_version) {
         updated_row.cancelled_nodes.clear();
     }
+    // A member keeps its role, whichever a target has asked for.
+    let is_reported =
+        |node_id: &NodeId| configuration.voters.iter().chain(&configuration.log_only_nodes).any(|it| it == node_id);
+    updated_row.log_only_nodes.retain(|node_id| !is_reported(node_id));
+    updated_row.log_only_nodes.extend(&configuration.log_only_nodes);
     // A new shard starts with the voters of its parent, whichever they were at the split.
     let desired = if row.parent_version.is_some() { &configuration.voters } else { row.get_desired_replicas() };
     updated_row.set_replicas(configuration.voters.clone(), desired.clone());

@@ -77,6 +77,9 @@ pub struct ConfigurationReport {
     pub last_hash: u64,
     /// In order of preference for leadership.
     pub voters: Vec<NodeId>,
+    /// The members that keep only the log.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub log_only_nodes: Vec<NodeId>,
     /// The `target_version` whose voters are its only members, if any.
     pub met_target_version: Option<u64>,
     /// All of it, for [`crate::ShardInfo::configuration`].

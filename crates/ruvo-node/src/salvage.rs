@@ -44,7 +44,9 @@ pub fn salvage_disk(
         }
     }
     let is_on_other_nodes = |shard_id| {
-        cluster_map.shards.iter().any(|shard| shard.shard_id == shard_id && !shard.replicas.contains(&node_id))
+        cluster_map.shards.iter().any(|shard| {
+            shard.shard_id == shard_id && (!shard.replicas.contains(&node_id) || shard.is_log_only(node_id))
+        })
     };
     let is_excluded = |shard_id| {
         included_shards.is_some_and(|ids| !ids.contains(&shard_id))
@@ -75,5 +77,7 @@ pub fn collect_member_configurations(cluster_map: &ClusterMap, node_id: NodeId) 
     // Before that version, a parent's recovery always takes its children's hashes back.
     let groups = cluster_map.list_groups().filter(|_| cluster_map.feature_version >= BRANCH_FEATURE_VERSION);
     let configurations = groups.filter_map(|group| Some((group.shard_id, build_configuration(cluster_map, group)?)));
-    configurations.filter(|(_, it)| it.has_member(node_id) && !is_orphan(cluster_map, it)).collect()
+    configurations
+        .filter(|(_, it)| it.has_member(node_id) && !it.is_log_only(node_id) && !is_orphan(cluster_map, it))
+        .collect()
 }

@@ -80,6 +80,16 @@ pub struct NodeStatus {
     pub replication: ruvo_replication::Counters,
     /// In order of `shard_id`, so any replica of the controller is last.
     pub shards: Vec<ShardStatus>,
+    /// The replicas that keep only the log. They have no state for a device, a backup or a forced recovery.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub log_only_shards: Vec<ShardStatus>,
+}
+
+impl NodeStatus {
+    /// Lists `shards`, and then `log_only_shards`.
+    pub fn list_replicas(&self) -> impl Iterator<Item = &ShardStatus> + Clone {
+        self.shards.iter().chain(&self.log_only_shards)
+    }
 }
 
 /// One replica.

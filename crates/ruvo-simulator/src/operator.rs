@@ -146,7 +146,10 @@ impl Operator {
                 .then_some(Command::RaiseFeatureVersion { feature_version: FEATURE_VERSION }),
             Change::ResizeShards => {
                 let shard_replica_count = if map.policy.shard_replica_count == 3 { 5 } else { 3 };
-                Some(Command::SetPolicy { policy: Policy { shard_replica_count, ..map.policy.clone() } })
+                let has_log_only_voters = shard_replica_count == 5 && random.draw_bool(0.5);
+                Some(Command::SetPolicy {
+                    policy: Policy { shard_replica_count, has_log_only_voters, ..map.policy.clone() },
+                })
             }
             Change::ResizeController => {
                 let controller_replica_count = random.choose(&[3, 5, 7]);

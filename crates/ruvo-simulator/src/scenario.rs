@@ -222,6 +222,7 @@ impl Scenario {
             controller_replica_count: random.choose(&[3, 7]),
             ..Policy::default()
         };
+        policy.has_log_only_voters = policy.shard_replica_count == 5 && random.draw_bool(0.5);
         if has_changes && random.draw_bool(0.5) {
             policy.dead_node_timeout = random.draw_millis(1_000..=3_000);
         }
@@ -365,7 +366,12 @@ impl Scenario {
 
 /// Makes `map` the first one of an earlier release, whose groups all have three replicas.
 pub fn lower_feature_version(map: &mut ClusterMap, feature_version: u32) {
-    let policy = Policy { shard_replica_count: 3, controller_replica_count: 3, ..map.policy.clone() };
+    let policy = Policy {
+        shard_replica_count: 3,
+        has_log_only_voters: false,
+        controller_replica_count: 3,
+        ..map.policy.clone()
+    };
     let first_map = ClusterMap::new(map.cluster_id, map.retention, map.token_public_key, map.nodes.clone(), policy);
     *map = ClusterMap { feature_version, ..first_map };
 }

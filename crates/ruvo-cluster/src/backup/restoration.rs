@@ -99,8 +99,10 @@ impl RestorePlan {
         let (mut shard_ids, mut children_by_source) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         let (existing_map, backup_map) = (remove_pending_shards(&cluster_map), remove_pending_shards(backup_map));
         // A move may have completed since its last report, in which the node was a learner.
-        let is_member =
-            |group: &&ShardInfo| group.replicas.contains(&node_id) || configurations.contains_key(&group.shard_id);
+        let is_member = |group: &&ShardInfo| {
+            (group.replicas.contains(&node_id) && !group.is_log_only(node_id))
+                || configurations.contains_key(&group.shard_id)
+        };
         let groups = Vec::from_iter(existing_map.list_groups().filter(is_member));
         // The map that a node gets when it is added is from before it has any replica.
         if groups.is_empty() && backup_map.find_node(node_id).is_none() {

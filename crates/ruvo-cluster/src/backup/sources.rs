@@ -68,14 +68,16 @@ pub(super) fn select_source(
 /// all of them have answered and kept their disks. The replicas' own recovery relies on the same.
 fn has_every_committed_entry(group: &ShardInfo, shards: &[(NodeId, &ShardStatus)]) -> bool {
     let voters = BTreeSet::from_iter(&group.replicas);
+    // Each commit includes a majority of the full replicas, and `shards` has only those.
+    let full_count = voters.iter().filter(|&&&id| !group.is_log_only(id)).count();
     let count_voters = |worst_condition| {
         shards.iter().filter(|(id, it)| voters.contains(id) && it.replica.condition <= worst_condition).count()
     };
     // During a move, other nodes may have committed entries.
     group.list_nodes().all(|id| voters.contains(&id))
         && shards.iter().all(|(_, shard)| BTreeSet::from_iter(&shard.voters) == voters)
-        && (count_voters(ReplicaCondition::Intact) > voters.len() / 2
-            || count_voters(ReplicaCondition::Recovering) == voters.len())
+        && (count_voters(ReplicaCondition::Intact) > full_count / 2
+            || count_voters(ReplicaCondition::Recovering) == full_count)
 }
 
 /// For nodes of an earlier release, which supply no unapplied entries. A replica's own term says little of its log, so

@@ -48,6 +48,7 @@ fn build_status(node_id: NodeId) -> RelayStatus {
         damaged_shards: Vec::new(),
         certificate: CertificateStatus { expires_at_s: u64::MAX, ..CertificateStatus::default() },
         node: NodeStatus {
+            log_only_shards: Vec::new(),
             stage_durations: Default::default(),
             history_id: None,
             bootstrap_conflict: None,

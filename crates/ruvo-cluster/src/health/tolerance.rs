@@ -63,8 +63,10 @@ impl ClusterSurvey {
     fn list_needed_domains(&self, shard: &ShardInfo, domain: FailureDomain, unready_ids: &[NodeId]) -> Vec<&str> {
         let ready_ids = shard.replicas.iter().filter(|node_id| !unready_ids.contains(node_id));
         let ready_nodes: Vec<&NodeInfo> = ready_ids.filter_map(|&id| self.cluster_map.find_node(id)).collect();
-        let sizes = ready_nodes.iter().map(|node| domain.get_name(node)).counts();
-        let is_needed = |size: usize| 2 * (ready_nodes.len() - size) <= shard.replicas.len();
-        sizes.into_iter().filter(|&(_, size)| is_needed(size)).map(|(name, _)| name).collect()
+        let is_needed = |name: &&str| {
+            let is_remaining = |id| ready_nodes.iter().any(|node| node.node_id == id && domain.get_name(node) != *name);
+            !shard.can_commit(&shard.replicas, is_remaining)
+        };
+        ready_nodes.iter().map(|node| domain.get_name(node)).unique().filter(is_needed).collect()
     }
 }

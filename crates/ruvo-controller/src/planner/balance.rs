@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::distance::is_near;
-use super::layout::{Group, Layout};
+use super::layout::Layout;
 
 /// A step needs a difference between two nodes of this many times the group's weight. Above 1, noise moves nothing.
 const MIN_DIFFERENCE_FACTOR: f64 = 1.25;
@@ -37,7 +37,7 @@ pub fn balance_replicas(layout: &mut Layout) {
             if layout.can_move()
                 && let Some((group_index, source)) = select_move(layout, receiver, &sources, mean_weight)
             {
-                layout.set_members(group_index, layout.groups[group_index].replace_member(source, receiver));
+                layout.replace_member(group_index, source, receiver);
             }
         }
     }
@@ -54,7 +54,7 @@ pub fn balance_leaders(layout: &mut Layout) {
         if layout.can_plan() && layout.nodes[source].leader_weight > mean_weight * (1.0 + TOLERANCE) {
             for (group_index, new_leader) in find_transfer_chain(layout, source).unwrap_or_default() {
                 let members = [vec![new_leader], layout.groups[group_index].list_other_members(new_leader)].concat();
-                layout.set_members(group_index, members);
+                layout.set_members(group_index, members, &[]);
             }
         }
     }
@@ -76,7 +76,7 @@ fn find_transfer_chain(layout: &Layout, source: usize) -> Option<Vec<(usize, usi
         VecDeque::from([Chain { transfers: Vec::new(), last_node: source, received_weight: 0.0, cost: 0.0 }]);
     while let Some(chain) = chains.pop_front() {
         for &group_index in &layout.nodes[chain.last_node].group_indexes {
-            let Group { members, weight, .. } = &layout.groups[group_index];
+            let (members, weight) = (layout.groups[group_index].get_full_members(), &layout.groups[group_index].weight);
             if members[0] != chain.last_node || *weight == 0.0 || !layout.is_healthy(group_index) {
                 continue;
             }
@@ -110,15 +110,15 @@ fn select_move(layout: &mut Layout, receiver: usize, sources: &[usize], mean_wei
         for group_index in layout.nodes[source].group_indexes.clone() {
             let group = &layout.groups[group_index];
             if group.weight == 0.0
-                || difference <= MIN_DIFFERENCE_FACTOR * group.weight
+                || difference <= MIN_DIFFERENCE_FACTOR * group.compute_replica_weight(group.is_log_only(source))
                 || group.members.contains(&receiver)
-                || !layout.nodes[receiver].has_space_for(group)
+                || !layout.nodes[receiver].has_space_for(group, group.is_log_only(source))
                 || !layout.is_healthy(group_index)
             {
                 continue;
             }
             let other_members = group.list_other_members(source);
-            if layout.count_conflicts(receiver, &other_members) > layout.count_conflicts(source, &other_members) {
+            if layout.count_conflicts_as(receiver, group, source) > layout.count_conflicts_as(source, group, source) {
                 continue;
             }
             let (new_peer_count, exceeds_peer_limit) =

@@ -33,7 +33,7 @@ impl<'a> Distances<'a> {
 /// Gives each group whose leader is far from its quorum to the near member with the least leaderships.
 pub fn move_distant_leaders(layout: &mut Layout) {
     for group_index in 0..layout.groups.len() {
-        let members = layout.groups[group_index].members.clone();
+        let members = layout.groups[group_index].get_full_members().to_vec();
         if !layout.can_plan()
             || !layout.is_healthy(group_index)
             || measure_detour_ms(layout, &members, members[0]) <= MAX_DETOUR_MS
@@ -43,9 +43,9 @@ pub fn move_distant_leaders(layout: &mut Layout) {
         let candidates = members.iter().copied().filter(|&it| layout.nodes[it].is_fit && is_near(layout, &members, it));
         let get_weight = |member: &usize| layout.nodes[*member].leader_weight;
         if let Some(leader) = candidates.min_by(|left, right| get_weight(left).total_cmp(&get_weight(right))) {
-            let mut ordered_members = members.clone();
+            let mut ordered_members = layout.groups[group_index].members.clone();
             ordered_members.sort_by_key(|&member| (member != leader, !is_near(layout, &members, member)));
-            layout.set_members(group_index, ordered_members);
+            layout.set_members(group_index, ordered_members, &[]);
         }
     }
 }

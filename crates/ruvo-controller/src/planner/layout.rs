@@ -25,6 +25,8 @@ const MIN_MEAN_LOAD: f64 = 100.0;
 const MIN_KNOWN_SHARE: f64 = 0.75;
 /// A replica needs this many times its stored size, for compactions and for the error of the estimates.
 const SPACE_FACTOR: u64 = 2;
+/// The work of a log-only voter, as a fraction of a full replica's.
+const LOG_ONLY_WEIGHT_FACTOR: f64 = 0.5;
 
 pub struct Layout<'a> {
     pub map: &'a ClusterMap,
@@ -60,10 +62,13 @@ pub struct NodeLoad<'a> {
 
 pub struct Group<'a> {
     pub info: &'a ShardInfo,
-    /// The node indexes of the desired replicas.
+    /// The node indexes of the desired replicas, the full ones first.
     pub members: Vec<usize>,
-    /// The number of replicas that it should have.
+    /// Those of `members` that keep only the log.
+    log_only_members: Vec<usize>,
+    /// The number of replicas that it should have, and of the full ones among them.
     pub replica_count: usize,
+    pub full_replica_count: usize,
     /// Its share of the hash space.
     pub range_share: f64,
     /// Its share of the cluster's work: the mean of its shares of the hash space and of the load.
@@ -105,12 +110,20 @@ impl<'a> Layout<'a> {
             let range_share = if is_shard { (range.last - range.first) as f64 / u64::MAX as f64 } else { 0.0 };
             let is_split_postponed = reports.get(&info.shard_id).is_some_and(|report| report.has_large_backlog)
                 || info.replicas.iter().any(|&node_id| liveness.is_disk_low(node_id));
+            let find_indexes = |node_ids: &[NodeId]| node_ids.iter().map(|&id| find_node_index(map, id)).collect();
+            let replica_count = if is_shard { shard_replica_count } else { controller_replica_count };
             Group {
                 info,
                 awaits_split: info.parent_version.is_some()
                     || (info.is_splitting && info.target.is_none() && !is_split_postponed),
-                members: info.get_desired_replicas().iter().map(|&node_id| find_node_index(map, node_id)).collect(),
-                replica_count: if is_shard { shard_replica_count } else { controller_replica_count },
+                members: find_indexes(info.get_desired_replicas()),
+                log_only_members: find_indexes(&info.partition_voters(info.get_desired_replicas()).1),
+                replica_count,
+                full_replica_count: if is_shard {
+                    map.policy.count_full_replicas(replica_count)
+                } else {
+                    replica_count
+                },
                 range_share,
                 weight: range_share,
                 report: reports
@@ -139,7 +152,8 @@ impl<'a> Layout<'a> {
             if info.target.is_some() && layout.has_quorum(group_index) {
                 layout.move_count += 1;
                 for node_id in info.list_nodes().skip(info.replicas.len()) {
-                    layout.nodes[find_node_index(map, node_id)].add_incoming_replica(&layout.groups[group_index]);
+                    let required_bytes = layout.groups[group_index].count_required_bytes(info.is_log_only(node_id));
+                    layout.nodes[find_node_index(map, node_id)].add_incoming_replica(required_bytes);
                 }
             }
         }
@@ -157,9 +171,8 @@ impl<'a> Layout<'a> {
     }
 
     pub fn has_quorum(&self, group_index: usize) -> bool {
-        let replicas = &self.groups[group_index].info.replicas;
-        let available_count = replicas.iter().filter(|&&node_id| self.get_node(node_id).is_available).count();
-        2 * available_count > replicas.len()
+        let info = self.groups[group_index].info;
+        info.can_commit(&info.replicas, |node_id| self.get_node(node_id).is_available)
     }
 
     /// Whether the group may be changed for the sake of balance alone.
@@ -179,6 +192,12 @@ impl<'a> Layout<'a> {
         count_conflicts(self.nodes[node_index].info, members.iter().map(|&index| self.nodes[index].info))
     }
 
+    /// Returns the conflicts that `node_index` would have in the position of `member`.
+    pub fn count_conflicts_as(&self, node_index: usize, group: &Group, member: usize) -> Conflicts {
+        let other_members = group.list_other_members(member);
+        self.count_conflicts(node_index, &group.list_separated_members(&other_members, group.is_log_only(member)))
+    }
+
     /// Returns how many of `members` would be new peers of `node_index`, and whether a node would then have too many.
     pub fn count_new_peers(&self, node_index: usize, members: &[usize]) -> (usize, bool) {
         let is_new_peer = |index: usize, peer: usize| index != peer && !self.nodes[index].peers.contains_key(&peer);
@@ -188,16 +207,32 @@ impl<'a> Layout<'a> {
         (count_new(node_index), all_members().any(|index| count_new(index) > 0 && exceeds_limit(index)))
     }
 
-    /// Plans that the group has `members`, in that order of preference.
-    pub fn set_members(&mut self, group_index: usize, members: Vec<usize>) {
+    /// Plans that `receiver` takes the position and the role of `source`.
+    pub fn replace_member(&mut self, group_index: usize, source: usize, receiver: usize) {
+        let group = &self.groups[group_index];
+        let log_only_receiver = group.is_log_only(source).then_some(receiver);
+        self.set_members(group_index, group.replace_member(source, receiver), log_only_receiver.as_slice());
+    }
+
+    /// Plans that the group has `members`, in that order of preference. A node that its row lists keeps its role.
+    pub fn set_members(&mut self, group_index: usize, mut members: Vec<usize>, log_only_receivers: &[usize]) {
         self.remove_from_nodes(group_index);
         let group = &mut self.groups[group_index];
+        let mut info = group.info.clone();
+        let get_node_id = |index: &usize| self.map.nodes[*index].node_id;
+        let log_only_ids = log_only_receivers.iter().chain(&group.log_only_members).map(get_node_id);
+        info.log_only_nodes.extend(log_only_ids.filter(|&node_id| !group.info.has_node(node_id)));
+        let is_log_only = |index: &usize| info.is_log_only(get_node_id(index));
+        members.sort_by_key(is_log_only);
+        group.log_only_members = members.iter().copied().filter(is_log_only).collect();
         let joining_nodes = || members.iter().filter(|index| !group.members.contains(index));
-        joining_nodes().for_each(|&index| self.nodes[index].add_incoming_replica(group));
+        for index in joining_nodes() {
+            self.nodes[*index].add_incoming_replica(group.count_required_bytes(is_log_only(index)));
+        }
         self.move_count += joining_nodes().count();
         let desired: Vec<NodeId> = members.iter().map(|&index| self.nodes[index].info.node_id).collect();
         tracing::info!(shard_id = %group.info.shard_id, from = ?group.info.replicas, to = ?desired, "placing a shard");
-        self.delta.set_target(group.info, desired);
+        self.delta.set_target(&info, desired);
         (group.members, group.is_planned) = (members, true);
         self.add_to_nodes(group_index);
     }
@@ -239,22 +274,22 @@ impl<'a> Layout<'a> {
     }
 
     fn add_to_nodes(&mut self, group_index: usize) {
-        let Group { members, weight, .. } = &self.groups[group_index];
+        let group @ Group { members, weight, .. } = &self.groups[group_index];
         self.nodes[members[0]].leader_weight += weight;
         for &member in members {
             let node = &mut self.nodes[member];
-            node.weight += weight;
+            node.weight += group.compute_replica_weight(group.is_log_only(member));
             node.group_indexes.push(group_index);
             members.iter().filter(|&&peer| peer != member).for_each(|&peer| *node.peers.entry(peer).or_default() += 1);
         }
     }
 
     fn remove_from_nodes(&mut self, group_index: usize) {
-        let Group { members, weight, .. } = &self.groups[group_index];
+        let group @ Group { members, weight, .. } = &self.groups[group_index];
         self.nodes[members[0]].leader_weight -= weight;
         for &member in members {
             let node = &mut self.nodes[member];
-            node.weight -= weight;
+            node.weight -= group.compute_replica_weight(group.is_log_only(member));
             node.group_indexes.retain(|&index| index != group_index);
             node.peers.retain(|peer, shared_count| {
                 *shared_count -= usize::from(members.contains(peer));
@@ -274,8 +309,8 @@ impl NodeLoad<'_> {
         self.accepts_replicas() && self.incoming_count < MAX_INCOMING_COUNT
     }
 
-    pub fn has_space_for(&self, group: &Group) -> bool {
-        group.required_bytes <= self.spare_bytes
+    pub fn has_space_for(&self, group: &Group, is_log_only: bool) -> bool {
+        group.count_required_bytes(is_log_only) <= self.spare_bytes
     }
 
     /// Returns the fraction of its spare disk space that a replica of `group` would take.
@@ -283,13 +318,39 @@ impl NodeLoad<'_> {
         group.required_bytes as f64 / self.spare_bytes.max(1) as f64
     }
 
-    fn add_incoming_replica(&mut self, group: &Group) {
+    fn add_incoming_replica(&mut self, required_bytes: u64) {
         self.incoming_count += 1;
-        self.spare_bytes = self.spare_bytes.saturating_sub(group.required_bytes);
+        self.spare_bytes = self.spare_bytes.saturating_sub(required_bytes);
     }
 }
 
 impl Group<'_> {
+    pub fn is_log_only(&self, member: usize) -> bool {
+        self.log_only_members.contains(&member)
+    }
+
+    pub fn get_full_members(&self) -> &[usize] {
+        &self.members[..self.members.len() - self.log_only_members.len()]
+    }
+
+    /// Whether `node_id` may join in that role. A node that may still be a member would keep its earlier one.
+    pub fn permits_role(&self, node_id: NodeId, is_log_only: bool) -> bool {
+        !self.info.has_node(node_id) || self.info.is_log_only(node_id) == is_log_only
+    }
+
+    pub fn compute_replica_weight(&self, is_log_only: bool) -> f64 {
+        if is_log_only { self.weight * LOG_ONLY_WEIGHT_FACTOR } else { self.weight }
+    }
+
+    fn count_required_bytes(&self, is_log_only: bool) -> u64 {
+        if is_log_only { 0 } else { self.required_bytes }
+    }
+
+    /// Lists those of `members` whose failure domains a replica avoids. The full ones need a majority of their own.
+    pub fn list_separated_members(&self, members: &[usize], is_log_only: bool) -> Vec<usize> {
+        members.iter().copied().filter(|&member| is_log_only || !self.is_log_only(member)).collect()
+    }
+
     /// Returns the members other than `node_index`.
     pub fn list_other_members(&self, node_index: usize) -> Vec<usize> {
         self.members.iter().copied().filter(|&member| member != node_index).collect()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::layout::{Layout, NodeLoad, find_node_index};
+use super::layout::{Group, Layout, NodeLoad, find_node_index};
 use crate::failure_domain::Conflicts;
 use crate::{FailureDomain, NodeState};
 
@@ -28,7 +28,10 @@ pub fn replace_unwanted_replicas(layout: &mut Layout) {
             let is_draining = info.state != NodeState::Active;
             // A move to a draining node finishes first. Cancelling it could alternate with the reverse move forever.
             if is_joining(member) {
-                info.is_dead || is_disk_low || is_evicted || (is_draining && !is_available)
+                // The node was still a member as log-only, so the shard ignores the target.
+                let lacks_full_majority =
+                    group.is_log_only(member) && 2 * group.get_full_members().len() <= group.members.len();
+                info.is_dead || is_disk_low || is_evicted || (is_draining && !is_available) || lacks_full_majority
             } else {
                 is_draining || (info.is_dead && (replaces_dead_nodes || has_lasting_outage))
             }
@@ -36,13 +39,12 @@ pub fn replace_unwanted_replicas(layout: &mut Layout) {
         let unwanted_members = group.members.iter().copied().filter(is_unwanted);
         match unwanted_members.min_by_key(|&member| (!is_joining(member), !layout.nodes[member].info.is_dead)) {
             Some(member) if is_joining(member) => cancel_move(layout, group_index, member),
-            _ if group.info.target.is_none() && group.members.len() > group.replica_count => {
+            _ if group.info.target.is_none() && find_surplus_role(group, &group.members).is_some() => {
                 shrink_group(layout, group_index);
             }
             Some(member) if group.info.target.is_none() || layout.nodes[member].info.is_dead => {
-                let other_members = group.list_other_members(member);
-                if let Some(receiver) = select_receiver(layout, group_index, &other_members) {
-                    layout.set_members(group_index, layout.groups[group_index].replace_member(member, receiver));
+                if let Some(receiver) = select_replacement(layout, group_index, member) {
+                    layout.replace_member(group_index, member, receiver);
                 }
             }
             None if group.info.target.is_none() && group.members.len() < group.replica_count => {
@@ -67,17 +69,17 @@ pub fn replace_evicted_replicas(layout: &mut Layout) {
             layout.nodes[member].is_evicted && (layout.nodes[member].is_disk_low || replaces_slow_nodes)
         });
         let Some(member) = evicted_members.max_by_key(|&member| layout.nodes[member].is_disk_low) else { continue };
-        let other_members = group.list_other_members(member);
         if group.info.target.is_none()
             && group.info.cancelled_nodes.is_empty()
             && !group.awaits_split
             && !group.is_planned
             && layout.has_quorum(group_index)
-            && let Some(receiver) = select_receiver(layout, group_index, &other_members)
+            && let Some(receiver) = select_replacement(layout, group_index, member)
             && layout.nodes[receiver].is_fit
-            && layout.count_conflicts(receiver, &other_members) <= layout.count_conflicts(member, &other_members)
+            && let group = &layout.groups[group_index]
+            && layout.count_conflicts_as(receiver, group, member) <= layout.count_conflicts_as(member, group, member)
         {
-            layout.set_members(group_index, layout.groups[group_index].replace_member(member, receiver));
+            layout.replace_member(group_index, member, receiver);
         }
     }
 }
@@ -85,21 +87,21 @@ pub fn replace_evicted_replicas(layout: &mut Layout) {
 /// Moves a replica that shares a failure domain with another one of its group, if some node shares fewer.
 pub fn separate_replicas(layout: &mut Layout) {
     let mut min_conflicts = BTreeMap::new();
-    for group_index in 0..layout.groups.len() {
+    for (group_index, is_log_only) in (0..layout.groups.len()).flat_map(|index| [(index, false), (index, true)]) {
         if !layout.can_move() || !layout.is_healthy(group_index) {
             continue;
         }
         let group = &layout.groups[group_index];
-        let count_conflicts = |member| (layout.count_conflicts(member, &group.list_other_members(member)), member);
-        let (conflicts, member) =
-            group.members.iter().copied().map(count_conflicts).max().expect("a group has members");
-        let other_members = group.list_other_members(member);
-        let replica_count = group.members.len();
+        let members = group.members.iter().copied().filter(|&member| group.is_log_only(member) == is_log_only);
+        let Some((conflicts, member)) = members.map(|it| (layout.count_conflicts_as(it, group, it), it)).max() else {
+            continue;
+        };
+        let replica_count = if is_log_only { group.members.len() } else { group.get_full_members().len() };
         if conflicts > *min_conflicts.entry(replica_count).or_insert_with(|| find_min_conflicts(layout, replica_count))
-            && let Some(receiver) = select_receiver(layout, group_index, &other_members)
-            && layout.count_conflicts(receiver, &other_members) < conflicts
+            && let Some(receiver) = select_replacement(layout, group_index, member)
+            && layout.count_conflicts_as(receiver, &layout.groups[group_index], member) < conflicts
         {
-            layout.set_members(group_index, layout.groups[group_index].replace_member(member, receiver));
+            layout.replace_member(group_index, member, receiver);
         }
     }
 }
@@ -111,36 +113,53 @@ fn compute_max_failed_count(layout: &Layout) -> usize {
 /// Gives the position of the joining `member` back to a voter that was to leave. The next plan chooses again.
 fn cancel_move(layout: &mut Layout, group_index: usize, member: usize) {
     let group = &layout.groups[group_index];
-    let mut voters = group.info.replicas.iter().map(|&node_id| find_node_index(layout.map, node_id));
-    let members = match voters.find(|voter| !group.members.contains(voter)) {
-        Some(leaving_voter) => group.replace_member(member, leaving_voter),
+    let voters = group.info.replicas.iter().map(|&node_id| (node_id, find_node_index(layout.map, node_id)));
+    let leaving_voters = voters.filter(|(_, voter)| !group.members.contains(voter));
+    let members = match leaving_voters.min_by_key(|&(id, _)| !group.permits_role(id, group.is_log_only(member))) {
+        Some((_, leaving_voter)) => group.replace_member(member, leaving_voter),
         None => group.list_other_members(member),
     };
-    layout.set_members(group_index, members);
+    layout.set_members(group_index, members, &[]);
+}
+
+/// Returns whether the surplus ones among `members` are log-only, if there are any.
+fn find_surplus_role(group: &Group, members: &[usize]) -> Option<bool> {
+    let log_only_count = members.iter().filter(|&&member| group.is_log_only(member)).count();
+    if log_only_count > group.replica_count - group.full_replica_count {
+        Some(true)
+    } else {
+        (members.len() - log_only_count > group.full_replica_count).then_some(false)
+    }
 }
 
 /// Removes the surplus members: first those that do not serve, then those that share the most failure domains.
 fn shrink_group(layout: &mut Layout, group_index: usize) {
     let group = &layout.groups[group_index];
     let mut members = group.members.clone();
-    while members.len() > group.replica_count {
+    while let Some(is_log_only) = find_surplus_role(group, &members) {
+        let separated_members = group.list_separated_members(&members, is_log_only);
         let rank_member = |&member: &usize| {
             let node = &layout.nodes[member];
-            (!node.info.is_active(), !node.is_available, layout.count_conflicts(member, &members))
+            (!node.info.is_active(), !node.is_available, layout.count_conflicts(member, &separated_members))
         };
         // Of equal members, the least preferred one goes.
-        let surplus_member = members.iter().copied().max_by_key(rank_member);
+        let candidates = members.iter().copied().filter(|&member| group.is_log_only(member) == is_log_only);
+        let surplus_member = candidates.max_by_key(rank_member);
         members.retain(|&member| Some(member) != surplus_member);
     }
-    layout.set_members(group_index, members);
+    layout.set_members(group_index, members, &[]);
 }
 
 /// Adds all missing members at once, unless the group would then tolerate fewer losses. Four replicas in three zones do.
 fn grow_group(layout: &mut Layout, group_index: usize) {
-    let mut members = layout.groups[group_index].members.clone();
-    while members.len() < layout.groups[group_index].replica_count {
-        let Some(receiver) = select_receiver(layout, group_index, &members) else { return };
+    let group = &layout.groups[group_index];
+    let (mut members, mut log_only_receivers) = (group.members.clone(), Vec::new());
+    let missing_full_count = group.full_replica_count - group.get_full_members().len();
+    for added_count in 0..group.replica_count - members.len() {
+        let is_log_only = added_count >= missing_full_count;
+        let Some(receiver) = select_receiver(layout, group_index, &members, is_log_only) else { return };
         members.push(receiver);
+        log_only_receivers.extend(is_log_only.then_some(receiver));
     }
     let tolerates_loss = |domain: FailureDomain, members: &[usize]| {
         domain.is_loss_tolerable(members.len(), &Vec::from_iter(members.iter().map(|&it| layout.nodes[it].info)))
@@ -148,20 +167,31 @@ fn grow_group(layout: &mut Layout, group_index: usize) {
     let is_kept =
         |domain| tolerates_loss(domain, &members) || !tolerates_loss(domain, &layout.groups[group_index].members);
     if FailureDomain::ALL.into_iter().all(is_kept) {
-        layout.set_members(group_index, members);
+        layout.set_members(group_index, members, &log_only_receivers);
     }
+}
+
+fn select_replacement(layout: &mut Layout, group_index: usize, member: usize) -> Option<usize> {
+    let group = &layout.groups[group_index];
+    select_receiver(layout, group_index, &group.list_other_members(member), group.is_log_only(member))
 }
 
 /// Returns the best node with space to join `other_members`: the safest, then a fit one, then one within the peer limit,
 /// then the least loaded. A lack of spare disk space raises a node's load by up to a factor of 2.
 ///
 /// Returns `None` while all of the safest nodes are busy, since a move to another one would have to be repeated.
-fn select_receiver(layout: &mut Layout, group_index: usize, other_members: &[usize]) -> Option<usize> {
+fn select_receiver(
+    layout: &mut Layout,
+    group_index: usize,
+    other_members: &[usize],
+    is_log_only: bool,
+) -> Option<usize> {
     if !layout.can_move() {
         return None;
     }
     layout.evaluate_without(group_index, |layout| {
         let group = &layout.groups[group_index];
+        let separated_members = group.list_separated_members(other_members, is_log_only);
         let rank_node = |index: usize| {
             let node = &layout.nodes[index];
             let (new_peer_count, exceeds_peer_limit) = layout.count_new_peers(index, other_members);
@@ -169,7 +199,7 @@ fn select_receiver(layout: &mut Layout, group_index: usize, other_members: &[usi
             let cost = weight * (1.0 + node.compute_space_share(group));
             (
                 (
-                    layout.count_conflicts(index, other_members),
+                    layout.count_conflicts(index, &separated_members),
                     !node.is_fit,
                     !node.can_receive_now(),
                     exceeds_peer_limit,
@@ -180,7 +210,8 @@ fn select_receiver(layout: &mut Layout, group_index: usize, other_members: &[usi
         };
         let candidates = (0..layout.nodes.len())
             .filter(|index| layout.nodes[*index].accepts_replicas() && !group.members.contains(index))
-            .filter(|index| layout.nodes[*index].has_space_for(group) && !other_members.contains(index));
+            .filter(|index| layout.nodes[*index].has_space_for(group, is_log_only) && !other_members.contains(index))
+            .filter(|index| group.permits_role(layout.nodes[*index].info.node_id, is_log_only));
         let best =
             candidates.map(rank_node).min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
         best.map(|(_, _, index)| index).filter(|&index| layout.nodes[index].can_receive_now())

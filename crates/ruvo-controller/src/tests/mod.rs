@@ -2,6 +2,7 @@
 
 mod eviction;
 mod gossip;
+mod log_only_voters;
 mod planning;
 mod progress;
 mod regions;
@@ -133,6 +134,7 @@ impl Model {
                     first_hash: range.first,
                     last_hash: range.last,
                     voters: if has_moved { group.get_desired_replicas() } else { &group.replicas }.clone(),
+                    log_only_nodes: group.log_only_nodes.clone(),
                     met_target_version: (has_moved || group.target.is_none()).then_some(group.target_version),
                     encoded: Vec::new(),
                 },

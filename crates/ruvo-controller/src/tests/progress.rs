@@ -18,6 +18,7 @@ fn plan_split() -> (ClusterMap, u64) {
 
 fn build_configuration(version: u64, first_hash: u64, last_hash: u64) -> ConfigurationReport {
     ConfigurationReport {
+        log_only_nodes: Vec::new(),
         version,
         first_hash,
         last_hash,

@@ -99,8 +99,14 @@ impl ControlView<'_> {
                     .as_ref()
                     .is_some_and(|it| !self.context.cluster_map.has_controller_epoch(it.epoch));
             if is_local && group.target_version > 0 && !is_recovery_unrecorded {
-                let voters = group.get_desired_replicas().clone();
-                self.context.replication.set_target_members(group.shard_id, group.target_version, voters);
+                let (full_ids, log_only_ids) = group.partition_voters(group.get_desired_replicas());
+                let replication = &mut self.context.replication;
+                replication.set_target_with_log_only_voters(
+                    group.shard_id,
+                    group.target_version,
+                    &full_ids,
+                    &log_only_ids,
+                );
             }
         }
     }
@@ -131,5 +137,6 @@ pub fn build_configuration(cluster_map: &ClusterMap, group: &ShardInfo) -> Optio
         let child_hash = range.last.checked_add(1).filter(|_| group.is_splitting);
         HashRange { last: child_hash.map_or(range.last, |hash| cluster_map.find_range(hash).last), ..range }
     });
-    Some(Configuration::new(range, &group.replicas))
+    let (full_ids, log_only_ids) = group.partition_voters(&group.replicas);
+    Some(Configuration::new_with_log_only_voters(range, &full_ids, &log_only_ids))
 }

@@ -104,6 +104,7 @@ fn build_shard_report(
             first_hash: range.first,
             last_hash: range.last,
             voters: configuration.list_voters().collect(),
+            log_only_nodes: configuration.list_members().filter(|&node| configuration.is_log_only(node)).collect(),
             met_target_version: configuration.is_settled().then(|| configuration.target_version()),
             encoded: configuration.encode_to_vec(),
         }

@@ -43,12 +43,17 @@ impl Node {
         });
         let controller = self.control.find_controller_epoch().map(|epoch| describe_group(CONTROLLER_SHARD_ID, epoch));
         let shards: Vec<ShardStatus> = shards.chain(controller).collect();
+        let log_only_ids =
+            self.context.replication.list_shards().filter(|&id| self.context.replication.is_log_only(id));
+        let log_only_shards = Vec::from_iter(log_only_ids.map(|shard_id| describe_group(shard_id, 0)));
         let is_ready = |shard: &ShardStatus| {
             shard.is_available() && !shard.replica.is_commit_stalled && shard.voters.contains(&self.context.node_id)
         };
         let has_group = |group: &ShardInfo| match group.parent_version {
-            Some(_) => self.shards.find_local_shard(group.first_hash).is_some(),
-            None => shards.iter().any(|shard| shard.shard_id == group.shard_id),
+            Some(_) => {
+                self.shards.find_local_shard(group.first_hash).is_some() || group.is_log_only(self.context.node_id)
+            }
+            None => shards.iter().chain(&log_only_shards).any(|shard| shard.shard_id == group.shard_id),
         };
         let groups = self.context.cluster_map.list_node_groups(self.context.node_id);
         let missing_replica_count = groups.filter(|group| !has_group(group)).count();
@@ -65,7 +70,7 @@ impl Node {
             ready: is_complete
                 && !self.control.is_stopped()
                 && !self.control.has_just_rebooted(self.context.now.instant)
-                && shards.iter().all(is_ready),
+                && shards.iter().chain(&log_only_shards).all(is_ready),
             map_version: self.context.cluster_map.version,
             is_map_unconfirmed: !self.control.is_stored_map_confirmed(),
             missing_replica_count,
@@ -91,6 +96,7 @@ impl Node {
             stage_durations: self.context.stages.durations.clone(),
             replication: self.context.replication.counters(),
             shards,
+            log_only_shards,
         }
     }
 

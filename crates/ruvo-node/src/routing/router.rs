@@ -60,7 +60,7 @@ impl Router {
     pub fn list_replicas(&self, key: RouteKey, map: &ClusterMap) -> (Option<NodeId>, Vec<NodeId>) {
         let leader =
             self.routes.get(&key).map_or_else(|| guess_leader(key, map, &self.failed_nodes), |route| route.leader);
-        (leader, map.find_shard(key.0).list_nodes().filter(|&node_id| Some(node_id) != leader).collect())
+        (leader, map.find_shard(key.0).list_full_nodes().filter(|&node_id| Some(node_id) != leader).collect())
     }
 
     /// Returns the nodes to ask for the shard's leader now. While it has one, they are one follower at a time: the
@@ -174,7 +174,7 @@ impl Router {
 
 /// Returns the most preferred replica that is not known to have failed. That one campaigns first.
 fn guess_leader(key: RouteKey, map: &ClusterMap, failed_nodes: &BTreeMap<NodeId, Instant>) -> Option<NodeId> {
-    map.find_shard(key.0).list_nodes().find(|node_id| {
+    map.find_shard(key.0).list_full_nodes().find(|node_id| {
         !failed_nodes.contains_key(node_id) && map.find_node(*node_id).is_some_and(|node| !node.is_dead)
     })
 }

@@ -29,7 +29,7 @@ impl ShardsView<'_> {
             sources.extend(replica.leader.map(|leader| ((shard_id, range.first), vec![leader])));
             // The routes of these rows follow the replica's own leader. Of a row's nodes, only its leader answers.
             let children = &map.shards[map.find_shard_index(range.first) + 1..=map.find_shard_index(range.last)];
-            sources.extend(children.iter().map(|row| ((shard_id, row.first_hash), row.list_nodes().collect())));
+            sources.extend(children.iter().map(|row| ((shard_id, row.first_hash), row.list_full_nodes().collect())));
         }
         let later_sources = sources.range((Bound::Excluded(self.state.last_trim_source), Bound::Unbounded));
         let Some((&(shard_id, first_hash), node_ids)) = later_sources.chain(&sources).next() else { return };

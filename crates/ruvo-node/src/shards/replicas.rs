@@ -108,7 +108,8 @@ impl ShardsView<'_> {
 
     pub fn update_replica_nodes(&mut self, shard_id: ShardId) {
         let replica = self.state.get_replica_mut(shard_id);
-        replica.nodes = self.context.replication.configuration(shard_id).list_voters().collect();
+        let configuration = self.context.replication.configuration(shard_id);
+        replica.nodes = configuration.list_voters().filter(|&node_id| !configuration.is_log_only(node_id)).collect();
     }
 
     pub fn update_replica_status(&mut self, shard_id: ShardId) {

@@ -229,7 +229,7 @@ impl ShardsView<'_> {
             accounts.changes.values().filter(|last| connected_id.is_some() || !last.is_from_peer)
         {
             let shard = self.context.cluster_map.find_shard(change.account_id.shard_hash());
-            let node_ids = connected_id.map_or_else(|| shard.list_nodes().collect(), |node_id| vec![node_id]);
+            let node_ids = connected_id.map_or_else(|| shard.list_full_nodes().collect(), |node_id| vec![node_id]);
             for node_id in node_ids.into_iter().filter(|&node_id| node_id != self.context.node_id) {
                 let message = ruvo_controller::encode_json(change).into();
                 self.context.output.send_to_peer(node_id, peer_message::Kind::RestoredChange(message));

@@ -96,11 +96,11 @@ impl RelayStatus {
         if self.node.bootstrap_conflict.as_ref().is_some_and(|conflict| conflict.is_stopped) {
             return Some("stopped by nodes from another bootstrap; see `ruvo admin status`".to_owned());
         }
-        let unavailable_shards: Vec<_> = self.node.shards.iter().filter(|shard| !shard.is_available()).collect();
+        let unavailable_shards: Vec<_> = self.node.list_replicas().filter(|shard| !shard.is_available()).collect();
         let Some(&shard) = unavailable_shards.first() else {
             return (!self.node.ready).then(|| describe_pending_change(&self.node));
         };
-        let (unavailable_count, count) = (unavailable_shards.len(), self.node.shards.len());
+        let (unavailable_count, count) = (unavailable_shards.len(), self.node.list_replicas().count());
         let state = describe_unavailable_replica(shard);
         Some(format!("{unavailable_count} of {count} replicas are not ready, and the first {state}"))
     }
@@ -116,7 +116,7 @@ fn describe_pending_change(node: &NodeStatus) -> String {
                 their peer ports"
             .to_owned();
     }
-    match node.shards.iter().find(|shard| !shard.voters.contains(&node.node_id)) {
+    match node.list_replicas().find(|shard| !shard.voters.contains(&node.node_id)) {
         Some(shard) => format!("shard {} is moving to or from it, which needs no action", shard.shard_id),
         None => "it waits for a shard's leader to add its replica; if that lasts, check the peer ports".to_owned(),
     }

@@ -26,10 +26,6 @@ impl Replication {
 
     /// Like [`Self::set_target_members`], with further voters that keep only the log. A present member keeps its role, and
     /// the leader ignores a target whose full replicas would then be no majority.
-    ///
-    /// Two such voters give three replicas the tolerance of reboots that five have, without their stores. No node passes
-    /// any yet, since the map, backups and the operator's commands take every replica for a full one. Enable them once
-    /// those do not, and their cost is measured: `journal/log-only-voters.md`.
     pub fn set_target_with_log_only_voters(
         &mut self,
         shard: ShardId,

@@ -36,6 +36,8 @@ pub struct ReplicaView {
     pub range: HashRange,
     /// The sets of which a commit needs a majority in that configuration.
     pub voter_sets: Vec<Vec<NodeId>>,
+    /// The members that keep only the log. They know no epoch, so their views have the oracle's.
+    pub log_only_ids: Vec<NodeId>,
     /// The bootstrap of the node's map.
     pub bootstrap_id: Option<u64>,
     /// The last node in that map.
@@ -92,7 +94,7 @@ struct RangeModel {
     commit_term: u64,
     /// During a risk, the undamaged voters that had the latest configuration at its start, and their leaders.
     survivor_ids: BTreeSet<NodeId>,
-    /// The sets of which a commit needs a majority: two in a joint configuration.
+    /// The sets of which a commit needs a majority: two in a joint configuration, and the full replicas of each.
     voter_sets: Vec<Vec<NodeId>>,
     first_voters: Vec<NodeId>,
     /// The disks that have not caught up with this range since their damage, each with the commit index at that time.
@@ -139,7 +141,7 @@ impl DurabilityOracle {
                 commit_index: 0,
                 commit_term: 0,
                 survivor_ids: BTreeSet::new(),
-                voter_sets: vec![shard.replicas.clone()],
+                voter_sets: add_full_replica_sets(std::slice::from_ref(&shard.replicas), &shard.log_only_nodes),
                 first_voters: shard.replicas.clone(),
                 damages: BTreeMap::new(),
                 undetected_ids: BTreeSet::new(),
@@ -379,13 +381,14 @@ impl DurabilityOracle {
                 continue;
             }
             let identify = |ReplicaView { status, .. }: &ReplicaView| {
-                (status.shard_id, status.epoch, status.replica.term, status.replica.leader)
+                (status.shard_id, status.replica.term, status.replica.leader)
             };
-            let is_following = |(_, view): &(NodeId, &ReplicaView)| {
+            let is_following = |(node_id, view): &(NodeId, &ReplicaView)| {
                 // A longer log is from the lost history, and its proof has yet to reach the leader.
                 view.status.replica.last_index <= leader.status.replica.last_index
                     && view.is_caught_up(leader.status.replica.commit_index)
                     && identify(view) == identify(leader)
+                    && (view.status.epoch == leader.status.epoch || view.log_only_ids.contains(node_id))
             };
             let has_view = |voter: &NodeId| views.iter().any(|(node_id, _)| node_id == voter);
             let voters = &leader.status.voters;
@@ -620,9 +623,18 @@ impl RangeModel {
         let identity = (view.status.shard_id, view.range, view.status.configuration_version);
         if identity != (self.shard_id, self.shard_range, self.version) || self.is_at_risk() {
             (self.shard_id, self.shard_range, self.version) = identity;
-            self.voter_sets.clone_from(&view.voter_sets);
+            self.voter_sets = add_full_replica_sets(&view.voter_sets, &view.log_only_ids);
         }
     }
+}
+
+/// Returns `voter_sets`, and the full replicas of each one that has log-only voters. A commit needs a majority of those too.
+fn add_full_replica_sets(voter_sets: &[Vec<NodeId>], log_only_ids: &[NodeId]) -> Vec<Vec<NodeId>> {
+    let add_full_replicas = |voters: Vec<NodeId>| {
+        let full_ids = Vec::from_iter(voters.iter().copied().filter(|node_id| !log_only_ids.contains(node_id)));
+        (full_ids.len() < voters.len()).then_some(full_ids).into_iter().chain([voters])
+    };
+    voter_sets.iter().cloned().flat_map(add_full_replicas).collect()
 }
 
 fn find_view(views: &[Vec<ReplicaView>], node_id: NodeId, hash: u64) -> Option<&ReplicaView> {

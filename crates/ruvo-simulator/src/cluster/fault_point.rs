@@ -130,7 +130,13 @@ impl Cluster {
     /// Checks the node's replicas after a round, and interrupts it if one of them is at the armed point.
     pub(super) fn monitor_replicas(&mut self, node_id: NodeId) -> CheckResult {
         let Some(process) = &self.hosts[node_id.0 as usize].process else { return Ok(()) };
-        let (shards, point) = (process.node.status().shards, self.armed_point.map(|(point, _)| point));
+        let (status, point) = (process.node.status(), self.armed_point.map(|(point, _)| point));
+        let mut shards = status.shards;
+        for mut shard in status.log_only_shards {
+            // Only a state has an epoch.
+            shard.epoch = self.oracle.get_epoch(shard.range.expect("the controller has only full replicas").first);
+            shards.push(shard);
+        }
         let map = process.node.cluster_map();
         let (bootstrap_id, last_node_id) = (map.find_bootstrap_id(), map.nodes.last().map_or(node_id, |it| it.node_id));
         let is_confirmed = !map.recoveries.is_empty() && bootstrap_id == self.first_bootstrap_id;
@@ -145,6 +151,7 @@ impl Cluster {
             let configuration = process.node.configuration(status.shard_id);
             views.extend(status.range.map(|range| ReplicaView {
                 voter_sets: configuration.list_quorum_sets().collect(),
+                log_only_ids: configuration.list_members().filter(|&id| configuration.is_log_only(id)).collect(),
                 status,
                 range,
                 bootstrap_id,

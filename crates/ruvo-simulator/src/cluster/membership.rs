@@ -1,5 +1,7 @@
 //! Which hosts belong to the cluster, and whether it has finished changing.
 
+use std::collections::BTreeSet;
+
 use ruvo_controller::{ClusterMap, NodeState, REPLICA_COUNT};
 use ruvo_protocol::NodeId;
 
@@ -169,7 +171,10 @@ impl Cluster {
                 return Some(format!("the controller to notice that node {node_id} is back"));
             } else if node.state == NodeState::Draining && can_drain && !shard_ids.is_empty() {
                 return Some(format!("node {node_id} to give up {shard_ids:?}"));
-            } else if !process.node.status().shards.iter().map(|shard| shard.shard_id).eq(shard_ids.iter().copied()) {
+            } else if !BTreeSet::from_iter(process.node.status().list_replicas().map(|it| it.shard_id))
+                .iter()
+                .eq(&shard_ids)
+            {
                 return Some(format!("node {node_id} to have exactly {shard_ids:?}"));
             }
         }

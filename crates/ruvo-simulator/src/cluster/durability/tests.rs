@@ -9,7 +9,7 @@ const COMMIT_INDEX: u64 = 50;
 
 fn build_map(shard_replica_count: usize) -> ClusterMap {
     let map = Scenario::generate_with_default_limits(6, &mut Random::new(0)).cluster_map;
-    let policy = Policy { shard_replica_count, ..map.policy };
+    let policy = Policy { shard_replica_count, has_log_only_voters: false, ..map.policy };
     ClusterMap::new(map.cluster_id, map.retention, map.token_public_key, map.nodes, policy)
 }
 
@@ -57,6 +57,7 @@ fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, lea
         status,
         range,
         voter_sets: vec![shard.replicas.clone()],
+        log_only_ids: Vec::new(),
         bootstrap_id: None,
         last_node_id,
         mapped_ids,
