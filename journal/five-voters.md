@@ -69,7 +69,7 @@ majority was the first idea. But when three first nodes return with old disks be
 
 ## Measurements
 
-Six nodes with one core each ran 20,000 operations per second. These are three alternating runs on a busy machine, which explains the tails.
+Six nodes with one core each ran 20,000 operations per second. These are three alternating runs on a busy machine, which explains the tails. [Later runs](log-only-voters.md#cost-and-the-default) chose the default.
 
 | Replicas | 3 | 5 |
 |---|---|---|

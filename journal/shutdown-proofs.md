@@ -33,4 +33,7 @@ together with the condition `recovering`. The holders and the voter are a quorum
 
 A disk whose sync counter is intact needs no proof. It only has to revoke one, for which any answer of one holder is enough, even after that holder's restart.
 
+Such a fence does not count as a recovery for the child of a split that the replica has yet to write. At first it did, and 2 of 9,000 seeds started a needless epoch in a child.
+After a reboot the child still surveys all voters: the tickets cover only the parent, and another copy of the disk may have run the child.
+
 The counter itself is not needed. A disk that has the record has everything before it, because the WAL has no gaps and each record names the store's commits.

@@ -18,7 +18,8 @@ pub struct Policy {
     /// The widest shards are split until there are this many for each active node.
     pub shards_per_node: usize,
     /// The replicas of each shard, where the topology permits: 3 or 5. With 5, a shard serves after any reboots while one
-    /// replica is dead, at 5/3 of the disk space and more CPU time, which is why the default is 3 (`journal/five-voters.md`).
+    /// replica is dead, at 5/3 of the disk space. Sparse traffic then costs up to a third of the operations per CPU second,
+    /// which is why the default is 3 (`journal/log-only-voters.md`).
     #[serde(skip_serializing_if = "is_min_replica_count")]
     pub shard_replica_count: usize,
     /// Whether two of five replicas keep only the log. The shard then needs two of the other three.

@@ -93,6 +93,9 @@ pub(crate) struct Fences {
     pub resumption: Option<Resumption>,
     #[prost(message, optional, tag = "7")]
     pub lost_terms: Option<LostTerms>,
+    /// If the last fence only revoked the proof of a disk that was current, the fence of the last real recovery, or 0.
+    #[prost(uint64, optional, tag = "8")]
+    pub previous_recovery_term: Option<u64>,
 }
 
 /// The end of a survey with a majority of rebooted disks.

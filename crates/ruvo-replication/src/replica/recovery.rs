@@ -58,16 +58,6 @@ impl Recovery {
         }
     }
 
-    /// Returns the condition in which the child of the split at `position` starts.
-    pub fn find_inherited_condition(&self, position: LogPosition) -> ReplicaCondition {
-        self.condition.max(match position.term {
-            term if term < self.fences.loss_term => ReplicaCondition::Lost,
-            term if term < self.fences.bootstrap_term => ReplicaCondition::Bootstrapped,
-            term if term < self.fences.recovery_term => ReplicaCondition::Recovering,
-            _ => ReplicaCondition::Intact,
-        })
-    }
-
     pub fn is_intact(&self) -> bool {
         self.condition == ReplicaCondition::Intact
     }
@@ -238,9 +228,7 @@ impl Replica {
         context: &mut Context,
     ) {
         let Report { condition, last_position, target, recovery_id, active_configuration, .. } = self.build_report();
-        // A replica that only waits to revoke its proof has forgotten nothing.
-        let is_disk_current = self.shutdown.proof.as_ref().is_some_and(|proof| !proof.has_rebooted);
-        let condition = if is_disk_current { ReplicaCondition::Intact } else { condition };
+        let condition = if self.shutdown.is_disk_current() { ReplicaCondition::Intact } else { condition };
         let response = RecoveryResponse {
             nonce,
             condition: condition.into(),
@@ -301,9 +289,25 @@ impl Replica {
         }
     }
 
+    /// Returns the condition in which the child of the split at `position` starts.
+    pub(super) fn find_inherited_condition(&self, position: LogPosition) -> ReplicaCondition {
+        let Recovery { condition, fences, .. } = self.recovery;
+        let has_only_proof = condition == ReplicaCondition::Recovering && self.shutdown.is_disk_current();
+        let condition = if has_only_proof { ReplicaCondition::Intact } else { condition };
+        condition.max(match position.term {
+            term if term < fences.loss_term => ReplicaCondition::Lost,
+            term if term < fences.bootstrap_term => ReplicaCondition::Bootstrapped,
+            term if term < fences.previous_recovery_term.unwrap_or(fences.recovery_term) => {
+                ReplicaCondition::Recovering
+            }
+            _ => ReplicaCondition::Intact,
+        })
+    }
+
     pub(super) fn finish_recovery_if_caught_up(&mut self, context: &mut Context) {
         let Some(target) = self.recovery.target else { return };
-        if self.rank_log(self.raft.persisted_index()) >= target {
+        // An old disk with another role is about to be discarded.
+        if self.rank_log(self.raft.persisted_index()) >= target && !self.has_other_role() {
             tracing::info!(shard = %self.shard, condition = ?self.recovery.condition, "the replica has recovered");
             self.recovery = Recovery::new(ReplicaCondition::Intact, self.recovery.fences);
             self.require_write(context);
@@ -476,6 +480,8 @@ impl Replica {
         let target = if starts_empty { LogPosition { term: fence_term, index: 1 } } else { target };
         tracing::info!(shard = %self.shard, ?target, fence_term, starts_generation, "the replica catches up");
         let Recovery { condition, mut fences, .. } = self.recovery;
+        let previous_recovery_term = fences.previous_recovery_term.unwrap_or(fences.recovery_term);
+        fences.previous_recovery_term = self.shutdown.is_disk_current().then_some(previous_recovery_term);
         (fences.recovery_term, fences.has_conflict) = (fence_term, false);
         match condition {
             ReplicaCondition::Lost => fences.loss_term = fence_term,

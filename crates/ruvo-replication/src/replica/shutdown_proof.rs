@@ -48,6 +48,11 @@ impl Shutdown {
         Self { proof, has_written_proof: false, received_tickets: BTreeMap::new(), held_tickets: BTreeMap::new() }
     }
 
+    /// Whether the replica only waits to revoke its proof, and has forgotten nothing.
+    pub fn is_disk_current(&self) -> bool {
+        self.proof.as_ref().is_some_and(|proof| !proof.has_rebooted)
+    }
+
     pub fn record_ticket(&mut self, holder: NodeId, ticket: u64) {
         self.received_tickets.insert(holder, ticket);
     }

@@ -138,7 +138,7 @@ impl Replica {
     ) -> Vec<NewReplica> {
         let skipped_splits = configuration.splits().iter().filter(|split| {
             !self.membership.checkpointed.splits().contains(split)
-                && self.recovery.find_inherited_condition(split.position) != ReplicaCondition::Lost
+                && self.find_inherited_condition(split.position) != ReplicaCondition::Lost
         });
         let claim_empty_child = |split| {
             let checkpoint = Checkpoint { state_id: context.allocate_state_id(), ..Checkpoint::default() };
@@ -156,7 +156,7 @@ impl Replica {
         context.claims.insert(shard, ShardClaim::Pending(configuration.clone()));
         let mut record = ReplicaRecord::new(0, checkpoint, configuration);
         record.is_log_only = self.is_log_only();
-        record.set_initial_condition(self.recovery.find_inherited_condition(split.position));
+        record.set_initial_condition(self.find_inherited_condition(split.position));
         Some(NewReplica { shard, record, starts_election: false })
     }
 }

@@ -175,6 +175,21 @@ fn log_only_voters_are_removed_and_added_and_a_node_returns_in_another_role() {
 }
 
 #[test]
+fn old_disk_of_a_former_log_only_voter_never_counts_as_an_intact_full_replica() {
+    let mut cluster = start_cluster(1);
+    let image = cluster.machines[4].disk.save_image();
+    move_shard(&mut cluster, &[0, 1, 2], 0);
+    move_shard(&mut cluster, &[0, 1, 4], 0);
+    run_load(&mut cluster, 500);
+    reboot_nodes(&mut cluster, &[4]);
+    cluster.machines[4].disk.restore_image(&image);
+    cluster.start_node_without_map(4);
+    cluster.step_until(10_000, |cluster| cluster.get_status(4, SHARD).is_some() && is_intact(cluster, 4));
+    assert!(!cluster.get_process(4).replication.is_log_only(SHARD));
+    assert_no_loss(&mut cluster);
+}
+
+#[test]
 fn child_of_a_split_has_the_same_log_only_voters() {
     let mut cluster = start_cluster(1);
     let child = cluster.map.request_split(SHARD, build_initial_range(SHARD).last / 2 + 1).unwrap();

@@ -11,6 +11,7 @@ use crate::checker::BUCKET_SHIFT;
 use crate::cluster::Cluster;
 use crate::moves::{measure_max_stall, set_target, start_sparse_cluster, synchronize_maps};
 use crate::scenarios::{SHARD, bootstrap_node_again, run_load, wipe_node, write_checkpoints};
+use crate::shutdown_proofs::shut_down_node;
 
 const FIRST_HASH: u64 = 4 << BUCKET_SHIFT;
 
@@ -461,4 +462,24 @@ fn a_replica_reports_a_committed_split_until_it_has_created_the_child() {
     cluster.update_node(2, |process, _| process.replication.set_apply_paused(SHARD, false));
     cluster.run_until(1000, |cluster| cluster.get_status(2, child).is_some());
     assert!(!cluster.get_process(2).replication.has_unapplied_split(SHARD));
+}
+
+#[test]
+fn a_split_that_is_written_after_a_clean_restart_creates_a_child_that_needs_no_dead_voter() {
+    for (is_rebooted, expected_condition) in [(false, ReplicaCondition::Intact), (true, ReplicaCondition::Recovering)] {
+        let mut cluster = start_sparse_cluster(1, Options::default());
+        cluster.stop_node(2, true);
+        cluster.update_node(1, |process, _| process.replication.set_apply_paused(SHARD, true));
+        let child = start_split(&mut cluster);
+        cluster.run_for(300);
+        shut_down_node(&mut cluster, 1);
+        if is_rebooted {
+            cluster.machines[1].disk.reboot();
+        }
+        cluster.start_node_without_map(1);
+        cluster.run_for(3000);
+        assert_eq!(cluster.get_status(1, SHARD).unwrap().condition, ReplicaCondition::Intact);
+        assert_eq!(cluster.get_status(1, child).unwrap().condition, expected_condition);
+        assert_eq!(cluster.list_leaders(child).is_empty(), is_rebooted);
+    }
 }

@@ -205,3 +205,36 @@ async fn restored_nodes_load_the_shards_that_returning_nodes_reveal() {
     recipient.catch_up().await;
     assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..10));
 }
+
+#[tokio::test]
+async fn shards_with_log_only_voters_survive_a_power_loss_and_are_restored_from_a_backup() {
+    let cluster = TestCluster::start_with(|options| (options.node_count, options.spec.policy.shards_per_node) = (6, 1));
+    let (mut sender, mut recipient) =
+        (cluster.create_device(ShardId(0)).await, cluster.create_device(ShardId(1)).await);
+    recipient.disconnect().await;
+    cluster.run_admin(&["set-policy", "shard_replica_count=5", "has_log_only_voters=true"]);
+    sender.send_messages(&[recipient.account_id()], 0..10).await;
+    let has_log_only_voters = || {
+        let statuses = (0..6).filter_map(|index| cluster.get_node_state(index)).filter(|it| it.ready);
+        statuses.map(|status| status.log_only_shards.len()).sum::<usize>() == 12
+            && cluster.administrator().fetch_cluster_map().shards.iter().all(|shard| shard.is_settled())
+    };
+    wait_until("two log-only voters of each shard", has_log_only_voters);
+
+    let dead_index = cluster.find_leader(ShardId(0)).index();
+    cluster.apply_to_nodes(LocalNode::simulate_reboot).unwrap();
+    cluster.nodes().iter().filter(|node| node.index() != dead_index).for_each(|node| node.start().unwrap());
+    sender.send_messages(&[recipient.account_id()], 10..20).await;
+    sender.disconnect().await;
+    cluster.start_stopped_nodes();
+
+    let backup_path = cluster.directory().join("backup");
+    create_backup(&cluster, &backup_path);
+    cluster.apply_to_nodes(LocalNode::kill).unwrap();
+    restore_backup(&cluster, cluster.nodes(), backup_path.to_str().unwrap());
+    cluster.start_stopped_nodes();
+    wait_until("the log-only voters to join again", has_log_only_voters);
+    recipient.allows_epoch_change = true;
+    recipient.catch_up().await;
+    assert_eq!(recipient.received[&sender.account_id()], Vec::from_iter(0..20));
+}
