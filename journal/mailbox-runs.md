@@ -62,3 +62,48 @@ feature version 4. Backups with runs have version 3, since 0.2.0 would ignore th
 - `RUVOBK02` and `RUVOBK03` differ in one bit, and the test that flips each bit of a backup found that no checksum covered it.
 - A reader remembers the run at which it continues. A peek outlives the replacement of its replica by a snapshot, whose runs have other
   numbers, so that hint names its state.
+- A snapshot's chunk used to have at least one whole value. With parts of runs, the simulator's limit of 256 bytes made one body take 500 round
+  trips, and 3 of 1,500 seeds missed their deadline. A part now has at least 128 KiB, and none of the next 4,000 seeds did.
+- The cache of open runs first took an eighth of the process's descriptors, which the limit of sockets did not leave. An independent test made a node
+  with 1,101 runs exit at that limit.
+- A step of the migration ended only with an account, so one account above the free space filled the disk every 3 s.
+
+## Snapshots
+
+| Change | Why |
+|---|---|
+| The receiver requests the next chunk while it writes up to four | It waited for each write |
+| The rate rises from 96 MiB/s to 16 times that while WAL appends take under 8 ms | A fixed cap is either too slow for this disk, or too fast for a cloud volume |
+| A later transfer from the same node names the runs that have arrived | A shard of 16 GiB can outlast the retained WAL, and then started from nothing |
+
+These were measured only together. One chunk per transfer is on the network at a time, which bounds the delay of live traffic on a slow
+link, and limits a transfer to 1 MiB per round trip.
+
+## Measurements
+
+Single runs of `ruvo bench` on a machine that other builds shared, with three nodes on one disk. The figures of 0.2.0 are from the table above, and
+were not repeated.
+
+| Workload | 0.2.0 | Runs | Target |
+|---|---|---|---|
+| One aged backlog of 300,000, 0.5 ms per read | 54 s; 74,000 reads | 0.50 s; 435 reads | 1 s; 1,000 |
+| Ten of them, beside 1,000 operations/s | 14,400 envelopes/s | 802,000, with a live p99 of 8.6 ms | 300,000; 50 ms |
+| One send of 128 KiB to 5,000 accounts, on three nodes | 2 GB | 4.1 MB of runs | 10 MB |
+| Rebuild of a node with 2.15 GB, all three nodes on three cores | 76 MB/s | 415 MB/s | 1,000 MB/s |
+
+The aged workloads had 10 operations per checkpoint instead of 4, since aging 75,000 checkpoints exceeded the time of a measurement. That changes
+the size of the first tier, and not the number of runs by much. The benchmark delays every `pread`, so the kernel's prefetching gained nothing there.
+
+## What stands in the way
+
+| Subject | State | Next step |
+|---|---|---|
+| A snapshot after a change of leader | Replicas have different files, so it starts again | Let the former leader finish sending its checkpoint |
+| A snapshot's speed | Each chunk is copied and encrypted on both event loops, and waits for a round trip | A connection of its own, outside the event loop |
+| The value log | A finalized cluster still puts backlog pages and one-time keys there, and its collector scans the store | Store backlog pages as files |
+| Memory of the indexes | 24 bytes per block: 400 to 500 MB per TB (computed) | Keep 8 bytes of each ID and 4 of each offset. The format need not change |
+| A disk without a free block | It frees only runs that are wholly trimmed | Reserve a few MiB for gaps |
+| Salvage | If the store's block with the list of files is lost, the shard's runs are, although their files are intact | Put the key into the file's trailer |
+| A split | Both halves rewrite all runs at once | Count the bytes that the other half shares as live while it is on the node |
+| Pauses of merges for the WAL | Not measured on a throttled volume | |
+| Nodes above 2.2 GB | Not measured | |

@@ -19,7 +19,7 @@ use tempfile::TempDir;
 use crate::device::Device;
 use crate::fixture::{TestCluster, create_options, run_command, wait_until, write_feature_version};
 
-const NEXT_FIXTURE_NAME: &str = "relay-1.tar.gz";
+const NEXT_FIXTURE_NAME: &str = "relay-2.tar.gz";
 const RETENTION: Duration = Duration::from_secs(1_000 * 365 * 24 * 3600);
 const SENDER_SEED: u128 = 100;
 const RECIPIENT_COUNT: u128 = 8;
