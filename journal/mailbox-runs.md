@@ -81,8 +81,8 @@ link, and limits a transfer to 1 MiB per round trip.
 
 ## Measurements
 
-Single runs of `ruvo bench` on a machine that other builds shared, with three nodes on one disk. The figures of 0.2.0 are from the table above, and
-were not repeated.
+Single runs of `ruvo bench` on a machine that other builds shared, with three nodes on one disk. The figures of 0.2.0 are from earlier runs with other
+tools, and were not repeated.
 
 | Workload | 0.2.0 | Runs | Target |
 |---|---|---|---|
@@ -103,7 +103,7 @@ the size of the first tier, and not the number of runs by much. The benchmark de
 | The value log | A finalized cluster still puts backlog pages and one-time keys there, and its collector scans the store | Store backlog pages as files |
 | Memory of the indexes | 24 bytes per block: 400 to 500 MB per TB (computed) | Keep 8 bytes of each ID and 4 of each offset. The format need not change |
 | A disk without a free block | It frees only runs that are wholly trimmed | Reserve a few MiB for gaps |
-| Salvage | If the store's block with the list of files is lost, the shard's runs are, although their files are intact | Put the key into the file's trailer |
+| Salvage | It ignores a run whose commit is lost, or both its key and the store's list of files, although the file is intact | Put the key into the file's trailer |
 | A split | Both halves rewrite all runs at once | Count the bytes that the other half shares as live while it is on the node |
 | Pauses of merges for the WAL | Not measured on a throttled volume | |
 | Nodes above 2.2 GB | Not measured | |

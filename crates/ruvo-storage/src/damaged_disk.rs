@@ -1,5 +1,6 @@
 //! Reads what is still readable in a data or quarantine directory, without changing it.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -12,7 +13,7 @@ use crate::metadata::Manifest;
 use crate::storage::STORE_NAME;
 use crate::store::{
     CountedStore, FILE_LIST_PREFIX, FjallCopy, FullDiskAction, Store, StoreView, StoredFile, copy_damaged_file,
-    create_read_only_view,
+    create_read_only_view, find_referenced_file, list_file_ids,
 };
 use crate::wal::{WalPosition, visit_valid_records};
 
@@ -85,15 +86,29 @@ impl DamagedDisk {
         store: &dyn Store,
         mut visit: impl FnMut(&[u8], StoredFile),
     ) -> Result<bool> {
-        let ([start, end], mut has_all_pages) = ([start, end].map(|key| [FILE_LIST_PREFIX, key].concat()), true);
-        let has_all_files = self.scan_readable(&start, &end, |key, reference| {
-            let writer = store.create_file(FullDiskAction::Fail);
-            let (file, is_complete) = copy_damaged_file(reference, Arc::clone(&self.directory), writer)?;
-            has_all_pages &= is_complete;
-            visit(&key[FILE_LIST_PREFIX.len()..], file);
+        let ([list_start, list_end], mut references) =
+            ([start, end].map(|key| [FILE_LIST_PREFIX, key].concat()), BTreeMap::new());
+        let mut is_complete = self.scan_readable(&list_start, &list_end, |key, reference| {
+            references.insert(key[FILE_LIST_PREFIX.len()..].to_vec(), reference);
             Ok(())
         })?;
-        Ok(has_all_files && has_all_pages)
+        if !is_complete {
+            // One block has the list for all keys. Their own values repeat it, and no other value can guess a file's random ID.
+            let file_ids = list_file_ids(&*self.directory)?;
+            self.scan_readable(start, end, |key, value| {
+                if find_referenced_file(&value).is_some_and(|id| file_ids.contains(&id)) {
+                    references.entry(key.to_vec()).or_insert(value);
+                }
+                Ok(())
+            })?;
+        }
+        for (key, reference) in references {
+            let writer = store.create_file(FullDiskAction::Fail);
+            let (file, has_all_pages) = copy_damaged_file(reference, Arc::clone(&self.directory), writer)?;
+            is_complete &= has_all_pages;
+            visit(&key, file);
+        }
+        Ok(is_complete)
     }
 
     fn scan_around_damage(

@@ -200,3 +200,34 @@ fn damaged_or_missing_file_is_corruption_and_its_other_pages_are_salvaged() {
         }
     }
 }
+
+#[test]
+fn salvage_finds_a_file_by_its_key_if_the_list_of_files_is_damaged() {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (data_directory, options) =
+        (directory.path().join("data"), StorageOptions { memtable_bytes: 64 << 10, ..StorageOptions::default() });
+    let storage = Storage::open(&data_directory, &directory.path().join("run"), &options, CLAIM).unwrap();
+    storage.activate().unwrap();
+    // The other keys fill the memtable, and separate the key's block from that of the list.
+    let (mut batch, file) = (WriteBatch::new(), write_file(&*storage.store, b"contents").unwrap());
+    (0..2_000).for_each(|number| batch.put(format!("other {number}"), vec![7; 100]));
+    let pattern = file.id().to_le_bytes();
+    batch.put_file("key", file);
+    storage.store.commit(batch).unwrap();
+    drop(storage);
+    let mut damaged_count = 0;
+    for entry in walkdir::WalkDir::new(data_directory.join("store")).into_iter().map(Result::unwrap) {
+        let mut bytes = std::fs::read(entry.path()).unwrap_or_default();
+        if let Some(offset) = bytes.windows(pattern.len()).rposition(|window| window == pattern) {
+            bytes[offset] ^= 1;
+            std::fs::write(entry.path(), bytes).unwrap();
+            damaged_count += 1;
+        }
+    }
+    assert_eq!(damaged_count, 2, "the journal and one table have the list");
+
+    let (source, mut copies) = (DamagedDisk::open(&data_directory, directory.path()).unwrap(), Vec::new());
+    let add_copy = |key: &[u8], file: StoredFile| copies.push((key.to_vec(), file.read(0..file.length()).unwrap()));
+    assert!(!source.copy_files(b"a", b"z", &MemoryStore::default(), add_copy).unwrap());
+    assert_eq!(copies, [(b"key".to_vec(), b"contents".to_vec())]);
+}

@@ -24,7 +24,9 @@ use bytes::Bytes;
 
 pub use self::batch::{MAX_KEY_BYTES, RESERVED_KEY_PREFIX, Value, WriteBatch};
 pub(crate) use self::counted::CountedStore;
-pub(crate) use self::files::{FILE_LIST_PREFIX, FileList, FileStore, copy_damaged_file};
+pub(crate) use self::files::{
+    FILE_LIST_PREFIX, FileList, FileStore, copy_damaged_file, find_referenced_file, list_file_ids,
+};
 pub use self::files::{FileWriter, FullDiskAction, PAGE_CONTENT_BYTES, StoredFile};
 pub(crate) use self::fjall::FjallStore;
 pub(crate) use self::fjall_copy::FjallCopy;

@@ -19,7 +19,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(50);
 const APPEND_TIME_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Each start continues from a random one, so a file from another copy of the disk never passes as one of this copy.
-pub(super) type FileId = u64;
+pub(crate) type FileId = u64;
 
 /// What the files of one store share.
 pub(crate) struct FileDirectory {
@@ -44,7 +44,7 @@ pub(super) fn format_file_name(id: FileId) -> String {
     format!("{FILE_PREFIX}{id:016x}")
 }
 
-pub(super) fn list_file_ids(directory: &dyn Directory) -> Result<BTreeSet<FileId>> {
+pub(crate) fn list_file_ids(directory: &dyn Directory) -> Result<BTreeSet<FileId>> {
     Ok(directory.list_names()?.iter().filter_map(|name| parse_stored_file_name(name)).collect())
 }
 

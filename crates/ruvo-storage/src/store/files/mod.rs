@@ -15,8 +15,8 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 
-pub(crate) use self::directory::{FileDirectory, parse_stored_file_name};
-use self::directory::{FileId, format_file_name, list_file_ids};
+pub(crate) use self::directory::{FileDirectory, list_file_ids, parse_stored_file_name};
+use self::directory::{FileId, format_file_name};
 pub use self::file::{FileWriter, FullDiskAction, PAGE_CONTENT_BYTES, StoredFile};
 pub(crate) use self::map::FileMap;
 use super::{KeyVisitor, RESERVED_KEY_PREFIX, ScanVisitor, Store, StoreView, Value, WriteBatch};
@@ -84,6 +84,11 @@ fn decode_reference(mut value: Bytes) -> Result<(FileId, u64)> {
         (Ok(id), Ok(length)) => Ok((id, length)),
         _ => Err(StorageError::corrupt("the reference to a file of the store is too short")),
     }
+}
+
+/// Returns the ID that `value` names, if it has the length of a key's reference to its file.
+pub(crate) fn find_referenced_file(value: &Bytes) -> Option<FileId> {
+    decode_reference(value.clone()).ok().filter(|_| value.len() == 2 * size_of::<u64>()).map(|(id, _)| id)
 }
 
 /// Copies the file with `reference` from the damaged disk's `directory` to `writer`. Each unreadable page stays
