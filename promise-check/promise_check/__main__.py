@@ -12,6 +12,7 @@ from google.protobuf import text_format
 from google.protobuf.message import Message
 
 from .checks import Expectations
+from .cluster import DEFAULT_REPLICA_COUNT
 from .record import read_events
 from .runner import DEFAULT_RETENTION_S, SCENARIOS, SDK_RECORD_NAME, RunOptions, RunResult, Scenario, execute_run
 from .sdk import record as sdk_record
@@ -42,6 +43,9 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--scenario", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="the scenarios to run")
     local.add_argument("--ruvo", type=Path, default=Path(__file__).parents[2] / "target/debug/ruvo", help="the binary")
     local.add_argument("--nodes", type=int, default=3, help="nodes per cluster")
+    local.add_argument(
+        "--replicas", type=int, choices=(3, 5), default=DEFAULT_REPLICA_COUNT, help="replicas per shard"
+    )
     existing = parser.add_argument_group("existing cluster, whose faults someone else injects")
     existing.add_argument("--relay", type=Path, help="its client.toml, with a reusable sign-up token")
     existing.add_argument("--retention", type=float, default=DEFAULT_RETENTION_S, help="its retention in seconds")
@@ -50,6 +54,8 @@ def parse_arguments() -> argparse.Namespace:
     for name in ("seed_count", "jobs", "duration", "timeout", "accounts", "rate", "retention"):
         if getattr(arguments, name) <= 0:
             parser.error(f"--{name.replace('_', '-')} is {getattr(arguments, name)}, expected a positive number")
+    if arguments.replicas > arguments.nodes:
+        parser.error(f"--replicas is {arguments.replicas}, expected at most --nodes {arguments.nodes}")
     if arguments.sdk_accounts < MIN_SDK_ACCOUNT_COUNT:
         parser.error(f"--sdk-accounts is {arguments.sdk_accounts}, expected at least {MIN_SDK_ACCOUNT_COUNT}")
     for path in (arguments.print_record or arguments.relay or arguments.ruvo, arguments.wheel):
@@ -72,6 +78,7 @@ def plan_runs(arguments: argparse.Namespace, output_directory: Path, package_dir
             client_config_path=arguments.relay,
             package_directory=package_directory if arguments.wheel else None,
             node_count=arguments.nodes,
+            replica_count=arguments.replicas,
             sdk_account_count=arguments.sdk_accounts,
             account_count=arguments.accounts,
             sends_per_s=arguments.rate,

@@ -13,13 +13,16 @@ from typing import Any
 
 from .network import Network
 
+DEFAULT_REPLICA_COUNT = 3
+
 
 class ClusterError(Exception):
     """A command failed, or a node exited by itself."""
 
 
 class LocalCluster:
-    def __init__(self, ruvo_path: Path, directory: Path, node_count: int) -> None:
+    def __init__(self, ruvo_path: Path, directory: Path, node_count: int, replica_count: int) -> None:
+        self.replica_count = replica_count
         self._ruvo_path = ruvo_path
         self.directory = directory
         self._admin_arguments = ("admin", "--config", directory / "admin.toml")
@@ -32,6 +35,12 @@ class LocalCluster:
     async def create(self, retention_s: int, node_settings: str, *, has_proxies: bool) -> None:
         """Starts the cluster with `node_settings` in each [node] table, connected by `network` if `has_proxies`."""
         await self._run_cluster_command("start", "--nodes", len(self.nodes), "--retention", f"{retention_s}s")
+        if self.replica_count != DEFAULT_REPLICA_COUNT:
+            await self._run_json_command(
+                *self._admin_arguments, "set-policy", f"shard_replica_count={self.replica_count}"
+            )
+            while min(map(len, await self._list_voters())) < self.replica_count:
+                await asyncio.sleep(0.2)
         await self._run_cluster_command("stop")
         for node in self.nodes:
             self._add_settings(node, "node", node_settings)
@@ -166,6 +175,11 @@ class LocalCluster:
             content[offset] ^= 1 << rng.randrange(8)
             path.write_bytes(content)
         return f"{action} {path.relative_to(self.directory)} at offset {offset}"
+
+    async def _list_voters(self) -> list[list[int]]:
+        """Returns the voters that each replica of a shard knows."""
+        nodes = (await self._run_json_command(*self._admin_arguments, "status"))["nodes"]
+        return [shard["voters"] for node in nodes for shard in node.get("node", {}).get("shards", [])]
 
     def _insert_proxies(self, node: int) -> None:
         """Makes `node` reach the other nodes through proxies."""

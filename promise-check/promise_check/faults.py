@@ -125,6 +125,55 @@ class FaultInjector:
         self._rng.choice([self._cluster.wipe_disk, self._cluster.restore_disk])(node)
         await self._start_beside(node, follower)
 
+    async def shut_down_beside_dead_node(self) -> None:
+        """Nodes reboot in turn after clean shutdowns, each with a proof that its disk is current."""
+        dead_node = self._choose_leader()
+        await self._crash([dead_node])
+        for _ in range(2):
+            node = self._choose_other(dead_node)
+            await self._shut_down(node, is_reboot=True)
+            await self._restart([node])
+            await asyncio.sleep(self._rng.uniform(0, 3))
+        await self._restart([dead_node])
+
+    async def replay_shutdown_image(self) -> None:
+        """A node returns to the image of a clean shutdown, beside a lagging node that may have held its ticket."""
+        node = self._choose_leader()
+        dead_node, holder = self._rng.sample([other for other in self._cluster.nodes if other != node], 2)
+        await self._crash([dead_node])
+        await self._shut_down(node, is_reboot=self._rng.random() < 0.5)
+        self._cluster.save_disk(node)
+        await self._restart([node, dead_node])
+        await self._wait_until_ready()
+        await self._pause([holder], self._rng.uniform(1.5, 3), lambda: self._crash([node], is_reboot=True))
+        self._cluster.restore_disk(node)
+        await asyncio.gather(self._pause([dead_node], 5), self._cluster.start_node(node))
+
+    async def reboot_with_old_disk_beside_dead_node(self) -> None:
+        """All nodes reboot while a minority lags. One of the others gets an old disk, and another one stays dead."""
+        old_node = await self._choose_node_with_saved_disk()
+        others = [node for node in self._cluster.nodes if node != old_node]
+        dead_node, *lagging_nodes = self._rng.sample(others, 1 + self._cluster.replica_count // 2)
+        nodes = self._cluster.nodes
+        await self._pause(lagging_nodes, self._rng.uniform(1.5, 3), lambda: self._crash(nodes, is_reboot=True))
+        self._cluster.restore_disk(old_node)
+        await self._restart([node for node in nodes if node != dead_node])
+        await asyncio.sleep(6)
+        await self._restart([dead_node])
+
+    async def reboot_beside_paused_leader(self) -> None:
+        """The leader resumes with its earlier term and acknowledgements, after a follower has lost its disk."""
+        node = await self._choose_node_with_saved_disk()
+        await self._prepare_crash()
+
+        async def replace_disk() -> None:
+            await self._crash([node], is_reboot=True)
+            self._rng.choice([self._cluster.wipe_disk, self._cluster.restore_disk])(node)
+            await self._cluster.start_node(node)
+            await asyncio.sleep(self._rng.uniform(0.5, 4))
+
+        await self._pause([self._choose_other(node)], 0, replace_disk)
+
     async def corrupt_disk(self) -> None:
         node = self._choose_leader()
         await self._crash([node], is_reboot=self._rng.random() < 0.5)
@@ -292,6 +341,13 @@ class FaultInjector:
         for node in nodes:
             await self._cluster.stop_node(node, is_reboot=is_reboot)
 
+    async def _shut_down(self, node: int, *, is_reboot: bool) -> None:
+        await self._prepare_crash()
+        self._recorder.record_note(f"shutting down node {node}{', which then reboots' if is_reboot else ''}")
+        await self._cluster.stop_node(node)
+        if is_reboot:
+            await self._cluster.stop_node(node, is_reboot=True)
+
     async def _restart(self, nodes: list[int]) -> None:
         for node in self._rng.sample(nodes, len(nodes)):
             await asyncio.sleep(self._rng.choice([0, self._rng.uniform(0, 4 / len(nodes))]))
@@ -352,6 +408,12 @@ DISK_FAULTS: tuple[Fault, ...] = (
     FaultInjector.lose_disk_beside_lagging_follower,
     FaultInjector.corrupt_disk,
     FaultInjector.bootstrap_beside_lagging_follower,
+)
+SILENT_NODE_FAULTS: tuple[Fault, ...] = (
+    FaultInjector.shut_down_beside_dead_node,
+    FaultInjector.replay_shutdown_image,
+    FaultInjector.reboot_with_old_disk_beside_dead_node,
+    FaultInjector.reboot_beside_paused_leader,
 )
 MAJORITY_DISK_FAULTS: tuple[Fault, ...] = (
     FaultInjector.lose_disk_and_reboot_all,

@@ -20,6 +20,7 @@ from .faults import (
     NETWORK_FAULTS,
     PROCESS_FAULTS,
     RESHAPE_FAULTS,
+    SILENT_NODE_FAULTS,
     Fault,
     FaultInjector,
 )
@@ -49,6 +50,7 @@ class Scenario:
 SCENARIOS = {
     "processes": Scenario(PROCESS_FAULTS, Expectations(DEFAULT_RETENTION_S)),
     "disks": Scenario(PROCESS_FAULTS[::3] + DISK_FAULTS * 2, Expectations(DEFAULT_RETENTION_S)),
+    "silent-node": Scenario(SILENT_NODE_FAULTS, Expectations(DEFAULT_RETENTION_S)),
     "partitions": Scenario(NETWORK_FAULTS, Expectations(DEFAULT_RETENTION_S)),
     "retention": Scenario(PROCESS_FAULTS + DISK_FAULTS, Expectations(SHORT_RETENTION_S)),
     "expiry": Scenario((), Expectations(SHORT_RETENTION_S, is_fault_free=True)),
@@ -74,6 +76,7 @@ class RunOptions:
     client_config_path: Path | None
     package_directory: Path | None
     node_count: int
+    replica_count: int
     account_count: int
     sdk_account_count: int
     sends_per_s: float
@@ -146,7 +149,7 @@ async def _record_run(recorder: Recorder, sdk_recorder: sdk_record.SdkRecorder, 
     if options.client_config_path:
         await _run_workloads(options.client_config_path, None, recorder, sdk_recorder, result)
         return
-    cluster = LocalCluster(options.ruvo_path, options.directory / "cluster", options.node_count)
+    cluster = LocalCluster(options.ruvo_path, options.directory / "cluster", options.node_count, options.replica_count)
     try:
         await cluster.create(
             int(options.scenario.expectations.retention_s),
