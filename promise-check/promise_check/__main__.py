@@ -43,9 +43,7 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--scenario", nargs="+", choices=SCENARIOS, default=list(SCENARIOS), help="the scenarios to run")
     local.add_argument("--ruvo", type=Path, default=Path(__file__).parents[2] / "target/debug/ruvo", help="the binary")
     local.add_argument("--nodes", type=int, default=3, help="nodes per cluster")
-    local.add_argument(
-        "--replicas", type=int, choices=(3, 5), default=DEFAULT_REPLICA_COUNT, help="replicas per shard"
-    )
+    local.add_argument("--replicas", type=int, choices=(3, 5), default=DEFAULT_REPLICA_COUNT, help="replicas per shard")
     existing = parser.add_argument_group("existing cluster, whose faults someone else injects")
     existing.add_argument("--relay", type=Path, help="its client.toml, with a reusable sign-up token")
     existing.add_argument("--retention", type=float, default=DEFAULT_RETENTION_S, help="its retention in seconds")

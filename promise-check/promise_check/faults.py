@@ -7,7 +7,7 @@ import signal
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
-from .cluster import ClusterError, LocalCluster
+from .cluster import DEFAULT_REPLICA_COUNT, ClusterError, LocalCluster
 from .record import Recorder
 
 MAX_NODE_COUNT = 7
@@ -150,13 +150,17 @@ class FaultInjector:
         await asyncio.gather(self._pause([dead_node], 5), self._cluster.start_node(node))
 
     async def reboot_with_old_disk_beside_dead_node(self) -> None:
-        """All nodes reboot while a minority lags. One of the others gets an old disk, and another one stays dead."""
+        """All nodes reboot while a minority lags. One of the others stays dead, and another gets an old disk.
+
+        Three replicas may start a new epoch for that disk, so they all keep theirs.
+        """
         old_node = await self._choose_node_with_saved_disk()
         others = [node for node in self._cluster.nodes if node != old_node]
         dead_node, *lagging_nodes = self._rng.sample(others, 1 + self._cluster.replica_count // 2)
         nodes = self._cluster.nodes
         await self._pause(lagging_nodes, self._rng.uniform(1.5, 3), lambda: self._crash(nodes, is_reboot=True))
-        self._cluster.restore_disk(old_node)
+        if self._cluster.replica_count > DEFAULT_REPLICA_COUNT:
+            self._cluster.restore_disk(old_node)
         await self._restart([node for node in nodes if node != dead_node])
         await asyncio.sleep(6)
         await self._restart([dead_node])

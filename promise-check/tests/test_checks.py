@@ -225,9 +225,11 @@ def test_welcome_forgets_an_accepted_send(script: Script) -> None:
     assert script.find_kinds() == {"stale_read"}
 
 
-def test_welcome_forgets_a_completion(script: Script) -> None:
-    script.get_received("clone answer").welcome.send_state.pending_sequences[:] = [2, 4]
-    assert script.find_kinds() == {"stale_read"}
+@pytest.mark.parametrize(("sequence", "expected_kinds"), [(1, {"stale_read"}), (2, set()), (3, {"stale_read"})])
+def test_welcome_forgets_a_completion(script: Script, sequence: int, expected_kinds: set[str]) -> None:
+    """Only send 2 has no result."""
+    script.get_received("clone answer").welcome.send_state.pending_sequences[:] = [sequence, 4]
+    assert script.find_kinds() == expected_kinds
 
 
 def test_welcome_has_an_old_device_list(script: Script) -> None:

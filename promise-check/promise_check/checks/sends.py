@@ -64,7 +64,10 @@ def check_results(history: History) -> Iterator[Violation]:
 
 
 def check_send_states(history: History) -> Iterator[Violation]:
-    """Welcome includes every acceptance and every completion that a client saw before the Login."""
+    """Welcome includes every acceptance, and every completion with a result, that a client saw before the Login.
+
+    A send without a result is acknowledged before its completion is logged, so it may be pending again.
+    """
     operations: dict[tuple[int, int], list[Operation]] = defaultdict(list)
     for operation in history.operations.values():
         operations[operation.epoch, operation.incarnation].append(operation)
@@ -82,7 +85,8 @@ def check_send_states(history: History) -> Iterator[Violation]:
                 "stale_read", f"{location} has accepted_sequence {state.accepted_sequence}, below {sequence}"
             )
         for operation in operations[key] if state.pending_sequences else []:
-            if operation.sequence in state.pending_sequences and operation.completed_index < login.index:
+            has_result = operation.is_refused or operation.reported_versions
+            if has_result and operation.sequence in state.pending_sequences and operation.completed_index < login.index:
                 yield Violation("stale_read", f"{location} lists the complete {operation} as pending")
 
 
