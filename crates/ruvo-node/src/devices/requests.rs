@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use prost::Message;
 use ruvo_protocol::limits::{
     MAX_DEVICE_COUNT, MAX_DEVICE_LIST_CHANGE_BYTES, MAX_LINK_RECORD_BYTES, MAX_ONE_TIME_KEY_COUNT,
@@ -10,6 +11,7 @@ use ruvo_protocol::limits::{
 };
 use ruvo_protocol::wire::{Error, ErrorCode, Prekey, Request, Response, request, response, server_message};
 use ruvo_protocol::{AccountId, GROUP_LOG_FEATURE_VERSION, copy_message};
+use ruvo_shard::format::group_request::Kind as GroupKind;
 use ruvo_shard::format::shard_request::Kind;
 use ruvo_shard::format::{GroupRequest, Origin, ShardRequest, StoreLinkRecord, command};
 use ruvo_shard::{ACCOUNT_LOG_FEATURE_VERSION, Account, build_replaced_key_error, check_limit};
@@ -29,6 +31,8 @@ use crate::timing::REQUEST_TIMEOUT;
 const MAX_PENDING_BYTES: usize = 16 << 20;
 /// The memory of an unanswered request, apart from its fields.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
+/// The unanswered group changes of one account. Each can delay every shard, and its recipients are charged only afterwards.
+const MAX_PENDING_CHANGE_COUNT: u32 = 2;
 /// What a peek or a list of senders counts toward the rate limit of bytes, since it reads earlier envelopes too.
 const PEEK_COST_BYTES: usize = 256 << 10;
 /// What an `AppendDeviceList` counts toward the rate limit of requests, since each replica verifies its signature.
@@ -43,6 +47,8 @@ const MIN_LINK_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
 pub struct Requests {
     pending: BTreeMap<u64, PendingRequest>,
     pending_bytes: usize,
+    /// The number of unanswered `AppendGroupLog` requests of each account that has any.
+    change_counts: HashMap<AccountId, u32>,
     last_id: u64,
     unresponsive_shards: UnresponsiveShards,
 }
@@ -61,6 +67,13 @@ impl PendingRequest {
         let later_bytes: usize = self.later_requests.iter().map(Message::encoded_len).sum();
         REQUEST_OVERHEAD_BYTES + self.request.encoded_len() + later_bytes
     }
+
+    /// Returns the requesting account, if this request or a later one appends to a group's log.
+    fn find_changing_account(&self) -> Option<AccountId> {
+        let Some(Kind::Group(request)) = &self.request.kind else { return None };
+        let is_append = matches!(self.later_requests.first().unwrap_or(request).kind, Some(GroupKind::Append(_)));
+        Some(self.request.origin.as_ref().filter(|_| is_append)?.parse_device()?.account_id)
+    }
 }
 
 /// Who waits for the response.
@@ -76,6 +89,7 @@ impl Requests {
         Self {
             pending: BTreeMap::new(),
             pending_bytes: 0,
+            change_counts: HashMap::default(),
             last_id: seed >> 1,
             unresponsive_shards: UnresponsiveShards::default(),
         }
@@ -87,10 +101,34 @@ impl Requests {
         self.last_id
     }
 
+    fn insert(&mut self, request_id: u64, pending: PendingRequest) {
+        self.pending_bytes += pending.count_bytes();
+        if let Some(account_id) = pending.find_changing_account() {
+            *self.change_counts.entry(account_id).or_default() += 1;
+        }
+        self.pending.insert(request_id, pending);
+    }
+
     fn remove(&mut self, request_id: u64) -> Option<PendingRequest> {
         let pending = self.pending.remove(&request_id)?;
         self.pending_bytes -= pending.count_bytes();
+        if let Some(account_id) = pending.find_changing_account()
+            && let Some(count @ 2..) = self.change_counts.remove(&account_id)
+        {
+            self.change_counts.insert(account_id, count - 1);
+        }
         Some(pending)
+    }
+
+    /// Fails if `request` is a group change, and `account_id` has [`MAX_PENDING_CHANGE_COUNT`] unanswered ones.
+    fn check_change_count(&self, account_id: AccountId, request: &Request) -> Result<(), Error> {
+        if matches!(request.kind, Some(request::Kind::AppendGroupLog(_)))
+            && self.change_counts.get(&account_id).is_some_and(|&count| count >= MAX_PENDING_CHANGE_COUNT)
+        {
+            let message = format!("the account has {MAX_PENDING_CHANGE_COUNT} unanswered group changes");
+            return Err(Error::new(ErrorCode::Overloaded, message).with_retry_delay(RETRY_DELAY));
+        }
+        Ok(())
     }
 }
 
@@ -123,8 +161,10 @@ impl DevicesView<'_> {
             Some(usage) => usage,
             None => Usage::build_request(size, self.compute_request_weight(connection_id, &request)?),
         };
-        let admission = account_id
-            .map_or(Ok(()), |account_id| self.state.rate_limiter.charge_account(account_id, usage, self.context));
+        let admission = account_id.map_or(Ok(()), |account_id| {
+            self.state.requests.check_change_count(account_id, &request)?;
+            self.state.rate_limiter.charge_account(account_id, usage, self.context)
+        });
         let result = admission.and_then(|()| {
             let mut group_requests = self.validate_group_request(account_id, request.kind.as_ref())?;
             let kind =
@@ -209,8 +249,7 @@ impl DevicesView<'_> {
         self.transmit_request(request.clone());
         let started_at = self.context.now.instant;
         let pending = PendingRequest { connection_id, requester, request, later_requests, started_at };
-        self.state.requests.pending_bytes += pending.count_bytes();
-        self.state.requests.pending.insert(request_id, pending);
+        self.state.requests.insert(request_id, pending);
     }
 
     pub fn handle_shard_response(&mut self, response: Response) {

@@ -7,7 +7,7 @@ use prost::Message;
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{Error, ErrorCode, Response, response};
 use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
-use ruvo_shard::format::{Command, LogEntry, ShardRequest, command, shard_request};
+use ruvo_shard::format::{Command, GroupRequest, LogEntry, ShardRequest, command, group_request, shard_request};
 use ruvo_shard::{MAX_COPIED_BODY_BYTES, RUN_ENVELOPE_OVERHEAD_BYTES, RUN_FEATURE_VERSION};
 
 use super::checkpoints::CheckpointState;
@@ -147,7 +147,12 @@ impl ShardsView<'_> {
         entry.commands.retain(|command| match &command.kind {
             Some(command::Kind::AcceptSend(_) | command::Kind::ApplyForward(_)) => false,
             &Some(command::Kind::Request(ShardRequest {
-                kind: Some(shard_request::Kind::CreateAccount(_) | shard_request::Kind::PutRecoveryRecord(_)),
+                kind:
+                    Some(
+                        shard_request::Kind::CreateAccount(_)
+                        | shard_request::Kind::PutRecoveryRecord(_)
+                        | shard_request::Kind::Group(GroupRequest { kind: Some(group_request::Kind::Append(_)) }),
+                    ),
                 reply_node_id,
                 request_id,
                 ..

@@ -110,7 +110,9 @@ impl ShardsView<'_> {
             let shard = self.state.get_shard_mut(shard_id);
             match shard.try_read(LoadPriority::Request, |shard| shard.answer_query(ShardRequest::clone(&request)))? {
                 (Some(response), _) => {
-                    if !self.state.group_waits.try_hold(node_id, request, response.kind.as_ref()) {
+                    if self.state.group_waits.try_hold(node_id, request, response.kind.as_ref()) {
+                        self.state.query_usage.record_response(source.account_id, &response);
+                    } else {
                         self.send_query_response(source, response.kind);
                     }
                 }

@@ -6,6 +6,7 @@ use ruvo_protocol::limits::{MAX_PENDING_REQUEST_COUNT, MAX_RECOVERY_RECORD_BYTES
 use ruvo_protocol::wire::client_message::Kind as ClientKind;
 use ruvo_protocol::wire::server_message::Kind as ServerKind;
 use ruvo_protocol::wire::{self, DeviceListChange, ErrorCode, request, response};
+use ruvo_protocol::{GroupId, GroupState};
 use ruvo_session::test_identity::{FIRST_DEVICE_INDEX, TestAccount};
 
 use crate::raw_device::{Bystanders, RawDevice, TIMEOUT, build_cluster_options, start_cluster, wait_until};
@@ -188,4 +189,20 @@ fn peeks_that_skip_many_envelopes_are_refused_beyond_the_budget() {
     let codes: Vec<_> = (0..MAX_PENDING_REQUEST_COUNT).filter_map(|_| receive_response(&mut recipient).err()).collect();
     assert!(codes.contains(&ErrorCode::Overloaded), "{codes:?}");
     assert!(matches!(complete_request(&mut recipient, &peek), Ok(Some(response::Kind::PeekedEnvelopes(_)))));
+}
+
+#[test]
+fn group_changes_beyond_two_unanswered_ones_are_refused_for_now() {
+    let cluster = start_cluster(build_cluster_options());
+    let (account, mut device) = (TestAccount::new(1), RawDevice::sign_up(&cluster, 1));
+    let state = GroupState::new(GroupId::derive(device.account_id, b"id"));
+    // A proof of keys causes no `GroupHeadChanged`.
+    let action = wire::group_change::Action::ProveKeys(wire::ProveKeys {});
+    let entry = Some(account.sign_group_action(FIRST_DEVICE_INDEX, &state, action, b"id"));
+    let append = wire::AppendGroupLog { group_id: state.group_id().to_bytes(), entry, ..Default::default() };
+    for _ in 0..2 {
+        send_requests(&mut device, &request::Kind::AppendGroupLog(append.clone()), 5);
+        let codes = Vec::from_iter((0..5).filter_map(|_| receive_response(&mut device).err()));
+        assert_eq!(codes, [ErrorCode::Overloaded; 3]);
+    }
 }
