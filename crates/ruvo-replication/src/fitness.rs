@@ -16,7 +16,7 @@ use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
 
 use self::link_delays::LinkDelays;
 pub use self::load_share::RETURN_DURATION;
-use self::load_share::{LoadShare, MAX_DELAY, Receiver, Sample};
+use self::load_share::{LoadShare, MAX_AVERAGED_DELAY, MAX_DELAY, Receiver, Sample};
 use self::loop_delay::LoopDelay;
 use crate::wal_latency::LatencyBounds;
 
@@ -26,6 +26,12 @@ const LINK_DELAY_DIVISOR: u32 = 2;
 const DISK_DELAY_DIVISOR: u32 = 5;
 /// A disk's delay counts only if it is this many times the median of the peers, since moving load does not shorten it.
 const MIN_DISK_RATIO: u32 = 4;
+/// A node with such a disk sheds its load even to busy peers.
+const MIN_FAILED_DISK_LATENCY: Duration = Duration::from_millis(500);
+/// A node that stalls this long between rounds would also take that long for each step of a gradual handover.
+const MIN_BLOCKING_STALL: Duration = Duration::from_millis(250);
+/// A degraded node hands over one leadership in this many ticks, so that the next one follows the receivers' new delays.
+const HANDOVER_INTERVAL_TICKS: u32 = 3;
 /// The time constants of the mean disk latency that a node reports.
 const DISK_RISE_TICKS: u32 = 4;
 const DISK_DECAY_TICKS: u32 = 32;
@@ -35,7 +41,7 @@ const DISK_DECAY_TICKS: u32 = 32;
 pub(crate) struct FitnessReport {
     #[prost(enumeration = "WithdrawalReason", optional, tag = "1")]
     pub withdrawal_reason: Option<i32>,
-    /// Its mean queueing delay. From version 0.2.0, the time per tick for which its event loop stalls.
+    /// Its mean queueing delay, or that of its last tick if greater. From version 0.2.0, the time per tick for which its event loop stalls.
     #[prost(uint32, tag = "2")]
     pub delay_ms: u32,
     /// The mean latency of its WAL appends.
@@ -97,6 +103,8 @@ pub(crate) struct Fitness {
     last_tick: Option<Instant>,
     /// It wraps.
     pub tick_count: u32,
+    /// The ticks until the node may hand over another leadership.
+    handover_wait_ticks: u32,
 }
 
 /// The state of the disk since the last tick.
@@ -151,13 +159,20 @@ impl Fitness {
         self.damaged_shards.contains(&shard) || self.share.degradation_reason().is_some()
     }
 
+    /// Returns whether the node may hand over a leadership now, and if so delays the next one.
+    pub fn start_handover(&mut self) -> bool {
+        let is_due = self.handover_wait_ticks == 0;
+        self.handover_wait_ticks = if is_due { HANDOVER_INTERVAL_TICKS } else { self.handover_wait_ticks };
+        is_due
+    }
+
     pub fn build_report(&self) -> FitnessReport {
         let convert_to_ms = |delay: Duration| (delay.as_secs_f64() * 1e3).round() as u32;
         let (latest_peer, latest_peer_delay) =
             self.link_delays.find_latest_peer().unwrap_or((NodeId(0), Duration::ZERO));
         FitnessReport {
             withdrawal_reason: self.reason().map(i32::from),
-            delay_ms: convert_to_ms(self.share.mean_delay()),
+            delay_ms: convert_to_ms(self.share.reported_delay()),
             disk_delay_ms: convert_to_ms(self.mean_disk_latency),
             load_state: Some(self.external_reason.map_or(self.share.state(), |_| LoadState::Slow).into()),
             shedding_count: self.share.shedding_count(),
@@ -171,8 +186,15 @@ impl Fitness {
     pub fn tick(&mut self, node_id: NodeId, disk: Option<DiskSample>, peer_reports: &[FitnessReport], now: Instant) {
         let elapsed = self.last_tick.replace(now).map_or(Duration::ZERO, |last_tick| now - last_tick);
         self.tick_count = self.tick_count.wrapping_add(1);
+        self.handover_wait_ticks = self.handover_wait_ticks.saturating_sub(1);
         self.last_loop_delay = self.loop_delay.take_sample(elapsed);
-        let mut sample = Sample { delay: self.last_loop_delay, reason: WithdrawalReason::SlowCpu, is_blocking: false };
+        let fit_peers = peer_reports.iter().filter(|report| report.withdrawal_reason.is_none());
+        let median_delay = compute_median(fit_peers.map(FitnessReport::delay));
+        let is_blocking = self.loop_delay.take_max_stall() >= MIN_BLOCKING_STALL;
+        // A peer that reports the greatest delay may stall as well.
+        let is_failure = is_blocking && median_delay.is_some_and(|delay| delay < MAX_AVERAGED_DELAY * 3 / 4);
+        let mut sample =
+            Sample { delay: self.last_loop_delay, reason: WithdrawalReason::SlowCpu, is_blocking, is_failure };
 
         let find_outbound_delay = |report: &FitnessReport| {
             Duration::from_millis(if report.latest_peer_id == node_id.0 {
@@ -199,14 +221,13 @@ impl Fitness {
             let median = compute_median(latencies_ms.map(|it| Duration::from_millis(it.into()))).unwrap_or_default();
             let delay = min.saturating_sub(2 * self.last_loop_delay) / DISK_DELAY_DIVISOR;
             if min >= median * MIN_DISK_RATIO && delay > sample.delay {
-                sample = Sample { delay, reason: WithdrawalReason::SlowDisk, is_blocking };
+                let is_failure = median_delay.is_some() && (is_blocking || min >= MIN_FAILED_DISK_LATENCY);
+                sample = Sample { delay, reason: WithdrawalReason::SlowDisk, is_blocking, is_failure };
             }
         }
 
         let receivers = peer_reports.iter().filter_map(FitnessReport::as_receiver);
-        let fit_peers = peer_reports.iter().filter(|report| report.withdrawal_reason.is_none());
-        let median_delay = compute_median(fit_peers.map(FitnessReport::delay)).unwrap_or_default();
-        self.share.update(sample, receivers, median_delay, elapsed, now);
+        self.share.update(sample, receivers, median_delay.unwrap_or_default(), elapsed, now);
     }
 }
 

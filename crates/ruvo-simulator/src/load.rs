@@ -186,6 +186,19 @@ mod tests {
     }
 
     #[test]
+    fn slow_machine_sheds_load_until_it_keeps_up() {
+        let slowdown =
+            Slowdown { at_s: 1, interval_s: 100.try_into().unwrap(), node_fraction: 0.33, cpu_fraction: 0.3 };
+        let scenario =
+            LoadScenario { accounts_per_node: 100, duration_s: 10, slowdown: Some(slowdown), ..build_small_scenario() };
+        let report = scenario.run(0).unwrap();
+        let (first, last) = (&report.seconds[1], &report.seconds[9]);
+        assert!(first.max_utilization > 0.95 && last.max_utilization < 0.9, "{report}");
+        assert!(report.seconds.iter().any(|second| second.election_count > 0), "{report}");
+        assert!(report.seconds.iter().all(|second| second.refused_count == 0), "{report}");
+    }
+
+    #[test]
     fn delivery_between_distant_zones_takes_a_round_trip() {
         let report = LoadScenario { zone_round_trips_ms: [60; 3], ..build_small_scenario() }.run(0).unwrap();
         assert!(report.seconds.iter().all(|second| second.delivery_p50_ms >= 60.0), "{report}");

@@ -53,7 +53,9 @@ impl DevicesView<'_> {
             withdrawn_shard_ids == previous.withdrawn_shard_ids && plan.expires_at.is_none_or(|time| now < time)
         });
         if !withdrawn_shard_ids.is_empty() {
-            plan.get_or_insert_with(|| self.plan_redirects(&withdrawn_shard_ids, f64::INFINITY));
+            // A replica that its quorum needs still does not have to serve devices.
+            let shard_ids = if share == 0.0 { &shard_ids } else { &withdrawn_shard_ids };
+            plan.get_or_insert_with(|| self.plan_redirects(shard_ids, f64::INFINITY));
         } else if share < previous.share {
             plan.get_or_insert_with(|| self.plan_redirects(&shard_ids, previous.share)).expires_at =
                 Some(now + PLAN_LIFETIME);

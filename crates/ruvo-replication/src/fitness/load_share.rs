@@ -14,12 +14,13 @@ use super::LoadState;
 pub(super) const MAX_DELAY: Duration = Duration::from_millis(10);
 /// It sheds only if its delay is this many times that of a peer that takes load.
 const MIN_PEER_RATIO: u32 = 3;
-/// A node has room below this delay, or below the median of its peers.
+/// A node has room below this delay, and up to the second one if the median of its peers is as high. Beyond that, only a
+/// node that is much faster than they are has room.
 const SPARE_DELAY: Duration = Duration::from_millis(4);
-/// The time constants of the mean delay, which soon shows that a receiver is full, and the most that one tick contributes.
-const MEAN_RISE_TICKS: u32 = 2;
-const MEAN_DECAY_TICKS: u32 = 4;
-const MAX_AVERAGED_DELAY: Duration = Duration::from_millis(40);
+const MAX_SPARE_DELAY: Duration = Duration::from_millis(7);
+/// The time constant of the mean delay, and the most that one tick contributes to it.
+const MEAN_TICKS: u32 = 4;
+pub(super) const MAX_AVERAGED_DELAY: Duration = Duration::from_millis(40);
 
 /// Slow ticks add their time to a slow time, and others subtract half of theirs. Shedding starts at these values, for the
 /// event loop or the network, and for the disk. A shard commits without one disk, so that is less urgent.
@@ -34,8 +35,10 @@ const MAX_TICK_WEIGHT: Duration = Duration::from_millis(200);
 /// receiver, up to a limit. The flow thus ends as the receiver fills.
 const SHEDDING_GAIN: f64 = 0.03;
 const MAX_SHEDDING_RATE: f64 = 0.5;
-/// An event loop with this delay sheds everything at once. No backlog explains it, and each step of a handover would take as long.
-const MIN_STALL_DELAY: Duration = Duration::from_millis(200);
+/// That limit grows with delays above this one, which a backlog hardly reaches before shedding starts.
+const MAX_BACKLOG_DELAY: Duration = Duration::from_millis(400);
+/// The most time that one tick makes up for.
+const MAX_SHEDDING_STEP: Duration = Duration::from_millis(500);
 /// A slow disk sheds this many times faster, since it cannot shed too much.
 const DISK_SHEDDING_FACTOR: f64 = 4.0;
 /// A shorter delay shows no more room.
@@ -45,10 +48,11 @@ const MAX_RETURNING_INTAKE: f64 = 0.04;
 /// Counts as remaining load, so that the share reaches 0.
 const SHARE_OFFSET: f64 = 0.15;
 /// A node keeps this share until it has shed for the time below without a break, so nodes that stall in turns do not withdraw.
+/// It always keeps it for the network, whose delay is measured indirectly.
 const MIN_INTERMITTENT_SHARE: f64 = 0.1;
 const MIN_WITHDRAWAL_TIME: Duration = Duration::from_secs(2);
 /// Below this share, the node is degraded until the share is whole again.
-const MIN_LEADING_SHARE: f64 = 0.5;
+const MIN_LEADING_SHARE: f64 = 0.8;
 
 /// The time with room before the share rises. It doubles with each relapse within [`RELAPSE_INTERVAL`] of a rise.
 const MIN_RETURN_DELAY: Duration = Duration::from_secs(10);
@@ -62,8 +66,10 @@ pub const RETURN_DURATION: Duration = Duration::from_secs(20);
 pub(super) struct Sample {
     pub delay: Duration,
     pub reason: WithdrawalReason,
-    /// Whether the WAL is about to refuse entries, which stops the deliveries on this node.
+    /// Whether no part of the load can stay: the process stalls for long, or its WAL is about to refuse entries.
     pub is_blocking: bool,
+    /// Whether any fit peer is better, even a busy one or one of version 0.2.0.
+    pub is_failure: bool,
 }
 
 /// A peer that takes what others shed.
@@ -89,6 +95,7 @@ pub(super) struct LoadShare {
     degradation_reason: Option<WithdrawalReason>,
     shedding_count: u32,
     mean_delay: Duration,
+    last_delay: Duration,
     has_room: bool,
     slow_times: [Duration; 2],
     shedding_since: Option<Instant>,
@@ -115,6 +122,11 @@ impl LoadShare {
         self.mean_delay
     }
 
+    /// Shows at once that a receiver is full.
+    pub fn reported_delay(&self) -> Duration {
+        self.mean_delay.max(self.last_delay)
+    }
+
     pub fn state(&self) -> LoadState {
         match (self.shed_share > 0.0, self.has_room && self.remaining_return_delay.is_zero()) {
             (false, false) => LoadState::Busy,
@@ -134,28 +146,31 @@ impl LoadShare {
         elapsed: Duration,
         now: Instant,
     ) {
-        let tick_count = if sample.delay > self.mean_delay { MEAN_RISE_TICKS } else { MEAN_DECAY_TICKS };
-        self.mean_delay = (self.mean_delay * (tick_count - 1) + sample.delay.min(MAX_AVERAGED_DELAY)) / tick_count;
+        self.last_delay = sample.delay.min(MAX_AVERAGED_DELAY);
+        self.mean_delay = (self.mean_delay * (MEAN_TICKS - 1) + self.last_delay) / MEAN_TICKS;
         let receivers = receivers.filter(|receiver| sample.delay >= MAX_DELAY.max(receiver.delay * MIN_PEER_RATIO));
-        let intake = receivers.map(Receiver::compute_intake).reduce(f64::max);
+        let intake = receivers.map(Receiver::compute_intake).chain(sample.is_failure.then_some(1.0)).reduce(f64::max);
         let is_slow = intake.is_some();
-        self.has_room = !is_slow && self.mean_delay <= SPARE_DELAY.max(median_delay);
-        let weight = elapsed.min(MAX_TICK_WEIGHT);
-        let slow_index = is_slow.then_some(usize::from(sample.reason == WithdrawalReason::SlowDisk));
+        let spare_delay = median_delay.clamp(SPARE_DELAY, MAX_SPARE_DELAY).max(median_delay / MIN_PEER_RATIO);
+        self.has_room = !is_slow && self.mean_delay <= spare_delay;
+        let is_disk = sample.reason == WithdrawalReason::SlowDisk;
+        // A backlog grows quickly, so a long round counts for more than its tick.
+        let weight = if is_disk { elapsed } else { elapsed.max(sample.delay * 3) }.min(MAX_TICK_WEIGHT);
+        let slow_index = is_slow.then_some(usize::from(is_disk));
         for (index, slow_time) in self.slow_times.iter_mut().enumerate() {
             *slow_time = match slow_index == Some(index) {
                 true => (*slow_time + weight).min(MIN_SLOW_TIMES[index] + MAX_EXCESS_SLOW_TIME),
-                false => slow_time.saturating_sub(weight / 2),
+                false => slow_time.saturating_sub(elapsed.min(MAX_TICK_WEIGHT) / 2),
             };
         }
         let is_due = |index: usize| self.slow_times[index] >= MIN_SLOW_TIMES[index];
-        let is_blocked = sample.is_blocking && self.slow_times[1] >= MAX_BLOCKING_TIME;
+        let is_blocked = is_disk && sample.is_blocking && self.slow_times[1] >= MAX_BLOCKING_TIME;
         let intake = intake.filter(|_| is_blocked || slow_index.is_some_and(is_due));
         self.shedding_since = (is_due(0) || is_due(1)).then(|| self.shedding_since.unwrap_or(now));
         if let Some(intake) = intake {
-            self.shed_load(sample, intake, weight, now);
+            self.shed_load(sample, intake, elapsed.min(MAX_SHEDDING_STEP), now);
         } else if self.has_room && self.shed_share > 0.0 {
-            self.restore_load(weight, now);
+            self.restore_load(elapsed.min(MAX_TICK_WEIGHT), now);
         }
     }
 
@@ -168,15 +183,15 @@ impl LoadShare {
             _ => self.return_delay = MIN_RETURN_DELAY,
         }
         self.remaining_return_delay = self.return_delay;
-        let Sample { delay, reason, is_blocking } = sample;
-        let rate = MAX_SHEDDING_RATE.min(SHEDDING_GAIN * intake * delay.div_duration_f64(MIN_RECEIVER_DELAY));
+        let Sample { delay, reason, is_blocking, .. } = sample;
+        let max_rate = MAX_SHEDDING_RATE * delay.div_duration_f64(MAX_BACKLOG_DELAY).max(1.0);
+        let rate = max_rate.min(SHEDDING_GAIN * intake * delay.div_duration_f64(MIN_RECEIVER_DELAY));
         let (previous_share, step) = (self.value(), (self.value() + SHARE_OFFSET) * rate * elapsed.as_secs_f64());
         let is_continuous = self.shedding_since.is_some_and(|since| now >= since + MIN_WITHDRAWAL_TIME);
         let share = match reason {
-            WithdrawalReason::SlowDisk if !is_blocking => previous_share - step * DISK_SHEDDING_FACTOR,
-            WithdrawalReason::SlowDisk => 0.0,
-            WithdrawalReason::SlowCpu if delay >= MIN_STALL_DELAY => 0.0,
-            _ if is_continuous => previous_share - step,
+            _ if is_blocking => 0.0,
+            WithdrawalReason::SlowDisk => previous_share - step * DISK_SHEDDING_FACTOR,
+            WithdrawalReason::SlowCpu if is_continuous => previous_share - step,
             _ => (previous_share - step).max(MIN_INTERMITTENT_SHARE.min(previous_share)),
         };
         self.shed_share = 1.0 - share.max(0.0);

@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 /// Deliberate waiting, as for a larger batch, is neither a round nor a stall.
 #[derive(Default)]
 pub(crate) struct LoopDelay {
-    /// The integral of that length since the last sample, in seconds squared.
+    /// The integral of that length since the last tick, in seconds squared.
     integral: f64,
+    /// The longest stall since then.
+    max_stall: Duration,
     /// The end of the last round or stall.
     busy_until: Option<Instant>,
 }
@@ -22,7 +24,14 @@ impl LoopDelay {
 
     /// Records that a timer ran `timer_delay` late at `now`. The part that no round explains is a stall.
     pub fn record_timer_delay(&mut self, timer_delay: Duration, now: Instant) {
-        self.record_round(self.busy_until.map_or(timer_delay, |previous| timer_delay.min(now - previous)), now);
+        let stall = self.busy_until.map_or(timer_delay, |previous| timer_delay.min(now - previous));
+        self.max_stall = self.max_stall.max(stall);
+        self.record_round(stall, now);
+    }
+
+    /// Returns the longest stall since the last call.
+    pub fn take_max_stall(&mut self) -> Duration {
+        std::mem::take(&mut self.max_stall)
     }
 
     /// Returns the mean delay since the last call, which was `elapsed` ago.

@@ -51,6 +51,15 @@ fn uniform_overload_and_small_differences_move_nothing() {
 }
 
 #[test]
+fn load_does_not_return_while_all_nodes_are_overloaded() {
+    let mut cluster = Cluster::new();
+    cluster.run_ticks(15, [90.0, 1.0, 1.0]);
+    let shares = cluster.run_ticks(10, [30.0, 50.0, 50.0]);
+    assert!(shares[0] < 0.8, "{shares:?}");
+    assert_eq!(cluster.run_ticks(600, [30.0, 50.0, 50.0]), shares);
+}
+
+#[test]
 fn separate_pauses_move_nothing() {
     let mut cluster = Cluster::new();
     for _ in 0..60 {
@@ -140,4 +149,24 @@ fn peer_of_version_0_2_0_takes_no_shed_load() {
         node.tick(NodeId(0), None, &[FitnessReport::default(); 2], now);
     }
     assert_eq!(node.load().share, 1.0);
+}
+
+#[test]
+fn hung_disk_and_long_stalls_withdraw_beside_busy_peers_and_those_of_version_0_2_0() {
+    let busy_report = FitnessReport { delay_ms: 25, load_state: Some(LoadState::Busy.into()), ..Default::default() };
+    for report in [busy_report, FitnessReport::default()] {
+        for reason in [WithdrawalReason::SlowDisk, WithdrawalReason::SlowCpu] {
+            let (mut node, start, mut now) = (Fitness::default(), Instant::now(), Instant::now());
+            while node.reason().is_none() {
+                assert!(now < start + Duration::from_secs(4), "{reason} beside {report:?}");
+                let stall = if reason == WithdrawalReason::SlowCpu { 3 * TICK } else { Duration::ZERO };
+                now += TICK + stall;
+                node.loop_delay.record_timer_delay(stall, now);
+                let latency = LatencyBounds { min: now - start, max: now - start };
+                let disk = stall.is_zero().then_some(DiskSample { latency, is_blocking: false });
+                node.tick(NodeId(0), disk, &[report; 2], now);
+            }
+            assert_eq!(node.reason(), Some(reason));
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! Charges a round virtual time for its work, during which its node handles no input.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ruvo_node::Effect;
@@ -18,6 +19,10 @@ const DEVICE_BYTE_NS: f64 = 2.0;
 const HANDSHAKE_NS: f64 = 300_000.0;
 const LOGIN_NS: f64 = 100_000.0;
 
+/// What the relay's transport passes on in one round, besides frames from peers.
+const MAX_ROUND_READ_COUNT: f64 = 1_024.0;
+const MAX_ROUND_HANDSHAKE_NS: f64 = 2_000_000.0;
+
 /// The core of one machine.
 #[derive(Clone, Copy, Debug)]
 pub struct Cpu {
@@ -35,6 +40,32 @@ pub struct Cpu {
 impl Cpu {
     pub fn new(speed: f64, operation_weight: f64) -> Self {
         Self { speed, operation_weight, busy_until: Time::ZERO, busy_time: Duration::ZERO }
+    }
+
+    /// Removes and returns the inputs of devices for which a round has no time. Each connection keeps its order.
+    pub fn take_excess_inputs(&self, inputs: &mut VecDeque<Input>) -> VecDeque<Input> {
+        let (mut read_count, mut handshake_ns, mut deferred_ids) = (0.0, 0.0, BTreeSet::new());
+        let is_excess = |input: &Input| {
+            let (connection_id, is_over_limit) = match *input {
+                Input::DeviceConnected(id) => {
+                    let is_over_limit = handshake_ns >= MAX_ROUND_HANDSHAKE_NS;
+                    handshake_ns += self.operation_weight * HANDSHAKE_NS / self.speed;
+                    (id, is_over_limit)
+                }
+                Input::DeviceFrame(id, _) => {
+                    let is_over_limit = read_count >= MAX_ROUND_READ_COUNT;
+                    read_count += self.operation_weight;
+                    (id, is_over_limit)
+                }
+                Input::DeviceBlocked(id) | Input::DeviceDrained(id) | Input::DeviceClosed(id) => (id, false),
+                _ => return false,
+            };
+            deferred_ids.extend(is_over_limit.then_some(connection_id));
+            deferred_ids.contains(&connection_id)
+        };
+        let excess_inputs;
+        (excess_inputs, *inputs) = std::mem::take(inputs).into_iter().partition(is_excess);
+        excess_inputs
     }
 
     /// Returns how long a round with `inputs` takes before its effects.

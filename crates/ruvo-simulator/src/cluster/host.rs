@@ -284,6 +284,7 @@ impl Host {
         }
         let stall_duration = process.stall_start_time.take().map_or(Duration::ZERO, |time| scheduler.now - time);
         self.work.round_count += 1;
+        let excess_inputs = self.cpu.map(|cpu| cpu.take_excess_inputs(&mut process.inputs)).unwrap_or_default();
         let input_time = self.cpu.map(|cpu| cpu.compute_input_time(process.inputs.iter()));
         let node = &mut process.node;
         if scheduler.now >= process.next_disk_report_time {
@@ -338,7 +339,8 @@ impl Host {
                 }
             }
         }
-        if !runtime.late_results.is_empty() {
+        process.inputs.extend(excess_inputs);
+        if !runtime.late_results.is_empty() || !process.inputs.is_empty() {
             let time = scheduler.now + Duration::from_micros(50);
             process.input_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
         }
