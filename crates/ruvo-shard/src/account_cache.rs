@@ -22,6 +22,8 @@ use crate::stored_accounts::scan_accounts;
 const CAPTURE_BYTES: usize = 512;
 /// The memory of a decoded account.
 pub const DECODED_ACCOUNT_BYTES: usize = 1_024;
+/// The candidates for eviction whose misses of the CPU's caches overlap.
+const PREFETCHED_EVICTION_COUNT: usize = 16;
 
 pub struct AccountCache {
     /// The accounts without a slot.
@@ -36,8 +38,6 @@ pub struct AccountCache {
     eviction_queue: VecDeque<AccountId>,
     /// The accounts that eviction found modified. It examines them again after the next checkpoint.
     pinned_ids: Vec<AccountId>,
-    /// Whether the shard has had more accounts in use than `capacity`.
-    has_overflowed: bool,
     /// The accounts modified in the current generation.
     modified_ids: Vec<AccountId>,
     /// Each checkpoint ends a generation.
@@ -73,7 +73,6 @@ impl AccountCache {
             slots: HashMap::default(),
             eviction_queue: VecDeque::new(),
             pinned_ids: Vec::new(),
-            has_overflowed: false,
             modified_ids: Vec::new(),
             generation: 1,
             stored_generation: 0,
@@ -113,9 +112,15 @@ impl AccountCache {
         }))
     }
 
-    /// Starts to load the cached ones of `accounts` into the CPU's caches, each with the send state of the given device.
+    /// Starts to load `accounts` into the CPU's caches, each with the send state of the given device.
     pub fn prefetch(&self, accounts: &[(AccountId, Option<DeviceIndex>)]) {
-        let find_slot = |account_id| self.slots.get(account_id).map(Box::as_ref);
+        let find_slot = |account_id: &AccountId| {
+            let slot = self.slots.get(account_id).map(Box::as_ref);
+            if slot.is_none() {
+                self.idle_accounts.prefetch(*account_id);
+            }
+            slot
+        };
         let slots = accounts.iter().filter_map(|(id, device_index)| Some((find_slot(id)?, *device_index)));
         let slots: SmallVec<[_; 128]> = slots.inspect(|&(slot, _)| prefetch(slot)).collect();
         // The second pass follows the pointers that the first one loaded.
@@ -129,8 +134,8 @@ impl AccountCache {
         }
     }
 
-    /// Starts to load all that [`Self::take_capture`] reads of `account_ids` into the CPU's caches.
-    pub fn prefetch_captures(&self, account_ids: &[AccountId]) {
+    /// Starts to load all that a checkpoint or an eviction reads of `account_ids` into the CPU's caches.
+    pub fn prefetch_whole(&self, account_ids: &[AccountId]) {
         let slots = account_ids.iter().filter_map(|account_id| self.slots.get(account_id)).map(Box::as_ref);
         let slots: SmallVec<[_; 128]> = slots.inspect(|&slot| prefetch(slot)).collect();
         slots.iter().filter(|slot| slot.account.devices.spilled()).for_each(|slot| prefetch(&slot.account.devices[..]));
@@ -179,10 +184,11 @@ impl AccountCache {
         (capture, &mut slot.account)
     }
 
-    /// The memory that the modified accounts need until a checkpoint has written them. In a cache that overflows, that
+    /// The memory that the modified accounts need until a checkpoint has written them. Beyond `capacity`, that
     /// includes the accounts themselves, since they cannot be evicted.
     pub fn modified_bytes(&self) -> usize {
-        self.modified_ids.len() * (CAPTURE_BYTES + if self.has_overflowed { DECODED_ACCOUNT_BYTES } else { 0 })
+        let modified_count = self.modified_ids.len();
+        modified_count * CAPTURE_BYTES + modified_count.saturating_sub(self.capacity) * DECODED_ACCOUNT_BYTES
     }
 
     /// The accounts modified since the last checkpoint began.
@@ -204,11 +210,15 @@ impl AccountCache {
 
     /// Encodes stored accounts while the cache is above its capacity, examining at most `max_step_count`.
     pub fn evict_excess(&mut self, max_step_count: usize) {
-        for _ in 0..max_step_count.min(self.slots.len()) {
+        for step in 0..max_step_count.min(self.slots.len()) {
             if self.slots.len() <= self.capacity {
                 return;
             }
-            self.has_overflowed = true;
+            if step.is_multiple_of(PREFETCHED_EVICTION_COUNT) {
+                let count = PREFETCHED_EVICTION_COUNT.min(self.slots.len() - self.capacity);
+                let account_ids = self.eviction_queue.as_slices().0;
+                self.prefetch_whole(&account_ids[..count.min(account_ids.len())]);
+            }
             let Some(account_id) = self.eviction_queue.pop_front() else { return };
             let slot = self.slots.get_mut(&account_id).expect("a queued account is cached");
             let was_referenced = std::mem::take(&mut slot.is_referenced);
