@@ -1,5 +1,6 @@
 //! Scripted sequences of faults that random seeds rarely draw.
 
+mod blocked_reads;
 mod forwarding_stalls;
 mod withdrawal;
 

@@ -12,7 +12,7 @@ const NODE_COUNT: u32 = 12;
 /// The default of the transport's `peer_timeout`.
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The shortest timeout of a stream.
-const STALL_TIMEOUT: Duration = Duration::from_millis(150);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(150);
 /// The last follower campaigns 1.3 s after its leader's last message.
 const MAX_ELECTION_DURATION: Duration = Duration::from_millis(1_400);
 /// A node has its leaderships back within this time after its return.
@@ -27,13 +27,19 @@ fn start_traffic(seed: u64, routing: Routing) -> Simulation {
 }
 
 fn start_sized_traffic(seed: u64, routing: Routing, node_count: u32, body_bytes: RangeInclusive<u64>) -> Simulation {
-    let mut simulation = start_idle_cluster(seed, routing, node_count, body_bytes);
+    let mut simulation = start_idle_cluster(seed, routing, node_count, body_bytes, &[(Activity::Send, 1)]);
     simulation.scheduler.schedule_after(Duration::ZERO, DeviceTask::PerformActivity);
     simulation.run_for(Duration::from_secs(3));
     simulation
 }
 
-fn start_idle_cluster(seed: u64, routing: Routing, node_count: u32, body_bytes: RangeInclusive<u64>) -> Simulation {
+pub(super) fn start_idle_cluster(
+    seed: u64,
+    routing: Routing,
+    node_count: u32,
+    body_bytes: RangeInclusive<u64>,
+    activity_weights: &[(Activity, u32)],
+) -> Simulation {
     let mut simulation = Simulation::new(seed, |random| {
         let mut scenario = Scenario::generate_with_severity(Severity::Minority, random);
         scenario.nodes = (0..node_count).map(build_node_info).collect();
@@ -45,7 +51,7 @@ fn start_idle_cluster(seed: u64, routing: Routing, node_count: u32, body_bytes: 
         scenario.change_weights.clear();
         (scenario.has_default_limits, scenario.account_count, scenario.total_store_bytes) = (true, 36, 0);
         (scenario.activity_weights, scenario.activity_interval) =
-            (vec![(Activity::Send, 1)], Duration::from_millis(10));
+            (activity_weights.to_vec(), Duration::from_millis(10));
         (scenario.peer_latency, scenario.disk_latency) = (Duration::from_millis(1), Duration::from_millis(2));
         (scenario.device_latency, scenario.body_bytes) = (Duration::from_millis(1), body_bytes);
         scenario
@@ -58,7 +64,7 @@ fn start_idle_cluster(seed: u64, routing: Routing, node_count: u32, body_bytes: 
 impl Simulation {
     /// Runs for `duration`, and returns the longest time for which one operation was the oldest in the outbox of a
     /// leader that is not on `failed_ids`.
-    fn measure_outbox_stall(&mut self, failed_ids: &[u32], duration: Duration) -> Duration {
+    pub(super) fn measure_outbox_stall(&mut self, failed_ids: &[u32], duration: Duration) -> Duration {
         let (deadline, mut first_seen_times, mut max_stall) =
             (self.scheduler.now + duration, BTreeMap::new(), Duration::ZERO);
         while self.scheduler.now < deadline {
@@ -113,7 +119,7 @@ fn elections_at_the_return_of_a_wiped_node_cause_no_timeout() {
 fn forward_to_a_wiped_node_without_replicas_causes_no_timeout() {
     for seed in 0..6 {
         let (mut simulation, node_id) =
-            (start_idle_cluster(seed, Routing::Direct, NODE_COUNT, 32..=64), seed as u32 * 2);
+            (start_idle_cluster(seed, Routing::Direct, NODE_COUNT, 32..=64, &[(Activity::Send, 1)]), seed as u32 * 2);
         simulation.stop_nodes(&[node_id]);
         simulation.cluster.get_host(NodeId(node_id)).wipe_disk();
         simulation.run_for(ROUTE_EXPIRY_DURATION);
