@@ -13,8 +13,9 @@ use crate::effect::{Effect, JobOutput, JobResult};
 
 /// The jobs of each priority that are in progress. It bounds those that precede a page in the queue of the read threads.
 const MAX_JOB_COUNT: usize = 8;
-/// A job gets more than one record only if there are more records than jobs.
-const MAX_RECORDS_PER_JOB: usize = 8;
+/// By [`LoadPriority`]. A job gets more than one record only if there are more records than jobs. An entry can need 10,000,
+/// and a round starts jobs only once.
+const MAX_RECORDS_PER_JOB: [usize; 2] = [512, 8];
 
 #[derive(Default)]
 pub struct RecordLoads {
@@ -75,7 +76,9 @@ impl ShardsView<'_> {
         let Some((&shard_id, replica)) = next.filter(|_| free_job_count > 0) else { return false };
         *last_shard_id = Some(shard_id);
         let record_count = replica.shard.count_queued_loads(priority).div_ceil(free_job_count);
-        if let Some(load) = replica.shard.start_record_load(priority, record_count.min(MAX_RECORDS_PER_JOB)) {
+        if let Some(load) =
+            replica.shard.start_record_load(priority, record_count.min(MAX_RECORDS_PER_JOB[priority as usize]))
+        {
             job_counts[priority as usize] += 1;
             self.context.counters.loaded_record_count += load.record_count() as u64;
             let job = Job::new(JobQueue::StoreRead, || load.run());
