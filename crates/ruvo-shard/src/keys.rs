@@ -60,6 +60,9 @@ pub enum Table {
     GroupHeadIndex = 24,
     /// Shard, number: a file of `AccountRecord`s.
     AccountFile = 26,
+    /// Account: an `AccountRecord` of which damage may have lost a later version, or empty if another copy gave the
+    /// record. Only during a salvage.
+    OutdatedAccount = 27,
     /// Account, the version of the page's last entry: `DeviceListRecord`.
     DeviceListPage = 28,
     /// Account, a signing key that an archived page adds: the device's index.

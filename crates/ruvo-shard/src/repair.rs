@@ -132,6 +132,7 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
     for table in ACCOUNT_TABLES {
         delete_keys(state, writer, table, |key| !account_ids.contains(&parse_account_id(key)))?;
     }
+    delete_keys(state, writer, Table::OutdatedAccount, |_| true)?;
     delete_keys(state, writer, Table::Chunk, |key| !devices.contains(&parse_chunk_device(key)))?;
     for operation in outbox.list_operations() {
         if !is_head_update(&operation.item) && !account_ids.contains(&parse_sender(operation).account_id) {

@@ -1,6 +1,6 @@
 //! Completes a salvaged state from other damaged copies of its history, and measures what it still lacks.
 //!
-//! The copies have different checkpoints and chunk boundaries, so no key is overwritten. But within one history, a
+//! The copies have different checkpoints and chunk boundaries, so no key is overwritten, except an outdated account's. But within one history, a
 //! mailbox's sequence always has the same envelope, and a device list only grows.
 
 use bytes::Bytes;
@@ -18,6 +18,7 @@ use crate::format::AccountRecord;
 use crate::groups::merge_group_pair;
 use crate::keys::{Table, decode_value, parse_chunk_device};
 use crate::runs::RunRepair;
+use crate::stored_accounts::{count_outdated_accounts, merge_account_pair};
 
 /// A removed account counts like this many lost envelopes.
 const ACCOUNT_LOSS_WEIGHT: u64 = 4_096;
@@ -34,11 +35,10 @@ impl Shard {
         if key.first() == Some(&(Table::EnvelopeLog as u8)) {
             return merge_log(key, decode_value(value)?, state, writer);
         }
-        if merge_group_pair(key, &value, state, writer)? {
+        if merge_account_pair(key, &value, state, writer)? || merge_group_pair(key, &value, state, writer)? {
             return Ok(());
         }
         let tables = [
-            Table::Account,
             Table::Chunk,
             Table::DeviceList,
             Table::Keys,
@@ -47,12 +47,7 @@ impl Shard {
             Table::ArchivedDeviceKey,
         ];
         let Some(table) = tables.into_iter().find(|&table| key.first() == Some(&(table as u8))) else { return Ok(()) };
-        let Some(account) = read_account(state, parse_account_id(key))? else {
-            if matches!(table, Table::Account) {
-                writer.put(key, value);
-            }
-            return Ok(());
-        };
+        let Some(account) = read_account(state, parse_account_id(key))? else { return Ok(()) };
         let find_device =
             || account.devices.iter().find(|it| it.device_index == parse_chunk_device(key).device_index.0);
         match table {
@@ -103,6 +98,7 @@ impl Shard {
             damage.lost_count += ACCOUNT_LOSS_WEIGHT * u64::from(read_account(state, parse_account_id(key))?.is_none());
             Ok(())
         })?;
+        damage.lost_count += count_outdated_accounts(state)?;
         Ok(damage)
     }
 }

@@ -24,6 +24,7 @@ pub struct AccountFileReader {
     is_at_record: bool,
     /// Whether a page that fails its checksum is skipped with its records.
     skips_damage: bool,
+    has_skipped_damage: bool,
 }
 
 impl AccountFileWriter {
@@ -67,11 +68,23 @@ impl AccountFileReader {
     }
 
     fn open_at_page(file: StoredFile, page_number: u64) -> Self {
-        Self { file, next_page_number: page_number, buffer: BytesMut::new(), is_at_record: false, skips_damage: false }
+        Self {
+            file,
+            next_page_number: page_number,
+            buffer: BytesMut::new(),
+            is_at_record: false,
+            skips_damage: false,
+            has_skipped_damage: false,
+        }
     }
 
     pub fn read_account(&mut self) -> Result<Option<(AccountId, Bytes)>, StorageError> {
         self.read_record(if self.skips_damage { 1 } else { PAGES_PER_READ })
+    }
+
+    /// Returns whether it has skipped a page since the last call.
+    pub fn take_damage(&mut self) -> bool {
+        std::mem::take(&mut self.has_skipped_damage)
     }
 
     fn read_record(&mut self, pages_per_read: u64) -> Result<Option<(AccountId, Bytes)>, StorageError> {
@@ -92,7 +105,7 @@ impl AccountFileReader {
             let end = self.file.length().min(self.next_page_number * PAGE_CONTENT_BYTES as u64);
             match self.file.read(start..end).and_then(|pages| self.append_pages(&pages)) {
                 Err(StorageError::Corrupt { .. }) if self.skips_damage => {
-                    (self.buffer, self.is_at_record) = (BytesMut::new(), false);
+                    (self.buffer, self.is_at_record, self.has_skipped_damage) = (BytesMut::new(), false, true);
                 }
                 result => result?,
             }

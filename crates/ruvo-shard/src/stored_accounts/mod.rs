@@ -5,6 +5,7 @@
 //! into it. The halves of a split share the files, and ignore each other's accounts. See `journal/resident-accounts.md`.
 
 mod file;
+mod salvage;
 
 use std::ops::ControlFlow;
 
@@ -15,6 +16,7 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{FullDiskAction, StorageError, StoredFile};
 
 use self::file::{AccountFileReader, AccountFileWriter, build_format_error};
+pub use self::salvage::{count_outdated_accounts, merge_account_pair, unpack_accounts};
 use crate::format::AccountRecord;
 use crate::keys::Table;
 
@@ -132,25 +134,6 @@ fn write_file(
     Ok(())
 }
 
-/// Gives each account that is readable in the files of a salvaged state a key, and deletes the files. If its latest record
-/// is damaged, an account gets an earlier one, as after a lost commit.
-pub fn unpack_accounts(range: HashRange, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
-    let readers =
-        list_account_files(state, range)?.into_iter().map(|(_, file)| Ok(AccountFileReader::open_damaged(&file)));
-    _ = FileMerge::new(readers, range, AccountId([0; 16]))?.visit_until(None, &mut |account_id, value| {
-        let key = Table::Account.build_account_key(account_id);
-        if state.get(&key)?.is_none() {
-            writer.put(&key, value);
-        }
-        Ok(ControlFlow::Continue(()))
-    })?;
-    // A key whose file is lost remains as a plain key.
-    state.scan_keys(&[Table::AccountFile as u8], &[Table::AccountFile as u8 + 1], &mut |key| {
-        writer.delete(key);
-        ControlFlow::Continue(())
-    })
-}
-
 /// The files are numbered from 0 without gaps.
 pub fn list_account_files(state: &StateReader, range: HashRange) -> Result<AccountFiles, StorageError> {
     let [start_key, end_key] = [0, u64::MAX].map(|number| Table::AccountFile.build_number_key(range, number));
@@ -164,19 +147,11 @@ fn parse_account_key(key: &[u8]) -> Result<AccountId, StorageError> {
 impl FileMerge {
     fn open(files: &[(Bytes, StoredFile)], range: HashRange, first_id: AccountId) -> Result<Self, StorageError> {
         let first_id = first_id.max(AccountId((u128::from(range.first) << 64).to_be_bytes()));
-        Self::new(files.iter().map(|(_, file)| AccountFileReader::open(file.clone(), first_id)), range, first_id)
-    }
-
-    fn new(
-        readers: impl Iterator<Item = Result<AccountFileReader, StorageError>>,
-        range: HashRange,
-        first_id: AccountId,
-    ) -> Result<Self, StorageError> {
         let mut merge = Self { range, readers: Vec::new() };
-        for reader in readers {
-            let mut reader = reader?;
+        for (_, file) in files {
+            let mut reader = AccountFileReader::open(file.clone(), first_id)?;
             while let Some(account) = reader.read_account()? {
-                if account.0 >= first_id && account.0.shard_hash() >= range.first {
+                if account.0 >= first_id {
                     merge.readers.push((reader, account));
                     break;
                 }

@@ -100,6 +100,37 @@ fn full_disk_gets_keys_instead_of_a_file() {
 }
 
 #[test]
+fn other_copy_replaces_only_the_records_that_damage_may_have_outdated_and_only_by_later_ones() {
+    let build_account = |index: u8, device_list_version| {
+        (AccountId([index; 16]), AccountRecord { device_list_version, ..AccountRecord::default() })
+    };
+    for is_file_lost in [false, true] {
+        let store = Arc::new(MemoryStore::default());
+        let state = StateReader::new_standalone(store.clone());
+        commit_accounts(&state, &(0..=255).map(|index| build_account(index, 2)).collect(), true, HashRange::FULL);
+        commit_accounts(&state, &(0..4).map(|index| build_account(index, 3)).collect(), true, HashRange::FULL);
+        commit_accounts(&state, &[build_account(3, 4)].into(), false, HashRange::FULL);
+        let ((key, file), mut batch) = (store.list_files(&[], &[0xff]).unwrap().remove(1), WriteBatch::new());
+        match is_file_lost {
+            true => batch.put(key, "the reference to a lost file"),
+            false => batch.put_file(key, file.copy_with_damage(0).unwrap()),
+        }
+        store.commit(batch).unwrap();
+        state.commit_rewrite(Box::new(|state, writer| unpack_accounts(HashRange::FULL, state, writer))).unwrap();
+        assert_eq!(count_outdated_accounts(&state).unwrap(), 255);
+
+        for (account_id, record) in [(0, 3), (1, 1), (2, 2), (3, 5)].map(|(index, it)| build_account(index, it)) {
+            let (key, value) = (Table::Account.build_account_key(account_id), record.encode_to_vec().into());
+            let merge = move |state: &_, writer: &mut _| merge_account_pair(&key, &value, state, writer).map(drop);
+            state.commit_rewrite(Box::new(merge)).unwrap();
+        }
+        let accounts = read_accounts(&state, HashRange::FULL, &[]).unwrap();
+        assert_eq!(Vec::from_iter(accounts.values().take(4).map(|it| it.device_list_version)), [3, 2, 2, 4]);
+        assert_eq!(count_outdated_accounts(&state).unwrap(), 253);
+    }
+}
+
+#[test]
 fn damaged_page_fails_a_scan_and_costs_a_salvage_only_its_own_accounts() {
     let (mut random, store) = (ChaCha8Rng::seed_from_u64(2), MemoryStore::default());
     let model = Model::from_iter((0..4).flat_map(|_| draw_accounts(500, &mut random)));

@@ -556,3 +556,18 @@ fn repair_reports_each_lost_envelope_and_takes_it_from_any_copy_that_has_it() {
     let counts = [envelope_count, single_loss_count, double_loss_count];
     assert!(counts.is_sorted_by(|left, right| *left > right * 2) && double_loss_count > 0, "{counts:?}");
 }
+
+#[test]
+fn salvage_takes_the_latest_record_of_an_account_from_another_copy() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let (mut model, mut shard) = Model::create(60, true);
+    model.send(&mut shard, 100, 0.05, &mut random);
+    shard.write_checkpoint();
+    let files = shard.store.list_files(&[], &[0xff]).unwrap();
+    let account_files = Vec::from_iter(files.iter().filter(|(key, _)| key[9] == Table::AccountFile as u8));
+    let [_, (key, latest_file)] = account_files[..] else { panic!("account_files {account_files:?}") };
+    let (store, mut batch) = (MemoryStore::clone(&shard.store), WriteBatch::new());
+    batch.put_file(key, latest_file.copy_with_damage(0).unwrap());
+    store.commit(batch).unwrap();
+    assert_eq!(repair_and_count_losses(&model, Arc::new(store), &[&shard.store], 0), 0);
+}
