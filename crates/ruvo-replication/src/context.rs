@@ -67,6 +67,8 @@ pub(crate) struct Context {
     pub new_replicas: Vec<NewReplica>,
     /// The replicas that may have been removed. They are destroyed when no event is queued.
     pub removable_shards: BTreeSet<ShardId>,
+    /// For each replica that was discarded because of its role, the configuration with the other one.
+    pub role_configurations: BTreeMap<ShardId, Configuration>,
     /// Whether the next flush lists the peers again.
     pub have_members_changed: bool,
 }

@@ -13,7 +13,7 @@ use ruvo_protocol::NodeId;
 
 use super::Replica;
 use crate::context::Context;
-use crate::{Event, LogPosition};
+use crate::{Configuration, Event, LogPosition};
 
 /// A checkpoint costs only one small write, and lets the log be compacted.
 const CHECKPOINT_ENTRY_COUNT: u64 = 4_096;
@@ -74,6 +74,7 @@ impl Replica {
         let committed = self.newest_committed_configuration();
         if self.has_other_role() && committed.is_log_only(self.node_id()) != self.is_log_only() {
             tracing::warn!(shard = %self.shard, "the node has joined again in another role, so its replica starts again");
+            context.role_configurations.insert(self.shard, Configuration::clone(committed));
             self.discard(context);
         } else if self.is_log_only()
             && self.applied.position.index >= self.checkpoint.position.index + CHECKPOINT_ENTRY_COUNT

@@ -105,6 +105,9 @@ impl Replication {
         if !configuration.is_valid() || !configuration.has_member(node_id) || awaits_split || is_superseded {
             return;
         }
+        // A map that lags, or is from a lost history, would give the replica the wrong role again.
+        let later = self.context.role_configurations.remove(&shard).filter(|it| it.version() > configuration.version());
+        let configuration = later.as_ref().unwrap_or(configuration);
         tracing::info!(%shard, ?configuration, "creating an empty replica");
         let checkpoint = Checkpoint { state_id: self.context.allocate_state_id(), ..Checkpoint::default() };
         let mut record = ReplicaRecord::new(self.context.random.random(), checkpoint, configuration.clone());

@@ -111,6 +111,7 @@ impl Replication {
             claims: BTreeMap::new(),
             new_replicas: Vec::new(),
             removable_shards: Default::default(),
+            role_configurations: Default::default(),
             have_members_changed: false,
         };
         // The previous process may have ended before it stored the copy of its claim.

@@ -190,6 +190,21 @@ fn old_disk_of_a_former_log_only_voter_never_counts_as_an_intact_full_replica() 
 }
 
 #[test]
+fn empty_replica_takes_its_role_from_the_shard_if_the_map_lags() {
+    let mut cluster = start_cluster(1);
+    let (_, old_configuration) = cluster.list_groups(4).remove(0);
+    move_shard(&mut cluster, &[0, 1, 2], 0);
+    move_shard(&mut cluster, &[0, 1, 4], 0);
+    wipe_node(&mut cluster, 4);
+    cluster.start_node_without_map(4);
+    cluster.run_until(3000, |cluster| {
+        cluster.update_node(4, |process, _| process.replication.create_replica(SHARD, &old_configuration));
+        is_intact(cluster, 4)
+    });
+    assert!(!cluster.get_process(4).replication.is_log_only(SHARD));
+}
+
+#[test]
 fn child_of_a_split_has_the_same_log_only_voters() {
     let mut cluster = start_cluster(1);
     let child = cluster.map.request_split(SHARD, build_initial_range(SHARD).last / 2 + 1).unwrap();
