@@ -40,6 +40,7 @@ By rule 1 the shard stops while two full replicas are down, as with three voters
 | Change a member's role in place | On paper: a full replica needs a snapshot anyway, and a half-converted store would need its own recovery rules |
 
 `tests/simulation/log_only_voters.rs` in `ruvo-replication` has each run above, and `random_faults_with_log_only_voters` draws the usual faults.
+No test fails without the epoch of rule 5: the shard then gets one by another rule, probably the proof of lost entries.
 
 ## Cost, and the default
 

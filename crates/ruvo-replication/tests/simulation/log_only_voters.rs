@@ -9,7 +9,7 @@ use crate::checker::build_initial_range;
 use crate::cluster::Cluster;
 use crate::old_disks::reboot_nodes;
 use crate::partial_surveys::{assert_no_loss, is_intact};
-use crate::scenarios::{SHARD, count_committed, run_load, wipe_node};
+use crate::scenarios::{SHARD, count_committed, run_load, wipe_node, write_checkpoints};
 use crate::shutdown_proofs::{start_from_image, wait_for_commit};
 
 /// Starts 6 nodes and one shard, with 20 entries. A log keeps 64 KiB for a lagging member.
@@ -176,17 +176,36 @@ fn log_only_voters_are_removed_and_added_and_a_node_returns_in_another_role() {
 
 #[test]
 fn old_disk_of_a_former_log_only_voter_never_counts_as_an_intact_full_replica() {
+    // The replica must catch up before the tick that discards it.
+    for seed in 0..10 {
+        let mut cluster = start_cluster(seed);
+        let image = cluster.machines[4].disk.save_image();
+        move_shard(&mut cluster, &[0, 1, 2], 0);
+        move_shard(&mut cluster, &[0, 1, 4], 0);
+        run_load(&mut cluster, 500);
+        write_checkpoints(&mut cluster);
+        cluster.run_for(1000 + 10 * seed);
+        reboot_nodes(&mut cluster, &[4]);
+        cluster.machines[4].disk.restore_image(&image);
+        cluster.start_node_without_map(4);
+        cluster.step_until(10_000, |cluster| cluster.get_status(4, SHARD).is_some() && is_intact(cluster, 4));
+        assert!(!cluster.get_process(4).replication.is_log_only(SHARD));
+        assert_no_loss(&mut cluster);
+    }
+}
+
+#[test]
+fn shard_starts_an_epoch_if_only_the_log_only_voters_show_that_every_full_replica_is_old() {
     let mut cluster = start_cluster(1);
-    let image = cluster.machines[4].disk.save_image();
-    move_shard(&mut cluster, &[0, 1, 2], 0);
-    move_shard(&mut cluster, &[0, 1, 4], 0);
+    cluster.checker.permits_epoch_change = true;
+    let images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
     run_load(&mut cluster, 500);
-    reboot_nodes(&mut cluster, &[4]);
-    cluster.machines[4].disk.restore_image(&image);
-    cluster.start_node_without_map(4);
-    cluster.step_until(10_000, |cluster| cluster.get_status(4, SHARD).is_some() && is_intact(cluster, 4));
-    assert!(!cluster.get_process(4).replication.is_log_only(SHARD));
-    assert_no_loss(&mut cluster);
+    cluster.run_for(1000);
+    reboot_nodes(&mut cluster, &[0, 1, 2, 3, 4]);
+    images.iter().enumerate().for_each(|(node, image)| cluster.machines[node].disk.restore_image(image));
+    (0..5).for_each(|node| cluster.start_node(node));
+    cluster.run_until(10_000, |cluster| cluster.is_converged());
+    assert_ne!(cluster.find_converged_history(SHARD).unwrap().epoch, 0);
 }
 
 #[test]

@@ -466,7 +466,7 @@ fn a_replica_reports_a_committed_split_until_it_has_created_the_child() {
 
 #[test]
 fn a_split_that_is_written_after_a_clean_restart_creates_a_child_that_needs_no_dead_voter() {
-    for (is_rebooted, expected_condition) in [(false, ReplicaCondition::Intact), (true, ReplicaCondition::Recovering)] {
+    for (is_rebooted, follows_resumption) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut cluster = start_sparse_cluster(1, Options::default());
         cluster.stop_node(2, true);
         cluster.update_node(1, |process, _| process.replication.set_apply_paused(SHARD, true));
@@ -476,8 +476,17 @@ fn a_split_that_is_written_after_a_clean_restart_creates_a_child_that_needs_no_d
         if is_rebooted {
             cluster.machines[1].disk.reboot();
         }
+        if follows_resumption {
+            cluster.machines[1].is_store_stalled = true;
+            cluster.start_node_without_map(1);
+            cluster.run_for(1000);
+            assert_eq!(cluster.get_status(1, SHARD).unwrap().condition, ReplicaCondition::Intact);
+            cluster.stop_node(1, true);
+            cluster.machines[1].is_store_stalled = false;
+        }
         cluster.start_node_without_map(1);
         cluster.run_for(3000);
+        let expected_condition = if is_rebooted { ReplicaCondition::Recovering } else { ReplicaCondition::Intact };
         assert_eq!(cluster.get_status(1, SHARD).unwrap().condition, ReplicaCondition::Intact);
         assert_eq!(cluster.get_status(1, child).unwrap().condition, expected_condition);
         assert_eq!(cluster.list_leaders(child).is_empty(), is_rebooted);

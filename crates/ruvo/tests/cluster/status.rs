@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::fixture::TestCluster;
+use ruvo_controller::FailureDomain;
+
+use crate::fixture::{TestCluster, wait_until};
 
 #[tokio::test]
 async fn partition_between_healthy_shards_is_reported() {
@@ -21,4 +23,21 @@ async fn partition_between_healthy_shards_is_reported() {
     cluster.wait_for_advice("sends are stuck");
     cluster.heal_partition();
     cluster.run_admin(&["status", "--wait", "2m"]);
+}
+
+#[test]
+fn status_names_the_losses_that_a_cluster_with_regions_survives() {
+    let cluster = TestCluster::start();
+    for (node, region) in cluster.cluster_map().nodes.iter().zip(["eu", "us", "ap"]) {
+        cluster.run_admin(&["set-region", region, &node.zone]);
+    }
+    cluster.run_admin(&["status", "--wait", "2m"]);
+    let list_needed_regions = || {
+        let tolerances = cluster.administrator().survey_cluster(None).unwrap().assess_health().loss_tolerances;
+        let tolerance = tolerances.into_iter().find(|it| it.domain == FailureDomain::Region).unwrap();
+        Vec::from_iter(tolerance.stopped_shards.into_keys())
+    };
+    wait_until("no region to be needed", || list_needed_regions().is_empty());
+    cluster.nodes()[2].kill().unwrap();
+    wait_until("both other regions to be needed", || list_needed_regions() == ["eu", "us"]);
 }
