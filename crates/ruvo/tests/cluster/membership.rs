@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ruvo_cluster::LocalNode;
+use ruvo_cluster::{ClusterOptions, LocalNode};
 use ruvo_controller::{ClusterMap, ShardInfo};
 use ruvo_protocol::{NodeId, ShardId};
 use serde_json::json;
@@ -11,8 +11,12 @@ use crate::fixture::{TIMEOUT, TestCluster, run_command, set_small_controller, wa
 use crate::restarts::Conversation;
 
 fn start_cluster(node_count: usize) -> TestCluster {
+    start_cluster_with(|options| options.node_count = node_count)
+}
+
+fn start_cluster_with(configure: impl FnOnce(&mut ClusterOptions)) -> TestCluster {
     TestCluster::start_with(|options| {
-        options.node_count = node_count;
+        configure(options);
         options.spec.node.checkpoint_bytes = 256 << 10;
         options.spec.node.checkpoint_delay = Duration::from_millis(20);
     })
@@ -116,7 +120,7 @@ async fn dead_node_is_replaced_and_returns_with_an_empty_disk() {
 
 #[tokio::test]
 async fn shards_serve_and_fail_over_while_the_controller_is_down() {
-    let cluster = TestCluster::start_with(|options| set_small_controller(options, 9));
+    let cluster = start_cluster_with(|options| set_small_controller(options, 9));
     let controller_nodes = cluster.cluster_map().controller.replicas.clone();
     let is_spared = |shard: &&ShardInfo| shard.replicas.iter().all(|node_id| !controller_nodes.contains(node_id));
     let shard_ids: Vec<_> = cluster.cluster_map().shards.iter().filter(is_spared).map(|shard| shard.shard_id).collect();
@@ -157,7 +161,7 @@ async fn backup_restores_a_cluster_that_has_moved_and_split() {
 
 #[tokio::test]
 async fn backup_from_before_a_split_replaces_the_child_only_if_forced() {
-    let cluster = TestCluster::start_with(|options| set_small_controller(options, 6));
+    let cluster = start_cluster_with(|options| set_small_controller(options, 6));
     cluster.run_admin(&["set-policy", "is_balancing_enabled=false"]);
     let ClusterMap { controller, shards, .. } = cluster.cluster_map();
     let shard = shards.iter().find(|shard| shard.replicas.iter().all(|&id| !controller.has_node(id))).unwrap();
