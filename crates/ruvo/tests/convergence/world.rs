@@ -241,7 +241,7 @@ impl World {
     fn revoke_device(&mut self, revoker_index: usize) {
         let Some(&index) = self.list_siblings(revoker_index).choose(&mut self.rng) else { return };
         if self.devices[revoker_index].has_synced {
-            self.run_until_successful(revoker_index, &["revoke-device", &self.devices[index].id.clone()]);
+            self.run_until_successful(revoker_index, &["revoke-device", "--force", &self.devices[index].id.clone()]);
             println!("{}: revoked", self.describe_device(index));
             self.forget_outbox(index);
             self.devices.remove(index);
