@@ -37,7 +37,9 @@ separate sessions, not alternated.
 
 The workers and the short steps were not measured apart. The remaining pauses were not profiled; the commit of 32,768 operations and its
 checkpoint, which has no thread of its own here, are the likely cause. The module is 1.98 MB gzipped with `opt-level = "s"` and fat LTO, and 1.90 MB
-without SQLite's extensions and the log's texts, although the workers' code and another version of clang came in between. No other optimization level was tried.
+without SQLite's extensions and the log's texts, although the workers' code and another version of clang came in between. The packed package then had 2.05 MB in a clean
+build. With the group log, the module had 1.98 MB with one codegen unit, and 1.74 MB with `opt-level = "z"` outside SQLite and the cryptography; the package has 1.78 MB.
+That module ran only once, on the saturated cores: 100,000 operations took 12.6 s in Chromium and 2.25 s with the command line, and opening took 440 ms.
 
 ## What failed, and wrong guesses
 
@@ -58,7 +60,8 @@ help either, because at 600 ms even that has not happened. The driver now keeps 
 
 ## What remains
 
-- The package is within 5% of its limit of 2 MB. `wasm-opt`, and leaving out rayon and the TOML parser, are untried.
+- Repeat the manual's measurements with the smaller module, on idle cores.
+- The package is within 11% of its limit of 2 MB. `wasm-opt`, and leaving out rayon and the TOML parser, are untried.
 - A link shows a count but no total, because the supplier announces none. Its time in a browser was not measured.
 - An idempotency key for changes would remove `interrupted`, and a bot's duplicate answers.
 - A frozen leader stops the other tabs. They could take its lock with `steal`, but not its file handles.
