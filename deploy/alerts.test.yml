@@ -215,6 +215,19 @@ tests:
             value: 1
   - interval: 1m
     input_series:
+      - {series: 'ruvo_queued_sends_total{job="ruvo", instance="a"}', values: '0+50x10 500+900x10'}
+      - {series: 'ruvo_accepted_sends_total{job="ruvo", instance="a"}', values: '0+1000x21'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoSendsQueued", alertstate="firing"}
+        eval_time: 10m
+        exp_samples: []
+      - expr: ALERTS{alertname="RuvoSendsQueued", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoSendsQueued", alertstate="firing", job="ruvo", severity="critical"}'
+            value: 1
+  - interval: 1m
+    input_series:
       - {series: 'ruvo_refused_sends_total{job="ruvo", instance="a"}', values: '0+1x10 10+200x10'}
       - {series: 'ruvo_accepted_sends_total{job="ruvo", instance="a"}', values: '0+1000x21'}
     promql_expr_test:

@@ -82,6 +82,15 @@ groups:
         annotations:
           summary: "More than 1% of sends are refused"
           runbook: docs/monitoring.md#ruvosendsrefused
+      - alert: RuvoSendsQueued
+        expr: >-
+          sum by (job) (rate(ruvo_queued_sends_total{job="ruvo"}[5m]))
+          > 0.1 * sum by (job) (rate(ruvo_accepted_sends_total{job="ruvo"}[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 10% of sends wait for admission"
+          runbook: docs/monitoring.md#ruvosendsqueued
       - alert: RuvoNodeDown
         expr: up{job="ruvo"} == 0
         for: 2m

@@ -101,3 +101,11 @@ from the map, and expire. The remaining growth is in `docs/architecture.md`; tho
 | A broken second hop | The intermediate node answers `Unreachable`, and the origin changes the path | Rerouting at the intermediate node with a hop limit: messages for a dead node would circle until the limit |
 | The answer's path | That of the request | Its own choice: at low rates, it would find a dead hop only 2 s after its own first use |
 | A removed node | Keeps its cell | Closing the gap moves every later node, and replaces most connections |
+
+## A paused intermediate node
+
+A stream waited 1 s before it took the grid's other corner. It now does so at the stall timeout, 150 to 600 ms, once, and only with at
+most 64 KiB queued: a source cannot tell a paused intermediate node from a slow destination, which then gets the batches twice. In the simulator
+(`paused_intermediate_node_delays_forwarding_by_one_stall_timeout`), the longest wait is 150 to 300 ms. It was not measured on real processes.
+Sending on both paths would hide the pause completely, and double the packets; it was not built. A late follower was already covered by the
+quorum deadline of [sparse-traffic.md](sparse-traffic.md).

@@ -1,5 +1,7 @@
 # Withdrawal of slow replicas
 
+This is the design of version 0.2.0. [load-following.md](load-following.md) replaced its signals, its thresholds and its CPU probe.
+
 ## Problem
 
 A node with a blocked disk or a CPU quota kept its leaderships and devices. With 12 nodes and 6,000 operations/s, the worst second's
