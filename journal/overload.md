@@ -58,3 +58,21 @@ violation, and the p99 was 22 ms again 9 s after the burst.
 
 Under overload the order of service is random: in those runs, an operation waited up to 23 s and the worst p99 was 20 s. Giving
 priority to the devices that have waited longest was not tried.
+
+## Work, distance and order
+
+That window counted a send to 5,000 accounts as one operation, took a delay above 200 ms for overload even if distance caused it, and served refused
+devices in random order. [load.md](../docs/load.md#admission) has the rules that replaced it. Sends now wait on the node, which costs up to 64 MiB before the first refusal.
+
+| Budget of the window | Result in the unit tests' model |
+|---|---|
+| 800 ms, falling to 200 ms while the node is saturated | 53% of the capacity at a distance of 550 ms: the budget fell faster than its effect showed |
+| 200 ms above the delay without saturation, which decays under saturation | 61%: the same sawtooth, slower |
+| **The same, decaying only while rounds take over 25 ms, and a send counts for 1 s instead of 0.6** | Over 90% up to 750 ms |
+
+A minimum filter over the sends was rejected on paper: sends within one shard set it, and the loss of a near zone leaves it outdated.
+
+With round trips of 30, 80 and 150 ms and the first zone paused at 4,000 operations/s, one run acknowledged everything without a refusal, at a p99 of 532 ms. Version 0.2.0 had acknowledged 2,400 a second.
+
+**Windows from Little's law are not fair to each other.** A lane with a low rate keeps a small window. At 48,000 operations/s for 10 s and a goodput of 26,000, one node's queue was empty 11 s before another's, and the longest
+wait was 19.5 s, against 8.4 s for a FIFO queue. A window now grows with its queue. A later build had a goodput of 38,000, so FIFO gives 2.6 s: its p99 was 3.3 s and its longest wait 4.5 s, without a refusal.

@@ -148,3 +148,17 @@ instead of 5, an earlier build had a p99 of 627 ms on 12 nodes while the generat
 
 The second in which the devices leave had a p99 of 203, 83 and 79 ms in the cached runs. Each generator closes about 1,000 sockets at once
 there. In a traced run, that tick took 52 ms, the relay's longest round 17 ms, and the p99 was 88 ms.
+
+## Devices that give up
+
+When 90% of the devices reconnected at once, a handshake waited for seconds. Devices abandoned it after 500 ms, and opened up to 2.1 sockets per login. A device cannot tell
+that queue from a paused process, whose kernel also accepts connections.
+
+| Option | Assessment |
+|---|---|
+| A longer timeout once TCP has connected | Delays every failover from a paused node |
+| A `HelloRetryRequest`, or a dummy record | The first needs a client without a usable key share, and clients need not accept the second before `ServerHello` |
+| **Write the first byte of `ServerHello` after 50 ms** | It is always 0x16, so it is valid TLS for any client and passes TCP proxies, and costs one write. A browser and a device of version 0.2.0 do not notice it |
+
+A round's time for handshakes also fell from 6 to 2 ms, and its logins from 32 to 16. The three changes were not measured separately. In one run of `workloads/load/login-storm.toml`, shortened to 20 s, on three cores,
+40,500 devices logged in within 4.3 s with 1.001 sockets per login, and the connected ones had a p99 of 48 ms.

@@ -1,0 +1,60 @@
+# Load follows spare capacity
+
+## Problem
+
+At full size the tail came from the tenth of the machines that were slow at that moment, and kept their load ([time-budget.md](time-budget.md)).
+[Withdrawal](withdrawal.md) was all or nothing, and needed a node to lose two thirds of its core. A node with half a core, or with a hot shard,
+gave a p99 of seconds while `status` said `HEALTHY`. [load.md](../docs/load.md) has the rules that replaced it.
+
+## The signal
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| CPU | The time-weighted length of rounds and stalls, whatever their cause | The busy share, which batching keeps near 75% at half of the capacity. Stalls that CPU time does not explain miss a hot shard |
+| Network | Transit time above its minimum, if all links of a node have it | One link does not show which end is slow |
+| Who moves a device | The slow node redirects it, over its standby connection if the replicas have similar room | A takeover that the receiver requests reaches only devices with a standby connection, which a moved device lacks for a while |
+| Return | Real devices, a few at a time, and the leaderships last | The CPU probe showed that a quota was gone, but not how much load fits |
+
+A round takes about its fixed cost divided by the spare share of the core. So 1 ÷ delay estimates a receiver's room, but a delay says
+little about how far an overloaded node is above its capacity. The flow therefore follows the ratio of the two delays, and ends as the receiver fills.
+
+## Policies
+
+In the simulator, 3 of 30 machines lose 60% of their CPU at second 1 (`rate_per_node = 170`, `operation_weight = 30`, seeds 0, 1 and 2). The delivery p99 is 51 ms before
+that, of which the commit interval takes most. The variants changed the constants of `load_share.rs`. No run had a refusal or a violation.
+
+| Policy | Worst second's p99, ms | Seconds above 100 ms, of 11 |
+|---|---|---|
+| Nothing moves | 6,451; 7,722; 3,313 | 11; 11; 11 |
+| Only devices move | 598; 1,083; 395 | 10; 7; 3 |
+| Leaderships leave below a share of 50% | 529; 785; 360 | 4; 4; 4 |
+| **Leaderships leave below 80%** | 822; 856; 553 | 4; 4; 3 |
+| 90% of the load leaves at once | 317; 663; 270 | 6; 6; 2, with a relapse in two seeds |
+
+Shedding everything has the lowest peak where many peers are half idle, and floods the receivers where they are not. With one of three machines at half speed and 57% mean
+utilization before, an earlier build of it stayed above 6 s for 35 s, while proportional shedding reached 64 ms after 17 s. Between 50% and 80% the runs do not decide. I took 80%
+because that three-node case was below 100 ms after 10 s instead of 14, and because `status` then names a node with half a core, which sheds 25 to 40%.
+
+## What failed
+
+- **A rate that followed only the node's own delay.** The share reached 0 in a second, long before the redirects took effect. The node then idled at 17% of a core while its
+  peers had a p99 of 100 to 1,500 ms.
+- **No load for a node that has shed.** With a hot shard, the first node emptied itself, the second was overloaded in turn, and then the third. Such a node now takes load slowly.
+- **Withdrawal at a delay of 200 ms.** I assumed that no backlog explains it. Without deliveries that coalesce, rounds reach 280 ms within 0.8 s at 1.5 times the capacity. Only a stall
+  between rounds counts now.
+- **Room below the peers' median.** At 35 ms beside peers at 40, a node took its load back and relapsed.
+- **Transit times by the wall clock.** A step of two peers' clocks withdrew a healthy node in the simulator. Messages now carry a monotonic time, and the network never withdraws a node.
+- **Shedding only to a receiver.** A hung disk then kept its devices beside busy peers, and beside those of version 0.2.0.
+- **Both leaderships in one tick.** They went to the same peer.
+- **Unbounded rounds in the simulator.** It took every input at once, so rounds of 2 s caused timeouts and login storms that the relay's limits prevent.
+
+## What stands in the way
+
+- **The first seconds.** A backlog builds for the 0.3 to 0.5 s before shedding starts, redirects cost the slow node CPU, and a handover repeats the unanswered sends and forwards. A p99 of
+  100 ms throughout needs a start within about 0.1 s, which single pauses would trigger. Hedging at the device would avoid the wait instead.
+- **Two slow nodes in one shard.** On 30 real nodes that shared 9 cores, `slow_cpu` left three nodes 12% of a core each, against the 15% that they used. They handed everything over in 3 to 4 s,
+  but stayed saturated as followers, and two shared a shard. The p99 was up to 19 s, in one run of an earlier build. Following takes 4% there, and I suspect that the 100 stops and starts a second take the
+  rest. A slow follower would need to store entries without applying them.
+- **A dead node in the simulator's load model.** With three nodes at 57%, a silent one gave latencies above 30 s, and that run did not finish once rounds were bounded. The rates of takeovers are not divided by `operation_weight`,
+  which may be the cause. It is not diagnosed.
+- **The controller** still splits a hot shard only after its own measurement, and does not use the share.
