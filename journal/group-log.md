@@ -59,5 +59,5 @@ of them without any group, and one with a login that did, whose cause was not fo
 An independent model tester pipelined 250 creations of 5,000 invented accounts each, within the default rate limits. Each named 10,000 records to load, and the recipients are charged only with
 the response. On three local nodes of a busy machine, all six shards were still behind their commits after 90 s, and logins timed out.
 
-Now only existing accounts cause loads, and an account has at most two unanswered appends per node. With both, the same burst took 4.2 s, and other accounts' requests at most 0.6 s. The gains were not
-measured separately. A burst with 5,000 real accounts was not measured: changes still bypass the admission of sends.
+Now an account has at most two unanswered appends per node, and one job loads more records. Loading only for existing accounts was tried too, and reverted: an entry may create the account
+first, so 3% of the simulator's seeds read the disk in a round. Changes still bypass the admission of sends.

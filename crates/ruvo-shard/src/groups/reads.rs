@@ -64,9 +64,8 @@ impl Shard {
         Ok(())
     }
 
-    /// Anyone can name thousands of accounts that do not exist, so only the others cause loads.
     fn prefetch_heads(&self, group_id: GroupId, account_ids: impl IntoIterator<Item = AccountId>) {
-        for account_id in account_ids.into_iter().filter(|&account_id| self.accounts.contains(account_id)) {
+        for account_id in account_ids.into_iter().filter(|account_id| self.range.contains(account_id.shard_hash())) {
             self.records.prefetch(&build_bucket_key(account_id, select_bucket(group_id)));
             self.records.prefetch(&Table::GroupHeadIndex.build_account_key(account_id));
         }
