@@ -60,4 +60,5 @@ An independent model tester pipelined 250 creations of 5,000 invented accounts e
 the response. On three local nodes of a busy machine, all six shards were still behind their commits after 90 s, and logins timed out.
 
 Now an account has at most two unanswered appends per node, and one job loads more records. Loading only for existing accounts was tried too, and reverted: an entry may create the account
-first, so 3% of the simulator's seeds read the disk in a round. Changes still bypass the admission of sends.
+first, so 3% of the simulator's seeds read the disk in a round. The same burst now takes 7.4 s, and other accounts' requests at most 0.3 s, in one run. Changes still bypass the admission of
+sends: a loop of refused appends to a group of 5,000 keeps almost half a core of each replica busy.
