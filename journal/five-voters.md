@@ -84,3 +84,5 @@ Each case of `workloads/outages/` ran once, and no operation was lost.
 |---|---|---|---|
 | One node is dead, and the others reboot | 0 to 14 | 12 | 18, after 3 s |
 | All lose power, and two stay dead | 0 | 10 | 10, which are those that lost at most one voter |
+
+The simulator's oracle excuses a loss from two old disks of five even if no voter was silent, which is looser than the bound.

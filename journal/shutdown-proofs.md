@@ -31,6 +31,9 @@ together with the condition `recovering`. The holders and the voter are a quorum
 3. A deleted ticket never returns: the holder draws it, so no late message has it, and a restart of the holder forgets it.
 4. A change of voters could make a survey miss all holders. It needs a holder's acknowledgement, and a holder deletes its tickets when its log has such a change.
 
+**Open hole.** A forced recovery is the one survey that can miss every holder, so step 2 fails for it. A review reproduced that: B leaves its proof with A, A is cut off, an operator resumes the
+shard on B and C, C dies, and B returns from the image of its shutdown. A confirms the ticket. A restart of A prevents it, and a lifetime of tickets would narrow it.
+
 A disk whose sync counter is intact needs no proof. It only has to revoke one, for which any answer of one holder is enough, even after that holder's restart.
 
 Such a fence does not count as a recovery for the child of a split that the replica has yet to write. At first it did, and 2 of 9,000 seeds started a needless epoch in a child.

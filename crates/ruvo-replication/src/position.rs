@@ -110,6 +110,11 @@ impl LogPosition {
         Self { term: BOOTSTRAP_POSITION.term, index: MIN_DERIVED_INDEX + (rank << DERIVED_NODE_BITS | node_bits) }
     }
 
+    /// Whether a log that ends here may have the entry at `position`. After a rollback, a shorter one may have a later term.
+    pub(crate) fn may_have_entry(self, position: Self) -> bool {
+        self.term >= position.term && self.index >= position.index
+    }
+
     /// Whether a log that ends here has reached the committed entry at `position`.
     pub(crate) fn includes(self, position: Self) -> bool {
         match self.term == BOOTSTRAP_POSITION.term {

@@ -109,7 +109,7 @@ impl Replica {
     ) {
         match self.find_log_only_base() {
             None => self.campaign(raft::CAMPAIGN_PRE_ELECTION, context),
-            Some(base) if base <= position && !self.membership.active.is_log_only(candidate) => {
+            Some(base) if position.may_have_entry(base) && !self.membership.active.is_log_only(candidate) => {
                 self.handle_nomination(term, context);
             }
             Some(_) => {}

@@ -400,7 +400,9 @@ impl SurveyResult<'_> {
     }
 
     fn has_full_replica_with(&self, position: LogPosition) -> bool {
-        self.reports.values().any(|report| report.log_only_base.is_none() && report.last_position >= position)
+        self.reports
+            .values()
+            .any(|report| report.log_only_base.is_none() && report.last_position.may_have_entry(position))
     }
 
     /// Whether every full voter has answered without the committed entry after which the log of `node` starts.
