@@ -31,6 +31,8 @@ that, of which the commit interval takes most. The variants changed the constant
 | **Leaderships leave below 80%** | 822; 856; 553 | 4; 4; 3 |
 | 90% of the load leaves at once | 317; 663; 270 | 6; 6; 2, with a relapse in two seeds |
 
+With 20 slow machines of 200, on the grid and at 42% utilization, the chosen policy had a worst second of 238 ms and four above 100 ms. 1,000 machines were not run.
+
 Shedding everything has the lowest peak where many peers are half idle, and floods the receivers where they are not. With one of three machines at half speed and 57% mean
 utilization before, an earlier build of it stayed above 6 s for 35 s, while proportional shedding reached 64 ms after 17 s. Between 50% and 80% the runs do not decide. I took 80%
 because that three-node case was below 100 ms after 10 s instead of 14, and because `status` then names a node with half a core, which sheds 25 to 40%.
@@ -45,6 +47,7 @@ because that three-node case was below 100 ms after 10 s instead of 14, and beca
 - **Room below the peers' median.** At 35 ms beside peers at 40, a node took its load back and relapsed.
 - **Transit times by the wall clock.** A step of two peers' clocks withdrew a healthy node in the simulator. Messages now carry a monotonic time, and the network never withdraws a node.
 - **Shedding only to a receiver.** A hung disk then kept its devices beside busy peers, and beside those of version 0.2.0.
+- **Reports only with other messages.** When all nodes got a CPU quota at once, one shed 6% to peers whose reports were 0.3 s old. A node that becomes slow now says so at once.
 - **Both leaderships in one tick.** They went to the same peer.
 - **Unbounded rounds in the simulator.** It took every input at once, so rounds of 2 s caused timeouts and login storms that the relay's limits prevent.
 

@@ -119,11 +119,14 @@ impl Replication {
         let disk = latency.map(|latency| DiskSample { latency, is_blocking: has_wal_backlog });
         let peers = Vec::from_iter(context.peers.list_nodes().map(|it| (it, context.peers.find_recent_fitness(it))));
         let reports = Vec::from_iter(peers.iter().filter_map(|&(_, report)| report));
+        let previous_report = context.fitness.build_report();
         context.fitness.tick(context.node_id, disk, &reports, now);
         let own_report = context.fitness.build_report();
         context.peers.set_own_fitness(own_report);
+        // A peer that has become slow at the same time must not take this node for a receiver.
+        let has_become_slow = own_report.needs_reports() && !previous_report.needs_reports();
         // Two followers of one leader exchange nothing otherwise. A node that hears no peer must not seem to answer.
-        if context.fitness.tick_count.is_multiple_of(HEARTBEAT_TICKS) && !reports.is_empty() {
+        if (has_become_slow || context.fitness.tick_count.is_multiple_of(HEARTBEAT_TICKS)) && !reports.is_empty() {
             for (node, report) in peers {
                 if own_report.needs_reports() || report.is_some_and(|report| report.needs_reports()) {
                     context.peers.mark_due(node);
