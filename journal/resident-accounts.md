@@ -24,7 +24,56 @@ its other cores, so absolute times are about twice those of a quiet one. Two bui
 The last row mixes two changes. The commit interval cannot affect the store's threads, so the files of accounts saved their 24 µs, and ended compactions.
 The second row shows no gain: at this size the page cache had every account, and the machine's noise exceeds the cost of such a read.
 
-RESULTS
+| Tried, sampled | Event loop without, µs | With | Verdict |
+|---|---|---|---|
+| Room for 60,000 decoded accounts instead of all 160,000; not a pair | 99 | 119 | The cost of a population beyond the cache |
+| In that case, prefetching encoded accounts and the candidates for eviction | 119 | 123 | Removed. The hash tables' own misses remain |
+| Profile-guided optimization, 16,000 accounts at 9,000/s; two pairs | 193; 191 | 197; 226 | Not used |
+
+The last result is inconclusive. Both builds were incremental and without LTO, only Ruvo's crates had a profile, and small functions stayed uninlined. The
+kernel has 55% of that time, which bounds the gain. The benchmark kills its nodes, so they need SIGTERM before its end to write a profile.
+
+With 16,000 accounts and the same rate and connections, an operation took 390 µs in version 0.2.0 and 236 µs now. So ten times the accounts cost 1.37 times as
+much then, and 0.56 times now. That ratio flatters both: with the same connections, the large population makes a tenth of the deliveries.
+
+## Whole runs
+
+They had their data on a disk that other programs were writing to. No run had a violation or a refusal.
+
+| Workload | Build | CPU per operation, µs | Delivery p50, ms | p99 | Peak RSS, MiB | Delayed reads of the event loop |
+|---|---|---|---|---|---|---|
+| 160,000 accounts, 4,000/s | 0.2.0 | 665 | 8.6 | 79 | 270 | |
+| | Now | 186 | 26 | 81 | 479 | |
+| The same, 18,000/s | Now | 105 | 8.6 | 153 | 586 | |
+| `cold-disk.toml` with 200,000 accounts, 1,000/s | 0.2.0 | 1,142 | 18 | 1,180 | 211 | 45,453 |
+| | Now | 443 | 25 | 54 | 490 | 0 |
+
+`cold-disk.toml` was not run with its 800,000 accounts, since creating them takes over 5 minutes.
+
+### Where the time went at 18,000/s
+
+| Stage, ms | p50 | p99 |
+|---|---|---|
+| Home commit | 3.6 | 115 |
+| Forward, destination's commit and answer | 5.4 | 70 |
+| Of each commit: replication | 1.5 | 78 |
+| Round, with its writes | 0.16 | 1.7 |
+
+| Share of each node's core | Median | Highest |
+|---|---|---|
+| Relay process: 77 µs per operation on the event loop, 18 in checkpoints, 8 for the WAL | 0.63 | 0.64 |
+| Idle while waiting for the disk | 0.11 | 0.11 |
+| Idle otherwise | 0.25 | 0.25 |
+
+| Phase, s | Half | 90% | Last |
+|---|---|---|---|
+| Generators create 160,000 accounts | 75 | 75 | 75 |
+| Generators log in 30,000 devices | 5.4 | 5.5 | 5.5 |
+| Generators drain 6.2 M envelopes | 64 | 64 | 64 |
+
+The floor with this workload's 1.6 device writes per operation, instead of 5.4, was not measured. Scaling the reference workload's floor of 90 µs gives about 40.
+The nodes were equally loaded, a third idle, and their rounds short. The tail is in the replication stage, which waits for syncs of the shared disk. I did not
+separate the other programs' writes from the node's own.
 
 ## Decisions
 
@@ -62,7 +111,8 @@ filters' gain was not measured by itself.
 
 - **Sockets.** With 16,000 accounts and the same connections, 52% of the event loop's time is the kernel's.
 - **No hot spot.** Of the loop's own time, no caller of a copy, an allocation or a `Bytes` operation has more than 1%. The largest function, at 5 µs, waits for accounts' memory.
-- The store's priority was left alone. Its threads now need 20% of the CPU with 160,000 accounts, and a busy loop leaves them 10% plus its idle time.
+- The store's priority was left alone. Its threads now need about 20% of the CPU with 160,000 accounts, and a busy loop leaves them 10% plus its idle time.
 - A split or a snapshot loads its accounts on the store's write thread, at a low priority, and the shard applies nothing meanwhile. A split could divide them in memory instead.
 - A capture clones an account's send states, and prost computes nested lengths repeatedly. Encoding it at once would save perhaps 5 µs.
+- The value log's collector still scans the store. On the cold disk it made 20,706 of the 22,431 delayed reads, and took 48 of the 443 µs.
 - A store of version 0.2.0 never gets filters, since fjall fixes that setting at creation.

@@ -22,8 +22,6 @@ use crate::stored_accounts::scan_accounts;
 const CAPTURE_BYTES: usize = 512;
 /// The memory of a decoded account.
 pub const DECODED_ACCOUNT_BYTES: usize = 1_024;
-/// The candidates for eviction whose misses of the CPU's caches overlap.
-const PREFETCHED_EVICTION_COUNT: usize = 16;
 
 pub struct AccountCache {
     /// The accounts without a slot.
@@ -112,15 +110,9 @@ impl AccountCache {
         }))
     }
 
-    /// Starts to load `accounts` into the CPU's caches, each with the send state of the given device.
+    /// Starts to load the decoded ones of `accounts` into the CPU's caches, each with the send state of the given device.
     pub fn prefetch(&self, accounts: &[(AccountId, Option<DeviceIndex>)]) {
-        let find_slot = |account_id: &AccountId| {
-            let slot = self.slots.get(account_id).map(Box::as_ref);
-            if slot.is_none() {
-                self.idle_accounts.prefetch(*account_id);
-            }
-            slot
-        };
+        let find_slot = |account_id| self.slots.get(account_id).map(Box::as_ref);
         let slots = accounts.iter().filter_map(|(id, device_index)| Some((find_slot(id)?, *device_index)));
         let slots: SmallVec<[_; 128]> = slots.inspect(|&(slot, _)| prefetch(slot)).collect();
         // The second pass follows the pointers that the first one loaded.
@@ -134,8 +126,8 @@ impl AccountCache {
         }
     }
 
-    /// Starts to load all that a checkpoint or an eviction reads of `account_ids` into the CPU's caches.
-    pub fn prefetch_whole(&self, account_ids: &[AccountId]) {
+    /// Starts to load all that [`Self::take_capture`] reads of `account_ids` into the CPU's caches.
+    pub fn prefetch_captures(&self, account_ids: &[AccountId]) {
         let slots = account_ids.iter().filter_map(|account_id| self.slots.get(account_id)).map(Box::as_ref);
         let slots: SmallVec<[_; 128]> = slots.inspect(|&slot| prefetch(slot)).collect();
         slots.iter().filter(|slot| slot.account.devices.spilled()).for_each(|slot| prefetch(&slot.account.devices[..]));
@@ -210,14 +202,9 @@ impl AccountCache {
 
     /// Encodes stored accounts while the cache is above its capacity, examining at most `max_step_count`.
     pub fn evict_excess(&mut self, max_step_count: usize) {
-        for step in 0..max_step_count.min(self.slots.len()) {
+        for _ in 0..max_step_count.min(self.slots.len()) {
             if self.slots.len() <= self.capacity {
                 return;
-            }
-            if step.is_multiple_of(PREFETCHED_EVICTION_COUNT) {
-                let count = PREFETCHED_EVICTION_COUNT.min(self.slots.len() - self.capacity);
-                let account_ids = self.eviction_queue.as_slices().0;
-                self.prefetch_whole(&account_ids[..count.min(account_ids.len())]);
             }
             let Some(account_id) = self.eviction_queue.pop_front() else { return };
             let slot = self.slots.get_mut(&account_id).expect("a queued account is cached");

@@ -252,7 +252,7 @@ impl Shard {
         while account_count < max_account_count && !self.checkpoint.account_ids.is_empty() {
             if prefetched_count == 0 {
                 let account_ids = self.checkpoint.account_ids.rchunks(PREFETCHED_ACCOUNT_COUNT).next().unwrap_or(&[]);
-                self.accounts.prefetch_whole(account_ids);
+                self.accounts.prefetch_captures(account_ids);
                 prefetched_count = account_ids.len();
             }
             prefetched_count -= 1;

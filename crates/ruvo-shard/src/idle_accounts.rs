@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use prost::Message;
 use ruvo_protocol::AccountId;
-use ruvo_storage::{StorageError, prefetch};
+use ruvo_storage::StorageError;
 
 use crate::format::AccountRecord;
 
@@ -28,11 +28,6 @@ impl IdleAccounts {
             .map_err(|error| StorageError::corrupt(format!("account {account_id} cannot be decoded: {error}")))?;
         self.toggle_epochs(&mut record);
         Ok(Some(record))
-    }
-
-    /// Starts to load the account into the CPU's caches.
-    pub fn prefetch(&self, account_id: AccountId) {
-        self.records.get(&account_id).into_iter().for_each(|value| prefetch(&**value));
     }
 
     pub fn contains(&self, account_id: AccountId) -> bool {
