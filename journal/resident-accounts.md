@@ -100,7 +100,8 @@ are indexed in memory. I did not trace that seed to the single read. A request w
 would be rewritten whole by uniform traffic. Keys override files, so reclamations, repairs and small checkpoints still write keys, and a full disk falls back on them.
 
 That first lost data in a salvage: a damaged page exposed an earlier record, and the other disks' records were taken only for absent accounts. An independent test found it.
-Such a record is now marked, replaced by a copy that is not older, and otherwise counted as damage.
+Such a record is now marked, replaced by a copy that is not older, and otherwise counted as damage. The same test then found that a lost key exposes
+the file's record too. So all records from files are marked if the copy has lost keys of accounts or of their files.
 
 **Loads were too small.** With 8 jobs of 8 records per round, 200 changes of groups of 5,000 held all shards for over 90 s. A job for entries now takes up to 512.
 

@@ -53,8 +53,8 @@ pub use record::CheckpointPosition;
 pub use replica::{LEASE_TICKS, MAX_CAMPAIGN_DELAY_TICKS};
 pub use replication::Replication;
 pub use salvage::{
-    SalvageOutcome, SalvageRequest, SalvagedReplica, StateDamage, StateFileMerge, StateMerge, StateRepair,
-    salvage_replicas,
+    SalvageOutcome, SalvageRequest, SalvagedReplica, StateDamage, StateFileMerge, StateMerge, StatePreparation,
+    StateRepair, salvage_replicas,
 };
 pub use state::{CheckpointBuilder, PreloadedState, StateLoader, StateReader, StateWriter};
 pub use status::{

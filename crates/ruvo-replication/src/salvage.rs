@@ -26,6 +26,8 @@ use crate::{Configuration, LogPosition, OpenError, ReplicaCondition, StateReader
 
 /// Makes an incomplete state with the given range consistent.
 pub type StateRepair = fn(HashRange, &StateReader, &mut StateWriter) -> Result<(), StorageError>;
+/// Like a [`StateRepair`], with the tables that have lost keys.
+pub type StatePreparation = fn(HashRange, &[u8], &StateReader, &mut StateWriter) -> Result<(), StorageError>;
 
 /// What the node and its state machine contribute to [`salvage_replicas`].
 pub struct SalvageRequest<'a> {
@@ -38,7 +40,7 @@ pub struct SalvageRequest<'a> {
     /// The shards that may get an incomplete state.
     pub incomplete_shards: &'a BTreeSet<ShardId>,
     /// Runs first on each incomplete state, and on the other damaged disks' copies of it.
-    pub prepare: StateRepair,
+    pub prepare: StatePreparation,
     /// Runs on each incomplete state, for each key of the other damaged disks' copies.
     pub merge: StateMerge,
     /// Runs after that, with the files of those copies.

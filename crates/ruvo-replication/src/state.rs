@@ -72,13 +72,15 @@ impl StateRegion {
             .collect())
     }
 
-    /// Copies the region's readable keys from `source` to the state `state_id` of `store`. Returns whether none is lost.
+    /// Copies the region's readable keys from `source` to the state `state_id` of `store`. Returns whether nothing is lost,
+    /// and the tables that have lost keys.
     pub fn copy_readable(
         self,
         source: &DamagedDisk,
         store: &dyn Store,
         state_id: StateId,
-    ) -> Result<bool, StorageError> {
+    ) -> Result<(bool, Vec<u8>), StorageError> {
+        let mut damaged_tables = Vec::new();
         let (mut writer, mut batch_bytes, mut is_complete) = (StateWriter::new(Self::new_full(state_id)), 0, true);
         // Damage in the keys of a shard that shares the state does not count.
         for table in 0..=u8::MAX {
@@ -87,7 +89,7 @@ impl StateRegion {
             let start = if self.range.first == 0 { self.build_key(&[table]) } else { build_bound(self.range.first) };
             let end = self.range.last.checked_add(1).map(build_bound).or(next_table);
             let end = end.unwrap_or_else(|| Self::new_full(self.state_id + 1).build_key(&[]));
-            is_complete &= source.scan_readable(&start, &end, |key, value| {
+            let has_all_keys = source.scan_readable(&start, &end, |key, value| {
                 batch_bytes += key.len() + value.len();
                 writer.put(&key[PREFIX_LENGTH..], value);
                 if batch_bytes >= COPY_BATCH_BYTES {
@@ -98,9 +100,10 @@ impl StateRegion {
             })?;
             let files =
                 source.copy_files(&start, &end, store, |key, file| writer.put_file(&key[PREFIX_LENGTH..], file));
-            is_complete &= files?;
+            is_complete &= files? && has_all_keys;
+            damaged_tables.extend((!has_all_keys).then_some(table));
         }
-        store.commit(writer.batch).map(|()| is_complete)
+        store.commit(writer.batch).map(|()| (is_complete, damaged_tables))
     }
 
     /// Visits the region's keys from `start` to `end`, without their prefix. It seeks past the keys of other regions.

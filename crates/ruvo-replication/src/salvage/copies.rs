@@ -42,6 +42,8 @@ pub(super) struct CopiedState<'a> {
     pub is_complete: bool,
     /// The other candidates of the same epoch, if all are incomplete.
     other_state_ids: Vec<StateId>,
+    /// The tables that have lost keys, in this state and in each of those.
+    damaged_tables: Vec<(StateId, Vec<u8>)>,
     /// The number of all candidates.
     candidate_count: usize,
 }
@@ -54,14 +56,22 @@ pub(super) fn copy_candidates<'a>(
 ) -> Result<CopiedState<'a>, StorageError> {
     let mut first_copy: Option<CopiedState<'_>> = None;
     for (Candidate { source, log }, state_id) in candidates.iter().copied().zip(state_ids) {
-        let is_complete = log.record.region().copy_readable(source, &*storage.store, state_id)?;
-        let copy =
-            CopiedState { log, state_id, is_complete, other_state_ids: Vec::new(), candidate_count: candidates.len() };
+        let (is_complete, damaged_tables) = log.record.region().copy_readable(source, &*storage.store, state_id)?;
+        let damaged_tables = vec![(state_id, damaged_tables)];
+        let copy = CopiedState {
+            log,
+            state_id,
+            is_complete,
+            damaged_tables,
+            other_state_ids: Vec::new(),
+            candidate_count: candidates.len(),
+        };
         match &mut first_copy {
             _ if is_complete => return Ok(copy),
             None => first_copy = Some(copy),
             Some(first) if first.log.record.checkpoint.epoch == log.record.checkpoint.epoch => {
                 first.other_state_ids.push(state_id);
+                first.damaged_tables.extend(copy.damaged_tables);
             }
             Some(_) => {}
         }
@@ -77,10 +87,10 @@ impl CopiedState<'_> {
         storage: &Storage,
         request: &SalvageRequest<'_>,
     ) -> Result<StateDamage, StorageError> {
-        for &state_id in self.other_state_ids.iter().chain([&self.state_id]) {
+        for (state_id, damaged_tables) in self.damaged_tables.clone() {
             let prepare = request.prepare;
             let reader = StateReader::new(storage.store.clone(), StateRegion::new_full(state_id));
-            reader.commit_rewrite(Box::new(move |state, writer| prepare(range, state, writer)))?;
+            reader.commit_rewrite(Box::new(move |state, writer| prepare(range, &damaged_tables, state, writer)))?;
         }
         let region = StateRegion::new_full(self.state_id);
         let reader = StateReader::new(storage.store.clone(), region);

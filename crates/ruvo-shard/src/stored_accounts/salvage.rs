@@ -1,6 +1,6 @@
 //! The accounts of a salvaged state.
 //!
-//! Where a file is damaged or lost, an earlier file's record may be outdated. It is kept, but another copy's record replaces
+//! Where a file or a key is damaged or lost, an earlier file's record may be outdated. It is kept, but another copy's record replaces
 //! it unless that is older.
 
 use std::collections::BTreeMap;
@@ -20,8 +20,14 @@ use crate::repair::scan_table;
 /// Each record, and whether it may be outdated.
 type SalvagedAccounts = BTreeMap<AccountId, (Bytes, bool)>;
 
-/// Gives each account that is readable in the files of a salvaged state a key, and deletes the files.
-pub fn unpack_accounts(range: HashRange, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
+/// Gives each account that is readable in the files of a salvaged state a key, and deletes the files. The state has lost keys
+/// of `damaged_tables`.
+pub fn unpack_accounts(
+    range: HashRange,
+    damaged_tables: &[u8],
+    state: &StateReader,
+    writer: &mut StateWriter,
+) -> Result<(), StorageError> {
     // A key whose file is lost remains as a plain key.
     let mut keys = Vec::new();
     state.scan_keys(&[Table::AccountFile as u8], &[Table::AccountFile as u8 + 1], &mut |key| {
@@ -37,10 +43,12 @@ pub fn unpack_accounts(range: HashRange, state: &StateReader, writer: &mut State
         file.into_iter().try_for_each(|file| read_damaged_file(file, &mut accounts))?;
         writer.delete(key);
     }
+    // A lost key may have overridden any record, or have had the last file.
+    let has_lost_keys = [Table::Account, Table::AccountFile].iter().any(|&it| damaged_tables.contains(&(it as u8)));
     for (account_id, (value, is_outdated)) in accounts {
         let key = Table::Account.build_account_key(account_id);
         if range.contains(account_id.shard_hash()) && state.get(&key)?.is_none() {
-            if is_outdated {
+            if is_outdated || has_lost_keys {
                 writer.put(&Table::OutdatedAccount.build_account_key(account_id), value.clone());
             }
             writer.put(&key, value);
@@ -105,12 +113,22 @@ pub fn count_outdated_accounts(state: &StateReader) -> Result<u64, StorageError>
     Ok(count)
 }
 
-/// Returns a value that no change of the encoded account lowers.
+/// Returns a value that is higher for a later version of the encoded account. Where its counters do not tell, a suspension or
+/// a block counts as later.
 fn measure_progress(value: Bytes) -> Result<impl Ord, StorageError> {
-    let AccountRecord { device_list_version, devices, group_sequence, .. } = decode_value(value)?;
+    let AccountRecord { device_list_version, devices, group_sequence, is_suspended, blocked_account_ids, .. } =
+        decode_value(value)?;
     let mailboxes = devices.iter().filter_map(|device| device.mailbox);
     let envelope_count: u128 = mailboxes.map(|mailbox| u128::from(mailbox.last_sequence)).sum();
     let send_states = devices.iter().filter_map(|device| device.sends.as_ref());
     let sends = Vec::from_iter(send_states.map(|sends| (sends.incarnation_number, sends.accepted_sequence)));
-    Ok((devices.is_empty(), device_list_version, envelope_count, group_sequence, sends))
+    Ok((
+        devices.is_empty(),
+        device_list_version,
+        envelope_count,
+        group_sequence,
+        sends,
+        is_suspended,
+        blocked_account_ids.len(),
+    ))
 }

@@ -116,7 +116,7 @@ fn other_copy_replaces_only_the_records_that_damage_may_have_outdated_and_only_b
             false => batch.put_file(key, file.copy_with_damage(0).unwrap()),
         }
         store.commit(batch).unwrap();
-        state.commit_rewrite(Box::new(|state, writer| unpack_accounts(HashRange::FULL, state, writer))).unwrap();
+        state.commit_rewrite(Box::new(|state, writer| unpack_accounts(HashRange::FULL, &[], state, writer))).unwrap();
         assert_eq!(count_outdated_accounts(&state).unwrap(), 255);
 
         for (account_id, record) in [(0, 3), (1, 1), (2, 2), (3, 5)].map(|(index, it)| build_account(index, it)) {
@@ -144,7 +144,7 @@ fn damaged_page_fails_a_scan_and_costs_a_salvage_only_its_own_accounts() {
         let state = StateReader::new_standalone(store);
         assert!(matches!(read_accounts(&state, HashRange::FULL, &[]), Err(StorageError::Corrupt { .. })));
 
-        state.commit_rewrite(Box::new(|state, writer| unpack_accounts(HashRange::FULL, state, writer))).unwrap();
+        state.commit_rewrite(Box::new(|state, writer| unpack_accounts(HashRange::FULL, &[], state, writer))).unwrap();
         let (salvaged, mut start) = (read_accounts(&state, HashRange::FULL, &[]).unwrap(), 0);
         let page_number = offset as usize / PAGE_CONTENT_BYTES;
         let is_intact = |(_, record): &(AccountId, AccountRecord)| {

@@ -203,7 +203,7 @@ impl TestShard {
     /// Gives each stored account a key, as a salvage does first.
     fn unpack_accounts(&self) {
         let range = self.shard.range;
-        let unpack = move |state: &_, writer: &mut _| crate::unpack_accounts(range, state, writer);
+        let unpack = move |state: &_, writer: &mut _| crate::unpack_accounts(range, &[], state, writer);
         self.shard.state.commit_rewrite(Box::new(unpack)).unwrap();
     }
 

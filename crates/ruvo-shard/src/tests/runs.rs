@@ -486,7 +486,9 @@ fn damage_runs(store: &MemoryStore, random: &mut ChaCha8Rng) -> Arc<MemoryStore>
 fn repair_and_count_losses(model: &Model, store: Arc<MemoryStore>, others: &[&MemoryStore], seed: u64) -> u64 {
     let open_unpacked = |store| {
         let state = StateReader::new_standalone(store);
-        state.commit_rewrite(Box::new(|state, writer| crate::unpack_accounts(HashRange::FULL, state, writer))).unwrap();
+        state
+            .commit_rewrite(Box::new(|state, writer| crate::unpack_accounts(HashRange::FULL, &[], state, writer)))
+            .unwrap();
         state
     };
     let state = open_unpacked(store.clone());
@@ -570,4 +572,29 @@ fn salvage_takes_the_latest_record_of_an_account_from_another_copy() {
     batch.put_file(key, latest_file.copy_with_damage(0).unwrap());
     store.commit(batch).unwrap();
     assert_eq!(repair_and_count_losses(&model, Arc::new(store), &[&shard.store], 0), 0);
+}
+
+#[test]
+fn salvage_takes_the_lost_key_of_an_account_from_another_copy() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let (mut model, mut shard) = Model::create(60, true);
+    // The next checkpoint has too few accounts for a file.
+    shard.shard.set_cache_capacities(1_000, 0);
+    model.send(&mut shard, 100, 0.05, &mut random);
+    shard.write_checkpoint();
+    let (store, mut batch) = (MemoryStore::clone(&shard.store), WriteBatch::new());
+    let mut delete_account_key = |key: &[u8]| {
+        if key[9] == Table::Account as u8 {
+            batch.delete(key);
+        }
+        ControlFlow::Continue(())
+    };
+    store.scan_keys(&[], &[0xff], &mut delete_account_key).unwrap();
+    assert!(!batch.is_empty());
+    store.commit(batch).unwrap();
+    let store = Arc::new(store);
+    let unpack =
+        |state: &_, writer: &mut _| crate::unpack_accounts(HashRange::FULL, &[Table::Account as u8], state, writer);
+    StateReader::new_standalone(store.clone()).commit_rewrite(Box::new(unpack)).unwrap();
+    assert_eq!(repair_and_count_losses(&model, store, &[&shard.store], 0), 0);
 }
