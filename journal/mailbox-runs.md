@@ -67,6 +67,8 @@ feature version 4. Backups with runs have version 3, since 0.2.0 would ignore th
 - The cache of open runs first took an eighth of the process's descriptors, which the limit of sockets did not leave. An independent test made a node
   with 1,101 runs exit at that limit.
 - A step of the migration ended only with an account, so one account above the free space filled the disk every 3 s.
+- A merge was considered only after a checkpoint. In `workloads/storage/expiry.toml`, 2.1 GB was thus still on the disk 10 s after it had expired.
+  An expired period now starts one too.
 
 ## Snapshots
 
@@ -94,6 +96,11 @@ tools, and were not repeated.
 The aged workloads had 10 operations per checkpoint instead of 4, since aging 75,000 checkpoints exceeded the time of a measurement. That changes
 the size of the first tier, and not the number of runs by much. The benchmark delays every `pread`, so the kernel's prefetching gained nothing there.
 
+## Seeds
+
+With runs and the fix of the snapshots' parts, 3 of 12,000 new seeds failed. Their traces show a forked map, a child's new epoch after reboots beside a
+removed node, and a withdrawal that did not end. None shows an error of the store.
+
 ## What stands in the way
 
 | Subject | State | Next step |
@@ -106,4 +113,6 @@ the size of the first tier, and not the number of runs by much. The benchmark de
 | Salvage | It ignores a run whose commit is lost, or both its key and the store's list of files, although the file is intact | Put the key into the file's trailer |
 | A split | Both halves rewrite all runs at once | Count the bytes that the other half shares as live while it is on the node |
 | Pauses of merges for the WAL | Not measured on a throttled volume | |
+| Writes per byte of payload, and disk per live byte | Not measured: creating the accounts of `many-mailboxes.toml` took 5 of the measurement's 6 minutes. The policy's model gives 2.0 to 3.1 writes per stored byte, and rewrites keep 70% live | Run that workload |
+| Writes of an expiry | Not measured on real nodes. In the shard's test, the gaps have under 0.2% of the data | Run `expiry.toml` |
 | Nodes above 2.2 GB | Not measured | |

@@ -30,6 +30,8 @@ const MAX_MEASUREMENT_INTERVAL_MS: u64 = 300_000;
 /// When a shard needs a [`MergeJob`].
 pub struct MergeSchedule {
     is_due: bool,
+    /// The `expired_period` of the last job.
+    expired_period: u64,
     /// The stored sequences that checkpoints have trimmed since the last measurement.
     trim_count: u64,
     /// `None` if the next job must measure.
@@ -86,7 +88,7 @@ enum Change {
 
 impl Default for MergeSchedule {
     fn default() -> Self {
-        Self { is_due: true, trim_count: 0, last_measurement: None, failed_migration: None }
+        Self { is_due: true, expired_period: 0, trim_count: 0, last_measurement: None, failed_migration: None }
     }
 }
 
@@ -98,14 +100,18 @@ impl MergeSchedule {
 }
 
 impl Shard {
-    /// Returns a job if the store has changed since the last one. Pass its result to [`Self::complete_merge`].
+    /// Returns a job if the store has changed or a period has expired since the last one. Pass its result to [`Self::complete_merge`].
     pub fn prepare_merge(&mut self, limits: MergeLimits) -> Option<MergeJob> {
+        let expired_period = self.get_latest_retention().expired_period;
         let (has_runs, schedule) = (self.checkpoint.last_run_number > 0, &mut self.checkpoint.merge_schedule);
         let has_disk_filled = limits.is_disk_low && schedule.last_measurement.is_some_and(|it| !it.is_disk_low);
-        if !has_runs || self.is_splitting || !(schedule.is_due || has_disk_filled) {
+        if !has_runs
+            || self.is_splitting
+            || !(schedule.is_due || has_disk_filled || expired_period > schedule.expired_period)
+        {
             return None;
         }
-        schedule.is_due = false;
+        (schedule.is_due, schedule.expired_period) = (false, expired_period);
         schedule.last_measurement.take_if(|_| has_disk_filled);
         let MergeSchedule { trim_count, last_measurement, failed_migration, .. } = *schedule;
         let (state, snapshot, retention) =

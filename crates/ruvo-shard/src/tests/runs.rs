@@ -399,7 +399,6 @@ fn trims_and_expiry_free_the_runs() {
 
     fill_mailboxes(&mut model, &mut shard);
     [1, RETENTION_MS].into_iter().for_each(|duration_ms| model.advance_time(&mut shard, duration_ms));
-    shard.write_checkpoint();
     shard.merge_runs(LIMITS);
     assert!(
         matches!(shard.list_run_lengths()[..], [bytes] if bytes < full_bytes / 500),
