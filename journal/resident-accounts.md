@@ -48,7 +48,7 @@ They had their data on a disk that other programs were writing to. No run had a 
 | `cold-disk.toml` with 200,000 accounts, 1,000/s | 0.2.0 | 1,142 | 18 | 1,180 | 211 | 45,453 |
 | | Now | 443 | 25 | 54 | 490 | 0 |
 
-`cold-disk.toml` was not run with its 800,000 accounts, since creating them takes over 5 minutes.
+`cold-disk.toml` was not run with its 800,000 accounts, since creating them takes over 5 minutes. No capacity was searched on this machine.
 
 ### Where the time went at 18,000/s
 
