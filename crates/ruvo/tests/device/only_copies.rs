@@ -48,6 +48,39 @@ fn new_phone_revokes_the_old_one_only_once_that_has_answered() {
 }
 
 #[test]
+fn answer_of_another_new_device_does_not_replace_that_of_the_old_phone() {
+    let cluster = TestCluster::start();
+    let (old_phone, notes_id) = create_account_with_note(&cluster);
+    let [new_phone, tablet] = [(); 2].map(|()| old_phone.link_device(&cluster));
+    run_sync_rounds(&[&new_phone, &tablet]);
+    assert_revocation_is_refused(&new_phone, &old_phone);
+    assert_revocation_is_refused(&tablet, &old_phone);
+
+    old_phone.sync_once();
+    tablet.revoke_device(old_phone.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&new_phone, &tablet]);
+    assert_converged(&[&new_phone, &tablet], notes_id, &["note"]);
+}
+
+#[test]
+fn device_whose_request_for_expired_envelopes_has_expired_is_no_copy() {
+    let cluster = start_cluster_with_short_retention();
+    let (phone, notes_id) = create_account_with_note(&cluster);
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone]);
+    phone.send(notes_id, "expired");
+    wait_for_expiry();
+    laptop.sync_once();
+    wait_for_expiry();
+    assert_revocation_is_refused(&phone, &phone);
+
+    laptop.sync_once();
+    phone.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    laptop.sync_once();
+    assert_eq!(laptop.read_texts(notes_id), ["note", "expired"]);
+}
+
+#[test]
 fn device_whose_envelopes_have_expired_is_no_copy() {
     let cluster = start_cluster_with_short_retention();
     let (phone, notes_id) = create_account_with_note(&cluster);

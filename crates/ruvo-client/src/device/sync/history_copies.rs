@@ -34,31 +34,39 @@ impl Device {
         let unfinished_peers = context.store.sync_transfers().list_peers()?;
         // Every operation of a device that nobody has answered went through the mailboxes of all earlier devices.
         let has_only_mailbox = peers.values().all(|peer| peer.answered_at == 0);
+        // The lost envelopes may include a device's request for the operations that it has lost itself.
+        let own_gap = context.store.gaps().find(context.account_id())?;
+        let mailbox_gap = own_gap.filter(|gap| matches!(gap.cause, GapCause::Expiry | GapCause::RelayLoss));
         let has_copy = |device: &DeviceAddress| {
             let is_supplied = supplied_indexes.contains(&device.device_index.0)
                 // An exchange goes both ways, and version 0.2.0 has recorded only the answers that it got.
                 || peers.get(device).is_some_and(|peer| peer.answered_at > 0)
                 || (has_only_mailbox && device.device_index < context.address().device_index);
-            is_supplied && !unfinished_peers.contains(device)
+            is_supplied
+                && !unfinished_peers.contains(device)
+                && mailbox_gap.is_none_or(|gap| gap.find_answer(&peers, *device).is_some())
         };
         Ok(Some(devices.into_iter().filter(has_copy).map(|device| device.device_index).collect()))
     }
 
-    /// Whether this device was linked and has no answer of its account yet, and `device_id` is the last active device
-    /// that precedes it.
+    /// Whether this device was linked and still lacks the history, and `device_id` is the only earlier active device that
+    /// has not answered it.
     pub fn awaits_history_of(&mut self, device_id: DeviceId) -> Result<bool> {
         let (own_address, context) = (self.context.address(), &mut self.context);
         let gap = context.store.gaps().find(own_address.account_id)?;
-        if gap.is_none_or(|gap| gap.cause != GapCause::NewDevice)
-            || !context.store.sync_peers().list_answers(own_address.account_id)?.is_empty()
-        {
+        if gap.is_none_or(|gap| gap.cause != GapCause::NewDevice) {
             return Ok(false);
         }
         let list = context.directory.load_list(&context.store, own_address.account_id)?;
+        let peers = context.store.sync_peers().load_all()?;
+        let has_answered = |device_index| {
+            peers.get(&DeviceAddress { device_index, ..own_address }).is_some_and(|peer| peer.answered_at > 0)
+        };
         let earlier_devices = list.active_devices().filter(|device| device.index < own_address.device_index);
+        let awaited_devices = earlier_devices.filter(|device| !has_answered(device.index));
         // The user of a recovery key has lost the earlier devices.
         Ok(list.find_device(own_address.device_index).is_some_and(|device| !device.is_recovered)
-            && earlier_devices.map(ruvo_protocol::Device::id).eq([device_id]))
+            && awaited_devices.map(ruvo_protocol::Device::id).eq([device_id]))
     }
 }
 
