@@ -34,6 +34,23 @@ Single runs on a machine that other builds loaded, so trust the counts more than
 
 The last p99 comes from four seconds of the run; the others had 24 to 56 ms. Changes 2 and 3 were not measured apart. The rows with all changes still had the early start below.
 
+### Near capacity
+
+`reference.toml` on six nodes and six cores of an otherwise idle Zen 3 virtual machine, in steps of 14 s, 9b613f5 and c76f10b3 alternately. The later build also has
+resident accounts, mailbox runs and the new admission. The host withheld CPU time in the first pair and in the second run of 9b613f5. A dash is a step that was not reached. No run had a violation.
+
+| Operations/s | p99 of 9b613f5, ms | p99 of c76f10b3 | CPU per operation of 9b613f5, µs | Of c76f10b3 |
+|---|---|---|---|---|
+| 18,000 | 33; 37; 23 | 36; 25; 26 | 276; 277; 268 | 241; 213; 224 |
+| 22,000 | 84; 99; 38 | 83; 27; 38 | 248; 243; 225 | 224; 197; 205 |
+| 26,000 | 216; 99; 56 | 105; 35; 86 | 219; 216; 198 | 212; 185; 192 |
+| 30,000 | 1,196; 7,537; 90 | 123; 47; 60 | 198; 191; 177 | 193; 167; 177 |
+| 34,000 | -; -; 153 | 455; 52; 85 | -; -; 166 | 172; 156; 164 |
+| 38,000 | -; -; 11,665 | -; 70; 389 | -; -; 164 | -; 146; 153 |
+
+The highest step within 50 ms was 18,000; 18,000; 22,000 before and 18,000; 30,000; 22,000 after, so no gain in capacity is shown. As expected, the interval saves CPU time
+only below capacity: a saturated loop batches by itself, and device writes dominate. These steps are shorter than those of the capacity search.
+
 ## What failed, and wrong guesses
 
 - **Starting a commit early to share a follower's sync.** A node with entries to append proposed its own if two thirds, or half, of the interval had passed.
@@ -42,6 +59,8 @@ The last p99 comes from four seconds of the run; the others had 24 to 56 ms. Cha
 - **I expected the early `SendAck` to save a seventh of the CPU time.** It saves 12% of the syncs and a third of the acknowledgement's latency, but no measurable CPU time by itself.
 - **An early `SendAck` without a branch repeated an acknowledged send.** At feature version 1 the watermarks hold only within an epoch. The simulator found it, and such a
   shard now waits for the log.
+- **The early `SendAck` is visible.** For up to 50 ms, or until a new leader has forwarded again, the replicated state still has the send as pending. A `Welcome`
+  can therefore list it, which the promise check had forbidden and now permits for a send without a result. A backup can have it in the outbox, where the watermarks drop it.
 - **An interval that follows the rate alone would penalize a client that waits for each acknowledgement,** which then looks like load. So it follows the number of distinct senders.
 
 ## What stands in the way at 50 operations/s per node

@@ -387,6 +387,11 @@ async fn salvage_from_before_a_split_fills_the_empty_children_and_keeps_the_serv
     let shard_ids = split_into_quarters(&cluster);
     sender.send_messages(&account_ids, 10..15).await;
     sender.disconnect().await;
+    // An outbox in the backup would deliver the lost messages again.
+    wait_until("the logged progress of the sends", || {
+        let mut shards = (0..3).flat_map(|index| cluster.get_node_state(index).unwrap().shards);
+        shards.all(|shard| shard.outbox_operation_count == 0)
+    });
     cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
 
     // Only the third quarter keeps its data, so one empty child precedes it and one follows it.
