@@ -37,6 +37,17 @@ Shedding everything has the lowest peak where many peers are half idle, and floo
 utilization before, an earlier build of it stayed above 6 s for 35 s, while proportional shedding reached 64 ms after 17 s. Between 50% and 80% the runs do not decide. I took 80%
 because that three-node case was below 100 ms after 10 s instead of 14, and because `status` then names a node with half a core, which sheds 25 to 40%.
 
+## On real processes
+
+Three nodes on three cores at 14,000 operations/s, with 15,000 connections. Single runs on a busy machine, whose capacity varied by half between them.
+
+| Case | Version 0.2.0 | This design |
+|---|---|---|
+| A busy process shares one node's core | p99 403 ms, with seconds of up to 1,950 ms and 3,171 refusals | Up to 664 ms in the first 3 s, and then 30 to 90 ms. No refusal or relapse. `status` names the node |
+| One shard has 80% of the accounts | p99 709 ms, and 5,586 refusals | 25 to 46 ms from the second second on |
+
+At 22,000 operations/s, in a run that was above the capacity before the fault, the first case did not recover, and the second had 31 to 305 ms after 8 s.
+
 ## What failed
 
 - **A rate that followed only the node's own delay.** The share reached 0 in a second, long before the redirects took effect. The node then idled at 17% of a core while its
@@ -55,9 +66,9 @@ because that three-node case was below 100 ms after 10 s instead of 14, and beca
 
 - **The first seconds.** A backlog builds for the 0.3 to 0.5 s before shedding starts, redirects cost the slow node CPU, and a handover repeats the unanswered sends and forwards. A p99 of
   100 ms throughout needs a start within about 0.1 s, which single pauses would trigger. Hedging at the device would avoid the wait instead.
-- **Two slow nodes in one shard.** On 30 real nodes that shared 9 cores, `slow_cpu` left three nodes 12% of a core each, against the 15% that they used. They handed everything over in 3 to 4 s,
-  but stayed saturated as followers, and two shared a shard. The p99 was up to 19 s, in one run of an earlier build. Following takes 4% there, and I suspect that the 100 stops and starts a second take the
-  rest. A slow follower would need to store entries without applying them.
+- **Slow followers.** On 30 real nodes that shared 9 cores, `slow_cpu` left three nodes 12% of a core each, of the 20% that they used. They handed everything over in 3 s,
+  but stayed saturated as followers, and two shared a shard. The p99 was 1.6 s, and 12 s in a run of an earlier build. **Version 0.2.0 had 256 ms**, because it withdrew them
+  after 1 s, before they had a backlog. Following takes 4% there. A slow follower would need to store entries without applying them.
 - **A dead node in the simulator's load model.** With three nodes at 57%, a silent one gave latencies above 30 s, and that run did not finish once rounds were bounded. The rates of takeovers are not divided by `operation_weight`,
   which may be the cause. It is not diagnosed.
 - **The controller** still splits a hot shard only after its own measurement, and does not use the share.

@@ -76,3 +76,8 @@ With round trips of 30, 80 and 150 ms and the first zone paused at 4,000 operati
 
 **Windows from Little's law are not fair to each other.** A lane with a low rate keeps a small window. At 48,000 operations/s for 10 s and a goodput of 26,000, one node's queue was empty 11 s before another's, and the longest
 wait was 19.5 s, against 8.4 s for a FIFO queue. A window now grows with its queue. A later build had a goodput of 38,000, so FIFO gives 2.6 s: its p99 was 3.3 s and its longest wait 4.5 s, without a refusal.
+In the same workload version 0.2.0 had 170,000 refusals, a p99 of 7.0 s and a longest wait of 13.6 s.
+
+**Large sends.** With 200 sends to groups of 5,000 and 7,800 direct ones in a second, version 0.2.0 gave the direct ones a p99 of 2,507 ms. With their own lane it was 177, 311 and 330 ms,
+and the large ones took 3.0 to 5.6 s. The generators lagged by 30 to 54 ms. Pacing them at one per 100 ms and node made it worse, 205 and 631 ms with 5.8 and 8.5 s, and was removed: I assume that fewer deliveries
+shared a write. Every replica applies a large send in one round, which would have to be divided to reach 100 ms.

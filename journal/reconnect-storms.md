@@ -162,3 +162,4 @@ that queue from a paused process, whose kernel also accepts connections.
 
 A round's time for handshakes also fell from 6 to 2 ms, and its logins from 32 to 16. The three changes were not measured separately. In one run of `workloads/load/login-storm.toml`, shortened to 20 s, on three cores,
 40,500 devices logged in within 4.3 s with 1.001 sockets per login, and the connected ones had a p99 of 48 ms.
+Version 0.2.0 took 5.5 s, with 1.56 sockets per login and 125 ms.

@@ -23,11 +23,8 @@ const MEAN_SEND_WORK: usize = 6;
 const MIN_LARGE_WORK: u32 = 256;
 /// The large sends that a node has in flight, except for the last one. Small sends wait behind them in every log.
 const LARGE_WINDOW: u64 = 4_096;
-/// A large send counts for at least this many ticks, so that the event loops are free for small sends most of the time. A node
-/// that is not saturated counts it no longer, since the rest of its delay is distance.
+/// A node that is not saturated counts a large send for only this many ticks, since the rest of its delay is distance.
 const LARGE_SEND_TICK_COUNT: usize = 2;
-/// Once large sends have waited this long, they are no burst, and count only until they complete.
-const MAX_LARGE_SEND_PACING: Duration = Duration::from_secs(5);
 /// An accepted send that is older waits for an unavailable shard. It stops counting, so that it does not delay others.
 const MAX_COUNTED_TICK_COUNT: usize = QUEUE_STALL_TICK_COUNT as usize;
 /// The submitted sends of one lane that no log has accepted.
@@ -90,8 +87,6 @@ pub struct Admission {
     updated_at: Instant,
     is_saturated: bool,
     max_allowance: f64,
-    /// The large work that was admitted in each of the last ticks, complete or not, by `tick` modulo their number.
-    paced_work: [u64; LARGE_SEND_TICK_COUNT],
 }
 
 struct Window {
@@ -120,17 +115,15 @@ impl Admission {
             tick: 0,
             updated_at: now,
             is_saturated: false,
-            paced_work: [0; _],
             max_allowance: (burst_count * MEAN_SEND_WORK) as f64,
         }
     }
 
-    /// Whether `lane` admits another send, of any size, that has waited for `wait`.
-    pub fn has_capacity(&self, lane: Lane, wait: Duration) -> bool {
+    /// Whether `lane` admits another send, of any size.
+    pub fn has_capacity(&self, lane: Lane) -> bool {
         let Some(window) = self.windows.get(&lane) else { return true };
         let is_below_window = match lane {
             Lane::Small(_) => window.count_work() < window.target + window.allowance,
-            Lane::Large if wait < MAX_LARGE_SEND_PACING && self.paced_work.iter().sum::<u64>() >= LARGE_WINDOW => false,
             Lane::Large if self.is_saturated => window.total_recent_work < LARGE_WINDOW,
             Lane::Large => window.recent_work.iter().take(LARGE_SEND_TICK_COUNT).sum::<u64>() < LARGE_WINDOW,
         };
@@ -140,7 +133,6 @@ impl Admission {
     /// Counts a submitted send. Pass the result to [`Self::record_acceptance`], and then to [`Self::record_completion`].
     pub fn reserve(&mut self, lane: Lane, Work(work): Work, size: usize) -> Reservation {
         let window = self.windows.entry(lane).or_insert_with(|| Window::new(self.max_allowance));
-        self.paced_work[self.tick as usize % LARGE_SEND_TICK_COUNT] += u64::from(work) * u64::from(lane == Lane::Large);
         window.recent_work[0] += u64::from(work);
         window.total_recent_work += u64::from(work);
         window.unaccepted_work += u64::from(work);
@@ -176,7 +168,6 @@ impl Admission {
     pub fn update_windows(&mut self, loop_delay: Duration, get_queued_work: impl Fn(Lane) -> u64, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         (self.tick, self.is_saturated) = (self.tick.wrapping_add(1), loop_delay >= MIN_SATURATED_LOOP_DELAY);
-        self.paced_work[self.tick as usize % LARGE_SEND_TICK_COUNT] = 0;
         self.windows.retain(|&lane, window| {
             window.update_target(loop_delay, self.max_allowance * MIN_WINDOW_FRACTION, elapsed);
             window.target += (get_queued_work(lane) as f64 / QUEUE_DIVISOR).min(2.0 * window.target);
@@ -271,7 +262,7 @@ mod tests {
                 credit = credit.min(queued_work);
                 let queueing_delay = Duration::from_secs(queued_work.into()) / self.work_per_s;
                 self.admission.update_windows(queueing_delay / 8, |_| 0, now);
-                while self.admission.has_capacity(lane, Duration::ZERO) {
+                while self.admission.has_capacity(lane) {
                     let reservation = self.admission.reserve(lane, work, 100);
                     self.admission.record_acceptance(reservation);
                     self.in_flight.push_back((now, reservation));
@@ -312,40 +303,21 @@ mod tests {
         let mut cluster = Cluster::new(40_000, Duration::ZERO);
         let (rate, _) = cluster.saturate(Lane::Large, work);
         assert!(rate >= 30_000 && cluster.in_flight.len() <= 2, "{rate}/s, {} in flight", cluster.in_flight.len());
-        assert!(cluster.admission.has_capacity(LANE, Duration::ZERO));
-    }
-
-    #[test]
-    fn large_sends_are_paced_until_they_have_waited_long() {
-        for (wait, expected_count) in [(Duration::ZERO, 10), (MAX_LARGE_SEND_PACING, 100)] {
-            let (mut admission, mut admitted_count) = (Admission::new(4_096, Instant::now()), 0);
-            for step in 0..100 {
-                if step % 5 == 0 {
-                    admission.update_windows(Duration::ZERO, |_| 0, admission.updated_at + TICK_INTERVAL);
-                }
-                if admission.has_capacity(Lane::Large, wait) {
-                    let reservation = admission.reserve(Lane::Large, Work(5_000), 100);
-                    admission.record_acceptance(reservation);
-                    admission.record_completion(reservation);
-                    admitted_count += 1;
-                }
-            }
-            assert_eq!(admitted_count, expected_count);
-        }
+        assert!(cluster.admission.has_capacity(LANE));
     }
 
     #[test]
     fn only_accepted_sends_expire() {
         for is_accepted in [false, true] {
             let mut admission = Admission::new(4_096, Instant::now());
-            while admission.has_capacity(LANE, Duration::ZERO) {
+            while admission.has_capacity(LANE) {
                 let reservation = admission.reserve(LANE, Work(6), 100);
                 is_accepted.then(|| admission.record_acceptance(reservation));
             }
             for _ in 0..2 * MAX_COUNTED_TICK_COUNT {
                 admission.update_windows(Duration::ZERO, |_| 0, admission.updated_at + TICK_INTERVAL);
             }
-            assert_eq!(admission.has_capacity(LANE, Duration::ZERO), is_accepted);
+            assert_eq!(admission.has_capacity(LANE), is_accepted);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A connection's sends: admission, submission in order, retransmission and `SendAck`.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use prost::Message;
 use ruvo_protocol::limits::{EXTENDED_SEND_WINDOW, SEND_WINDOW};
@@ -194,10 +194,7 @@ impl DevicesView<'_> {
         }
         let work = Work::new(send.recipients.len(), send.encoded_len(), send.body.len());
         let (lane, queue) = (work.select_lane(shard_id), &mut self.state.send_queue);
-        if tracker.waiting_count == 0
-            && !queue.has_waiting_sends(lane)
-            && self.state.admission.has_capacity(lane, Duration::ZERO)
-        {
+        if tracker.waiting_count == 0 && !queue.has_waiting_sends(lane) && self.state.admission.has_capacity(lane) {
             return Ok(self.submit_send(connection_id, send, work)?);
         }
         let kept_turn = tracker.kept_turn.filter(|&(sequence, _)| sequence <= send.send_sequence);
@@ -218,8 +215,8 @@ impl DevicesView<'_> {
     /// Submits the waiting sends for which the windows have room. Call it in every round.
     pub fn admit_waiting_sends(&mut self) -> Result<(), StorageError> {
         for lane in self.state.send_queue.list_lanes() {
-            while let Some((turn, connection_id)) = self.state.send_queue.find_first_turn(lane)
-                && self.state.admission.has_capacity(lane, self.context.now.instant - turn)
+            while let Some((_, connection_id)) = self.state.send_queue.find_first_turn(lane)
+                && self.state.admission.has_capacity(lane)
             {
                 let session = self.state.connections.get_session(connection_id).expect("closing drops waiting sends");
                 let (send, work) = self.state.send_queue.pop(connection_id, session.shard_id, self.context.now.instant);
