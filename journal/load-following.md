@@ -46,6 +46,8 @@ Three nodes on three cores at 14,000 operations/s, with 15,000 connections. Sing
 | A busy process shares one node's core | p99 403 ms, with seconds of up to 1,950 ms and 3,171 refusals | Up to 664 ms in the first 3 s, and then 30 to 90 ms. No refusal or relapse. `status` names the node |
 | One shard has 80% of the accounts | p99 709 ms, and 5,586 refusals | 25 to 46 ms from the second second on |
 
+With two nodes of this version and one of 0.2.0, at 11,000/s, the first case had 557 ms for 2 s, and then 24 to 56 ms except for two seconds of up to 168 ms.
+
 At 22,000 operations/s, in a run that was above the capacity before the fault, the first case did not recover, and the second had 31 to 305 ms after 8 s.
 
 ## What failed
@@ -66,9 +68,11 @@ At 22,000 operations/s, in a run that was above the capacity before the fault, t
 
 - **The first seconds.** A backlog builds for the 0.3 to 0.5 s before shedding starts, redirects cost the slow node CPU, and a handover repeats the unanswered sends and forwards. A p99 of
   100 ms throughout needs a start within about 0.1 s, which single pauses would trigger. Hedging at the device would avoid the wait instead.
-- **Slow followers.** On 30 real nodes that shared 9 cores, `slow_cpu` left three nodes 12% of a core each, of the 20% that they used. They handed everything over in 3 s,
-  but stayed saturated as followers, and two shared a shard. The p99 was 1.6 s, and 12 s in a run of an earlier build. **Version 0.2.0 had 256 ms**, because it withdrew them
-  after 1 s, before they had a backlog. Following takes 4% there. A slow follower would need to store entries without applying them.
+- **A regression with `slow_cpu` on real nodes, which is not diagnosed.** On 30 nodes that shared 9 cores, at 9,000 operations/s, three nodes kept 12% of a core each, of the 20% that they used,
+  and two of them shared a shard. The p99 was 1.6 s, and 12 s with an earlier build, against 256 and 479 ms for version 0.2.0. The nodes handed everything over in 3 s. But they stayed saturated,
+  even one without devices or leaderships that needed 4% afterwards, while that node of version 0.2.0 fell to 4% at once. I guessed that withdrawal came too late, and restored the rule for a third of a core:
+  they then withdrew after 1 s, and the p99 was 7.3 s, so it was dropped. The threads, each of which a stop wakes, are 25 against 23. With a period of 100 ms instead of 10, on a quieter machine where the quota
+  hardly bound, the p99 was 40 ms against 53. Next, profile a withdrawn follower under `slow_cpu`.
 - **A dead node in the simulator's load model.** With three nodes at 57%, a silent one gave latencies above 30 s, and that run did not finish once rounds were bounded. The rates of takeovers are not divided by `operation_weight`,
   which may be the cause. It is not diagnosed.
 - **The controller** still splits a hot shard only after its own measurement, and does not use the share.
