@@ -344,6 +344,14 @@ async fn assert_only_third_quarter_is_current(mut sender: Device, mut recipients
     }
 }
 
+/// A send stays in its outbox for a moment after its acknowledgement. A backup with it would deliver it to an older copy.
+fn wait_for_empty_outboxes(cluster: &TestCluster) {
+    wait_until("the logged progress of the sends", || {
+        let mut shards = (0..3).flat_map(|index| cluster.get_node_state(index).unwrap().shards);
+        shards.all(|shard| shard.outbox_operation_count == 0)
+    });
+}
+
 #[tokio::test]
 async fn restore_from_before_a_split_fills_the_empty_children_and_keeps_the_newer_one() {
     let cluster = TestCluster::start();
@@ -356,6 +364,7 @@ async fn restore_from_before_a_split_fills_the_empty_children_and_keeps_the_newe
     let shard_ids = split_into_quarters(&cluster);
     sender.send_messages(&account_ids, 10..15).await;
     sender.disconnect().await;
+    wait_for_empty_outboxes(&cluster);
     cluster.run_admin(&["backup", "--output", newer_path.to_str().unwrap()]);
 
     // Only the third quarter has a later copy, on node 0.
@@ -387,11 +396,7 @@ async fn salvage_from_before_a_split_fills_the_empty_children_and_keeps_the_serv
     let shard_ids = split_into_quarters(&cluster);
     sender.send_messages(&account_ids, 10..15).await;
     sender.disconnect().await;
-    // An outbox in the backup would deliver the lost messages again.
-    wait_until("the logged progress of the sends", || {
-        let mut shards = (0..3).flat_map(|index| cluster.get_node_state(index).unwrap().shards);
-        shards.all(|shard| shard.outbox_operation_count == 0)
-    });
+    wait_for_empty_outboxes(&cluster);
     cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
 
     // Only the third quarter keeps its data, so one empty child precedes it and one follows it.
