@@ -29,6 +29,10 @@ use crate::{
     OpenError, Options, PeerMessageError, PreloadedState, ProposeError, ReplicaStatus, StateLoader, startup,
 };
 
+/// A larger message is no sample of a link's queueing delay. Its own transfer time on a receiver's slow link would count as
+/// the sender's delay, and move the leadership to that receiver.
+const MAX_SAMPLED_MESSAGE_BYTES: usize = 64 << 10;
+
 /// The replicas of one node.
 ///
 /// Call it in rounds: any number of inputs, then [`Self::flush`], then [`Self::poll_event`] until it returns `None`.
@@ -143,6 +147,7 @@ impl Replication {
     /// Handles the `message` of an [`Event::SendToPeer`] on the authenticated node `from`.
     pub fn handle_peer_message(&mut self, from: NodeId, message: Bytes, now: Now) -> Result<(), PeerMessageError> {
         self.context.wall_time_ms = now.wall_time_ms;
+        let is_sampled = message.len() <= MAX_SAMPLED_MESSAGE_BYTES;
         let message = PeerMessage::decode(message)?;
         let probe = message.probe();
         let PeerMessage { wall_time_ms, mut messages, fitness, incarnation, echo, .. } = message;
@@ -160,7 +165,7 @@ impl Replication {
         {
             self.context.peers.record_answer(from);
         }
-        if let Some(uptime_ms) = fitness.and_then(|report| report.uptime_ms) {
+        if let Some(uptime_ms) = fitness.and_then(|report| report.uptime_ms).filter(|_| is_sampled) {
             self.context.fitness.link_delays.record_message(from, uptime_ms, now.instant);
         }
         let new_reason = self.context.peers.record_fitness(from, fitness);
