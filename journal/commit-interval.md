@@ -34,6 +34,17 @@ Single runs on a machine that other builds loaded, so trust the counts more than
 
 The last p99 comes from four seconds of the run; the others had 24 to 56 ms. Changes 2 and 3 were not measured apart. The rows with all changes still had the early start below.
 
+### On an idle machine
+
+`sparse.toml` on 30 nodes and 16 cores of a Zen 3 virtual machine, for 20 s, three times alternately. The later build has the interval of 16 ms, and every other change up to it.
+
+| Build | CPU per operation, µs | Delivery p50, ms | p99 |
+|---|---|---|---|
+| 9b613f5 | 2,883; 2,929; 2,669 | 4 | 11; 11; 9 |
+| b0b0ff85 | 1,916; 1,967; 1,974 | 18 | 35; 35; 35 |
+
+That is 0.68 times the CPU time, against a goal of half, for 14 ms more latency.
+
 ### Near capacity
 
 `reference.toml` on six nodes and six cores of an otherwise idle Zen 3 virtual machine, in steps of 14 s, 9b613f5 and c76f10b3 alternately. The later build also has

@@ -50,7 +50,20 @@ They had their data on a disk that other programs were writing to. No run had a 
 
 `cold-disk.toml` was not run with its 800,000 accounts, since creating them takes over 5 minutes. No capacity was searched on this machine.
 
-### Where the time went at 18,000/s
+### On an idle machine
+
+`large-population.toml` on three nodes and three cores of a Zen 3 virtual machine, in steps of 14 s, which are shorter than those of the capacity search. Each build ran three times, in
+separate comparisons. A reference run shared the machine with 0.2.0, and the host withheld CPU time in its first two runs. No run had a violation.
+
+| Build | Operations/s | Delivery p99, ms | CPU per operation, µs | Refusals | Peak RSS, MiB |
+|---|---|---|---|---|---|
+| 9b613f5 | 3,000 | 48; 63; 70 | 868; 826; 811 | 0 | 236 to 256 |
+| | 4,500 | 143; 3,375; 1,573 | 662; 688; 615 | 0; 6,147; 5,459 | 314 to 332 |
+| b0b0ff85 | 9,000 | 23; 23; 23 | 149; 158; 163 | 0 | 506 to 509 |
+| | 13,500 | 19; 88; 19 | 138; 160; 155 | 0 | 515 to 524 |
+| | 18,000, the highest step | 28; 29; 28 | 128; 132; 135 | 0 | 575 to 578 |
+
+### Where the time went at 18,000/s, on the shared machine
 
 | Stage, ms | p50 | p99 |
 |---|---|---|
