@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, WithdrawalReason};
 use ruvo_relay::admin::{NodeUsage, RelayStatus, Stage, StageDurations};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -34,6 +34,9 @@ pub struct NodeState {
     pub serving_shard_count: usize,
     pub connection_count: usize,
     pub is_withdrawn: bool,
+    pub degradation_reason: Option<WithdrawalReason>,
+    pub shed_percent: u32,
+    pub queueing_delay_us: u64,
 }
 
 /// What a node did in an interval.
@@ -57,6 +60,9 @@ impl NodeSample {
             serving_shard_count: led_shards.filter(|it| it.is_available() && !it.replica.is_commit_stalled).count(),
             connection_count: status.node.connection_count,
             is_withdrawn: status.node.withdrawal_reason.is_some(),
+            degradation_reason: status.node.degradation_reason,
+            shed_percent: status.node.shed_percent,
+            queueing_delay_us: status.node.queueing_delay_us,
         };
         let cpu_count = machine.map(|machine| machine.cpu_count);
         Self { node_id: status.node_id, second, answered_s, pid: status.pid, cpu_count, totals, stages, state }
