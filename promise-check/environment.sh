@@ -11,5 +11,5 @@ pip install --quiet --disable-pip-version-check -r "$source_directory/$1"
 proto_directory=$source_directory/../crates/ruvo-protocol/proto
 mkdir -p "$generated_directory"
 python -m grpc_tools.protoc -I "$proto_directory" --python_out "$generated_directory" --pyi_out "$generated_directory" \
-    group.proto identity.proto relay.proto
+    group.proto identity.proto object.proto relay.proto
 export PYTHONPATH=$source_directory:$generated_directory

@@ -46,6 +46,16 @@ pub const MAX_GROUP_MEMBER_COUNT: usize = MAX_RECIPIENT_COUNT;
 pub const MAX_GROUP_CHANGE_BYTES: usize = 256 << 10;
 /// The device list entries in one change of a group. Every replica and device verifies their signatures.
 pub const MAX_KEY_PROOF_LENGTH: usize = 64;
+/// The size of each chunk of an object but the last.
+pub const OBJECT_CHUNK_BYTES: usize = 1 << 20;
+/// The size of one object in the object store.
+pub const MAX_OBJECT_BYTES: usize = 128 << 20;
+/// The size of a backup's manifest.
+pub const MAX_BACKUP_MANIFEST_BYTES: usize = 256 << 10;
+/// The objects of one backup.
+pub const MAX_BACKUP_OBJECT_COUNT: usize = 1_024;
+/// The uploads of each kind that the relay remembers for an account. A backup can add only those.
+pub const MAX_RECENT_UPLOAD_COUNT: usize = 64;
 /// The credit that an envelope costs in addition to its body and header.
 pub const ENVELOPE_OVERHEAD_BYTES: u64 = 32;
 

@@ -421,6 +421,9 @@ impl DevicesView<'_> {
             request::Kind::ListMailboxSenders(list) => Kind::ListMailboxSenders(list),
             request::Kind::ListIncarnations(list) => Kind::ListIncarnations(list),
             request::Kind::DeleteAccount(delete) => Kind::DeleteAccount(delete),
+            request::Kind::GetObjectUrls(_) | request::Kind::GetBackup(_) | request::Kind::PutBackup(_) => {
+                return Err(Error::new(ErrorCode::NoObjectStore, "the node has no object store"));
+            }
             request::Kind::AppendGroupLog(_)
             | request::Kind::GetGroupLog(_)
             | request::Kind::ListGroupHeads(_)
