@@ -69,3 +69,8 @@ failed nodes' devices too.
 A minimal C program between two machines carried 40,000 TCP messages/s on 4 cores at a p99 of 19 ms, and 8,000 on one core at 5 ms, the highest
 rates tried. The tunnel combines packets to the same machine. So the cost follows the number of machines that one talks to, not only the packets:
 6 relay machines each served 2,000 operations/s with the 2 cores that 1,000 take here, at a p99 of 72 ms.
+
+# The peak on 75 machines
+
+**Question.** With the commit interval and load shedding, do 75 four-core machines carry 150,000 operations/s within a p99 of 100 ms, and if not, do the relay, the generators or
+the machines set that p99? One machine has too few cores for that rate, and its nodes are not slow independently of each other.

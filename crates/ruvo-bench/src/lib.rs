@@ -15,6 +15,7 @@ mod node_sample;
 mod options;
 mod permutation;
 mod population;
+mod probe;
 mod remote;
 mod report;
 mod schedule;
@@ -31,6 +32,7 @@ pub use coordinator::run_benchmark;
 pub use options::{
     BenchOptions, CpuList, CpuListError, ExternalFaults, NodeList, RelayTarget, RemoteGenerators, WORKER_SUBCOMMAND,
 };
+pub use probe::Prober;
 pub use remote::{ControlKey, GeneratorOptions, GeneratorServer};
 pub use report::Report;
 pub use usage::MonitorOptions;

@@ -1,4 +1,4 @@
-//! `ruvo bench` and `ruvo bench-generator`.
+//! `ruvo bench`, `ruvo bench-generator` and `ruvo bench-probe`.
 
 use std::fs;
 use std::net::SocketAddr;
@@ -8,7 +8,7 @@ use anyhow::Context;
 use clap::{Args, value_parser};
 use ruvo_bench::{
     BenchOptions, ControlKey, CpuList, ExternalFaults, GeneratorOptions, GeneratorServer, MonitorOptions, NodeList,
-    RelayTarget, RemoteGenerators, WorkloadError, run_benchmark,
+    Prober, RelayTarget, RemoteGenerators, WorkloadError, run_benchmark,
 };
 use ruvo_relay::read_toml_file;
 
@@ -107,6 +107,30 @@ pub fn run_generator(arguments: GeneratorArguments, output: Output) -> Result<()
     let address = server.local_address()?;
     output.print_result(&serde_json::json!({"address": address}), || format!("listening on {address}"))?;
     server.serve()
+}
+
+#[derive(Args)]
+pub struct ProbeArguments {
+    /// The UDP address, such as 0.0.0.0:7399.
+    #[arg(long, value_name = "ADDRESS")]
+    listen: SocketAddr,
+    /// The probe addresses of the relay machines, one `host:port` per line.
+    #[arg(long, value_name = "FILE")]
+    relays: PathBuf,
+    /// The same for the generator machines.
+    #[arg(long, value_name = "FILE")]
+    generators: PathBuf,
+    /// A file on the relay's disk, which is overwritten and synced for each commit.
+    #[arg(long, value_name = "FILE")]
+    sync_file: PathBuf,
+    /// This machine's line in --generators. Starts 5 probes per second, and prints each one's Unix time and milliseconds.
+    #[arg(long, value_name = "HOST:PORT")]
+    origin: Option<String>,
+}
+
+pub fn run_probe(arguments: &ProbeArguments) -> Result<(), Failure> {
+    let prober = Prober::bind(arguments.listen, &arguments.relays, &arguments.generators)?;
+    Ok(prober.run(&arguments.sync_file, arguments.origin.as_deref())?)
 }
 
 fn read_generators(list_path: &Path, key_path: &Path) -> anyhow::Result<RemoteGenerators> {

@@ -46,6 +46,8 @@ enum Command {
     Bench(bench::BenchArguments),
     /// Generate load on this machine for a `ruvo bench` that runs on another.
     BenchGenerator(bench::GeneratorArguments),
+    /// Measure the least latency that the machines of a benchmark permit.
+    BenchProbe(bench::ProbeArguments),
     /// One generator process of `ruvo bench`.
     #[command(name = ruvo_bench::WORKER_SUBCOMMAND, hide = true)]
     BenchWorker,
@@ -69,6 +71,7 @@ fn run_command(command: Command, output: Output) -> Result<ExitCode, Failure> {
         Command::Device(arguments) => device::run_command(arguments, output),
         Command::Bench(arguments) => bench::run_command(arguments, output).map(|()| ExitCode::SUCCESS),
         Command::BenchGenerator(arguments) => bench::run_generator(arguments, output).map(|()| ExitCode::SUCCESS),
+        Command::BenchProbe(arguments) => bench::run_probe(&arguments).map(|()| ExitCode::SUCCESS),
         Command::BenchWorker => Ok(ruvo_bench::run_worker().map(|()| ExitCode::SUCCESS)?),
         Command::Cluster(command) => cluster::run_command(command, output).map(|()| ExitCode::SUCCESS),
         Command::Relay(arguments) => relay::run_command(&arguments, output),

@@ -398,6 +398,7 @@ fn run_scaling_script(run: &BenchRun, roles: &[&str], arguments: &[&str], handle
             "$0" start "$PWD/data-$zone" logs lo --rebooted
         done <machines.txt
         "$0" bench run workload.toml report.json --rate 100 "$@"
+        "$0" summarize-probes 0 "$(date +%s)" logs/probe.log >probes.json
     "#;
     let mut command = Command::new("bash");
     command.args(["-c", commands, concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/scale-run")]).args(arguments);
@@ -411,8 +412,13 @@ fn run_scaling_script(run: &BenchRun, roles: &[&str], arguments: &[&str], handle
 
 #[test]
 fn scaling_script_runs_a_workload_on_three_loopback_hosts() {
-    let report = run_scaling_script(&BenchRun::new(SMALL_WORKLOAD), &[""; 3], &[], |_| ());
+    let run = BenchRun::new(SMALL_WORKLOAD);
+    let report = run_scaling_script(&run, &[""; 3], &[], |_| ());
     assert_positive(&report, &["/relay_cpu_s", "/machines/packets_per_operation"]);
+    let probes: Value =
+        serde_json::from_slice(&std::fs::read(run.directory.path().join("probes.json")).unwrap()).unwrap();
+    // A lost probe is recorded with at least 3 s.
+    assert!(probes["p50"].as_f64().unwrap() < 3000.0, "{probes}");
 }
 
 #[test]
