@@ -31,8 +31,8 @@ together with the condition `recovering`. The holders and the voter are a quorum
 3. A deleted ticket never returns: the holder draws it, so no late message has it, and a restart of the holder forgets it.
 4. A change of voters could make a survey miss all holders. It needs a holder's acknowledgement, and a holder deletes its tickets when its log has such a change.
 
-**Open hole.** A forced recovery is the one survey that can miss every holder, so step 2 fails for it. A review reproduced that: B leaves its proof with A, A is cut off, an operator resumes the
-shard on B and C, C dies, and B returns from the image of its shutdown. A confirms the ticket. A restart of A prevents it, and a lifetime of tickets would narrow it.
+5. A forced recovery is the one survey that can miss every holder. So a ticket expires after 5 minutes, and a replica whose disk has a proof joins a forced recovery only once
+   a holder has answered it, or 330 s after its start. Its tickets are older than that start. A disk that turns out to be lost keeps the names of its holders.
 
 A disk whose sync counter is intact needs no proof. It only has to revoke one, for which any answer of one holder is enough, even after that holder's restart.
 
@@ -40,3 +40,20 @@ Such a fence does not count as a recovery for the child of a split that the repl
 After a reboot the child still surveys all voters: the tickets cover only the parent, and another copy of the disk may have run the child.
 
 The counter itself is not needed. A disk that has the record has everything before it, because the WAL has no gaps and each record names the store's commits.
+
+## The forced recovery
+
+The first version lacked step 5, and a review lost acknowledged sends with it. B leaves its proof with A, A is cut off, and an operator resumes the shard on B and C. C dies,
+B returns from the image of its shutdown, and A confirms the ticket. A and that image see exactly what they see after an ordinary reboot beside a dead C, so only time can tell the two apart.
+
+| Option | Verdict |
+|---|---|
+| The operator restarts the holder | It was the documented workaround, and nothing enforced it |
+| The controller confirms each proof | On three nodes, the controller is revived in the same way |
+| A lifetime alone | It leaves the reviewed run open for that long |
+| **A lifetime, and a forced recovery waits for it if a disk names a silent holder** | Built |
+| Every forced recovery waits for it | It also covers a disk that has lost its proof, but adds 330 s to each outage that needs the command |
+| The same, unless the holder's port refuses connections | A firewall refuses them too |
+
+What remains needs two changes of B's disk within the 5 minutes: to an empty or older one for the forced recovery, and then to the image.
+The holder takes the greater age by its monotonic and its wall clock, since the first stops in a suspended machine.

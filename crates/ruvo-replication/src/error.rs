@@ -69,4 +69,9 @@ pub enum ForceRecoveryError {
          directory in place of a dead one"
     )]
     NoQuorum { shard: ShardId, running_count: usize, quorum: usize },
+    #[error(
+        "node {node} has left the proof of its shutdown with a silent replica of shard {shard}: start that replica's \
+         node, or repeat the command in {remaining_s} s, when the proof has expired"
+    )]
+    ValidProof { shard: ShardId, node: NodeId, remaining_s: u64 },
 }

@@ -294,6 +294,9 @@ pub(crate) struct RecoveryResponse {
     /// The entry after which the responder's log starts, if it is log-only.
     #[prost(message, optional, tag = "10")]
     pub log_only_base: Option<LogPosition>,
+    /// For how long a copy of the responder's disk may still use its proof of a shutdown, whose holders are silent.
+    #[prost(uint32, tag = "11")]
+    pub proof_validity_ms: u32,
 }
 
 /// An operator has ended the sender's survey, which had a report of the receiver.

@@ -124,10 +124,11 @@ pub(crate) fn load_node(storage: &Storage) -> Result<StoredNode, StorageError> {
         replica.reconcile_with_checkpoint(storage.condition())?;
         replica.hard_state.set_condition(replica.hard_state.condition().max(disk_condition));
         let is_lost = replica.hard_state.condition() != ReplicaCondition::Recovering;
-        replica.hard_state.shutdown_proof.take_if(|proof| {
-            proof.has_rebooted |= storage.condition() != DiskCondition::Current;
-            is_lost
-        });
+        match &mut replica.hard_state.shutdown_proof {
+            Some(proof) if is_lost => proof.invalidate(),
+            Some(proof) => proof.has_rebooted |= storage.condition() != DiskCondition::Current,
+            None => {}
+        }
     }
     let updates = replicas.values().map(|replica| replica.hard_state.clone()).collect();
     let header = RecordHeader { updates, incarnations: Some(incarnations.clone()), keeps_incarnations: true };

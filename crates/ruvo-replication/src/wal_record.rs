@@ -69,6 +69,17 @@ pub(crate) struct ShutdownProof {
     pub has_rebooted: bool,
 }
 
+/// The answer of a voter that holds no ticket.
+pub(crate) const NO_TICKET: u64 = 0;
+
+impl ShutdownProof {
+    /// Keeps only the holders, which must still revoke their tickets. A copy of the disk has the valid proof.
+    pub fn invalidate(&mut self) {
+        self.has_rebooted = true;
+        self.tickets.values_mut().for_each(|ticket| *ticket = NO_TICKET);
+    }
+}
+
 /// The latest fences of a replica. It may have applied the splits of earlier terms once before, and have forgotten what
 /// their children promised, even if it is intact again.
 #[derive(Clone, Copy, PartialEq, Message)]

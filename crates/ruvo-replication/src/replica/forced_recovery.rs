@@ -26,6 +26,12 @@ impl Replica {
             let (running_count, quorum) = (result.reports.len(), raft::majority(result.voters.len()));
             ForceRecoveryError::NoQuorum { shard, running_count, quorum: quorum.max(running_count + 1) }
         })?;
+        let validities = result.reports.iter().map(|(&node, report)| (report.proof_validity, node));
+        let own_validity = (self.shutdown.compute_remaining_validity(context), self.node_id());
+        let (validity, node) = validities.fold(own_validity, Ord::max);
+        if !validity.is_zero() {
+            return Err(ForceRecoveryError::ValidProof { shard, node, remaining_s: validity.as_secs() + 1 });
+        }
         let abandoned_nodes = result.list_missing_nodes().collect();
         if !dry_run {
             tracing::warn!(%shard, ?abandoned_nodes, "forcing a recovery");
@@ -71,7 +77,9 @@ impl Replica {
     /// Joins the generation of `term`. A replica with another `recovery_id` may have had entries of that generation, and
     /// lost them, so it must wait for every answer.
     pub(super) fn follow_forced_recovery(&mut self, term: u64, notice: ForcedRecovery, context: &mut Context) {
-        if self.recovery.find_recovery_id() == Some(notice.recovery_id) {
+        if self.recovery.find_recovery_id() == Some(notice.recovery_id)
+            && self.shutdown.compute_remaining_validity(context).is_zero()
+        {
             tracing::warn!(shard = %self.shard, "following a forced recovery");
             self.override_conflicting_removal();
             let starts_generation = extract_generation(self.membership.overridden_version) >= extract_generation(term);

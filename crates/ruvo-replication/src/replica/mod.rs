@@ -180,7 +180,7 @@ impl Replica {
             forced_recovery_notices: Vec::new(),
             is_range_recovered: false,
             restart_check: None,
-            shutdown: Shutdown::new(hard_state.shutdown_proof),
+            shutdown: Shutdown::new(hard_state.shutdown_proof, context),
             opened_term: 0,
             preservation: Preservation::default(),
             snapshot_receiver: SnapshotReceiver::default(),

@@ -12,6 +12,8 @@
 //! That needs a [`Confirmation`] or an operator. If a learner then has the best log, it leads until a voter has that.
 //! `docs/replication.md` has the decision table and the safety argument.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use ruvo_protocol::NodeId;
 
@@ -20,7 +22,7 @@ use super::survey::{Decision, Report, Survey, SurveyResult};
 use crate::context::Context;
 use crate::message::{Body, RecoveryResponse, Redemption};
 use crate::position::{BOOTSTRAP_POSITION, draw_first_term, start_generation};
-use crate::wal_record::{Fences, Resumption};
+use crate::wal_record::{Fences, Resumption, ShutdownProof};
 use crate::{Configuration, Confirmation, ConfirmationRequest, LogPosition, RecoveryWaitReason, ReplicaCondition};
 
 /// After this long without a leader, the replica asks again: the disk that held its target may be gone.
@@ -113,7 +115,7 @@ impl Replica {
 
     /// Makes a running replica leave Raft, and recover as if it had been opened in `condition`.
     pub fn start_recovery(&mut self, condition: ReplicaCondition, context: &mut Context) {
-        self.shutdown.proof = None;
+        self.shutdown.proof.iter_mut().for_each(ShutdownProof::invalidate);
         self.leave_raft(condition, context);
         self.start_recovery_if_needed(context);
     }
@@ -239,7 +241,8 @@ impl Replica {
             recovery_id,
             requester_incarnation: Some(context.incarnations.get_peer_number(from)),
             log_only_base: self.find_log_only_base(),
-            is_ticket_valid: self.shutdown.redeem_ticket(from, redemption),
+            is_ticket_valid: self.shutdown.redeem_ticket(from, redemption, context),
+            proof_validity_ms: self.shutdown.compute_remaining_validity(context).as_millis() as u32,
         };
         if !context.incarnations.is_peer_number_durable(from) {
             self.require_write(context);
@@ -257,12 +260,14 @@ impl Replica {
     ) {
         let RecoveryResponse { nonce, condition, last_position, target, active_configuration, recovery_id, .. } =
             response;
-        let RecoveryResponse { requester_incarnation, is_ticket_valid, log_only_base, .. } = response;
+        let RecoveryResponse { requester_incarnation, is_ticket_valid, log_only_base, proof_validity_ms, .. } =
+            response;
         context.incarnations.record_reported_number(requester_incarnation.unwrap_or(0));
         self.observe_configuration(&response.committed_configuration, context);
         self.record_log_position(from, nonce, last_position, context);
         if let Some(survey) = self.recovery.survey.as_mut().filter(|survey| survey.nonce == nonce) {
             let condition = condition.try_into().unwrap_or(ReplicaCondition::Lost);
+            self.shutdown.record_answer(from);
             survey.record_report(
                 from,
                 Report {
@@ -274,6 +279,7 @@ impl Replica {
                     active_configuration,
                     requester_incarnation,
                     is_ticket_valid,
+                    proof_validity: Duration::from_millis(proof_validity_ms.into()),
                     log_only_base,
                 },
             );
@@ -284,6 +290,7 @@ impl Replica {
     pub(super) fn handle_vacancy(&mut self, from: NodeId, nonce: u64, context: &mut Context) {
         self.record_log_position(from, nonce, LogPosition::default(), context);
         if let Some(survey) = self.recovery.survey.as_mut().filter(|survey| survey.nonce == nonce) {
+            self.shutdown.record_answer(from);
             survey.vacant_nodes.insert(from);
             self.evaluate_survey(context);
         }
@@ -365,7 +372,8 @@ impl Replica {
     pub(super) fn evaluate_survey(&mut self, context: &mut Context) {
         let is_member = self.find_removal().is_none() && !self.recovery.has_conflict() && !self.is_range_recovered;
         let Some(result) = self.collect_reports().filter(|_| is_member) else { return };
-        if let Some(proof) = self.shutdown.proof.as_ref().filter(|proof| result.accepts_shutdown_proof(proof)) {
+        let is_revoked = self.shutdown.compute_remaining_validity(context).is_zero();
+        if let Some(proof) = self.shutdown.proof.as_ref().filter(|it| result.accepts_shutdown_proof(it, is_revoked)) {
             let (highest_term, is_confirmed) = (result.find_highest_term(), result.confirms_shutdown_proof(proof));
             if self.require_stored_claim(context).is_some() {
                 self.resume_after_shutdown(highest_term, is_confirmed, context);
@@ -522,6 +530,7 @@ impl Replica {
             active_configuration,
             requester_incarnation: None,
             is_ticket_valid: false,
+            proof_validity: Duration::ZERO,
             log_only_base: self.find_log_only_base(),
         }
     }

@@ -5,10 +5,12 @@
 //! 3. Its next survey presents each ticket to its holder, and ends once all of them have confirmed it.
 //!
 //! **Invariant.** While every holder has its ticket, no process of the node has made a promise that the disk lacks.
-//! So a holder deletes the ticket at any other survey of that node, and when the voters change.
+//! So a holder deletes the ticket at any other survey of that node, and when the voters change. A forced recovery may
+//! reach no holder, so tickets expire, and a replica with a proof joins one only after that.
 //! `journal/shutdown-proofs.md` has the argument.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use ruvo_protocol::NodeId;
@@ -18,13 +20,17 @@ use super::restart_check::RestartCheck;
 use crate::ReplicaCondition;
 use crate::context::Context;
 use crate::message::{Body, Redemption};
-use crate::wal_record::ShutdownProof;
+use crate::wal_record::{NO_TICKET, ShutdownProof};
 
 /// From this version on, every voter can hold tickets.
 const SHUTDOWN_PROOF_FEATURE_VERSION: u32 = 4;
 
-/// The answer of a voter that holds no ticket.
-const NO_TICKET: u64 = 0;
+/// A holder confirms a ticket for this long, which limits the duration of the reboot.
+const TICKET_LIFETIME: Duration = Duration::from_secs(5 * 60);
+/// The lifetime as another node measures it, whose clock may be 10% faster.
+const MAX_TICKET_LIFETIME: Duration = Duration::from_secs(330);
+/// A request within this time of the first one is a repetition.
+const REPETITION_PERIOD: Duration = Duration::from_secs(10);
 
 /// A replica's own proof, and the tickets that it holds for others.
 pub(super) struct Shutdown {
@@ -32,6 +38,8 @@ pub(super) struct Shutdown {
     pub proof: Option<ShutdownProof>,
     /// Whether this process has left Raft to write a proof. It then starts no survey, which would revoke the tickets.
     pub has_written_proof: bool,
+    /// By when the tickets of `proof` have expired. `None` once a holder has answered a survey of this process.
+    expiry: Option<Instant>,
     /// The answers to this replica's requests for tickets.
     received_tickets: BTreeMap<NodeId, u64>,
     held_tickets: BTreeMap<NodeId, HeldTicket>,
@@ -41,11 +49,34 @@ struct HeldTicket {
     ticket: u64,
     /// The recovery that has first presented it.
     recovery_id: Option<u64>,
+    issued_at: Instant,
+    issued_at_ms: u64,
+}
+
+impl HeldTicket {
+    /// The monotonic clock stops while a machine is suspended, so the wall clock counts too.
+    fn compute_age(&self, context: &Context) -> Duration {
+        let wall_age = Duration::from_millis(context.wall_time_ms.saturating_sub(self.issued_at_ms));
+        wall_age.max(context.instant.saturating_duration_since(self.issued_at))
+    }
 }
 
 impl Shutdown {
-    pub fn new(proof: Option<ShutdownProof>) -> Self {
-        Self { proof, has_written_proof: false, received_tickets: BTreeMap::new(), held_tickets: BTreeMap::new() }
+    pub fn new(proof: Option<ShutdownProof>, context: &Context) -> Self {
+        let (has_written_proof, received_tickets, held_tickets) = Default::default();
+        let expiry = Some(context.instant + MAX_TICKET_LIFETIME);
+        Self { proof, has_written_proof, expiry, received_tickets, held_tickets }
+    }
+
+    /// Returns for how long another copy of the disk may still use the proof. Until then the replica must promise nothing.
+    pub fn compute_remaining_validity(&self, context: &Context) -> Duration {
+        let expiry = self.expiry.filter(|_| self.proof.is_some());
+        expiry.map_or(Duration::ZERO, |expiry| expiry.saturating_duration_since(context.instant))
+    }
+
+    /// Records an answer of `node` to a survey of this process. If it has a ticket, no other process can use that.
+    pub fn record_answer(&mut self, node: NodeId) {
+        self.expiry.take_if(|_| self.proof.as_ref().is_some_and(|proof| proof.tickets.contains_key(&node.0)));
     }
 
     /// Whether the replica only waits to revoke its proof, and has forgotten nothing.
@@ -70,9 +101,10 @@ impl Shutdown {
     }
 
     /// Handles a request of a survey of `node`. Returns whether it has that node's valid ticket, and otherwise revokes that.
-    pub fn redeem_ticket(&mut self, node: NodeId, redemption: Option<Redemption>) -> bool {
+    pub fn redeem_ticket(&mut self, node: NodeId, redemption: Option<Redemption>, context: &Context) -> bool {
         let is_valid = self.held_tickets.get_mut(&node).zip(redemption).is_some_and(|(held, redemption)| {
-            held.ticket == redemption.ticket
+            held.compute_age(context) < TICKET_LIFETIME
+                && held.ticket == redemption.ticket
                 && *held.recovery_id.get_or_insert(redemption.recovery_id) == redemption.recovery_id
         });
         if !is_valid {
@@ -123,9 +155,16 @@ impl Replica {
         let mut ticket = NO_TICKET;
         if self.can_use_tickets(context) && self.membership.active.has_voter(from) && !context.is_shutting_down {
             // A repeated request must not revoke the ticket that its sender has stored.
-            let unused = self.shutdown.held_tickets.get(&from).filter(|held| held.recovery_id.is_none());
-            ticket = unused.map_or_else(|| context.random.random_range(NO_TICKET + 1..=u64::MAX), |held| held.ticket);
-            self.shutdown.held_tickets.insert(from, HeldTicket { ticket, recovery_id: None });
+            let is_unused =
+                |held: &HeldTicket| held.recovery_id.is_none() && held.compute_age(context) < REPETITION_PERIOD;
+            let held = self.shutdown.held_tickets.remove(&from).filter(is_unused).unwrap_or_else(|| HeldTicket {
+                ticket: context.random.random_range(NO_TICKET + 1..=u64::MAX),
+                recovery_id: None,
+                issued_at: context.instant,
+                issued_at_ms: context.wall_time_ms,
+            });
+            ticket = held.ticket;
+            self.shutdown.held_tickets.insert(from, held);
         }
         self.send_now(from, Body::Ticket(ticket), context);
     }

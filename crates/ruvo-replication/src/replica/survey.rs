@@ -1,6 +1,7 @@
 //! The answers of a shard's replicas to one that recovers, and what follows from them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ruvo_protocol::{NodeId, ShardId};
 
@@ -70,6 +71,8 @@ pub(super) struct Report {
     pub requester_incarnation: Option<u64>,
     /// Whether the reporting node has confirmed its ticket in the surveying replica's [`ShutdownProof`].
     pub is_ticket_valid: bool,
+    /// For how long a copy of the reporting node's disk may still use its own proof.
+    pub proof_validity: Duration,
     /// The entry after which its log starts, if it is log-only. A full replica must have that entry to continue from it.
     pub log_only_base: Option<LogPosition>,
 }
@@ -211,6 +214,7 @@ impl Report {
             recovery_id: None,
             requester_incarnation: None,
             is_ticket_valid: false,
+            proof_validity: Duration::ZERO,
             log_only_base: None,
         }
     }
@@ -322,8 +326,7 @@ impl SurveyResult<'_> {
     }
 
     /// Whether the replica may resume with its own log: its disk is current, and no copy of it can use `proof` later.
-    pub fn accepts_shutdown_proof(&self, proof: &ShutdownProof) -> bool {
-        let is_revoked = proof.tickets.keys().any(|&holder| self.reports.contains_key(&NodeId(holder)));
+    pub fn accepts_shutdown_proof(&self, proof: &ShutdownProof, is_revoked: bool) -> bool {
         self.loss_term.is_none() && (self.confirms_shutdown_proof(proof) || (is_revoked && !proof.has_rebooted))
     }
 

@@ -146,7 +146,7 @@ impl Replication {
 
     /// Handles the `message` of an [`Event::SendToPeer`] on the authenticated node `from`.
     pub fn handle_peer_message(&mut self, from: NodeId, message: Bytes, now: Now) -> Result<(), PeerMessageError> {
-        self.context.wall_time_ms = now.wall_time_ms;
+        (self.context.wall_time_ms, self.context.instant) = (now.wall_time_ms, now.instant);
         let is_sampled = message.len() <= MAX_SAMPLED_MESSAGE_BYTES;
         let message = PeerMessage::decode(message)?;
         let probe = message.probe();

@@ -1,6 +1,6 @@
 //! A clean shutdown beside a dead voter, and the attempts to use its proof for an old disk.
 
-use ruvo_replication::{Options, ReplicaCondition};
+use ruvo_replication::{ForceRecoveryError, Options, RecoveryScope, ReplicaCondition};
 use ruvo_storage::DiskImage;
 
 use crate::cluster::{Cluster, Machine};
@@ -174,4 +174,62 @@ fn no_proof_is_left_before_the_upgrade_is_finalized() {
     cluster.stop_node(0, true);
     cluster.start_node(1);
     assert_eq!(cluster.get_status(1, SHARD).unwrap().condition, ReplicaCondition::Intact);
+}
+
+#[test]
+fn forced_recovery_waits_until_the_ticket_of_a_silent_holder_has_expired() {
+    for (forced_node, is_disk_behind) in [(1, false), (2, false), (1, true)] {
+        let (mut cluster, image) = leave_proof();
+        cluster.checker.permits_epoch_change = true;
+        cluster.isolate_node(0);
+        reboot_nodes(&mut cluster, &[2]);
+        cluster.start_node(2);
+        start_from_image(&mut cluster, 1, &image);
+        if is_disk_behind {
+            cluster.stop_node(1, true);
+            cluster.machines[1].disk.restore_image(&image);
+            cluster.start_node(1);
+            assert_eq!(cluster.get_status(1, SHARD).unwrap().condition, ReplicaCondition::Lost);
+        }
+        cluster.run_for(3000);
+        let force_recovery = |cluster: &mut Cluster| {
+            cluster.force_recovery(forced_node, SHARD, RecoveryScope::default(), false).unwrap()
+        };
+        let result = force_recovery(&mut cluster);
+        let Err(ForceRecoveryError::ValidProof { remaining_s, .. }) = result else { panic!("{result:?}") };
+        cluster.run_for(remaining_s * 1000);
+        force_recovery(&mut cluster).unwrap();
+        cluster.run_until(5000, |cluster| cluster.get_status(1, SHARD).unwrap().is_current);
+        run_load(&mut cluster, 5);
+
+        cluster.stop_node(2, true);
+        start_from_image(&mut cluster, 1, &image);
+        cluster.network.cut_links.clear();
+        assert_recovery_waits(&mut cluster, 1);
+    }
+}
+
+#[test]
+fn voter_with_its_sync_counter_resumes_once_the_ticket_of_a_dead_holder_has_expired() {
+    let (mut cluster, _) = leave_proof();
+    cluster.stop_node(0, true);
+    [1, 2].into_iter().for_each(|node| cluster.start_node(node));
+    assert_recovery_waits(&mut cluster, 1);
+    cluster.run_for(320_000);
+    wait_for_commit(&mut cluster, 5000);
+}
+
+#[test]
+fn ticket_of_a_later_shutdown_has_its_own_lifetime() {
+    let mut cluster = start_cluster(1, Options::default());
+    shut_down_node(&mut cluster, 1);
+    cluster.stop_node(1, true);
+    cluster.start_node(1);
+    cluster.run_for(290_000);
+    cluster.stop_node(2, true);
+    let image = shut_down_node(&mut cluster, 1);
+    cluster.stop_node(1, true);
+    cluster.run_for(290_000);
+    start_from_image(&mut cluster, 1, &image);
+    wait_for_commit(&mut cluster, 3000);
 }
