@@ -3,10 +3,16 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use procfs::ProcResult;
+use procfs::process::{Process, Task};
 use ruvo_cluster::LocalNode;
+use ruvo_relay::admin::name_thread;
 
 /// How often the CPU time of a running node is read.
 const SAMPLE_INTERVAL: Duration = Duration::from_micros(500);
+/// The threads that count toward the quota. The others are mostly idle, but each pause wakes them twice, which takes them
+/// 6 to 12% of a core at 100 pauses per second. A node with a small quota would spend it on being paused.
+const CHARGED_THREAD_NAMES: [&str; 3] = ["event-loop", "io", "wal"];
 
 /// The quota of one node. What the node uses beyond it is deducted from the next periods.
 pub struct CpuThrottle {
@@ -14,7 +20,7 @@ pub struct CpuThrottle {
     quota_s: f64,
     remaining_quota_s: f64,
     period_end: Instant,
-    pid: u32,
+    threads: Vec<Task>,
     started_at: Instant,
     initial_cpu_s: f64,
     last_cpu_s: f64,
@@ -25,13 +31,14 @@ impl CpuThrottle {
     /// Starts to limit `node` to `cpu_fraction` of one core in each `period`.
     pub fn start(node: &LocalNode, cpu_fraction: f64, period: Duration) -> anyhow::Result<Self> {
         let pid = node.find_pid()?.with_context(|| format!("node {} is not running", node.index()))?;
-        let (quota_s, cpu_s, now) = (cpu_fraction * period.as_secs_f64(), read_cpu_s(pid)?, Instant::now());
+        let threads = list_charged_threads(pid)?;
+        let (quota_s, cpu_s, now) = (cpu_fraction * period.as_secs_f64(), read_cpu_s(&threads)?, Instant::now());
         Ok(Self {
             period,
             quota_s,
             remaining_quota_s: quota_s,
             period_end: now + period,
-            pid,
+            threads,
             started_at: now,
             initial_cpu_s: cpu_s,
             last_cpu_s: cpu_s,
@@ -42,7 +49,7 @@ impl CpuThrottle {
     /// Pauses or resumes `node`, and returns the time of the next call.
     pub fn enforce_quota(&mut self, node: &LocalNode) -> anyhow::Result<Instant> {
         // A node that has exited uses nothing, and is reported when the fault ends.
-        let (cpu_s, now) = (read_cpu_s(self.pid).unwrap_or(self.last_cpu_s), Instant::now());
+        let (cpu_s, now) = (read_cpu_s(&self.threads).unwrap_or(self.last_cpu_s), Instant::now());
         self.remaining_quota_s -= cpu_s - std::mem::replace(&mut self.last_cpu_s, cpu_s);
         while now >= self.period_end {
             self.period_end += self.period;
@@ -57,21 +64,19 @@ impl CpuThrottle {
         Ok(if must_pause { self.period_end } else { now + SAMPLE_INTERVAL })
     }
 
-    /// Returns the fraction of one core that the node has used since the start.
+    /// Returns the fraction of one core that the charged threads have used since the start.
     pub fn compute_used_fraction(&self) -> f64 {
         (self.last_cpu_s - self.initial_cpu_s) / self.started_at.elapsed().as_secs_f64()
     }
 }
 
-/// Reads the process's CPU clock, because `/proc` has a resolution of only 10 ms.
-#[allow(unsafe_code)]
-fn read_cpu_s(pid: u32) -> anyhow::Result<f64> {
-    let (mut clock_id, mut time) = (0, libc::timespec::default());
-    // SAFETY: each call writes one value of its argument's type.
-    let is_read = unsafe {
-        libc::clock_getcpuclockid(pid.cast_signed(), &raw mut clock_id) == 0
-            && libc::clock_gettime(clock_id, &raw mut time) == 0
+fn list_charged_threads(pid: u32) -> ProcResult<Vec<Task>> {
+    let is_charged = |task: &Task| {
+        task.stat().is_ok_and(|stat| CHARGED_THREAD_NAMES.contains(&&*name_thread(&stat.comm, task.tid == task.pid)))
     };
-    anyhow::ensure!(is_read, "cannot read the CPU clock of process {pid}");
-    Ok(time.tv_sec as f64 + time.tv_nsec as f64 / 1e9)
+    Ok(Process::new(pid.cast_signed())?.tasks()?.flatten().filter(is_charged).collect())
+}
+
+fn read_cpu_s(threads: &[Task]) -> ProcResult<f64> {
+    threads.iter().map(|thread| Ok(thread.schedstat()?.sum_exec_runtime as f64 / 1e9)).sum()
 }
