@@ -12,9 +12,25 @@ history, so notes to self were lost. The new phone could cause the same loss by 
 The device records to which own devices it has sent a whole answer. Every later operation passes through their mailboxes. `PeekEnvelope`
 with `checked_device_index` tells whether one of those has expired, or belongs to an earlier epoch. `only_copies.rs` has the tests.
 
+## Revoking another device
+
+The first rule refused only a newly linked device that revoked the one earlier device that had not answered. It lost the history if a second
+earlier device was silent too, if an expiry had replaced the gap's cause, if a later device had inherited the only copy, or if the caller was
+an old device with expired envelopes or a restored store.
+
+Every operation that reaches one device of an account reaches the others, or leaves them a gap or a hole. So the call now fails exactly while the
+caller has one that the device has not answered since it opened. One peek finds an expiry that the caller has not noticed. Only then, or with a gap, does
+the call read the mailbox, and it answers no request of the account meanwhile, since the device may be a thief's. The cost: a device with a gap needs
+`--force` to revoke a lost phone.
+
+Both checks run inside the device list's compare-and-set loop. Two copies that revoked themselves at once had each counted on the other.
+
+The device simulator records the texts that only the revoked device had, and checks at the end that another device got them.
+
 ## What remains
 
 - The answer may still be in the other device's mailbox. If that device then stays offline beyond the retention, the history is lost, with a gap.
 - A node before 0.3.0 cannot check a mailbox, and the device then assumes that nothing has expired.
-- Revoking another device is refused only on a newly linked one. A stricter rule would refuse to revoke a lost phone.
+- A recovered device revokes earlier devices that never answered without force, or every recovery would need it. A recovery of an account with
+  16 devices replaces one of them unchecked.
 - A device that has pruned its history, or skipped a blocked account's envelopes, counts as a copy.

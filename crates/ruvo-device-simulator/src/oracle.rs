@@ -7,6 +7,7 @@ mod gaps;
 mod membership;
 mod messages;
 mod readability;
+mod revocations;
 mod state;
 
 use std::fmt::Display;
@@ -64,6 +65,7 @@ pub fn find_violations(record: &Record, is_lossless: bool, has_group_logs: bool)
         oracle.check_stored_texts(number, findings);
         oracle.check_results(number, findings);
         oracle.check_reorderings(number, findings);
+        oracle.check_revocations(number, findings);
         if has_group_logs {
             oracle.check_logged_results(number, findings);
         }

@@ -32,6 +32,7 @@ pub struct Record {
     /// The last time at which an acknowledged envelope may have expired, or was lost by a restore of the relay.
     pub last_loss_at: Time,
     pub blocks: Vec<Block>,
+    pub revocations: Vec<Revocation>,
     /// When the relay was last restored.
     pub relay_restored_at: Option<Time>,
     /// All such times.
@@ -49,6 +50,15 @@ pub struct Block {
     pub ended_at: Time,
 }
 
+/// A revocation that has succeeded without force.
+pub struct Revocation {
+    pub revoker: DeviceNumber,
+    pub device: DeviceNumber,
+    pub time: Time,
+    /// The operations whose texts only `device` stored then.
+    pub only_copies: BTreeSet<OperationNumber>,
+}
+
 #[derive(Clone)]
 pub struct Violation {
     /// A stable name, by which seeds are counted.
@@ -64,7 +74,10 @@ pub struct Device {
     pub enrolled_at: Time,
     /// Whether its user has stopped using it for good.
     pub is_lost: bool,
+    pub is_recovered: bool,
     pub was_restored: bool,
+    /// When it was last restored or lost.
+    pub discarded_store_at: Time,
     pub restore_count: usize,
     /// The operations whose ID was in a damaged header without a second copy: their own, or that of an edit or a delete.
     pub damaged_headers: BTreeSet<OperationNumber>,

@@ -40,7 +40,7 @@ pub enum Call {
     /// The same, apart from held operations.
     UnheldOperations,
     Sync,
-    /// The same, for the key cutoffs. It makes the device answer no request of its own account.
+    /// The same, before and after the retirement of a key. It makes the device answer no request of its own account.
     Cutoffs,
 }
 

@@ -63,7 +63,7 @@ impl Client {
         let result = self.send_request(request, deadline).await.map(drop);
         // Another account has approved the code at the same time, and has the device.
         if matches!(&result, Err(Error::Refused(error)) if error.code() == ErrorCode::PermissionDenied) {
-            self.append_revocation(code.device_id(), deadline).await?;
+            self.append_revocation(code.device_id(), true, deadline).await?;
         }
         result
     }
@@ -76,7 +76,7 @@ impl Client {
     /// call, and with [`Error::DeviceRevoked`] after its success.
     ///
     /// It fails with [`Error::OnlyCopy`] if the revocation would discard the only copy of a part of the history: no other
-    /// device has all that this one has, or this one was linked and still awaits the history of `device_id`.
+    /// device has all that this one has, or this one has a gap that `device_id` has not answered.
     pub async fn revoke_device_async(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
         self.run_revocation(device_id, false, &timeout.into()).await
     }
@@ -89,15 +89,7 @@ impl Client {
     async fn run_revocation(&self, device_id: DeviceId, is_forced: bool, deadline: &Deadline) -> Result<()> {
         if device_id != self.device_id() {
             self.open_connection(StartMode::KeyRetirement, Some(deadline))?;
-            self.fetch_device_list(self.account_id(), deadline).await?;
-            if !is_forced && self.shared.lock_device()?.awaits_history_of(device_id)? {
-                // The answer may be in the mailbox.
-                self.wait_for_call(Call::Sync, deadline).await?;
-                if self.shared.lock_device()?.awaits_history_of(device_id)? {
-                    return Err(Error::OnlyCopy { device_id });
-                }
-            }
-            self.append_revocation(device_id, deadline).await?;
+            self.append_revocation(device_id, is_forced, deadline).await?;
             self.wait_for_cutoffs(deadline).await;
             return Ok(());
         }
@@ -107,12 +99,19 @@ impl Client {
             self.wait_for_call(Call::Sync, deadline).await?;
             // Later, `DeviceRevoked` means success: the relay closes the connection, perhaps before it answers.
             self.fetch_device_list(self.account_id(), deadline).await?;
-            if !is_forced && self.has_only_copy(deadline).await? {
-                return Err(Error::OnlyCopy { device_id });
-            }
-            self.append_revocation(device_id, deadline).await
+            self.append_revocation(device_id, is_forced, deadline).await
         })
         .await
+    }
+
+    /// Whether the other device `device_id` may have operations that this one lacks.
+    async fn lacks_history_of(&self, device_id: DeviceId, deadline: &Deadline) -> Result<bool> {
+        if !self.shared.lock_device()?.awaits_history_of(device_id)? && !self.has_lost_envelopes(deadline).await? {
+            return Ok(false);
+        }
+        // The mailbox may have the answer, or show that a loss is harmless. A thief's requests must stay unanswered.
+        self.wait_for_call(Call::Cutoffs, deadline).await?;
+        self.shared.lock_device()?.awaits_history_of(device_id)
     }
 
     /// Whether the account has other devices, and each of them lacks a part of this one's history.
@@ -130,9 +129,9 @@ impl Client {
         Ok(true)
     }
 
-    /// Call it after a login. It does not read the mailbox, which would answer the requests of a device that is about to be
-    /// revoked. Envelopes expire in order, so the first unread one tells whether any has.
-    async fn can_promise_cutoffs(&self, deadline: &Deadline) -> Result<bool> {
+    /// Whether an envelope that this device has not stored is lost. Call it after a login. It does not read the mailbox.
+    /// Envelopes expire in order, so the first unread one tells whether any has.
+    async fn has_lost_envelopes(&self, deadline: &Deadline) -> Result<bool> {
         let unread_sequence = self.shared.lock_device()?.find_unread_sequence();
         if let Some(sequence) = unread_sequence {
             match self
@@ -144,13 +143,13 @@ impl Client {
             {
                 // A subscribed connection may have stored and acknowledged it meanwhile.
                 Err(Error::Refused(_)) if self.shared.lock_device()?.find_unread_sequence() == unread_sequence => {
-                    return Ok(false);
+                    return Ok(true);
                 }
                 Ok(_) | Err(Error::Refused(_)) => {}
                 Err(error) => return Err(error),
             }
         }
-        self.shared.lock_device()?.can_promise_cutoffs()
+        Ok(false)
     }
 
     /// Lets the device sign and send its key cutoffs. The retirement has taken effect in any case, and the next sync
@@ -161,8 +160,15 @@ impl Client {
         }
     }
 
-    async fn append_revocation(&self, device_id: DeviceId, deadline: &Deadline) -> Result<()> {
-        match self.edit_own_list(deadline)?.revoke_device(device_id).await {
+    async fn append_revocation(&self, device_id: DeviceId, is_forced: bool, deadline: &Deadline) -> Result<()> {
+        let discards_only_copy = || async {
+            match device_id == self.device_id() {
+                _ if is_forced => Ok(false),
+                true => self.has_only_copy(deadline).await,
+                false => self.lacks_history_of(device_id, deadline).await,
+            }
+        };
+        match self.edit_own_list(deadline)?.revoke_device(device_id, discards_only_copy).await {
             Ok(()) | Err(Error::DeviceRevoked) if device_id == self.device_id() => {
                 // The revocation has taken effect, even if the store is full.
                 if let Err(error) = self.change_device(|device| device.record_own_revocation()) {
@@ -267,7 +273,8 @@ struct OwnList<'a> {
 
 impl ListAccess for OwnList<'_> {
     async fn can_promise_cutoffs(&mut self) -> Result<bool> {
-        self.client.can_promise_cutoffs(self.deadline).await
+        Ok(!self.client.has_lost_envelopes(self.deadline).await?
+            && self.client.shared.lock_device()?.can_promise_cutoffs()?)
     }
 
     async fn fetch_list(&mut self) -> Result<Arc<DeviceList>> {
@@ -310,7 +317,12 @@ impl<A: ListAccess> ListEditor<A> {
         }
     }
 
-    async fn revoke_device(&mut self, device_id: DeviceId) -> Result<()> {
+    /// Calls `discards_only_copy` for each version of the list, because a concurrent revocation may remove another copy.
+    async fn revoke_device<F: Future<Output = Result<bool>>>(
+        &mut self,
+        device_id: DeviceId,
+        discards_only_copy: impl Fn() -> F,
+    ) -> Result<()> {
         loop {
             let list = self.access.fetch_list().await?;
             let device = list
@@ -320,6 +332,9 @@ impl<A: ListAccess> ListEditor<A> {
                 .ok_or(Error::UnknownDevice { device_id })?;
             if device.revoked {
                 return Ok(());
+            }
+            if discards_only_copy().await? {
+                return Err(Error::OnlyCopy { device_id });
             }
             let change =
                 DeviceListChange { revoke_device_index: device.index.0, ..self.prepare_retirement(&list).await? };

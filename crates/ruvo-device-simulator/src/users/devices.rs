@@ -323,8 +323,9 @@ impl Users {
 
     /// Records that `device` no longer has the operations that it created from `first_number` on.
     fn discard_operations(&self, device: DeviceNumber, first_number: usize) {
-        let (now, operations) = (system::get_time(), &mut self.record.borrow_mut().operations);
-        for operation in operations[first_number..].iter_mut().filter(|it| it.device == device) {
+        let (now, record) = (system::get_time(), &mut *self.record.borrow_mut());
+        record.devices[device].discarded_store_at = now;
+        for operation in record.operations[first_number..].iter_mut().filter(|it| it.device == device) {
             operation.discarded_at = operation.discarded_at.min(now);
             operation.settled_at = operation.settled_at.min(now + MAX_TRANSMISSION_TIME);
         }

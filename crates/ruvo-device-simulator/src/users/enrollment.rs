@@ -5,7 +5,8 @@ use rand::seq::IndexedRandom;
 use ruvo_client::{Client, Error};
 
 use super::{CALL_TIMEOUT, Users};
-use crate::record::{AccountNumber, DeviceNumber, Operation};
+use crate::record::{AccountNumber, DeviceNumber, Operation, Revocation};
+use crate::{monitor, system, world};
 
 /// Bounds the cost of a seed.
 const MAX_DEVICES_PER_ACCOUNT: usize = 3;
@@ -67,6 +68,7 @@ impl Users {
     pub(super) fn recover_account(&mut self, account: AccountNumber) -> Option<DeviceNumber> {
         let device = self.add_device(account);
         self.log_action(device, "recovers its account");
+        self.record.borrow_mut().devices[device].is_recovered = true;
         let (directory, recovery_key) = (self.get_directory(device), &self.recovery_keys[account]);
         let result =
             self.run_call(device, || Client::recover_account(directory, &self.config, recovery_key, CALL_TIMEOUT));
@@ -80,7 +82,9 @@ impl Users {
         self.log_action(revoker, format_args!("revokes {}", self.record.borrow().devices[device].name));
         let (device_id, timeout) = (self.apps[device].id.expect("the device is enrolled"), self.draw_timeout());
         let mut result = self.call(revoker, |client| client.revoke_device(device_id, timeout));
-        if matches!(result, Err(Error::OnlyCopy { .. })) {
+        if result.is_ok() {
+            self.record_revocation(revoker, device);
+        } else if matches!(result, Err(Error::OnlyCopy { .. })) {
             result = self.call(revoker, |client| client.force_revoke_device(device_id, timeout));
         }
         if result.is_ok() && device == revoker {
@@ -93,6 +97,19 @@ impl Users {
         if !self.record.borrow().devices[revoker].is_lost {
             self.end_call(revoker);
         }
+    }
+
+    fn record_revocation(&self, revoker: DeviceNumber, device: DeviceNumber) {
+        let find_texts = |device| monitor::find_stored_texts(&self.get_directory(device)).expect("a store can be read");
+        let other_devices = self.list_devices().into_iter().filter(|&it| it != device);
+        let only_copies = other_devices.fold(find_texts(device), |texts, other| &texts - &find_texts(other));
+        world::increment_counter("revocations_without_force");
+        self.record.borrow_mut().revocations.push(Revocation {
+            revoker,
+            device,
+            time: system::get_time(),
+            only_copies,
+        });
     }
 
     /// Revokes each listed device that the account's user no longer has.

@@ -157,7 +157,7 @@ fn missing_removal_holds_the_group_despite_another_gap_and_another_device_of_its
         admin.publish(group_id, build_removal(removed));
         expire_envelopes(&cluster);
         if has_other_gap {
-            member.revoke_device(tablet.device_id(), TIMEOUT).unwrap();
+            member.force_revoke_device(tablet.device_id(), TIMEOUT).unwrap();
         }
         creator.submit(group_id, build_removal(admin)).unwrap();
         assert_eq!(get_final_hold_reason(&online_devices, group_id), None);

@@ -769,7 +769,7 @@ fn lost_no_op_of_a_failed_message_leaves_no_gap() {
     admin.sync_once();
     wait_for_expiry();
 
-    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    laptop.force_revoke_device(phone.device_id(), TIMEOUT).unwrap();
     run_sync_rounds(&[&laptop, &admin]);
     assert_converged(&[&laptop], id, &["sent"]);
 }

@@ -96,7 +96,7 @@ fn large_group_without_another_admin_is_held_until_members_answer() {
     run_sync_rounds(&[&phone, &first, &second, &removed]);
     expire_envelopes(&cluster);
 
-    tablet.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    tablet.force_revoke_device(phone.device_id(), TIMEOUT).unwrap();
     tablet.send_text(group_id, "secret").unwrap();
     assert_eq!(tablet.sync_once().held_count, 1);
     (0..2).for_each(|_| run_sync_rounds(&[&first, &second, &removed, &tablet]));
@@ -135,7 +135,7 @@ fn expired_conversation_of_a_lost_device_with_its_own_account_stays_a_gap() {
     wait_for_expiry();
 
     tablet.sync_once();
-    tablet.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    tablet.force_revoke_device(phone.device_id(), TIMEOUT).unwrap();
     run_sync_rounds(&[&tablet]);
     assert_eq!(Vec::from_iter(tablet.list_gaps().unwrap().iter().map(|gap| gap.cause)), [GapCause::LostStore]);
     assert!(tablet.has_gap(tablet.open_conversation(&tablet)));

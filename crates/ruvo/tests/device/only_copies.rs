@@ -63,6 +63,84 @@ fn answer_of_another_new_device_does_not_replace_that_of_the_old_phone() {
 }
 
 #[test]
+fn second_silent_device_does_not_replace_the_answer_of_the_old_phone() {
+    let cluster = TestCluster::start();
+    let (old_phone, notes_id) = create_account_with_note(&cluster);
+    let [unused, new_phone] = [(); 2].map(|()| old_phone.link_device(&cluster));
+    assert_revocation_is_refused(&new_phone, &old_phone);
+
+    old_phone.sync_once();
+    [&old_phone, &unused].iter().for_each(|device| new_phone.revoke_device(device.device_id(), TIMEOUT).unwrap());
+    assert_converged(&[&new_phone], notes_id, &["note"]);
+}
+
+#[test]
+fn later_device_that_has_inherited_the_only_copy_is_not_revoked() {
+    let cluster = TestCluster::start();
+    let (old_phone, notes_id) = create_account_with_note(&cluster);
+    let [tablet, new_phone] = [(); 2].map(|()| old_phone.link_device(&cluster));
+    run_sync_rounds(&[&new_phone, &old_phone]);
+    old_phone.revoke_device(old_phone.device_id(), TIMEOUT).unwrap();
+    assert_revocation_is_refused(&tablet, &new_phone);
+
+    new_phone.sync_once();
+    tablet.revoke_device(new_phone.device_id(), TIMEOUT).unwrap();
+    assert_eq!(tablet.read_texts(notes_id), ["note"]);
+}
+
+#[test]
+fn device_whose_envelopes_have_expired_does_not_revoke_their_author() {
+    let cluster = start_cluster_with_short_retention();
+    let revocations = [false, true].map(|has_synced| {
+        let (phone, notes_id) = create_account_with_note(&cluster);
+        let laptop = phone.link_device(&cluster);
+        if has_synced {
+            run_sync_rounds(&[&laptop, &phone]);
+        }
+        phone.send(notes_id, "expired");
+        (phone, laptop, notes_id)
+    });
+    wait_for_expiry();
+    for (phone, laptop, notes_id) in revocations {
+        assert_revocation_is_refused(&laptop, &phone);
+        phone.sync_once();
+        laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+        assert_eq!(laptop.read_texts(notes_id), ["note", "expired"]);
+    }
+}
+
+#[test]
+fn restored_device_does_not_revoke_the_one_with_its_later_messages() {
+    let cluster = TestCluster::start();
+    let (phone, notes_id) = create_account_with_note(&cluster);
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone]);
+    let restored = phone.copy(&cluster);
+    phone.send(notes_id, "after the backup");
+    laptop.sync_once();
+    assert_revocation_is_refused(&restored, &laptop);
+
+    laptop.sync_once();
+    restored.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
+    assert_eq!(restored.read_texts(notes_id), ["note", "after the backup"]);
+}
+
+#[test]
+fn two_copies_that_revoke_themselves_at_once_leave_one() {
+    let cluster = TestCluster::start();
+    let (phone, _) = create_account_with_note(&cluster);
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone]);
+    let _unused = phone.link_device(&cluster);
+    let results = std::thread::scope(|scope| {
+        let threads = [&phone, &laptop].map(|it| scope.spawn(|| it.revoke_device(it.device_id(), TIMEOUT)));
+        threads.map(|thread| thread.join().unwrap())
+    });
+    let is_refused = |result: &Result<(), Error>| matches!(result, Err(Error::OnlyCopy { .. }));
+    assert!(results.iter().any(Result::is_ok) && results.iter().any(is_refused), "{results:?}");
+}
+
+#[test]
 fn device_whose_request_for_expired_envelopes_has_expired_is_no_copy() {
     let cluster = start_cluster_with_short_retention();
     let (phone, notes_id) = create_account_with_note(&cluster);

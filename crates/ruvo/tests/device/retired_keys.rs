@@ -171,7 +171,7 @@ fn cutoff_includes_a_message_that_the_first_member_to_answer_never_got() {
     wait_for_expiry();
     Administrator::open(&cluster.admin_config_path(), TIMEOUT).unwrap().set_retention(TIMEOUT * 100).unwrap();
 
-    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    laptop.force_revoke_device(phone.device_id(), TIMEOUT).unwrap();
     laptop.disconnect();
     run_sync_rounds(&[&removed, &laptop]);
     run_sync_rounds(&[&laptop, &removed, &admin]);
@@ -190,7 +190,7 @@ fn devices_that_retire_keys_before_they_learn_of_an_expiry_get_the_valid_history
     wait_for_expiry();
     Administrator::open(&cluster.admin_config_path(), TIMEOUT).unwrap().set_retention(TIMEOUT * 100).unwrap();
 
-    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    laptop.force_revoke_device(phone.device_id(), TIMEOUT).unwrap();
     laptop.disconnect();
     tablet.replace_recovery_key(TIMEOUT).unwrap();
     tablet.disconnect();

@@ -216,7 +216,7 @@ fn message_without_a_surviving_copy_remains_an_explicit_gap() {
     run_sync_rounds(&[&lost_phone, &friend, &laptop, &colleague]);
     lost_phone.send(conversation_id, "lost");
     wait_for_expiry();
-    friend.revoke_device(lost_phone.device_id(), TIMEOUT).unwrap();
+    friend.force_revoke_device(lost_phone.device_id(), TIMEOUT).unwrap();
 
     run_sync_rounds(&[&laptop, &friend, &colleague]);
     assert!(laptop.has_gap(conversation_id) && friend.has_gap(conversation_id));

@@ -49,24 +49,30 @@ impl Device {
         Ok(Some(devices.into_iter().filter(has_copy).map(|device| device.device_index).collect()))
     }
 
-    /// Whether this device was linked and still lacks the history, and `device_id` is the only earlier active device that
-    /// has not answered it.
+    /// Whether this device has a gap or a hole that the active device `device_id` has not answered since it opened. No
+    /// other device has supplied those operations, so that one may have their only copy.
     pub fn awaits_history_of(&mut self, device_id: DeviceId) -> Result<bool> {
         let (own_address, context) = (self.context.address(), &mut self.context);
-        let gap = context.store.gaps().find(own_address.account_id)?;
-        if gap.is_none_or(|gap| gap.cause != GapCause::NewDevice) {
+        let list = context.directory.load_list(&context.store, own_address.account_id)?;
+        let Some(device) = list.active_devices().find(|device| device.id() == device_id) else { return Ok(false) };
+        let address = DeviceAddress { device_index: device.index, ..own_address };
+        let (answered_at, _) = context.store.sync_peers().load_answer(address)?;
+        // The user of a recovery key has lost the earlier devices, unless they answer.
+        let is_recovered = list.find_device(own_address.device_index).is_some_and(|device| device.is_recovered);
+        if is_recovered && device.index < own_address.device_index && answered_at == 0 {
             return Ok(false);
         }
-        let list = context.directory.load_list(&context.store, own_address.account_id)?;
-        let peers = context.store.sync_peers().load_all()?;
-        let has_answered = |device_index| {
-            peers.get(&DeviceAddress { device_index, ..own_address }).is_some_and(|peer| peer.answered_at > 0)
-        };
-        let earlier_devices = list.active_devices().filter(|device| device.index < own_address.device_index);
-        let awaited_devices = earlier_devices.filter(|device| !has_answered(device.index));
-        // The user of a recovery key has lost the earlier devices.
-        Ok(list.find_device(own_address.device_index).is_some_and(|device| !device.is_recovered)
-            && awaited_devices.map(ruvo_protocol::Device::id).eq([device_id]))
+        // A block withholds envelopes from all devices of the account.
+        let is_withheld = |cause| matches!(cause, GapCause::Block | GapCause::EndedBlock);
+        if context.store.gaps().load_all()?.iter().any(|gap| !is_withheld(gap.cause) && gap.opened_at >= answered_at) {
+            return Ok(true);
+        }
+        for id in context.store.holes().list_conversations()? {
+            if context.store.holes().load(id)?.iter().any(|hole| hole.opened_at >= answered_at) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

@@ -174,7 +174,8 @@ fn commands_that_retire_a_key_warn_that_a_resync_is_required() {
         friend.send(id, "trimmed");
         run_sync_rounds(&[&phone, &laptop, &friend]);
         wait_for_trim(&cluster, &laptop);
-        let arguments = if is_revocation { vec!["revoke-device", &phone_id] } else { vec!["replace-recovery-key"] };
+        let arguments =
+            if is_revocation { vec!["revoke-device", "--force", &phone_id] } else { vec!["replace-recovery-key"] };
         let outputs = [&arguments[..], &["sync"]].map(|arguments| restored.run_with_input(arguments, b""));
         assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
         // On a slow machine, the first command can end before it reads the mailbox.
