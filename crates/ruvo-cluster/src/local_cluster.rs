@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use ruvo_controller::{ClusterMap, REPLICA_COUNT};
 use ruvo_protocol::{ClientConfig, NodeId};
 use ruvo_relay::admin::AdminNode;
-use ruvo_relay::{RelayConfig, read_toml_file};
+use ruvo_relay::{ObjectStoreConfig, RelayConfig, read_toml_file};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
@@ -29,6 +29,8 @@ use crate::status::{ClusterStatus, LocalNodeStatus, query_nodes};
 /// Each takes 4 file descriptors of the owning process.
 const MAX_GUARDED_NODE_COUNT: usize = 9;
 const CREATION_MARKER_NAME: &str = "local-cluster";
+/// Relative to a node's directory.
+const OBJECT_DIRECTORY: &str = "../objects";
 const MAX_NODE_COUNT: usize = 1000;
 const ZONE_COUNT: usize = 3;
 const TOKEN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
@@ -307,13 +309,23 @@ impl Drop for LocalCluster {
     }
 }
 
-/// Completes `options.spec` with loopback ports and a runtime directory of its own.
+/// Completes `options.spec` with loopback ports, a runtime directory of its own, and a directory as the object store.
 fn build_local_spec(directory: &Path, options: &ClusterOptions) -> Result<ClusterSpec> {
     if !(REPLICA_COUNT..=MAX_NODE_COUNT).contains(&options.node_count) {
         let (expectation, value) = (format!("{REPLICA_COUNT} to {MAX_NODE_COUNT}"), options.node_count.to_string());
         return Err(ClusterError::InvalidSetting { name: "the node count", expectation, value });
     }
+    let is_local_only =
+        options.node_addresses.iter().all(Ipv4Addr::is_loopback) && options.spec.load_balancer.address.is_none();
+    let mut object_store = options.spec.object_store.clone();
+    if is_local_only && !options.is_other_version {
+        let ObjectStoreConfig { directory, s3, .. } = object_store.get_or_insert_default();
+        if s3.is_none() {
+            directory.get_or_insert_with(|| OBJECT_DIRECTORY.into());
+        }
+    }
     Ok(ClusterSpec {
+        object_store,
         runtime_directory: get_user_directory().join(format!("cluster-{:016x}", rand::random::<u64>())),
         nodes: describe_nodes(directory, 0..options.node_count, options)?,
         ..options.spec.clone()

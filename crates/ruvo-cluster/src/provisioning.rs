@@ -12,7 +12,7 @@ use ruvo_protocol::{ClientConfig, ClusterId, NodeId};
 use ruvo_relay::admin::AdminConfig;
 use ruvo_relay::{
     BrowserOptions, CertificateAuthority, Credential, ListenAddresses, LoadBalancerOptions, LogOptions, NodeOptions,
-    PushConfig, RateLimits, RelayConfig, TlsFiles, TransportOptions, read_toml_file,
+    ObjectStoreConfig, PushConfig, RateLimits, RelayConfig, TlsFiles, TransportOptions, read_toml_file,
 };
 use ruvo_storage::StorageOptions;
 use serde::{Deserialize, Serialize};
@@ -71,6 +71,8 @@ pub struct ClusterSpec {
     pub rate_limits: RateLimits,
     /// Copied to each node's configuration. The operator puts its files on each node.
     pub push: Option<PushConfig>,
+    /// Copied to each node's configuration. The operator puts its files on each node.
+    pub object_store: Option<ObjectStoreConfig>,
     /// The node with index N gets the node ID N.
     pub nodes: Vec<NodeSpec>,
 }
@@ -113,6 +115,7 @@ impl Default for ClusterSpec {
             node: NodeOptions::default(),
             rate_limits: RateLimits::default(),
             push: None,
+            object_store: None,
             nodes: Vec::new(),
         }
     }
@@ -166,6 +169,7 @@ impl ClusterSpec {
             node: self.node.clone(),
             rate_limits: self.rate_limits,
             push: self.push.clone(),
+            object_store: self.object_store.clone(),
         }
     }
 

@@ -32,6 +32,7 @@ mod devices;
 mod effect;
 mod error;
 mod node;
+mod object_store;
 mod routing;
 mod runtime;
 mod salvage;
@@ -46,7 +47,8 @@ pub use control::{BootstrapConflict, DiscardedHistory, build_configuration, buil
 pub use devices::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
 pub use effect::{ConnectionId, Effect, JobResult};
 pub use error::NodeError;
-pub use node::Node;
+pub use node::{Node, SweepScope};
+pub use object_store::{ChunkGrant, ObjectLimits, UrlSigner};
 pub use runtime::Runtime;
 pub use ruvo_shard::format::AccountState;
 pub use ruvo_shard::{ACCOUNT_STATE_FEATURE_VERSION, WakeUp, split_state};

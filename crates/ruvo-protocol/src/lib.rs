@@ -31,7 +31,7 @@ pub use group::{
 pub use ids::{
     AccountId, ClusterId, DeviceAddress, DeviceId, DeviceIndex, HashRange, IdError, NodeId, ShardId, derive_trace_id,
 };
-pub use object::{OBJECT_FEATURE_VERSION, ObjectId, list_chunk_sizes};
+pub use object::{ChunkName, OBJECT_FEATURE_VERSION, ObjectId, list_chunk_sizes};
 pub use schema::Schema;
 pub use signatures::{TokenError, build_login_text, format_time, verify_signature};
 pub use time::Now;

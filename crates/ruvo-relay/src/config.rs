@@ -15,6 +15,7 @@ use ruvo_storage::{Storage, StorageError, StorageOptions, is_on_tmpfs};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::ObjectStoreConfig;
 use crate::transport::{MAX_SERVER_COUNT, MIN_BUFFERED_BYTES};
 
 /// The settings of one node. In the file, a relative path is relative to the file's directory.
@@ -64,6 +65,9 @@ pub struct RelayConfig {
     /// The gateway that wakes offline devices. Without it, the node wakes none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub push: Option<PushConfig>,
+    /// The store of attachments and backups. Without it, the node refuses both.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub object_store: Option<ObjectStoreConfig>,
 }
 
 /// The addresses that a node binds.
@@ -224,6 +228,7 @@ impl RelayConfig {
             return Err(build_value_error("runtime_directory", &self.runtime_directory, expectation));
         }
         self.check_browser_options()?;
+        self.object_store.iter().try_for_each(|store| store.validate(self))?;
         self.listen.check_distinct_ports()
     }
 
@@ -291,16 +296,16 @@ fn is_host_and_port(address: &str) -> bool {
         .is_ok_and(|authority| !authority.host().is_empty() && authority.port_u16().is_some() && !address.contains('@'))
 }
 
-fn has_loopback_host(address: &str) -> bool {
+pub(crate) fn has_loopback_host(address: &str) -> bool {
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
     host.parse::<IpAddr>().map_or(host == "localhost", |address| address.is_loopback())
 }
 
-fn build_value_error(key: &'static str, value: impl Debug, expectation: &str) -> ConfigError {
+pub(crate) fn build_value_error(key: &'static str, value: impl Debug, expectation: &str) -> ConfigError {
     ConfigError::InvalidValue { key, value: format!("{value:?}"), expectation: expectation.to_owned() }
 }
 
-fn check_range<T: PartialOrd + Debug>(
+pub(crate) fn check_range<T: PartialOrd + Debug>(
     key: &'static str,
     value: T,
     range: RangeInclusive<T>,
@@ -344,6 +349,7 @@ impl RelayConfig {
                 .chain([&mut push.secret_file])
                 .for_each(|named_path| resolve_path(named_path, path));
         }
+        config.object_store.iter_mut().for_each(|store| store.resolve_paths(path));
         config.validate()?;
         Ok(config)
     }

@@ -54,6 +54,11 @@ mod tests {
                 "#[push]",
                 "#url",
                 "#secret_file",
+                "#[object_store",
+                "#endpoint",
+                "#bucket",
+                "#region",
+                "#credentials_file",
             ]
             .iter()
             .any(|key| line.starts_with(key))

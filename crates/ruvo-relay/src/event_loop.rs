@@ -16,6 +16,7 @@ use crate::RelayError;
 use crate::admin::{AdminRequest, AdminResponse, CertificateStatus, RelayStatus, RestartReservations};
 use crate::disk_watchdog::DiskWatchdog;
 use crate::monitoring::MIN_LOGGED_DELAY;
+use crate::object_store::{SweepRequest, SweepStatistics};
 use crate::reloadable::Reloadable;
 use crate::runtime::RelayRuntime;
 use crate::transport::{DeviceEvent, PeerEvent, TransportEvents, list_peer_addresses};
@@ -34,6 +35,7 @@ pub(crate) enum ControlMessage {
     StoreSize(u64),
     ProbeFailed(StorageError),
     InvalidPushToken(DeviceAddress, String),
+    Sweep(SweepRequest),
     Shutdown,
     /// Ends the process with [`RelayError::LoadRequired`].
     LoadRequired,
@@ -50,6 +52,7 @@ pub(crate) struct EventLoop {
     pub max_drain_duration: Duration,
     pub max_connection_count: usize,
     pub certificate: Reloadable<CertificateStatus>,
+    pub sweep_statistics: Option<Reloadable<SweepStatistics>>,
     pub disk_space: Option<DiskSpace>,
     pub disk_watchdog: DiskWatchdog,
     pub restart_reservations: RestartReservations,
@@ -155,6 +158,7 @@ impl EventLoop {
                 ControlMessage::InvalidPushToken(device, token) => {
                     self.node.handle_invalid_push_token(device, token, now)
                 }
+                ControlMessage::Sweep(request) => request.answer(&mut self.node, now),
                 ControlMessage::LoadRequired => self.is_load_required = self.shutdown_deadline.is_none(),
                 ControlMessage::Shutdown => self.begin_shutdown("a signal", now),
             }
@@ -265,6 +269,7 @@ impl EventLoop {
             node: self.node.status(),
             transport: self.runtime.transport.load_counters(),
             push: self.runtime.push.as_ref().map(Dispatcher::get_statistics),
+            object_sweeps: self.sweep_statistics.as_ref().map(|statistics| *statistics.load()),
         }
     }
 

@@ -14,6 +14,7 @@ mod event_loop;
 mod jobs;
 mod monitoring;
 mod node_tls;
+mod object_store;
 mod pending_load;
 mod public_certificate;
 mod push;
@@ -31,8 +32,9 @@ pub use config::{
     BrowserOptions, ConfigError, ListenAddresses, LoadBalancerOptions, LogFormat, LogOptions, RelayConfig, TlsFiles,
     TransportOptions, read_toml_file,
 };
+pub use object_store::{ObjectStoreConfig, ObjectStoreError, S3Config, SweepStatistics};
 pub use pending_load::{LoadSource, PendingLoad};
-pub use ruvo_node::{NodeError, NodeOptions, RateLimits};
+pub use ruvo_node::{NodeError, NodeOptions, ObjectLimits, RateLimits};
 pub use ruvo_push::PushConfig;
 pub use startup::{RelayError, bootstrap_node, check_config, run_relay};
 pub use tls_config::TlsConfigError;

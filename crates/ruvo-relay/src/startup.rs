@@ -21,6 +21,7 @@ use crate::event_loop::{ControlMessage, EventLoop};
 use crate::jobs::JobRunner;
 use crate::monitoring::{Durations, spawn_monitoring_server};
 use crate::node_tls::NodeTls;
+use crate::object_store::{ObjectStoreError, S3Store, start_object_store};
 use crate::pending_load::{PendingLoad, prepare_discard};
 use crate::push::start_dispatcher;
 use crate::runtime::RelayRuntime;
@@ -50,6 +51,8 @@ pub enum RelayError {
     Node(#[from] NodeError),
     #[error(transparent)]
     Push(#[from] ruvo_push::StartError),
+    #[error(transparent)]
+    ObjectStore(#[from] ObjectStoreError),
     #[error("cannot bind listen.{key} to {address}")]
     Bind { key: &'static str, address: SocketAddr, source: io::Error },
     #[error("{} exists, so this node has been used; only a new node can be bootstrapped", path.display())]
@@ -67,7 +70,11 @@ pub enum RelayError {
 /// Checks the cluster map, the certificates and `runtime_directory` as [`run_relay`] would, and that peers can reach
 /// `listen.peer`. It writes nothing and uses no network.
 pub fn check_config(config: &RelayConfig) -> Result<(), RelayError> {
-    config.check_peer_listener(&config.read_cluster_map()?)?;
+    let cluster_map = config.read_cluster_map()?;
+    config.check_peer_listener(&cluster_map)?;
+    if let Some(s3) = config.object_store.as_ref().and_then(|store| store.s3.as_ref()) {
+        S3Store::new(s3, cluster_map.cluster_id)?;
+    }
     NodeTls::read(config)?;
     config.check_runtime_directory()?;
     Ok(config.push.iter().try_for_each(ruvo_push::PushConfig::validate)?)
@@ -123,7 +130,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
     };
     tracing::info!(condition = ?storage.condition(), "opened the disk");
     let node_config = NodeConfig { node_id: config.node_id, cluster_map, options };
-    let node = Node::open(node_config, storage.clone(), Now::read_system_clocks(), rand::random())?;
+    let mut node = Node::open(node_config, storage.clone(), Now::read_system_clocks(), rand::random())?;
 
     // Binding after the replay makes a device try another node at once instead of waiting in the backlog.
     let device_listener = bind_address("device", config.listen.device)?;
@@ -135,6 +142,8 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
 
     let (control_sender, control_receiver) = transport.poller.create_channel();
     let push = config.push.as_ref().map(|push| start_dispatcher(push, control_sender.clone())).transpose()?;
+    let start_store = |store| start_object_store(config, store, &mut node, control_sender.clone());
+    let sweep_statistics = config.object_store.as_ref().map(start_store).transpose()?;
     let reload_certificates = {
         let (tls, config) = (tls.clone(), config.clone());
         move || tls.reload(&config)
@@ -218,6 +227,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         max_drain_duration: config.node.max_drain_duration,
         max_connection_count,
         certificate: tls.certificate,
+        sweep_statistics,
         disk_space: None,
         disk_watchdog,
         restart_reservations: RestartReservations::default(),

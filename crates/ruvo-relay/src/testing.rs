@@ -95,6 +95,7 @@ impl TestCluster {
             node: Default::default(),
             rate_limits: Default::default(),
             push: None,
+            object_store: None,
             log: Default::default(),
             load_balancer: Default::default(),
             browsers: Default::default(),

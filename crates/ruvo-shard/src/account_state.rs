@@ -72,6 +72,7 @@ impl Shard {
             self.delete_group_heads(account_id);
         }
         self.records.delete(Table::Recovery.build_account_key(account_id));
+        self.delete_object_records(account_id);
         self.delete_account_log(account_id);
         self.discard_devices(account_id, devices);
         Ok(())

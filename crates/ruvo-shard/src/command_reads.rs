@@ -99,6 +99,7 @@ impl Shard {
                 }
             }
             Kind::Group(request) => self.prefetch_group_request(request)?,
+            Kind::Object(request) => origin.iter().for_each(|it| self.prefetch_object_request(it.account_id, request)),
             // The others read only accounts, or are queries.
             _ => {}
         }

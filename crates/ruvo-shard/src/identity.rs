@@ -58,6 +58,9 @@ impl ShardRequest {
         if let Some(Kind::Group(request)) = &self.kind {
             return request.is_query();
         }
+        if let Some(Kind::Object(request)) = &self.kind {
+            return request.is_query();
+        }
         matches!(
             self.kind,
             Some(
@@ -87,6 +90,7 @@ impl ShardRequest {
             Some(Kind::GetLinkRecord(request)) => &request.link_id,
             Some(Kind::StoreLinkRecord(StoreLinkRecord { put: Some(put), .. })) => &put.link_id,
             Some(Kind::Group(request)) => return request.find_foreign_id(),
+            Some(Kind::Object(request)) => return request.find_foreign_id(),
             _ => return None,
         })
     }
@@ -194,6 +198,7 @@ impl Shard {
                 return Err(Error::new(ErrorCode::Malformed, "the request needs a job that reads mailboxes").into());
             }
             Kind::Group(request) => return self.execute_group_request(&origin, request),
+            Kind::Object(request) => return self.execute_object_request(&origin, request),
             Kind::GetDeviceList(get) => return self.list_device_entries(&get),
             Kind::GetLinkRecord(get) => {
                 let record = self.read_expiring_record(&Table::Link.build_key(&[&get.link_id])).map_err(Storage)?;

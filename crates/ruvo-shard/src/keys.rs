@@ -67,6 +67,10 @@ pub enum Table {
     DeviceListPage = 28,
     /// Account, a signing key that an archived page adds: the device's index.
     ArchivedDeviceKey = 29,
+    /// Account, an `ObjectKind`: `UploadRecord`.
+    Uploads = 34,
+    /// Account: `BackupRecord`.
+    Backup = 35,
 }
 
 impl Table {

@@ -79,6 +79,7 @@ fn build_status(node_id: NodeId) -> RelayStatus {
         },
         transport: Default::default(),
         push: None,
+        object_sweeps: None,
     }
 }
 

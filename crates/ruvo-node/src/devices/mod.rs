@@ -11,6 +11,7 @@ mod handovers;
 mod held_logins;
 mod login;
 mod migration;
+mod object_requests;
 mod push;
 mod rate_limits;
 mod redirects;
@@ -38,6 +39,8 @@ use self::catch_up::CatchUpQueue;
 use self::connection::Connections;
 use self::handovers::Handover;
 use self::held_logins::HeldLogins;
+use self::object_requests::ObjectStore;
+pub use self::object_requests::UnusedChunkHandler;
 use self::push::DeferredWakeUps;
 use self::rate_limits::RateLimiter;
 use self::registry::Registry;
@@ -78,6 +81,7 @@ pub struct Devices {
     /// Connections whose last `SendAck` could not hold all results.
     deferred_result_ids: BTreeSet<ConnectionId>,
     requests: Requests,
+    object_store: Option<ObjectStore>,
     catch_up: CatchUpQueue,
     next_idle_sweep_at: Instant,
     rate_limiter: RateLimiter,
@@ -116,6 +120,7 @@ impl Devices {
             sending_connections: Vec::new(),
             deferred_result_ids: BTreeSet::new(),
             requests: Requests::new(context.rng.random()),
+            object_store: None,
             catch_up: CatchUpQueue::new(now),
             next_idle_sweep_at: now + IDLE_SWEEP_INTERVAL,
             rate_limiter: RateLimiter::new(context.options.rate_limits, now),

@@ -10,7 +10,7 @@ use ruvo_protocol::limits::{
     MAX_PENDING_REQUEST_COUNT, MAX_PREKEY_BYTES, MAX_PUSH_TOKEN_BYTES, MAX_RECOVERY_RECORD_BYTES,
 };
 use ruvo_protocol::wire::{Error, ErrorCode, Prekey, Request, Response, request, response, server_message};
-use ruvo_protocol::{AccountId, GROUP_LOG_FEATURE_VERSION, copy_message};
+use ruvo_protocol::{AccountId, GROUP_LOG_FEATURE_VERSION, OBJECT_FEATURE_VERSION, copy_message};
 use ruvo_shard::format::group_request::Kind as GroupKind;
 use ruvo_shard::format::shard_request::Kind;
 use ruvo_shard::format::{GroupRequest, Origin, ShardRequest, StoreLinkRecord, command};
@@ -20,6 +20,7 @@ use ruvo_storage::StorageError;
 use super::DevicesView;
 use super::connection::MessageError;
 use super::group_requests::compute_change_usage;
+use super::object_requests::{ObjectStep, count_urls};
 use super::rate_limits::Usage;
 use super::unresponsive_shards::UnresponsiveShards;
 use crate::effect::ConnectionId;
@@ -165,7 +166,15 @@ impl DevicesView<'_> {
             self.state.requests.check_change_count(account_id, &request)?;
             self.state.rate_limiter.charge_account(account_id, usage, self.context)
         });
-        let result = admission.and_then(|()| {
+        let object_step = admission.and_then(|()| self.validate_object_request(account_id, request.kind.as_ref()));
+        if let Ok(Some(ObjectStep::Answer(answer))) = object_step {
+            self.answer_requester(connection_id, requester, Some(answer));
+            return Ok(());
+        }
+        let result = object_step.and_then(|object_step| {
+            if let Some(ObjectStep::Submit(kind)) = object_step {
+                return Ok((kind, Vec::new()));
+            }
             let mut group_requests = self.validate_group_request(account_id, request.kind.as_ref())?;
             let kind =
                 group_requests.pop().map_or_else(|| self.validate_request(request.kind), |it| Ok(Kind::Group(it)));
@@ -185,7 +194,8 @@ impl DevicesView<'_> {
     fn compute_request_weight(&mut self, connection_id: ConnectionId, request: &Request) -> Result<u32, StorageError> {
         let Some(session) = self.state.connections.get_session(connection_id) else { return Ok(1) };
         let (shard_id, device) = (session.shard_id, session.device);
-        let base_weight = match request.kind {
+        let base_weight = match &request.kind {
+            Some(request::Kind::GetObjectUrls(get)) => return Ok(count_urls(get)),
             Some(request::Kind::AppendDeviceList(_)) => APPEND_REQUEST_COUNT,
             _ if device.device_index.0 == 0 => 1,
             _ => return Ok(1),
@@ -253,7 +263,9 @@ impl DevicesView<'_> {
     }
 
     pub fn handle_shard_response(&mut self, response: Response) {
-        let Some(mut pending) = self.state.requests.remove(response.request_id) else { return };
+        let Some(mut pending) = self.state.requests.remove(response.request_id) else {
+            return self.complete_chunk_search(response);
+        };
         if let Some(response::Kind::AppendedGroupEntry(appended)) = &response.kind
             && let Some(device) = pending.request.origin.as_ref().and_then(Origin::parse_device)
         {
@@ -284,7 +296,10 @@ impl DevicesView<'_> {
                 let PendingRequest { connection_id, requester, request, later_requests, .. } = pending;
                 self.send_request_chain(connection_id, requester, request.origin, Kind::Group(next), later_requests);
             }
-            kind => self.answer_requester(pending.connection_id, pending.requester, kind),
+            kind => {
+                let kind = kind.or_else(|| self.sign_upload_urls(&pending.request));
+                self.answer_requester(pending.connection_id, pending.requester, kind);
+            }
         }
     }
 
@@ -332,8 +347,13 @@ impl DevicesView<'_> {
             self.shards().send_to_leader(key, peer_message::Kind::Query(request));
         } else {
             let now = self.context.now.instant;
-            if matches!(request.kind, Some(Kind::Group(_))) {
-                self.shards.submit_command(key, command::Kind::RequireFeatureVersion(GROUP_LOG_FEATURE_VERSION), now);
+            let required_version = match request.kind {
+                Some(Kind::Group(_)) => Some(GROUP_LOG_FEATURE_VERSION),
+                Some(Kind::Object(_)) => Some(OBJECT_FEATURE_VERSION),
+                _ => None,
+            };
+            if let Some(version) = required_version {
+                self.shards.submit_command(key, command::Kind::RequireFeatureVersion(version), now);
             }
             self.shards.submit_command(key, command::Kind::Request(request), now);
         }
@@ -422,7 +442,7 @@ impl DevicesView<'_> {
             request::Kind::ListIncarnations(list) => Kind::ListIncarnations(list),
             request::Kind::DeleteAccount(delete) => Kind::DeleteAccount(delete),
             request::Kind::GetObjectUrls(_) | request::Kind::GetBackup(_) | request::Kind::PutBackup(_) => {
-                return Err(Error::new(ErrorCode::NoObjectStore, "the node has no object store"));
+                unreachable!("validate_object_request handles it")
             }
             request::Kind::AppendGroupLog(_)
             | request::Kind::GetGroupLog(_)

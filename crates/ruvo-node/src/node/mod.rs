@@ -3,6 +3,7 @@
 mod admin;
 mod device_inputs;
 mod inspection;
+mod objects;
 mod peers;
 mod replica_events;
 mod round;
@@ -17,6 +18,7 @@ use ruvo_replication::Replication;
 use ruvo_shard::ShardEvent;
 use ruvo_storage::{DiskCondition, Storage, StorageError};
 
+pub use self::objects::SweepScope;
 use crate::config::NodeConfig;
 use crate::context::{ClusterClock, Context, Counters, Output};
 use crate::control::{Control, ControlView, build_configuration, set_map_confirmed};

@@ -42,6 +42,8 @@ pub struct RelayStatus {
     pub transport: TransportCounters,
     /// Its wake-ups, if it has a push gateway.
     pub push: Option<ruvo_push::Statistics>,
+    /// Its sweeps, if it has an object store.
+    pub object_sweeps: Option<crate::SweepStatistics>,
 }
 
 /// A write that has exceeded its timeout.

@@ -50,6 +50,9 @@ pub(super) fn encode_metrics(status: &RelayStatus, durations: &Durations) -> Str
     if let Some(push) = &status.push {
         register_push_metrics(registry.sub_registry_with_prefix("push"), push);
     }
+    if let Some(sweeps) = &status.object_sweeps {
+        register_sweep_metrics(registry.sub_registry_with_prefix("object"), sweeps);
+    }
     let (controllers, shards): (Vec<_>, Vec<_>) =
         status.node.shards.iter().partition(|shard| shard.shard_id == CONTROLLER_SHARD_ID);
     let leads_controller = controllers.iter().any(|controller| controller.replica.is_leader);
@@ -151,6 +154,13 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
     ] {
         registry.register(name, help, ConstCounter::new(value));
     }
+}
+
+fn register_sweep_metrics(registry: &mut Registry, sweeps: &crate::SweepStatistics) {
+    let failure_count = ConstGauge::new(sweeps.consecutive_failure_count as f64);
+    registry.register("sweep_failures", "Failed sweeps since the last complete one", failure_count);
+    registry.register("sweeps", "Complete sweeps of the object store", ConstCounter::new(sweeps.completed_count));
+    registry.register("deleted_chunks", "Deleted by sweeps", ConstCounter::new(sweeps.deleted_chunk_count));
 }
 
 fn register_push_metrics(registry: &mut Registry, push: &ruvo_push::Statistics) {

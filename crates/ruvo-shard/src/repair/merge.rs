@@ -43,6 +43,7 @@ impl Shard {
             Table::DeviceList,
             Table::Keys,
             Table::Recovery,
+            Table::Backup,
             Table::DeviceListPage,
             Table::ArchivedDeviceKey,
         ];
@@ -62,7 +63,7 @@ impl Shard {
                 merge_list_pair(table, key, value, account.device_list_version, state, writer)?;
             }
             Table::Keys if find_device().is_none() => {}
-            Table::Keys | Table::Recovery if state.get(key)?.is_none() => writer.put(key, value),
+            Table::Keys | Table::Recovery | Table::Backup if state.get(key)?.is_none() => writer.put(key, value),
             _ => {}
         }
         Ok(())

@@ -13,6 +13,7 @@ mod groups;
 mod key_claims;
 mod known_issues;
 mod mailboxes;
+mod objects;
 mod peeks;
 mod reclamations;
 mod record_loads;

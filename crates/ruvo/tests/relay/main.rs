@@ -5,8 +5,10 @@
 mod authentication;
 mod bad_input;
 mod browsers;
+mod garage;
 mod held_logins;
 mod listeners;
+mod objects;
 mod process;
 mod rate_limits;
 mod raw_device;
