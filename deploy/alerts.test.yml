@@ -354,3 +354,13 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="RuvoCertificateExpiring", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
             value: 1
+  - interval: 1m
+    input_series:
+      - {series: 'ruvo_object_sweep_failures{job="ruvo", instance="a"}', values: '0+1x20'}
+      - {series: 'ruvo_object_sweep_failures{job="ruvo", instance="b"}', values: '0x19 1'}
+    promql_expr_test:
+      - expr: ALERTS{alertname="RuvoObjectStoreFailing", alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - labels: 'ALERTS{alertname="RuvoObjectStoreFailing", alertstate="firing", instance="a", job="ruvo", severity="warning"}'
+            value: 1

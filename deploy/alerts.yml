@@ -187,3 +187,9 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 14 days"
           runbook: docs/monitoring.md#ruvocertificateexpiring
+      - alert: RuvoObjectStoreFailing
+        expr: ruvo_object_sweep_failures{job="ruvo"} >= 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot list or delete objects"
+          runbook: docs/monitoring.md#ruvoobjectstorefailing
