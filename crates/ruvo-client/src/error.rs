@@ -80,6 +80,20 @@ pub enum Error {
     NotHeld { conversation_id: ConversationId, operation_id: Option<OperationId> },
     #[error("held operation {operation_id} cannot be cancelled: it is a delete, or it may have been uploaded before")]
     NotCancellable { operation_id: OperationId },
+    #[error("message {message_id} has no attachment")]
+    NoAttachment { message_id: OperationId },
+    #[error("the attachment of message {message_id} has expired, and the object store no longer has it")]
+    AttachmentExpired { message_id: OperationId },
+    #[error(
+        "chunk {chunk_index} of the attachment of message {message_id} is damaged: it is not what its author signed"
+    )]
+    AttachmentDamaged { message_id: OperationId, chunk_index: usize },
+    #[error("the object store is unavailable: {reason}")]
+    ObjectStoreUnavailable { reason: String },
+    #[error("the relay does not accept the file now: {0}")]
+    UploadRefused(wire::Error),
+    #[error("the object store's disk is full")]
+    ObjectStoreFull,
     #[error("this device is revoking itself or deleting its account, and creates no operation until that call fails")]
     Retiring,
     #[error("this device was revoked")]
@@ -136,6 +150,18 @@ pub enum TimeoutCause {
     /// The deletion of the account waits for answers, because a gap may hide a group that the account must leave.
     #[error("a gap may hide a group that the account must leave; other devices have up to an hour to answer")]
     HiddenGroups,
+    /// A file's chunks are on their way. Those that have arrived are not transferred again.
+    #[error("a file is still being transferred")]
+    Transferring,
+    /// The last attempt to transfer a file has failed. The client repeats it.
+    #[error(transparent)]
+    TransferFailed(Arc<Error>),
+}
+
+impl TimeoutCause {
+    pub(crate) fn from_transfer(last_error: Option<Error>) -> Self {
+        last_error.map_or(Self::Transferring, |error| Self::TransferFailed(error.into()))
+    }
 }
 
 impl Error {
@@ -171,6 +197,11 @@ impl Error {
             Self::OperationFailed(failure) => failure.reason.code(),
             Self::NotHeld { .. } => "not_held",
             Self::NotCancellable { .. } => "not_cancellable",
+            Self::NoAttachment { .. } => "no_attachment",
+            Self::AttachmentExpired { .. } => "attachment_expired",
+            Self::AttachmentDamaged { .. } => "attachment_damaged",
+            Self::ObjectStoreUnavailable { .. } => "object_store_unavailable",
+            Self::ObjectStoreFull => "object_store_full",
             Self::Retiring => "retiring",
             Self::DeviceRevoked => "device_revoked",
             Self::AccountDeleted => "account_deleted",
@@ -179,7 +210,13 @@ impl Error {
             Self::AccountLost => "account_lost",
             Self::DeviceUnlisted => "device_unlisted",
             Self::Refused(error) if error.code() == ErrorCode::InvalidToken => "invalid_token",
-            Self::Refused(_) => "refused",
+            Self::Refused(error) | Self::UploadRefused(error) if error.code() == ErrorCode::QuotaExceeded => {
+                "quota_exceeded"
+            }
+            Self::Refused(error) | Self::UploadRefused(error) if error.code() == ErrorCode::NoObjectStore => {
+                "no_object_store"
+            }
+            Self::Refused(_) | Self::UploadRefused(_) => "refused",
             Self::IncompatibleRelay(_) | Self::InvalidResponse { .. } => "incompatible_relay",
             Self::Panicked => "internal_error",
             Self::Forked { .. } => "forked",

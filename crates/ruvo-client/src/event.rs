@@ -1,6 +1,6 @@
 //! What a client reports to the app without being asked.
 
-use ruvo_history::{Conflict, ConversationId, Identity};
+use ruvo_history::{Conflict, ConversationId, Identity, OperationId};
 use ruvo_protocol::{AccountId, DeviceAddress, wire};
 use ruvo_session::DisconnectReason;
 
@@ -59,6 +59,26 @@ pub enum Event {
         conversation_id: ConversationId,
         /// `None` if the hold has ended.
         reason: Option<HoldReason>,
+    },
+    /// This device has uploaded or downloaded another chunk of a file.
+    TransferProgress {
+        /// The message's conversation.
+        conversation_id: ConversationId,
+        /// The message.
+        message: Identity,
+        /// The part of `size_bytes` that is done.
+        transferred_bytes: u64,
+        /// The size of the file.
+        size_bytes: u64,
+    },
+    /// The upload of a file has failed for a new reason. Its message stays pending, and the client tries again.
+    UploadDeferred {
+        /// The message's conversation.
+        conversation_id: ConversationId,
+        /// The message.
+        message_id: OperationId,
+        /// The cause, such as an exceeded quota or an unreachable object store.
+        error: Error,
     },
     /// An envelope or an operation in it was malformed or forged, and was discarded.
     InvalidEnvelope {

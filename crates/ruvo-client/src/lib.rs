@@ -38,12 +38,14 @@ mod test_sender;
 pub use client::fetch_notification;
 #[doc(hidden)]
 pub use client::runtime;
-pub use client::{CancellationGuard, Client, Deadline, PendingAccount, PendingRecovery, Subscription, SyncReport};
+pub use client::{
+    CancellationGuard, Client, Deadline, FileOptions, PendingAccount, PendingRecovery, Subscription, SyncReport,
+};
 #[doc(hidden)]
 pub use device::ChangeCursor;
 pub use device::{
     Conversation, Delivery, DeviceInfo, FailedOperation, FailureReason, HeldOperation, HoldReason, Message,
-    MessageState, Receipt, SyncProgress,
+    MessageState, Receipt, SyncProgress, Upload,
 };
 pub use error::{Error, Result, TimeoutCause};
 pub use event::Event;
@@ -55,8 +57,9 @@ pub use notification::{Notification, decrypt_notification};
 pub use process::ProcessId;
 pub use recovery::RecoveryKey;
 pub use ruvo_history::{
-    Change, Conflict, Content, ConversationId, Digest, Direction, GroupLogEntry, HistoryError, Identity,
-    MAX_CONTENT_BYTES, Member, OperationId, Position, RoleChanges, StateScope,
+    Attachment, Change, Conflict, Content, ConversationId, Digest, Direction, GroupLogEntry, HistoryError, Identity,
+    MAX_ATTACHMENT_BYTES, MAX_CONTENT_BYTES, MAX_THUMBNAIL_BYTES, Member, OperationId, Position, RoleChanges,
+    StateScope,
 };
 pub use ruvo_protocol::wire::{Envelope, GroupPolicy};
 pub use ruvo_protocol::{AccountId, ClientConfig, DeviceId};

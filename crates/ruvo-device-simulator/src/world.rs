@@ -4,6 +4,7 @@
 //! borrowed while a client's code runs.
 
 mod network;
+mod object_store;
 mod relay;
 mod scheduler;
 
@@ -15,9 +16,10 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use ruvo_client::runtime::{BoxFuture, Executor, Transport};
+use ruvo_client::runtime::{BoxFuture, Executor, HttpRequest, HttpResponse, Transport};
 
 use self::network::Network;
+use self::object_store::ObjectStore;
 pub use self::relay::{Backup, Relay};
 pub use self::scheduler::Scheduler;
 use self::scheduler::Task;
@@ -36,6 +38,7 @@ pub struct World {
     pub scheduler: Scheduler,
     pub network: Network,
     pub relay: Relay,
+    pub object_store: ObjectStore,
     /// By device.
     pub processes: Vec<Process>,
     /// The device whose code is running.
@@ -78,6 +81,7 @@ pub fn start(scenario: &Scenario, cpu_timeout: Duration) {
         relay: Relay::bootstrap(scenario, &mut scheduler),
         scheduler,
         network: Network::default(),
+        object_store: ObjectStore::default(),
         processes: Vec::new(),
         current_device: 0,
         futures: BTreeMap::new(),
@@ -188,6 +192,10 @@ struct WorldExecutor;
 impl Executor for WorldExecutor {
     fn create_transport(&self) -> Box<dyn Transport> {
         Box::new(network::SimulatedTransport::default())
+    }
+
+    fn send_http_request(&self, request: HttpRequest) -> BoxFuture<Result<HttpResponse, String>> {
+        Box::pin(object_store::exchange(request))
     }
 
     fn spawn(&self, future: BoxFuture) {

@@ -27,6 +27,7 @@
 //! }
 //! ```
 
+mod attachment;
 mod codec;
 mod content;
 mod error;
@@ -41,6 +42,7 @@ mod store;
 pub mod testing;
 mod version_vector;
 
+pub use attachment::{Attachment, AttachmentObject, MAX_ATTACHMENT_BYTES, MAX_THUMBNAIL_BYTES};
 pub use content::Content;
 pub use error::{HistoryError, OperationError, StoreError};
 pub use group_log::{GroupLogEntry, RoleChanges};

@@ -7,6 +7,7 @@ mod line_writer;
 mod lists;
 mod progress;
 mod text;
+mod transfers;
 mod views;
 mod watch;
 
@@ -19,7 +20,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 pub use arguments::DeviceArguments;
 use arguments::{ChangeCommand, ContentArguments, DeviceCommand, QueryCommand, select_scope};
-use command_lock::CommandLock;
+use command_lock::{CommandLock, LockScope};
 use lists::{ConversationRow, DeviceRow, MemberRow, OperationRow, Row};
 use progress::{print_notice, show_progress};
 use ruvo_client::{
@@ -32,6 +33,7 @@ pub use views::HistoryView;
 
 use crate::output::{Failure, Output, TIMEOUT_EXIT_CODE};
 
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a command that has its acknowledgement still waits for the rest of the upload.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -40,10 +42,13 @@ struct Invocation {
     store: StoreOptions,
     is_offline: bool,
     timeout: Duration,
+    /// Whether `started_at` moves when a file's transfer progresses.
+    restarts_timeout_at_progress: bool,
     started_at: Instant,
     output: Output,
-    /// `None` inside if the directory does not exist, which opening the device then reports.
-    command_lock: OnceCell<Option<CommandLock>>,
+    lock_scopes: &'static [LockScope],
+    /// Empty inside if the directory does not exist, which opening the device then reports.
+    command_lock: OnceCell<Vec<CommandLock>>,
 }
 
 pub fn run_command(arguments: DeviceArguments, output: Output) -> Result<ExitCode, Failure> {
@@ -51,7 +56,14 @@ pub fn run_command(arguments: DeviceArguments, output: Output) -> Result<ExitCod
     let mut invocation = Invocation {
         store: StoreOptions::new(directory).with_key(input::read_store_key(key_file.as_deref())?),
         is_offline: offline,
-        timeout,
+        timeout: timeout.unwrap_or(DEFAULT_TIMEOUT),
+        restarts_timeout_at_progress: timeout.is_none(),
+        lock_scopes: match command {
+            DeviceCommand::Change(ChangeCommand::SendFile { .. }) | DeviceCommand::DownloadFile(_) => {
+                &[LockScope::AllCommands]
+            }
+            _ => &[LockScope::AllCommands, LockScope::ShortCommands],
+        },
         started_at: Instant::now(),
         output,
         command_lock: OnceCell::new(),
@@ -169,6 +181,7 @@ impl Invocation {
                     .compute_safety_number(account_id, self.compute_remaining_time())?;
                 json!({"safety_number": number.to_string()})
             }
+            DeviceCommand::DownloadFile(arguments) => return self.download_file(arguments),
             DeviceCommand::Watch(arguments) => return watch::watch_device(self, arguments).map(|()| ExitCode::SUCCESS),
             DeviceCommand::Sync { audit } => return self.run_sync(audit),
         };
@@ -220,6 +233,7 @@ impl Invocation {
             ChangeCommand::Send { conversation_id, content, silent } => {
                 return self.send_messages(conversation_id, &content, silent);
             }
+            ChangeCommand::SendFile { conversation_id, file } => return self.send_file(conversation_id, file),
             ChangeCommand::Edit { conversation_id, message_id, content } => {
                 let text = input::read_single_text(content.text.clone())?;
                 self.started_at = Instant::now();
@@ -245,12 +259,15 @@ impl Invocation {
         self.finish_change(&client, receipt, json!({}))
     }
 
-    /// Syncs before it reports a missing membership or role, because the mailbox may grant it.
     fn submit_changes(&self, client: &Client, id: ConversationId, changes: &[Change]) -> Result<Vec<Receipt>, Error> {
-        let submit_batch = || client.submit_batch(id, changes.iter().cloned());
-        submit_batch().or_else(|error| match error.code() {
+        self.sync_and_retry(client, || client.submit_batch(id, changes.iter().cloned()))
+    }
+
+    /// Syncs before it reports that `submit` lacks a membership or a role, because the mailbox may grant it.
+    fn sync_and_retry<T>(&self, client: &Client, submit: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+        submit().or_else(|error| match error.code() {
             "not_member" | "not_admin" if !self.is_offline && client.sync(self.compute_remaining_time()).is_ok() => {
-                submit_batch()
+                submit()
             }
             _ => Err(error),
         })
@@ -302,8 +319,19 @@ impl Invocation {
     }
 
     /// Uploads the outbox, and prints `result` with the state of the command's operations.
-    fn finish_change(&self, client: &Client, receipt: Option<Receipt>, mut result: Value) -> Result<ExitCode, Failure> {
-        let outcome = (!self.is_offline).then(|| show_progress(client, || self.upload_outbox(client, receipt)));
+    fn finish_change(&self, client: &Client, receipt: Option<Receipt>, result: Value) -> Result<ExitCode, Failure> {
+        self.print_outcome(
+            (!self.is_offline).then(|| show_progress(client, || self.upload_outbox(client, receipt))),
+            result,
+        )
+    }
+
+    /// Prints `result` with the `outcome` of [`Self::upload_outbox`], which is `None` offline.
+    fn print_outcome(
+        &self,
+        outcome: Option<Result<Option<HoldReason>, Error>>,
+        mut result: Value,
+    ) -> Result<ExitCode, Failure> {
         result["state"] = if matches!(outcome, Some(Ok(None))) { "acknowledged" } else { "pending" }.into();
         if let Some(Ok(Some(reason))) = outcome {
             result["hold_reason"] = reason.code().into();
@@ -312,6 +340,10 @@ impl Invocation {
         let (code, cause) = (error.code(), format!("{:#}", anyhow!(error.clone())));
         let pending_message = format!("{cause}; a later command uploads what is pending");
         match error {
+            // The file stays pending until its user or the operator acts.
+            Error::ObjectStoreFull | Error::UploadRefused(_) => {
+                self.print_partial_result(result, code, &pending_message).map(|()| ExitCode::FAILURE)
+            }
             Error::OperationFailed(_) | Error::Refused(_) | Error::DeviceRevoked | Error::AccountDeleted => {
                 result["state"] = "failed".into();
                 self.print_partial_result(result, code, &cause).map(|()| ExitCode::FAILURE)
@@ -418,7 +450,8 @@ impl Invocation {
     }
 
     fn announce_command(&self) {
-        self.command_lock.get_or_init(|| CommandLock::announce_command(&self.store.directory).ok());
+        let announce = |&scope| CommandLock::announce_command(&self.store.directory, scope).ok();
+        self.command_lock.get_or_init(|| self.lock_scopes.iter().filter_map(announce).collect());
     }
 
     /// Returns whole milliseconds, because error messages show it.
@@ -470,6 +503,9 @@ fn print_warning(event: Event) {
             format!(
                 "operations in conversation {conversation_id} are held: {reason}; see list-held, release and cancel"
             )
+        }
+        Event::UploadDeferred { message_id, error, .. } => {
+            format!("the file of message {message_id} is not uploaded yet: {:#}", anyhow!(error))
         }
         Event::Conflict(conflict) => format!("an account sent conflicting operations: {conflict:?}"),
         Event::DigestMismatch(conversation_id) => {

@@ -1,10 +1,12 @@
 //! The blocking form of each asynchronous call.
 
+use std::path::Path;
+
 use super::runtime::block_on;
 use super::{Client, Deadline, PendingAccount, PendingRecovery, SyncReport};
 use crate::{
-    AccountId, ClientConfig, DeviceId, HoldReason, LinkCode, Receipt, RecoveryKey, Result, SafetyNumber, StoreOptions,
-    SyncProgress,
+    AccountId, ClientConfig, ConversationId, DeviceId, FileOptions, HoldReason, Identity, LinkCode, Receipt,
+    RecoveryKey, Result, SafetyNumber, StoreOptions, SyncProgress,
 };
 
 /// Defines each `$name`, which blocks on `$async_name`. A method has `&self;` before its parameters.
@@ -58,6 +60,17 @@ define_blocking_calls! {
     wait_for_unheld_operations = wait_for_unheld_operations_async(
         &self; timeout: impl Into<Deadline>
     ) -> Result<Option<HoldReason>>;
+
+    send_file = send_file_async(
+        &self; conversation_id: ConversationId, path: impl AsRef<Path>, options: FileOptions
+    ) -> Result<Receipt>;
+    download_file = download_file_async(
+        &self; conversation_id: ConversationId, message: Identity, path: impl AsRef<Path>, timeout: impl Into<Deadline>
+    ) -> Result<()>;
+    download_stream = download_stream_async(
+        &self; conversation_id: ConversationId, message: Identity, timeout: impl Into<Deadline>,
+        write: impl FnMut(bytes::Bytes) -> Result<()>
+    ) -> Result<()>;
 
     approve_link = approve_link_async(&self; code: &LinkCode, timeout: impl Into<Deadline>) -> Result<()>;
     revoke_device = revoke_device_async(&self; device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()>;

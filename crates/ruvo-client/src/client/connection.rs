@@ -2,20 +2,25 @@
 
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 
+use futures_util::FutureExt;
+use futures_util::future::{Either, select};
 use parking_lot::Mutex;
 use ruvo_protocol::Now;
 use ruvo_protocol::wire::{self, request, response};
 use ruvo_session::transport::Connector;
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use web_time::{Duration, Instant};
 
+use super::objects::ObjectStoreClient;
 use super::runtime::{self, NetworkTask, Transport};
+use super::uploader::Uploader;
 use super::{Deadline, Shared};
 use crate::device::{DecryptedBatch, Device, Receipt, StepInput};
 use crate::{Error, Event, Result, TimeoutCause};
@@ -42,6 +47,8 @@ pub enum Call {
     Sync,
     /// The same, before and after the retirement of a key. It makes the device answer no request of its own account.
     Cutoffs,
+    /// Like `Sync`, and each file is uploaded or has had an attempt.
+    SyncWithFiles,
 }
 
 /// What a connection does from its start.
@@ -82,6 +89,7 @@ pub struct Connection {
 pub struct ConnectionHandle {
     commands: UnboundedSender<Command>,
     status: Arc<Mutex<Status>>,
+    object_store: Arc<ObjectStoreClient>,
 }
 
 #[derive(Default)]
@@ -111,16 +119,20 @@ impl Connection {
     /// Starts the thread.
     pub fn start(shared: Arc<Shared>, mode: StartMode) -> Result<Self> {
         let is_subscribed = mode == StartMode::Subscribed;
-        let (connector, mut session, session_number) = {
-            let mut device = shared.lock_device()?;
-            (Connector::new(device.config())?, device.start_session(Instant::now())?, device.session_number())
-        };
+        let mut device = shared.lock_device()?;
+        let (connector, mut session) = (Connector::new(device.config())?, device.start_session(Instant::now())?);
+        let (session_number, account_id) = (device.session_number(), device.membership().address.account_id);
+        let object_store = Arc::new(ObjectStoreClient::new(&device.config().ca_certificate));
+        device.retry_attachment_tasks();
+        drop(device);
         if is_subscribed {
             session.subscribe();
         }
         session.set_standby_enabled(false);
         let (commands, inputs) = unbounded_channel();
-        let handle = ConnectionHandle { commands, status: Arc::default() };
+        let handle = ConnectionHandle { commands, status: Arc::default(), object_store };
+        let uploader =
+            Uploader { shared: Arc::clone(&shared), connection: handle.clone(), account_id, due_task: Arc::default() };
         let worker = Worker {
             shared,
             handle: handle.clone(),
@@ -134,8 +146,9 @@ impl Connection {
             is_long_lived: false,
             calls: Vec::new(),
             awaited_sequence: None,
+            due_attachment_task: Arc::clone(&uploader.due_task),
         };
-        Ok(Self { handle, task: Some(NetworkTask::spawn(worker.run())?) })
+        Ok(Self { handle, task: Some(NetworkTask::spawn(worker.run(uploader))?) })
     }
 
     pub fn handle(&self) -> &ConnectionHandle {
@@ -181,6 +194,18 @@ impl ConnectionHandle {
 
     pub fn wake(&self) {
         self.send_command(Command::Wake);
+    }
+
+    pub fn object_store(&self) -> &ObjectStoreClient {
+        &self.object_store
+    }
+
+    /// Returns the output of `future`, unless the thread ends first.
+    pub async fn await_while_open<T>(&self, future: impl Future<Output = T>) -> Result<T> {
+        match select(pin!(self.commands.closed()), pin!(future)).await {
+            Either::Left(_) => Err(self.status.lock().failure.clone().unwrap_or(Error::Disconnected)),
+            Either::Right((output, _)) => Ok(output),
+        }
     }
 
     /// Waits until `call` completes, and returns its response if it is a request. Dropping the future cancels the call.
@@ -242,11 +267,18 @@ struct Worker {
     calls: Vec<PendingCall>,
     /// The send sequence whose acceptance makes a step due.
     awaited_sequence: Option<u64>,
+    due_attachment_task: Arc<Notify>,
 }
 
 impl Worker {
-    async fn run(mut self) {
-        match self.run_steps().await {
+    async fn run(mut self, uploader: Uploader) {
+        let uploads =
+            AssertUnwindSafe(uploader.run()).catch_unwind().map(|result| result.unwrap_or(Err(Error::Panicked)));
+        let result = match select(pin!(self.run_steps()), pin!(uploads)).await {
+            Either::Left((result, _)) => result,
+            Either::Right((Err(error), _)) => Err(error),
+        };
+        match result {
             Ok(()) => self.transport.close(&mut self.session).await,
             // The session may hold sends that were rolled back, so it must not transmit again.
             Err(error) => {
@@ -278,7 +310,9 @@ impl Worker {
                     Command::Call { call, deadline, reply } => {
                         let session_id = start_call(&mut self.session, &call);
                         match call {
-                            Call::Sync => (self.is_subscribed, self.defers_own_answers) = (true, false),
+                            Call::Sync | Call::SyncWithFiles => {
+                                (self.is_subscribed, self.defers_own_answers) = (true, false)
+                            }
                             Call::Cutoffs if !self.is_subscribed => {
                                 (self.is_subscribed, self.defers_own_answers) = (true, true)
                             }
@@ -339,6 +373,7 @@ impl Worker {
         self.awaited_sequence = None;
         let shared = Arc::clone(&self.shared);
         let Some(mut device) = shared.lock_session_device(self.session_number) else { return Ok(None) };
+        let mut has_due_attachment_task = false;
         let result = device.step(&mut self.session, input, Now::read_system_clocks()).and_then(|is_session_usable| {
             if !is_session_usable {
                 self.restart_session(&mut device)?;
@@ -354,15 +389,20 @@ impl Worker {
                 (!self.calls.is_empty() && accepted_sequence < last_sequence).then_some(last_sequence)
             };
             *shared.progress.lock() = device.measure_progress()?;
+            has_due_attachment_task = device.has_due_attachment_task()?;
             Ok(device.poll_timeout(Instant::now()))
         });
+        if has_due_attachment_task {
+            self.due_attachment_task.notify_one();
+        }
         for job in device.take_decryption_jobs() {
             let handle = self.handle.clone();
             runtime::spawn_decryption(job, move |batch| handle.send_command(Command::Decrypted(batch)));
         }
         self.handle.status.lock().has_incomplete_send =
             self.session.last_sequence() > self.session.completed_sequence();
-        let replies = if result.is_ok() { self.take_completed_calls(&device) } else { Vec::new() };
+        let replies =
+            if result.is_ok() { self.take_completed_calls(&device, has_due_attachment_task) } else { Vec::new() };
         shared.is_connected.store(result.is_ok() && self.session.is_established(), Ordering::Relaxed);
         let events = shared.queue_events(device.take_events());
         parking_lot::MappedMutexGuard::unlock_fair(device);
@@ -428,19 +468,29 @@ impl Worker {
         }
     }
 
-    fn take_completed_calls(&mut self, device: &Device) -> Vec<(Reply, Result<()>)> {
+    fn take_completed_calls(&mut self, device: &Device, has_due_attachment_task: bool) -> Vec<(Reply, Result<()>)> {
         let mut replies = Vec::new();
         for pending in std::mem::take(&mut self.calls) {
             let is_complete = match &pending.call {
                 Call::Request(_) => Ok(false),
+                Call::UploadIdle
+                | Call::UploadComplete
+                | Call::EmptyOutbox
+                | Call::UnheldOperations
+                | Call::SyncWithFiles
+                    if has_due_attachment_task =>
+                {
+                    Ok(false)
+                }
                 Call::Login => Ok(self.session.is_established()),
                 Call::CurrentBlocks => Ok(self.session.is_established() && device.has_current_blocks()),
                 Call::Acknowledgement(receipt) => device.is_acknowledged(receipt),
                 Call::UploadIdle => device.is_flushed(&self.session),
                 Call::UploadComplete => device.is_upload_complete(&self.session),
+                Call::EmptyOutbox if device.count_unsent_uploads().is_ok_and(|count| count > 0) => Ok(false),
                 Call::EmptyOutbox => device.is_outbox_empty(&self.session),
                 Call::UnheldOperations => device.are_unheld_operations_complete(&self.session),
-                Call::Sync | Call::Cutoffs => device.is_synced(&self.session, pending.session_id),
+                Call::Sync | Call::SyncWithFiles | Call::Cutoffs => device.is_synced(&self.session, pending.session_id),
             };
             if matches!(is_complete, Ok(false)) {
                 self.calls.push(pending);
@@ -456,7 +506,7 @@ impl Worker {
 fn start_call(session: &mut Session, call: &Call) -> u64 {
     match call {
         Call::Request(kind) => session.send_request(kind.clone()),
-        Call::Sync | Call::Cutoffs => session.check_mailbox(),
+        Call::Sync | Call::SyncWithFiles | Call::Cutoffs => session.check_mailbox(),
         Call::Login
         | Call::CurrentBlocks
         | Call::Acknowledgement(_)

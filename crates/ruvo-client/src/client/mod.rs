@@ -1,6 +1,7 @@
 //! The public API: a device, and the thread that connects it.
 
 mod account;
+mod attachments;
 #[cfg(not(target_family = "wasm"))]
 mod blocking;
 mod connection;
@@ -8,6 +9,7 @@ mod conversations;
 mod deadline;
 mod devices;
 mod enrollment;
+mod objects;
 mod outbox;
 #[cfg(not(target_family = "wasm"))]
 mod peek;
@@ -16,11 +18,13 @@ mod retirement;
 pub mod runtime;
 mod single_request;
 mod subscription;
+mod uploader;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+pub use attachments::FileOptions;
 use connection::{Call, Connection, ConnectionHandle, StartMode};
 pub use deadline::{CancellationGuard, Deadline};
 pub use enrollment::{PendingAccount, PendingRecovery};
@@ -184,12 +188,18 @@ impl Client {
     /// Waits until the operations of `receipt` are durable in every recipient's mailbox. Fails with
     /// [`Error::OperationFailed`] or [`Error::Refused`] if one of
     /// them has failed. After any other error they stay in the outbox, so do not submit them again.
+    ///
+    /// A file that the relay or the object store refuses, as for a quota, fails the call at once and stays pending too.
     pub async fn wait_for_acknowledgement_async(&self, receipt: &Receipt, timeout: impl Into<Deadline>) -> Result<()> {
+        if !receipt.uploads.is_empty() {
+            self.shared.lock_device()?.retry_attachment_tasks();
+        }
         self.wait_for_operations(Call::Acknowledgement(receipt.clone()), Some(receipt.conversation_id), timeout).await
     }
 
     /// Waits until the relay has accepted everything that the device can send, including keys for devices that its
-    /// last operations omitted. It does not wait for held operations. Call it before the app exits or is suspended.
+    /// last operations omitted. It does not wait for held operations, or for a file once an attempt to upload it has
+    /// failed. Call it before the app exits or is suspended.
     ///
     /// Only a recipient's shard reports omitted devices. For one that is down, this waits 10 s, or half of `timeout`.
     pub async fn flush_async(&self, timeout: impl Into<Deadline>) -> Result<()> {
@@ -253,10 +263,13 @@ impl Client {
         conversation_id: Option<ConversationId>,
         timeout: impl Into<Deadline>,
     ) -> Result<()> {
+        let waits_for_files = !matches!(&call, Call::Acknowledgement(receipt) if receipt.uploads.is_empty());
         match self.wait_for_call(call, timeout).await {
             Err(Error::Timeout { timeout, source: source @ (None | Some(TimeoutCause::SendIncomplete)) }) => {
-                let reason = self.shared.lock_device()?.find_hold_reason(conversation_id)?;
-                Err(Error::Timeout { timeout, source: reason.map(TimeoutCause::Held).or(source) })
+                let device = self.shared.lock_device()?;
+                let upload_cause = if waits_for_files { device.find_upload_delay(conversation_id)? } else { None };
+                let hold_cause = device.find_hold_reason(conversation_id)?.map(TimeoutCause::Held);
+                Err(Error::Timeout { timeout, source: upload_cause.or(hold_cause).or(source) })
             }
             result => result,
         }
@@ -308,29 +321,13 @@ impl Client {
         }
     }
 
-    /// Runs a local change, and tells the connection and the listener about it. It repeats one that a damaged header
-    /// has rolled back.
-    fn change_device<T>(&self, mut change: impl FnMut(&mut Device) -> Result<T>) -> Result<T> {
-        let (result, events) = {
-            let mut device = self.shared.lock_device()?;
-            let result = change(&mut device).or_else(|error| {
-                if error.is_corruption() && device.discard_damage(Some(&error))? {
-                    change(&mut device)
-                } else {
-                    Err(error)
-                }
-            });
-            // The change is committed, so a failure to count must not make it look failed.
-            if let Ok(progress) = device.measure_progress() {
-                self.shared.progress.lock().pending_count = progress.pending_count;
+    /// Runs a local change, and tells the connection and the listener about it.
+    fn change_device<T>(&self, change: impl FnMut(&mut Device) -> Result<T>) -> Result<T> {
+        self.shared.change_device_and_wake(change, || {
+            if let Some(connection) = &*self.connection.lock() {
+                connection.handle().wake();
             }
-            (result, self.shared.queue_events(device.take_events()))
-        };
-        if let Some(connection) = &*self.connection.lock() {
-            connection.handle().wake();
-        }
-        self.shared.call_listener(events);
-        result
+        })
     }
 }
 
@@ -352,6 +349,37 @@ impl Shared {
         let device = self.device.lock();
         self.waiting_caller_count.fetch_sub(1, Ordering::Relaxed);
         MutexGuard::try_map(device, Option::as_mut).map_err(|_| Error::Disconnected)
+    }
+
+    /// Runs a local change that gives the connection no work.
+    fn change_device<T>(&self, change: impl FnMut(&mut Device) -> Result<T>) -> Result<T> {
+        self.change_device_and_wake(change, || ())
+    }
+
+    /// Runs a local change, then `wake`, and then the listener. It repeats a change that a damaged header has rolled back.
+    fn change_device_and_wake<T>(
+        &self,
+        mut change: impl FnMut(&mut Device) -> Result<T>,
+        wake: impl FnOnce(),
+    ) -> Result<T> {
+        let (result, events) = {
+            let mut device = self.lock_device()?;
+            let result = change(&mut device).or_else(|error| {
+                if error.is_corruption() && device.discard_damage(Some(&error))? {
+                    change(&mut device)
+                } else {
+                    Err(error)
+                }
+            });
+            // The change is committed, so a failure to count must not make it look failed.
+            if let Ok(progress) = device.measure_progress() {
+                self.progress.lock().pending_count = progress.pending_count;
+            }
+            (result, self.queue_events(device.take_events()))
+        };
+        wake();
+        self.call_listener(events);
+        result
     }
 
     /// Locks the device for a connection thread, unless the client is closed or has a session after `session_number`.

@@ -32,8 +32,8 @@ pub struct SyncReport {
 
 impl Client {
     /// Uploads the outbox, downloads the mailbox, and sends and answers sync requests. It does not wait for other
-    /// devices, and only 5 s for an unavailable shard that no operation needs. Whatever is done when it times out
-    /// stays done.
+    /// devices, and only 5 s for an unavailable shard that no operation needs. It waits for a pending file until an attempt
+    /// to upload it has failed. Whatever is done when it times out stays done.
     pub async fn sync_async(&self, timeout: impl Into<Deadline>) -> Result<SyncReport> {
         self.sync_with_progress_async(timeout, |_| ()).await
     }
@@ -48,7 +48,7 @@ impl Client {
         let old_counters = self.shared.lock_device()?.counters();
         let mut report = || report_progress(self.get_sync_progress());
         self.open_connection(StartMode::Subscribed, Some(deadline))?
-            .poll_call(Call::Sync, deadline, PROGRESS_INTERVAL, &mut report)
+            .poll_call(Call::SyncWithFiles, deadline, PROGRESS_INTERVAL, &mut report)
             .await?;
         report();
         self.build_sync_report(old_counters)
@@ -68,7 +68,7 @@ impl Client {
         let mut device = self.shared.lock_device()?;
         Ok(SyncReport {
             applied_count: device.counters().applied_count - old_counters.applied_count,
-            pending_count: device.count_pending_operations()?,
+            pending_count: device.count_pending_operations()? + device.count_unsent_uploads()?,
             held_count: device.count_held_operations()?,
             failed_count: device.counters().failed_count - old_counters.failed_count,
             buffered_count: device.count_buffered_operations()?,

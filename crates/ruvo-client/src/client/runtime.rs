@@ -4,17 +4,45 @@
 #[cfg_attr(not(target_family = "wasm"), path = "runtime/native.rs")]
 mod platform;
 
+#[cfg_attr(target_family = "wasm", path = "runtime/fetch.rs")]
+#[cfg_attr(not(target_family = "wasm"), path = "runtime/http.rs")]
+mod http;
+
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
+pub(super) use http::HttpClient;
 pub use platform::*;
+use ruvo_protocol::wire::ObjectMethod;
 use ruvo_session::transport::Driver;
 use ruvo_session::{Event as SessionEvent, Session};
 
-/// A future without an output.
-pub type BoxFuture = Pin<Box<dyn Future<Output = ()> + Send>>;
+/// A future of any type.
+pub type BoxFuture<T = ()> = Pin<Box<dyn Future<Output = T> + Send>>;
+
+/// A request to the object store.
+#[derive(Clone)]
+pub struct HttpRequest {
+    /// The HTTP method of that name.
+    pub method: ObjectMethod,
+    /// A URL that the relay has issued.
+    pub url: String,
+    /// Empty unless the method is `Put`.
+    pub body: Bytes,
+    /// The rest of the response's body is not read.
+    pub max_response_bytes: usize,
+}
+
+/// The object store's answer.
+pub struct HttpResponse {
+    /// The status code.
+    pub status: u16,
+    /// At most `max_response_bytes`.
+    pub body: Vec<u8>,
+}
 
 /// Connects a session to the relay.
 pub trait Transport: Send {

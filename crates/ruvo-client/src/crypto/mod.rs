@@ -1,5 +1,6 @@
-//! Keys and ratchets. Every primitive comes from vodozemac or RustCrypto; these modules store and select the sessions.
+//! Keys and ratchets. Every primitive comes from a library; these modules store and select the sessions.
 
+pub mod attachment;
 pub mod checksum;
 pub mod identity;
 pub mod inbound_megolm;

@@ -219,6 +219,9 @@ impl Device {
         self.sync.restart_sync_exchanges(&mut self.context)?;
         let superseded_at = self.context.progress.superseded_at.take();
         let time = superseded_at.unwrap_or(self.build_clock_reading(self.context.relay_time_ms));
+        if is_restored {
+            self.fail_restored_uploads()?;
+        }
         outbox::reissue_operations(&mut self.context, is_restored, time)
     }
 

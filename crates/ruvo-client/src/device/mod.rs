@@ -15,6 +15,7 @@
 //! - [`Context`] has the store and its caches.
 
 mod accept;
+mod attachments;
 mod changes;
 mod context;
 mod decryption;
@@ -47,6 +48,7 @@ mod uplink;
 
 use std::sync::Arc;
 
+pub use attachments::{AttachmentTask, Upload, UploadPlan, compute_transferred_bytes};
 use bytes::Bytes;
 pub use changes::ChangeCursor;
 use context::Context;
@@ -93,6 +95,7 @@ pub struct Device {
     /// Whether the files may still contain erased text.
     has_erasures: bool,
     registration: registration::Registration,
+    attachments: attachments::AttachmentState,
     /// Whether a new group gets a log, if the app has decided that.
     creates_logged_groups: Option<bool>,
 
@@ -141,6 +144,7 @@ impl Device {
             session_number: 0,
             transaction: None,
             registration: registration::Registration::default(),
+            attachments: Default::default(),
             creates_logged_groups: None,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
@@ -156,6 +160,9 @@ impl Device {
         // The history must stay readable on a full disk.
         if let Err(error) = device.discard_used_keys() {
             tracing::warn!(%error, "cannot discard used keys; the next session retries");
+        }
+        if let Err(error) = device.clean_up_attachments() {
+            tracing::warn!(%error, "cannot discard incomplete uploads; the next process retries");
         }
         Ok(device)
     }
@@ -288,6 +295,7 @@ impl Device {
         for (conversation_id, mut messages) in changes.messages {
             messages.sort_unstable();
             messages.dedup();
+            self.update_attachment_files(conversation_id, &messages)?;
             delivery_receipts::schedule_delivery_receipts(&mut self.context, conversation_id, &messages)?;
             self.context.events.push(Event::MessagesChanged { conversation_id, messages });
         }

@@ -9,13 +9,12 @@ use crate::{Error, Result};
 impl Device {
     /// Applies `drafts` locally and adds them to the outbox, all or none.
     pub fn submit(&mut self, drafts: impl IntoIterator<Item = Draft>, wall_time_ms: u64) -> Result<Vec<Receipt>> {
-        if self.context.progress.has_revoked_itself {
-            return Err(Error::DeviceRevoked);
-        } else if self.context.progress.has_deleted_account {
-            return Err(Error::AccountDeleted);
-        }
+        self.require_active_device()?;
         let result = self.run_transaction(|device| {
             let add_draft = |draft| {
+                if let Some(receipt) = device.apply_draft_to_attachment(&draft, wall_time_ms)? {
+                    return Ok(receipt);
+                }
                 let draft = match draft {
                     Draft::CreateGroup { members } if device.must_create_logged_group() => {
                         Draft::CreateLoggedGroup { members }
@@ -40,6 +39,16 @@ impl Device {
         result
     }
 
+    pub(super) fn require_active_device(&self) -> Result<()> {
+        if self.context.progress.has_revoked_itself {
+            Err(Error::DeviceRevoked)
+        } else if self.context.progress.has_deleted_account {
+            Err(Error::AccountDeleted)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Makes every later [`Self::submit`] fail.
     pub fn record_own_revocation(&mut self) -> Result<()> {
         self.run_transaction(|device| {
@@ -56,9 +65,17 @@ impl Device {
         })
     }
 
-    /// Whether the relay has acknowledged all operations of `receipt`. Fails if one of them has failed.
+    /// Whether the relay has acknowledged all operations of `receipt`. Fails if one of them has failed, or if a file
+    /// of one was refused.
     pub fn is_acknowledged(&self, receipt: &Receipt) -> Result<bool> {
-        receipt.is_acknowledged(&self.context.store)
+        if receipt.is_acknowledged(&self.context.store)? {
+            return Ok(true);
+        }
+        let mut errors = receipt.uploads.iter().filter_map(|&(_, message_id)| self.find_upload_error(message_id));
+        errors
+            .find(|error| matches!(error, Error::UploadRefused(_) | Error::ObjectStoreFull))
+            .cloned()
+            .map_or(Ok(false), Err)
     }
 
     /// Returns the number of own operations that are not acknowledged.

@@ -35,7 +35,8 @@ impl Device {
                 .store
                 .outbox()
                 .find_bounds()?
-                .map_or(0, |(first, last)| last.abs_diff(first) + 1),
+                .map_or(0, |(first, last)| last.abs_diff(first) + 1)
+                + self.count_unsent_uploads()?,
         })
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ruvo_history::{
-    Content, ConversationId, ConversationSummary, Digest, Direction, HistoryError, Identity, Member, OperationId,
-    Position, StateScope,
+    Attachment, Content, ConversationId, ConversationSummary, Digest, Direction, Dot, HistoryError, Identity, Lane,
+    Member, OperationId, Position, StateScope, Stream,
 };
 use ruvo_protocol::{AccountId, DeviceId};
 
@@ -13,7 +13,11 @@ use super::Device;
 use super::delivery_receipts::{Delivery, Receipts, find_delivery, load_receipts};
 use super::sync::GapView;
 use crate::history_store::SqliteHistoryStore;
+use crate::store::tables::attachments::UploadRow;
 use crate::{Error, FailureReason, GroupLogEntry, GroupPolicy, HoldReason, Result};
+
+/// Plus its ID, the timestamp of an upload. It follows every pending message, which will overtake it.
+const FIRST_UPLOAD_TIMESTAMP: u64 = Position::FIRST_PENDING_TIMESTAMP + Dot::MAX_COUNTER + 1;
 
 /// A conversation as this device knows it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +54,8 @@ pub struct Message {
     pub position: Position,
     /// The latest revision, or `None` if the message is deleted.
     pub content: Option<Content>,
+    /// The file that the message carries. `content` is then its caption, which may be empty.
+    pub attachment: Option<Attachment>,
     /// Whether `content` comes from an edit.
     pub is_edited: bool,
     /// Whether the message counts as unread.
@@ -85,7 +91,7 @@ impl Message {
 /// How far a message has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MessageState {
-    /// It is in this device's outbox.
+    /// It is in this device's outbox, or its file is not uploaded yet.
     Pending,
     /// It is durable in every recipient's mailbox, or it came from another device.
     Acknowledged,
@@ -162,10 +168,22 @@ impl Device {
             .context
             .history
             .run(&self.context.store, |history| history.read_messages(conversation_id, direction, after, limit))?;
-        self.describe_messages(conversation_id, messages)
+        let mut messages = self.describe_messages(conversation_id, messages)?;
+        let uploads = self.list_unsent_uploads(Some(conversation_id))?.into_iter().map(|row| self.describe_upload(row));
+        match direction {
+            Direction::Forward => messages.extend(uploads.filter(|it| after.is_none_or(|after| it.position > after))),
+            Direction::Backward => {
+                messages.splice(..0, uploads.rev().filter(|it| after.is_none_or(|after| it.position < after)));
+            }
+        }
+        messages.truncate(limit);
+        Ok(messages)
     }
 
     pub fn get_message(&mut self, conversation_id: ConversationId, identity: Identity) -> Result<Option<Message>> {
+        if let Some(row) = self.find_unsent_upload(conversation_id, identity)? {
+            return Ok(Some(self.describe_upload(row)));
+        }
         let message =
             self.context.history.run(&self.context.store, |history| history.find_message(conversation_id, identity))?;
         Ok(self.describe_messages(conversation_id, Vec::from_iter(message))?.pop())
@@ -173,6 +191,9 @@ impl Device {
 
     pub fn get_delivery(&mut self, conversation_id: ConversationId, message_id: OperationId) -> Result<Delivery> {
         let identity = Identity { author: self.context.account_id(), id: message_id };
+        if self.find_unsent_upload(conversation_id, identity)?.is_some() {
+            return Ok(Delivery::default());
+        }
         let message = self.context.history.run(&self.context.store, |history| {
             history.find_message(conversation_id, identity)?.ok_or(HistoryError::UnknownMessage { message_id })
         })?;
@@ -215,7 +236,7 @@ impl Device {
     }
 
     /// Returns `None` for an unknown conversation that may be entirely in a gap, and fails for any other unknown one.
-    fn find_summary(&mut self, conversation_id: ConversationId) -> Result<Option<ConversationSummary>> {
+    pub(super) fn find_summary(&mut self, conversation_id: ConversationId) -> Result<Option<ConversationSummary>> {
         match self.context.history.run(&self.context.store, |history| history.get_conversation(conversation_id)) {
             Err(Error::History(error))
                 if matches!(*error, HistoryError::UnknownConversation { .. })
@@ -248,7 +269,11 @@ impl Device {
                 };
                 Ok((conversation, Vec::from_iter(history.find_last_message(id)?)))
             })?;
-            Ok(Conversation { last_message: self.describe_messages(id, last_messages)?.pop(), ..conversation })
+            let last_upload = self.list_unsent_uploads(Some(id))?.pop().map(|row| self.describe_upload(row));
+            Ok(Conversation {
+                last_message: last_upload.or(self.describe_messages(id, last_messages)?.pop()),
+                ..conversation
+            })
         };
         ids.into_iter().map(describe_conversation).collect()
     }
@@ -277,6 +302,7 @@ impl Device {
                 author,
                 position,
                 content,
+                attachment: message.attachment,
                 is_edited,
                 is_unread,
                 is_silent: message.is_silent,
@@ -287,6 +313,24 @@ impl Device {
             })
         };
         messages.into_iter().map(describe_message).collect()
+    }
+
+    fn describe_upload(&self, row: UploadRow) -> Message {
+        let stream = Stream { device: self.context.address(), incarnation: 0, lane: Lane::Message };
+        Message {
+            id: row.message_id,
+            author: self.context.account_id(),
+            position: Position { timestamp: FIRST_UPLOAD_TIMESTAMP + row.id as u64, dot: Dot { stream, counter: 0 } },
+            content: Some(row.caption),
+            attachment: Some(row.attachment),
+            is_edited: false,
+            is_unread: false,
+            is_silent: false,
+            state: MessageState::Pending,
+            hold_reason: None,
+            failure_reason: None,
+            time_ms: None,
+        }
     }
 
     fn find_message_state(&mut self, receipts: &Receipts, message: &ruvo_history::Message) -> Result<MessageState> {

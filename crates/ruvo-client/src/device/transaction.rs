@@ -175,6 +175,7 @@ impl Device {
 
     /// Removes erased text from the files. One pass at the end of a catch-up serves all of its deletes.
     pub(super) fn complete_erasures_if_due(&mut self) {
+        self.remove_unused_attachment_files();
         if self.has_erasures && self.inbox.is_drained() {
             match self.context.store.complete_erasures() {
                 Ok(is_complete) => self.has_erasures = !is_complete,

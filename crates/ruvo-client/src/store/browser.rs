@@ -139,7 +139,7 @@ pub(super) mod files {
         }
     }
 
-    fn convert_exception(exception: JsValue) -> io::Error {
+    pub fn convert_exception(exception: JsValue) -> io::Error {
         match exception.dyn_ref::<DomException>().map(|exception| (exception.name(), exception.message())) {
             Some((name, _)) if name == "QuotaExceededError" => {
                 io::Error::new(io::ErrorKind::StorageFull, "the browser's storage quota for this site is full")

@@ -26,3 +26,34 @@ ALTER TABLE outbox ADD COLUMN log_version INTEGER;
 -- The envelope's field of that name.
 ALTER TABLE deferred_envelopes ADD COLUMN group_authorization BLOB;
 ALTER TABLE undecryptable_messages ADD COLUMN group_authorization BLOB;
+
+-- The own messages with a file, from the start of its copy until the acknowledgement. IDs are never reused.
+CREATE TABLE attachment_uploads (
+    id INTEGER PRIMARY KEY AUTOINCREMENT,
+    conversation_id BLOB NOT NULL,
+    message_id BLOB NOT NULL UNIQUE,
+    -- An encoded Content. Its chunk hashes are zeros until is_copied.
+    content BLOB NOT NULL,
+    -- Whether the local file is complete and durable. Other rows end with their process.
+    is_copied INTEGER NOT NULL,
+    -- Bit i of this little-endian integer of 16 bytes is set if the object store has chunk i.
+    stored_chunks BLOB NOT NULL,
+    -- The relay's time from which those chunks would expire too soon after the message, and are uploaded again.
+    stale_at_ms INTEGER,
+    -- Set once the message is in the history.
+    outbox_position INTEGER
+);
+
+-- The own objects that the object store should delete.
+CREATE TABLE attachment_deletions (object_id BLOB PRIMARY KEY, size_bytes INTEGER NOT NULL) WITHOUT ROWID;
+
+-- The other local files, in the order of their last use. An incomplete one lets a download resume.
+CREATE TABLE attachment_copies (
+    id INTEGER PRIMARY KEY,
+    conversation_id BLOB NOT NULL,
+    author BLOB NOT NULL,
+    message_id BLOB NOT NULL,
+    size_bytes INTEGER NOT NULL,
+    is_complete INTEGER NOT NULL,
+    UNIQUE (conversation_id, author, message_id)
+);

@@ -1,5 +1,6 @@
-//! The device's directory: a SQLite database, two payload files, and a lock that admits one writer at a time.
+//! The device's directory: a SQLite database, two payload files, attachments, and a lock that admits one writer at a time.
 
+mod attachment_files;
 #[cfg(not(target_family = "wasm"))]
 mod background;
 #[cfg(target_family = "wasm")]
@@ -28,6 +29,9 @@ mod transaction;
 
 use std::cell::RefCell;
 
+pub(crate) use attachment_files::AttachmentFile;
+#[cfg(target_family = "wasm")]
+pub use attachment_files::{AttachmentDirectory, set_attachment_directory};
 #[cfg(target_family = "wasm")]
 pub use browser::set_payload_handles;
 #[cfg(target_family = "wasm")]

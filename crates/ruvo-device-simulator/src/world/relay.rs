@@ -7,12 +7,13 @@ use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use rand::RngExt;
 use ruvo_controller::{ClusterMap, NodeInfo, Policy};
-use ruvo_node::{ConnectionId, Effect, JobResult, Node, NodeConfig, NodeOptions};
+use ruvo_node::{ConnectionId, Effect, JobResult, Node, NodeConfig, NodeOptions, ObjectLimits};
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
 use ruvo_protocol::{AccountId, ClientConfig, ClusterId, NodeId, Now, ShardId};
 use ruvo_storage::{SimulatedDisk, Storage, StorageError, StorageOptions};
 
 use super::network::Network;
+use super::object_store::ChunkNameSigner;
 use super::scheduler::{Scheduler, Task};
 use crate::scenario::Scenario;
 use crate::system::{self, Time};
@@ -121,7 +122,9 @@ impl Relay {
             let host = self.get_host(node_id);
             let storage = open_disk(&host.disk, node_id);
             let node = Node::open(config, storage.clone(), read_clocks(), scheduler.random.random());
-            host.process = Some((node.expect("a node starts on an undamaged disk"), storage));
+            let mut node = node.expect("a node starts on an undamaged disk");
+            node.set_object_store(Box::new(ChunkNameSigner), ObjectLimits::default());
+            host.process = Some((node, storage));
             scheduler.schedule_after(Duration::ZERO, Task::ReceiveAtNode(node_id, Input::Timeout));
         }
     }

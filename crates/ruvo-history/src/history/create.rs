@@ -18,9 +18,9 @@ use crate::membership::{Author, MemberChange, Membership, list_action_roles};
 use crate::merge::{Subject, collect_superseded, derive_id_key};
 use crate::version_vector::subtract;
 use crate::{
-    Action, Content, ConversationId, Header, HistoryError, Identity, Lane, MAX_CONTENT_BYTES, MAX_MEMBER_COUNT,
-    MAX_NAME_BYTES, MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Placement, Position, Record, Removal,
-    Role, StoreError, VersionVector, View, wire,
+    Action, Attachment, Content, ConversationId, Header, HistoryError, Identity, Lane, MAX_CONTENT_BYTES,
+    MAX_MEMBER_COUNT, MAX_NAME_BYTES, MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Placement, Position,
+    Record, Removal, Role, StoreError, VersionVector, View, wire,
 };
 
 /// The heads of a view. Beyond it, a no-op merges them, so that messages do not grow with concurrent changes.
@@ -95,6 +95,17 @@ pub enum Draft {
         /// The messages. Those that are not unread are ignored.
         messages: Vec<Identity>,
     },
+    /// Adds a message whose file is in the object store.
+    SendAttachment {
+        /// The conversation.
+        conversation_id: ConversationId,
+        /// The ID that the message got when its upload began.
+        message_id: OperationId,
+        /// A text.
+        caption: Content,
+        /// The file.
+        attachment: Box<Attachment>,
+    },
     /// Acts in a conversation that this device knows.
     Change {
         /// The conversation.
@@ -115,7 +126,7 @@ pub enum Change {
     Edit {
         /// The message.
         message_id: OperationId,
-        /// The new content. Without a `relates_to`, it keeps the message's.
+        /// The new content. Without a `relates_to`, it keeps the message's. A text keeps the attachment, as its caption.
         content: Content,
     },
     /// Deletes an undeleted message of the local account, even a voided or pruned one, or after it left the group.
@@ -219,6 +230,7 @@ impl History<'_> {
             | Draft::RevealOperation { conversation_id, .. }
             | Draft::SupplementMessages { conversation_id }
             | Draft::MarkMessagesRead { conversation_id, .. }
+            | Draft::SendAttachment { conversation_id, .. }
             | Draft::Change { conversation_id, .. } => {
                 (conversation_id, self.load_conversation(conversation_id)?.state.decode_direct_peer()?)
             }
@@ -261,6 +273,10 @@ impl<R: Rng> Builder<'_, '_, R> {
             Draft::MarkMessagesRead { conversation_id, messages } => {
                 let dots = self.history.list_unread_dots(conversation_id, &messages)?;
                 self.add_markers(&dots)
+            }
+            Draft::SendAttachment { message_id, caption, attachment, .. } => {
+                self.created.operation_id = message_id;
+                self.add_content(self.build_payload(Lane::Message, Action::Message), None, &caption, Some(&attachment))
             }
             Draft::Change { change, .. } => self.add_change(change),
         }
@@ -379,11 +395,11 @@ impl<R: Rng> Builder<'_, '_, R> {
     fn add_change(&mut self, change: Change) -> Result<(), HistoryError> {
         match change {
             Change::Send(content) => {
-                self.add_content(self.build_payload(Lane::Message, Action::Message), None, &content)
+                self.add_content(self.build_payload(Lane::Message, Action::Message), None, &content, None)
             }
             Change::SendSilent(content) => {
                 let payload = Payload { is_silent: true, ..self.build_payload(Lane::Message, Action::Message) };
-                self.add_content(payload, None, &content)
+                self.add_content(payload, None, &content, None)
             }
             Change::Edit { message_id, content } => self.edit_message(message_id, content),
             Change::Delete { message_id } => self.delete_message(message_id),
@@ -409,9 +425,9 @@ impl<R: Rng> Builder<'_, '_, R> {
         let copies = self.list_own_copies(message_id)?;
         let record = copies.iter().find(|record| record.resolution.status.is_displayed());
         let record = record.ok_or(HistoryError::UnknownMessage { message_id })?;
-        if content.relates_to.is_none() {
-            content.relates_to = self.history.build_message(record)?.content.and_then(|shown| shown.relates_to);
-        }
+        let shown = self.history.build_message(record)?;
+        content.relates_to = content.relates_to.or(shown.content.and_then(|shown| shown.relates_to));
+        let attachment = shown.attachment.filter(|_| content.as_text().is_some());
         let original = &record.header.payload;
         let target = original.identity;
         let mut edits = self.history.load_subject(&Subject::from_message(original.conversation_id, target))?;
@@ -426,7 +442,7 @@ impl<R: Rng> Builder<'_, '_, R> {
         let payload = self.build_payload(Lane::Message, Action::Edit { target, supersedes });
         let headers = copies.iter().chain([record]).map(|copy| &*copy.header);
         let widest_copy = self.load_membership()?.find_widest_copy(headers).unwrap_or(&record.header);
-        self.add_content(payload, widest_copy.payload.audience.first(), &content)
+        self.add_content(payload, widest_copy.payload.audience.first(), &content, attachment.as_ref())
     }
 
     /// Adds a delete for each audience to which a copy of the message was sent.
@@ -449,12 +465,16 @@ impl<R: Rng> Builder<'_, '_, R> {
         payload: Payload,
         target_view: Option<&View>,
         content: &Content,
+        attachment: Option<&Attachment>,
     ) -> Result<(), HistoryError> {
         check_limit("content_bytes", content.body.len(), MAX_CONTENT_BYTES)?;
         check_limit("content_type_bytes", content.content_type.len(), MAX_NAME_BYTES)?;
         let mut salt = [0; 16];
         self.rng.fill_bytes(&mut salt);
-        let content = content.encode(salt);
+        let content = match attachment {
+            Some(attachment) => attachment.encode_content(content, payload.identity.id),
+            None => content.encode(salt),
+        };
         let mut payload = self.authorize(payload)?;
         payload.content_hash = Some(Content::compute_hash(&content));
         if let Some(view) = target_view.filter(|view| !payload.audience.contains(view))

@@ -8,10 +8,10 @@ use ruvo_protocol::AccountId;
 
 use super::state::decode_state;
 use super::{History, StateScope};
-use crate::merge::Subject;
+use crate::merge::{Subject, derive_id_key};
 use crate::{
-    Action, Content, ConversationId, Direction, HistoryError, Identity, Lane, Operation, OperationHandle, OperationId,
-    Position, Record, Status, StoreError, compute_hash, wire,
+    Action, Attachment, Content, ConversationId, Direction, HistoryError, Identity, Lane, Operation, OperationHandle,
+    OperationId, Position, Record, Status, StoreError, compute_hash, wire,
 };
 
 /// A conversation's entry in a list.
@@ -53,6 +53,8 @@ pub struct Message {
     pub time_ms: Option<u64>,
     /// The latest revision, or `None` if the message is deleted.
     pub content: Option<Content>,
+    /// The file of the latest revision. `content` is then its caption.
+    pub attachment: Option<Attachment>,
     /// Whether `content` comes from an edit.
     pub is_edited: bool,
     /// Whether the message counts as unread.
@@ -144,6 +146,23 @@ impl History<'_> {
         Ok(record.map(|record| self.build_message(record)).transpose()?)
     }
 
+    /// Returns the displayed messages with `message_id`, in display order. Only a dishonest member reuses another's ID.
+    pub fn list_message_identities(
+        &self,
+        id: ConversationId,
+        message_id: OperationId,
+    ) -> Result<Vec<Identity>, HistoryError> {
+        let mut records = self.store.list_by_subject(derive_id_key(message_id))?;
+        records.retain(|record| {
+            let payload = &record.header.payload;
+            record.resolution.status.is_displayed()
+                && payload.conversation_id == id
+                && payload.identity.id == message_id
+        });
+        records.sort_by_key(Record::position);
+        Ok(records.iter().map(|record| record.header.payload.identity).collect())
+    }
+
     /// Returns a register's value, or `None` if it was never written.
     pub fn get_state(
         &self,
@@ -209,12 +228,15 @@ impl History<'_> {
             _ => None,
         };
         let content = revision.map(|revision| self.load_content(&revision)).transpose()?.flatten();
+        let (content, attachment) =
+            content.map(Attachment::decode_content).transpose().map_err(StoreError::new)?.unzip();
         Ok(Message {
             id: header.payload.identity.id,
             author: header.payload.identity.author,
             position: record.position(),
             time_ms: header.time_ms(),
-            content: content.map(Content::decode).transpose().map_err(StoreError::new)?,
+            content,
+            attachment: attachment.flatten(),
             is_edited: resolution.status == Status::Edited,
             is_unread: self.is_unread(header.payload.conversation_id, header.dot(), resolution)?,
             is_silent: resolution.is_silent,

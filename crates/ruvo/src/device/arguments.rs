@@ -20,9 +20,9 @@ pub struct DeviceArguments {
     /// Store the operation without connecting. A later command uploads it.
     #[arg(long, global = true)]
     pub offline: bool,
-    /// How long to wait for the directory and the relay.
-    #[arg(long, global = true, default_value = "30s", value_parser = humantime::parse_duration)]
-    pub timeout: Duration,
+    /// How long to wait for the directory and the relay. The default is 30s, which each transferred chunk of a file restarts.
+    #[arg(long, global = true, value_parser = humantime::parse_duration)]
+    pub timeout: Option<Duration>,
     #[command(subcommand)]
     pub command: DeviceCommand,
 }
@@ -107,6 +107,8 @@ pub enum DeviceCommand {
         #[arg(long)]
         audit: bool,
     },
+    /// Download and verify a message's file. After an interruption, the command resumes.
+    DownloadFile(DownloadArguments),
     /// Stay connected, and print each message when it arrives or changes. With --json, print one value per line.
     Watch(WatchArguments),
     /// Print the number that you and another user compare to verify each other's devices.
@@ -158,7 +160,13 @@ pub enum ChangeCommand {
         #[arg(long)]
         silent: bool,
     },
-    /// Replace the content of one of the account's messages.
+    /// Send a file of at most 100 MiB. After an interruption, any later command resumes the upload.
+    SendFile {
+        conversation_id: ConversationId,
+        #[command(flatten)]
+        file: FileArguments,
+    },
+    /// Replace the content of one of the account's messages, or the caption of its file.
     Edit {
         conversation_id: ConversationId,
         message_id: OperationId,
@@ -234,6 +242,34 @@ pub struct ContentArguments {
     /// The message that this one answers or reacts to.
     #[arg(long, value_name = "AUTHOR/MESSAGE_ID", value_parser = parse_message_reference)]
     pub relates_to: Option<Identity>,
+}
+
+#[derive(Args)]
+pub struct FileArguments {
+    pub path: PathBuf,
+    /// The name that recipients see. The default is the last component of PATH.
+    #[arg(long, allow_hyphen_values = true)]
+    pub name: Option<String>,
+    /// The default follows from the name's extension.
+    #[arg(long)]
+    pub media_type: Option<String>,
+    /// The message's text.
+    #[arg(long, default_value = "", hide_default_value = true, allow_hyphen_values = true)]
+    pub caption: String,
+    /// The message that this one answers.
+    #[arg(long, value_name = "AUTHOR/MESSAGE_ID", value_parser = parse_message_reference)]
+    pub relates_to: Option<Identity>,
+}
+
+#[derive(Args)]
+pub struct DownloadArguments {
+    pub conversation_id: ConversationId,
+    pub message_id: OperationId,
+    /// The file to create or replace. It changes only once the whole download is verified.
+    pub path: PathBuf,
+    /// The message's author, in case several have used its ID.
+    #[arg(long, value_name = "ACCOUNT_ID")]
+    pub author: Option<AccountId>,
 }
 
 #[derive(Args)]

@@ -1,25 +1,36 @@
-//! Lets other commands use a directory while `watch` runs on it. Each holds a shared lock on one file, and `watch`
-//! closes the device for as long as any does.
+//! Lets other commands use a directory while `watch` or a transfer runs on it. Each holds a shared lock on one file, and
+//! `watch` closes the device for as long as any does. A second file does the same for the commands that a transfer yields to.
 
 use std::fs::{File, TryLockError};
 use std::io;
 use std::path::Path;
 
-const FILE_NAME: &str = "command-lock";
+/// Which commands hold a lock.
+#[derive(Clone, Copy)]
+pub enum LockScope {
+    /// All but `watch`.
+    AllCommands,
+    /// All but `watch`, `send-file` and `download-file`.
+    ShortCommands,
+}
 
 /// The open file. Dropping it releases its lock.
 pub struct CommandLock(File);
 
 impl CommandLock {
-    pub fn open(directory: &Path) -> io::Result<Self> {
+    pub fn open(directory: &Path, scope: LockScope) -> io::Result<Self> {
+        let name = match scope {
+            LockScope::AllCommands => "command-lock",
+            LockScope::ShortCommands => "short-command-lock",
+        };
         let mut options = File::options();
         std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-        options.create(true).append(true).open(directory.join(FILE_NAME)).map(Self)
+        options.create(true).append(true).open(directory.join(name)).map(Self)
     }
 
-    /// Tells `watch` that this command needs the device.
-    pub fn announce_command(directory: &Path) -> io::Result<Self> {
-        let lock = Self::open(directory)?;
+    /// Tells those that yield to `scope` that this command needs the device.
+    pub fn announce_command(directory: &Path, scope: LockScope) -> io::Result<Self> {
+        let lock = Self::open(directory, scope)?;
         lock.0.lock_shared().map(|()| lock)
     }
 

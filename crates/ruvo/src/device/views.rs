@@ -32,6 +32,7 @@ pub struct MessageView {
     pub text: Option<String>,
     pub edited: bool,
     pub deleted: bool,
+    attachment: Option<AttachmentView>,
     #[serde(skip_serializing_if = "Option::is_none")]
     content_type: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -49,6 +50,13 @@ pub struct MessageView {
     /// Shown only in the text form.
     #[serde(skip)]
     time_ms: Option<u64>,
+}
+
+#[derive(Clone, PartialEq, Hash, Serialize)]
+struct AttachmentView {
+    name: String,
+    size_bytes: u64,
+    media_type: String,
 }
 
 impl HistoryView {
@@ -142,6 +150,11 @@ impl From<&Message> for MessageView {
             text: content.map(|content| String::from_utf8_lossy(&content.body).into_owned()),
             edited: message.is_edited,
             deleted: content.is_none(),
+            attachment: message.attachment.as_ref().map(|attachment| AttachmentView {
+                name: attachment.name.clone(),
+                size_bytes: attachment.size_bytes,
+                media_type: attachment.media_type.clone(),
+            }),
             content_type: content
                 .map(|content| &content.content_type)
                 .filter(|name| *name != Content::TEXT_TYPE)
@@ -174,9 +187,14 @@ impl fmt::Display for HistoryView {
 
 impl fmt::Display for MessageView {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.text {
-            Some(text) => write!(formatter, "{}", Quoted(text))?,
-            None => write!(formatter, "(deleted)")?,
+        if let Some(AttachmentView { name, size_bytes, .. }) = &self.attachment {
+            write!(formatter, "(file {}, {})", Quoted(name), indicatif::HumanBytes(*size_bytes))?;
+        }
+        match (&self.text, &self.attachment) {
+            (Some(text), Some(_)) if text.is_empty() => {}
+            (Some(text), Some(_)) => write!(formatter, " {}", Quoted(text))?,
+            (Some(text), None) => write!(formatter, "{}", Quoted(text))?,
+            (None, _) => write!(formatter, "(deleted)")?,
         }
         let labels = [
             (self.silent, " (silent)"),

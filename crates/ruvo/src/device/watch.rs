@@ -9,7 +9,7 @@ use ruvo_client::{ChangeCursor, Client, ConversationId, Error, Event, Identity, 
 use serde::Serialize;
 
 use super::arguments::WatchArguments;
-use super::command_lock::CommandLock;
+use super::command_lock::{CommandLock, LockScope};
 use super::line_writer::LineWriter;
 use super::views::MessageView;
 use super::{Invocation, print_warning};
@@ -73,7 +73,7 @@ pub(super) fn watch_device(invocation: &Invocation, arguments: WatchArguments) -
 impl Watcher {
     /// Follows the events, and closes the device while another command needs it or the reader is far behind.
     fn share_device(&mut self, invocation: &Invocation, mut client: Client) -> Result<(), Failure> {
-        let lock = CommandLock::open(&invocation.store.directory)?;
+        let lock = CommandLock::open(&invocation.store.directory, LockScope::AllCommands)?;
         while self.follow_events(&client, &lock)?.is_continue() {
             self.cursor = client.create_change_cursor()?;
             drop(client);

@@ -1,5 +1,6 @@
 //! The results, errors and exit codes of `ruvo device` and `ruvo demo`.
 
+mod files;
 mod results;
 
 use std::io::{BufRead, BufReader, Write};
@@ -114,8 +115,8 @@ fn conversation_commands_have_their_documented_results() {
 
     let history = friend.run(&["history", id]);
     let expected_messages = json!([
-        {"message_id": first_id, "author": account_id, "text": "edited", "edited": true, "deleted": false},
-        {"message_id": second_id, "author": account_id, "text": null, "edited": false, "deleted": true},
+        {"message_id": first_id, "author": account_id, "text": "edited", "edited": true, "deleted": false, "attachment": null},
+        {"message_id": second_id, "author": account_id, "text": null, "edited": false, "deleted": true, "attachment": null},
     ]);
     assert_eq!(
         history,

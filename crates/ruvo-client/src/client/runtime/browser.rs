@@ -87,3 +87,9 @@ pub(in crate::client) async fn yield_now() {
     // The promise never rejects.
     let _ = SendWrapper::new(JsFuture::from(queue_task())).await;
 }
+
+/// Runs `job` after the tasks that the event loop has queued, so that a series of jobs delays no call for long.
+pub(crate) async fn run_blocking<T>(job: impl FnOnce() -> T) -> T {
+    yield_now().await;
+    job()
+}

@@ -1,4 +1,4 @@
-//! The runtime on an operating system: a thread for each connection, and shared threads for timers and decryption.
+//! The runtime on an operating system: a thread for each connection, and shared threads for timers, decryption and transfers.
 
 use std::cell::Cell;
 use std::pin::pin;
@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 pub(in crate::client) use tokio::task::yield_now;
 
-use super::{BoxFuture, Transport, await_with_timeout};
+use super::{BoxFuture, HttpRequest, HttpResponse, Transport, await_with_timeout};
 use crate::device::{DecryptedBatch, DecryptionJob, get_thread_pool};
 use crate::{Error, ProcessId, Result};
 
@@ -22,6 +22,8 @@ use crate::{Error, ProcessId, Result};
 pub trait Executor {
     /// Replaces TLS and WebSocket.
     fn create_transport(&self) -> Box<dyn Transport>;
+    /// Replaces HTTP. The error says why there is no response.
+    fn send_http_request(&self, request: HttpRequest) -> BoxFuture<Result<HttpResponse, String>>;
     /// Replaces a thread.
     fn spawn(&self, future: BoxFuture);
     /// Replaces a timer.
@@ -37,6 +39,10 @@ thread_local! {
 /// Makes the calling thread's clients use `executor`.
 pub fn set_thread_executor(executor: &'static dyn Executor) {
     EXECUTOR.set(Some(executor));
+}
+
+pub(super) fn get_thread_executor() -> Option<&'static dyn Executor> {
+    EXECUTOR.get()
 }
 
 /// A future that runs beside its caller.
@@ -112,28 +118,73 @@ pub async fn sleep(duration: Duration) {
         return;
     }
     let timer = EXECUTOR.get().map(|executor| executor.sleep(duration)).unwrap_or_else(|| {
-        let runtime = get_timer_runtime();
+        let runtime = TIMER_THREAD.get_runtime();
         let _context = runtime.enter();
         Box::pin(tokio::time::sleep(duration))
     });
     timer.await;
 }
 
-/// Returns the runtime whose thread wakes the process's waiting calls. The child of a `fork` gets its own.
-fn get_timer_runtime() -> &'static Handle {
-    static RUNTIME: Mutex<Option<(ProcessId, &Handle)>> = Mutex::new(None);
-    let mut slot = RUNTIME.lock();
-    slot.take_if(|(process_id, _)| !process_id.is_current());
-    let start_runtime = || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-        let handle = runtime.handle().clone();
-        let builder = std::thread::Builder::new().name("ruvo-timer".to_owned());
-        builder.spawn(move || runtime.block_on(std::future::pending::<()>())).map(|_| Box::new(handle))
-    };
-    slot.get_or_insert_with(|| {
-        (ProcessId::current(), Box::leak(start_runtime().expect("the process can start threads")))
-    })
-    .1
+/// Runs `job`, which computes or waits for a disk, on another thread. It works on any executor.
+pub(crate) async fn run_blocking<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> T {
+    if EXECUTOR.get().is_some() {
+        job()
+    } else {
+        AbortGuard(TRANSFER_THREAD.get_runtime().spawn_blocking(job)).join().await
+    }
+}
+
+/// Runs `future`, which needs tokio's sockets, until it completes or the result is dropped. It works on any executor.
+pub(super) async fn run_on_transfer_thread<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> T {
+    AbortGuard(TRANSFER_THREAD.get_runtime().spawn(future)).join().await
+}
+
+struct AbortGuard<T>(tokio::task::JoinHandle<T>);
+
+impl<T> AbortGuard<T> {
+    async fn join(mut self) -> T {
+        (&mut self.0).await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+}
+
+impl<T> Drop for AbortGuard<T> {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+/// Wakes the process's waiting calls.
+static TIMER_THREAD: SharedThread = SharedThread { name: "ruvo-timer", has_sockets: false, runtime: Mutex::new(None) };
+/// Has the process's connections to object stores, and starts the threads of [`run_blocking`].
+static TRANSFER_THREAD: SharedThread =
+    SharedThread { name: "ruvo-transfer", has_sockets: true, runtime: Mutex::new(None) };
+
+/// A thread with a runtime, which starts at its first use. The child of a `fork` gets its own.
+struct SharedThread {
+    name: &'static str,
+    has_sockets: bool,
+    runtime: Mutex<Option<(ProcessId, &'static Handle)>>,
+}
+
+impl SharedThread {
+    fn get_runtime(&self) -> &'static Handle {
+        let mut slot = self.runtime.lock();
+        slot.take_if(|(process_id, _)| !process_id.is_current());
+        let start_runtime = || {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            if self.has_sockets {
+                builder.enable_io();
+            }
+            let runtime = builder.thread_name(self.name).enable_time().build()?;
+            let handle = runtime.handle().clone();
+            let builder = std::thread::Builder::new().name(self.name.to_owned());
+            builder.spawn(move || runtime.block_on(std::future::pending::<()>())).map(|_| Box::new(handle))
+        };
+        slot.get_or_insert_with(|| {
+            (ProcessId::current(), Box::leak(start_runtime().expect("the process can start threads")))
+        })
+        .1
+    }
 }
 
 /// Blocks the thread until `future` completes. The thread may belong to a tokio runtime.

@@ -55,6 +55,8 @@ pub enum FailureReason {
     Cancelled,
     #[error("its stored content was damaged before it was sent")]
     Damaged,
+    #[error("this device is a restored copy, and the original may have sent the file already")]
+    Restored,
 }
 
 impl FailureReason {
@@ -77,6 +79,7 @@ impl FailureReason {
             Self::Refused => "refused",
             Self::Cancelled => "operation_cancelled",
             Self::Damaged => "corrupt_store",
+            Self::Restored => "restored_upload",
         }
     }
 }
@@ -101,7 +104,7 @@ pub(super) fn record_update_failures(
 }
 
 /// Returns what the app is told about an operation or an intent that the history refuses at its upload.
-pub(super) fn classify_failure(context: &Context, id: ConversationId, error: &HistoryError) -> Result<FailureReason> {
+pub fn classify_failure(context: &Context, id: ConversationId, error: &HistoryError) -> Result<FailureReason> {
     Ok(match *error {
         HistoryError::NotMember { account_id, .. } if account_id == context.account_id() => FailureReason::NotMember,
         HistoryError::NotAdmin { account_id, .. } if account_id == context.account_id() => FailureReason::NotAdmin,
@@ -214,7 +217,7 @@ pub fn record_shared_failure(context: &mut Context, payload: &Payload) -> Result
 }
 
 /// Reports `failure` once. `position` is the operation's entry in the outbox, if it has one.
-fn record_failure(context: &mut Context, failure: FailedOperation, position: Option<i64>) -> Result<()> {
+pub fn record_failure(context: &mut Context, failure: FailedOperation, position: Option<i64>) -> Result<()> {
     if context.store.failures().insert(&failure, position)? {
         context.counters.failed_count += 1;
         context.events.push(Event::OperationFailed(failure));

@@ -26,8 +26,8 @@ use backfills::Backfills;
 pub use backfills::discard_keys_of_erased_operations;
 pub use completion::handle_send_completion;
 pub use failures::{
-    FailedOperation, FailureReason, list_failed_operations, record_shared_failure, record_voided_operations,
-    withdraw_failures,
+    FailedOperation, FailureReason, classify_failure, list_failed_operations, record_failure, record_shared_failure,
+    record_voided_operations, withdraw_failures,
 };
 pub use holds::{HeldOperation, HoldReason, cancel_held_operations, find_hold_reason, list_held_operations};
 use key_waits::KeyWaits;
@@ -149,7 +149,7 @@ impl Outbox {
         sync.accept_members(context, conversation_id)?;
         let operation_id = load_header(context, first_entry.handle)?.payload.identity.id;
         let positions = first_entry.position..context.store.outbox().find_last_position()? + 1;
-        Ok(Receipt { conversation_id, operation_id, positions, is_one_conversation: true, is_private: false })
+        Ok(Receipt { positions, is_one_conversation: true, ..Receipt::new(conversation_id, operation_id) })
     }
 }
 
@@ -185,6 +185,7 @@ fn append_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resul
             | Draft::CreateGroup { .. }
             | Draft::CreateLoggedGroup { .. }
             | Draft::MarkMessagesRead { .. }
+            | Draft::SendAttachment { .. }
             | Draft::Change { .. }
     );
     let (created, refusal) = context
@@ -208,7 +209,7 @@ fn append_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resul
     let positions = end_position - created.handles.len() as i64 - i64::from(created.is_intent)..end_position;
     let Created { conversation_id, operation_id, .. } = created;
     let is_private = prerequisite == Prerequisite::None;
-    Ok((Receipt { conversation_id, operation_id, positions, is_one_conversation: false, is_private }, refusal))
+    Ok((Receipt { positions, is_private, ..Receipt::new(conversation_id, operation_id) }, refusal))
 }
 
 /// Before an admin gives up its role, removes the deleted and unknown accounts besides `named_ids`, which could otherwise succeed it.
@@ -329,7 +330,7 @@ fn select_prerequisite(draft: &Draft) -> Prerequisite {
         Draft::CreateGroup { .. } | Draft::Change { change: Change::Delete { .. }, .. } => {
             Prerequisite::EarlierOperations
         }
-        Draft::Change { .. } => Prerequisite::Membership,
+        Draft::Change { .. } | Draft::SendAttachment { .. } => Prerequisite::Membership,
         // The device's own drafts repair gaps, so a gap must not hold them.
         _ => Prerequisite::Mailbox,
     }

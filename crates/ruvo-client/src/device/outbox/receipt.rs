@@ -22,24 +22,38 @@ pub struct Receipt {
     /// Whether the call concerns only the private lane, which no hold delays.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_private: bool,
+    /// The messages that enter the outbox only after the upload of their files.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) uploads: Vec<(ConversationId, OperationId)>,
 }
 
 impl Receipt {
+    /// Returns a receipt that covers nothing.
+    pub(in crate::device) fn new(conversation_id: ConversationId, operation_id: OperationId) -> Self {
+        let uploads = Vec::new();
+        Self { conversation_id, operation_id, positions: 0..0, is_one_conversation: false, is_private: false, uploads }
+    }
+
+    pub(in crate::device) fn from_upload(conversation_id: ConversationId, message_id: OperationId) -> Self {
+        Self { uploads: vec![(conversation_id, message_id)], ..Self::new(conversation_id, message_id) }
+    }
+
     /// Whether the call changed nothing, such as a read marker without an unread message. An earlier operation with the
     /// same effect may still be pending, so such a receipt is acknowledged once the conversation's earlier ones are.
     pub fn is_empty(&self) -> bool {
-        self.positions.is_empty()
+        self.positions.is_empty() && self.uploads.is_empty()
     }
 
     /// Returns a receipt that also covers the operations of `other`, and those submitted between the two.
     #[must_use]
     pub fn merge(self, other: &Self) -> Self {
-        let positions = match (self.is_empty(), other.is_empty()) {
+        let positions = match (self.positions.is_empty(), other.positions.is_empty()) {
             (true, _) => other.positions.clone(),
             (_, true) => self.positions,
             _ => self.positions.start.min(other.positions.start)..self.positions.end.max(other.positions.end),
         };
-        Self { positions, is_one_conversation: false, is_private: self.is_private && other.is_private, ..self }
+        let (is_private, uploads) = (self.is_private && other.is_private, [&self.uploads[..], &other.uploads].concat());
+        Self { positions, is_one_conversation: false, is_private, uploads, ..self }
     }
 
     /// Whether the relay has acknowledged all of its operations. Fails if one of them has failed.
@@ -58,6 +72,13 @@ impl Receipt {
         }
         if let Some(failure) = failure.or(own_failure) {
             return Err(Error::OperationFailed(failure));
+        }
+        for &(conversation_id, message_id) in &self.uploads {
+            if let Some(failure) = store.failures().find(conversation_id, message_id)? {
+                return Err(Error::OperationFailed(failure));
+            } else if store.attachments().is_upload_pending(message_id)? {
+                return Ok(false);
+            }
         }
         let is_pending = if self.is_empty() || self.is_one_conversation {
             outbox.has_entry_before(self.positions.end, self.conversation_id, self.is_private)?

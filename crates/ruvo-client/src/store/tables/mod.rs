@@ -1,5 +1,6 @@
 //! Typed access to the device's tables. Each is reached through a method of [`Store`](super::Store).
 
+pub mod attachments;
 pub mod backfills;
 pub mod conversation_gaps;
 pub mod deferred_envelopes;
