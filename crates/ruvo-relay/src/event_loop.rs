@@ -64,8 +64,12 @@ impl EventLoop {
     pub fn run(&mut self) -> Result<(), RelayError> {
         let mut events = TransportEvents::default();
         let (mut now, mut read_time) = (Now::read_system_clocks(), Duration::ZERO);
+        let mut needs_full_round = true;
         loop {
-            self.node.run_round(&mut self.runtime, now)?;
+            match needs_full_round || self.shutdown_deadline.is_some() {
+                true => self.node.run_round(&mut self.runtime, now)?,
+                false => self.node.run_replication_round(&mut self.runtime, now)?,
+            }
             self.runtime.transport.flush();
             if self.is_load_required {
                 return Err(RelayError::LoadRequired);
@@ -99,11 +103,14 @@ impl EventLoop {
             if interval >= MIN_LOGGED_DELAY {
                 tracing::warn!(?interval, ?round_time, "the event loop was delayed");
             }
-            self.handle_inputs(&mut events, now);
+            needs_full_round = self.handle_inputs(&mut events, now);
         }
     }
 
-    fn handle_inputs(&mut self, events: &mut TransportEvents, now: Now) {
+    /// Returns whether there were other inputs than peers' frames and jobs' results.
+    fn handle_inputs(&mut self, events: &mut TransportEvents, now: Now) -> bool {
+        let mut has_other_input =
+            !events.devices.is_empty() || events.peers.iter().any(|(_, event)| !matches!(event, PeerEvent::Frame(_)));
         while let Some(result) = self.runtime.jobs.poll_result() {
             self.node.handle_job_result(result, now);
         }
@@ -131,6 +138,7 @@ impl EventLoop {
             }
         }
         while let Ok(message) = self.control_receiver.try_recv() {
+            has_other_input = true;
             match message {
                 ControlMessage::Admin(AdminRequest::InspectAccount { account_id }, sender) => {
                     let job = self.node.inspect_account(account_id);
@@ -163,6 +171,7 @@ impl EventLoop {
                 ControlMessage::Shutdown => self.begin_shutdown("a signal", now),
             }
         }
+        has_other_input
     }
 
     fn begin_shutdown(&mut self, cause: &str, now: Now) {

@@ -33,6 +33,8 @@ use crate::{ConfigError, RelayConfig, TlsConfigError};
 const DISK_SPACE_INTERVAL: Duration = Duration::from_millis(25);
 /// One in this many readings is reported, and any that is an eighth below the last report. The node tells its peers of each.
 const ROUNDS_PER_SPACE_REPORT: u64 = 20;
+/// No disk fills an eighth of this much free space between two reports, so the readings between them are skipped.
+const MIN_AMPLE_DISK_BYTES: u64 = 32 << 30;
 /// The size of the store is read at one in this many of those intervals.
 const ROUNDS_PER_STORE_SIZE: u64 = 400;
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -298,7 +300,8 @@ fn spawn_load_monitor(
 fn spawn_disk_monitor(data_directory: PathBuf, control_sender: WakingSender<ControlMessage>) -> io::Result<()> {
     spawn_thread("disk-monitor", move || {
         let mut reported_bytes = 0;
-        for round in 0_u64.. {
+        let mut round = 0;
+        loop {
             if round % ROUNDS_PER_STORE_SIZE == 0 {
                 control_sender.send(ControlMessage::StoreSize(read_store_size(&data_directory)));
             }
@@ -311,7 +314,10 @@ fn spawn_disk_monitor(data_directory: PathBuf, control_sender: WakingSender<Cont
                 Err(error) if is_due => tracing::warn!(%error, "cannot read the free disk space"),
                 _ => {}
             }
-            std::thread::sleep(DISK_SPACE_INTERVAL);
+            let skips_readings = is_due && reported_bytes >= MIN_AMPLE_DISK_BYTES;
+            let round_count = if skips_readings { ROUNDS_PER_SPACE_REPORT } else { 1 };
+            std::thread::sleep(DISK_SPACE_INTERVAL * round_count as u32);
+            round += round_count;
         }
     })
 }

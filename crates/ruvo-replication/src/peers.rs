@@ -36,6 +36,11 @@ pub(crate) struct Peers {
 struct Peer {
     /// Emptied at least every [`HEARTBEAT_TICKS`].
     messages: Vec<ShardMessage>,
+    /// Deferred entries and their commits. They would cost the peer a WAL sync and this node an answer, so they join `messages`
+    /// only for an urgent message of their shard, or after [`HEARTBEAT_TICKS`].
+    deferred_entries: Vec<ShardMessage>,
+    /// The ticks for which `deferred_entries` has not been empty.
+    deferred_ticks: u32,
     is_due: bool,
     /// The ticks since it was last sent a message.
     idle_ticks: u32,
@@ -65,6 +70,19 @@ struct Peer {
 }
 
 impl Peer {
+    fn queue_message(&mut self, message: ShardMessage) {
+        if matches!(message.body, Some(Body::Heartbeat(_))) {
+            self.heartbeat_age_ticks = Some(0);
+        }
+        self.messages.push(message);
+    }
+
+    /// Queues all deferred entries, which then share one sync.
+    fn release_entries(&mut self) {
+        self.messages.append(&mut self.deferred_entries);
+        self.deferred_ticks = 0;
+    }
+
     /// A reason of a later release becomes the default one.
     fn get_reported_reason(&self) -> Option<WithdrawalReason> {
         self.fitness?.withdrawal_reason.map(|reason| reason.try_into().unwrap_or_default())
@@ -87,18 +105,24 @@ impl Peers {
 
     /// Queues `message` for the next flush.
     pub fn send_message(&mut self, node: NodeId, message: ShardMessage) {
-        self.defer_message(node, message);
+        let peer = self.peers.entry(node).or_default();
+        let is_append = matches!(message.body, Some(Body::Append(_)));
+        if is_append || peer.deferred_entries.iter().any(|deferred| deferred.shard == message.shard) {
+            peer.release_entries();
+        }
+        peer.queue_message(message);
         self.mark_due(node);
     }
 
-    /// Queues `message` until there is other traffic for `node`, for at most [`HEARTBEAT_TICKS`].
+    /// Queues `message` for at most [`HEARTBEAT_TICKS`]. Unless it has entries or their commit, other traffic for `node` takes it along.
     pub fn defer_message(&mut self, node: NodeId, message: ShardMessage) {
         let peer = self.peers.entry(node).or_default();
-        if matches!(message.body, Some(Body::Heartbeat(_))) {
-            peer.heartbeat_age_ticks = Some(0);
+        match message.body {
+            Some(Body::Append(_) | Body::CommitNotification(_)) => peer.deferred_entries.push(message),
+            _ => peer.queue_message(message),
         }
-        peer.messages.push(message);
         if !peer.is_member || peer.idle_ticks >= HEARTBEAT_TICKS {
+            peer.release_entries();
             self.mark_due(node);
         }
     }
@@ -111,11 +135,16 @@ impl Peers {
 
     /// Drops the queued messages.
     pub fn discard_messages(&mut self) {
-        self.peers.values_mut().for_each(|peer| peer.messages.clear());
+        for peer in self.peers.values_mut() {
+            peer.release_entries();
+            peer.messages.clear();
+        }
     }
 
     pub fn mark_due_if_waiting(&mut self, node: NodeId) {
-        if self.peers.get(&node).is_some_and(|peer| !peer.messages.is_empty()) {
+        let Some(peer) = self.peers.get_mut(&node) else { return };
+        peer.release_entries();
+        if !peer.messages.is_empty() {
             self.mark_due(node);
         }
     }
@@ -146,7 +175,13 @@ impl Peers {
             peer.fitness_age_ticks += 1;
             peer.remaining_suspicion_ticks = peer.remaining_suspicion_ticks.saturating_sub(1);
             let needs_probe = peer.is_member && peer.round_trip.tick() && !peer.is_disconnected;
-            let is_due = needs_probe || (peer.idle_ticks >= HEARTBEAT_TICKS && !peer.messages.is_empty());
+            peer.deferred_ticks += u32::from(!peer.deferred_entries.is_empty());
+            let has_due_entries = peer.deferred_ticks >= HEARTBEAT_TICKS;
+            if has_due_entries || peer.idle_ticks >= HEARTBEAT_TICKS {
+                peer.release_entries();
+            }
+            let is_due =
+                needs_probe || has_due_entries || (peer.idle_ticks >= HEARTBEAT_TICKS && !peer.messages.is_empty());
             if is_due && !std::mem::replace(&mut peer.is_due, true) {
                 self.due_nodes.push(node);
             }

@@ -40,6 +40,8 @@ pub struct Node {
     devices: Devices,
     /// The first error outside `flush`, which the next `flush` returns.
     failure: Option<StorageError>,
+    /// Whether a peer's message, a job's result or an event since the last full round has concerned more than replication.
+    needs_full_round: bool,
     next_tick_at: Instant,
     /// When timers last ran.
     last_timeout_at: Instant,
@@ -88,6 +90,7 @@ impl Node {
             devices: Devices::new(&mut context),
             context,
             failure: None,
+            needs_full_round: true,
             next_tick_at: now.instant,
             last_timeout_at: now.instant,
             shard_events: Vec::new(),

@@ -81,6 +81,8 @@ impl Node {
     }
 
     pub(super) fn handle_peer_message(&mut self, source: NodeId, kind: Kind) {
+        // A submission has a deadline of its own.
+        self.needs_full_round |= !matches!(kind, Kind::Replication(_) | Kind::Submit(_));
         match kind {
             // After a restart without the ID, the node could carry these entries into another bootstrap.
             Kind::Replication(_) if self.control.durable_bootstrap_id() != self.context.output.bootstrap_id => {}

@@ -15,6 +15,7 @@ use crate::shards::ReadWaiter;
 impl Node {
     pub(super) fn handle_replication_events(&mut self) -> Result<(), StorageError> {
         while let Some(event) = self.context.replication.poll_event() {
+            self.needs_full_round |= !matches!(event, Event::SendToPeer { .. } | Event::RunJob(_));
             if matches!(
                 event,
                 Event::StateLoaded { .. } | Event::ConfigurationChanged { .. } | Event::ReplicaRemoved { .. }

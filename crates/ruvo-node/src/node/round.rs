@@ -23,6 +23,11 @@ impl Node {
         self.start_append(now)?;
         self.execute_effects(runtime);
         self.flush(now)?;
+        self.needs_full_round = false;
+        self.finish_round(runtime, now)
+    }
+
+    fn finish_round(&mut self, runtime: &mut impl Runtime, now: Now) -> Result<(), NodeError> {
         self.execute_effects(runtime);
         // These writes are half of a round, and the WAL append usually completes during them.
         while runtime.write_to_devices() {
@@ -31,6 +36,23 @@ impl Node {
             }
         }
         Ok(())
+    }
+
+    /// Replaces [`Self::run_round`] if the only inputs were peers' frames and jobs' results. Most such rounds only store or
+    /// acknowledge a leader's entries, so it skips the other steps unless an input or an event needs them.
+    pub fn run_replication_round(&mut self, runtime: &mut impl Runtime, now: Now) -> Result<(), NodeError> {
+        if !self.needs_full_round && self.poll_timeout() > now.instant {
+            self.begin_flush(now)?;
+            self.handle_replication_events()?;
+            self.shards().flush_replication()?;
+            self.handle_replication_events()?;
+            if !self.needs_full_round {
+                self.shards().start_record_loads()?;
+                self.context.output.finish_peer_frames(now.instant);
+                return self.finish_round(runtime, now);
+            }
+        }
+        self.run_round(runtime, now)
     }
 
     /// Handles the result of a job and sends the acknowledgements that it releases, so that no leader waits for this node's
@@ -61,6 +83,7 @@ impl Node {
     /// Handles the result of an [`Effect::RunJob`].
     pub fn handle_job_result(&mut self, result: Result<JobResult, StorageError>, now: Now) {
         self.context.now = now;
+        self.needs_full_round |= !matches!(result, Ok(JobResult(JobOutput::Replication(_))));
         match result {
             Ok(JobResult(JobOutput::Replication(result))) => self.context.replication.handle_job_result(result, now),
             Ok(JobResult(JobOutput::Page { connection_id, page })) => self.devices.add_page(connection_id, page),

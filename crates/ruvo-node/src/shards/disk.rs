@@ -17,6 +17,8 @@ use crate::context::Context;
 use crate::peer_wire::{DiskLevel, peer_message};
 
 const DISK_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// The normal level is repeated at one in this many reports of the free space. Each repetition wakes all replication peers.
+const REPORTS_PER_NORMAL_LEVEL: u64 = 10;
 
 impl Shards {
     pub fn set_disk_level(&mut self, node_id: NodeId, level: DiskLevel) {
@@ -100,7 +102,9 @@ impl ShardsView<'_> {
         budget.min_free_bytes = self.context.options.min_free_disk_bytes.min(total_bytes / 5);
         budget.record_available_bytes(available_bytes, writing_bytes);
         // Every level is repeated: a peer that missed the return to normal would refuse sends forever.
-        if !self.update_disk_level() {
+        let is_due = budget.report_count.is_multiple_of(REPORTS_PER_NORMAL_LEVEL);
+        budget.report_count += 1;
+        if !self.update_disk_level() && (is_due || self.state.disk_levels.contains_key(&self.context.node_id)) {
             self.send_disk_level();
         }
     }

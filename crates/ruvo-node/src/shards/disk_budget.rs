@@ -29,6 +29,8 @@ pub struct DiskBudget {
     pub has_waiting_checkpoint: bool,
     /// The level by which replicas are suspended. It ignores `pending_bytes`, unless `is_memory_exhausted`.
     pub replication_level: DiskLevel,
+    /// The reports of the free space so far.
+    pub report_count: u64,
     /// The most that the group sends since `window_start` can add: the small ones, and the large ones.
     admitted_bytes: [u64; 2],
     window_start: Instant,
@@ -43,6 +45,7 @@ impl DiskBudget {
             is_memory_exhausted: false,
             has_waiting_checkpoint: false,
             replication_level: DiskLevel::Normal,
+            report_count: 0,
             admitted_bytes: [0; 2],
             window_start: now,
         }

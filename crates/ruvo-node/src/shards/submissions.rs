@@ -63,9 +63,12 @@ impl Submissions {
         }
     }
 
-    /// Queues the encoded commands of another node.
+    /// Queues the encoded commands of another node for a led shard.
     pub fn submit_encoded(&mut self, key: RouteKey, commands: &[u8], now: Instant) {
-        if let Some(batch) = self.reserve(key, commands.len(), now) {
+        let queued_bytes = self.queues.get(&key).map_or(0, |queue| queue.total_bytes);
+        let exceeds_entry = queued_bytes + commands.len() > ENTRY_BYTES;
+        let deadline = if exceeds_entry { now } else { self.commit_interval.find_next_commit_time().max(now) };
+        if let Some(batch) = self.reserve(key, commands.len(), deadline) {
             batch.extend_from_slice(commands);
         }
     }

@@ -151,13 +151,18 @@ impl TlsStream {
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }
 
-    /// Registers the socket with a second epoll instance, or ends that.
-    pub fn set_urgent(&self, registry: &Registry, is_urgent: bool) -> io::Result<()> {
+    /// Changes the socket's registration with a second epoll instance from `previous` to `interest`.
+    pub fn set_urgent_interest(
+        &self,
+        registry: &Registry,
+        previous: Option<Interest>,
+        interest: Option<Interest>,
+    ) -> io::Result<()> {
         let mut source = SourceFd(&self.socket.as_raw_fd());
-        if is_urgent {
-            registry.register(&mut source, Token(0), Interest::READABLE | Interest::WRITABLE)
-        } else {
-            registry.deregister(&mut source)
+        match (previous, interest) {
+            (None, Some(interest)) => registry.register(&mut source, Token(0), interest),
+            (_, Some(interest)) => registry.reregister(&mut source, Token(0), interest),
+            (_, None) => registry.deregister(&mut source),
         }
     }
 

@@ -15,6 +15,9 @@ use crate::record::{Checkpoint, ReplicaRecord};
 use crate::state::StateId;
 use crate::{CheckpointBuilder, Configuration, EntryPreparer, Event, LogPosition, StateReader};
 
+/// A follower that serves nobody applies its entries at each tick, or when they reach this size.
+const MAX_LAZY_BYTES: u64 = 64 << 10;
+
 impl LogEntry {
     /// Whether applying the entry emits [`Event::Committed`].
     fn has_commands(&self) -> bool {
@@ -111,6 +114,9 @@ impl Replica {
         context: &mut Context,
         prepare_entry: &mut EntryPreparer<'_>,
     ) -> bool {
+        if self.is_applying_lazily(context) && !self.is_apply_due {
+            return true;
+        }
         let mut unprepared_since = self.unprepared_since.take();
         let is_paused = self.is_apply_paused || self.snapshot_receiver.is_installing();
         let splits = self.find_configuration(self.commit_index()).splits().iter();
@@ -141,12 +147,34 @@ impl Replica {
             self.apply_entry(index, entry, context);
         }
         self.raft.mark_applied(self.applied.position.index);
+        self.is_apply_due = false;
         true
+    }
+
+    /// Whether nothing waits for this replica's state. It then applies in batches, and prepares an entry only when it applies it:
+    /// running that code once for many entries takes far less CPU time than running it with cold caches for each.
+    fn is_applying_lazily(&self, context: &Context) -> bool {
+        let applied = self.applied.position;
+        !self.is_leader()
+            && !self.needs_commit_notification
+            && self.reads.is_idle()
+            && self.unprepared_since.is_none()
+            && !self.is_replay_read_running
+            && self.replayed_entries.is_empty()
+            && !context.is_shutting_down
+            && self.leader().is_some()
+            && self.is_current()
+            && applied.term == self.raft.term()
+            && self.find_configuration(applied.index).version() == self.membership.active.version()
+            && self.log().count_bytes_after(applied.index) < MAX_LAZY_BYTES
     }
 
     /// Passes the entries that have not been applied or announced to `prepare_entry`, up to one flush's worth ahead.
     pub fn announce_new_entries(&mut self, context: &Context, prepare_entry: &mut EntryPreparer<'_>) {
-        if self.is_log_only() {
+        if self.announced_position == self.log().last_position()
+            || self.is_log_only()
+            || self.is_applying_lazily(context)
+        {
             return;
         }
         let (log, applied_index) = (self.raft.log(), self.applied.position.index);

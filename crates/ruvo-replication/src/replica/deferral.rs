@@ -1,7 +1,7 @@
 //! At low rates, a leader sends at once only to the followers that complete a quorum. At any rate, it leaves out a
 //! withdrawn follower.
 //!
-//! The messages for the others wait for the next packet to their node, or until the quorum is late. Packets, not bytes,
+//! The messages for the others wait for up to three ticks, or until the quorum is late. Packets and syncs, not bytes,
 //! are the cost of a small shard. `journal/sparse-traffic.md` has the measurements.
 
 use std::time::{Duration, Instant};
@@ -13,7 +13,7 @@ use super::Replica;
 use crate::context::Context;
 
 /// The entries that a follower may lack before it gets them at once.
-const MAX_DEFERRED_BYTES: u64 = 32 << 10;
+const MAX_DEFERRED_BYTES: u64 = 128 << 10;
 /// Bounds how long a quorum may take before the other followers are asked too.
 const MIN_TIMEOUT: Duration = Duration::from_millis(2);
 const MAX_TIMEOUT: Duration = Duration::from_millis(25);

@@ -81,6 +81,8 @@ pub(crate) struct Replica {
     /// The state after the last event that was polled.
     pub polled: Checkpoint,
     pub is_apply_paused: bool,
+    /// Whether a tick has passed since the replica last applied its committed entries.
+    is_apply_due: bool,
     /// Since when the node has not been ready for the next committed entry.
     pub unprepared_since: Option<Instant>,
     /// The last entry that [`Self::announce_new_entries`] has passed to the node.
@@ -155,6 +157,7 @@ impl Replica {
             applied: checkpoint,
             polled: checkpoint,
             is_apply_paused: false,
+            is_apply_due: false,
             unprepared_since: None,
             announced_position: checkpoint.position,
             checkpoint,
@@ -366,6 +369,7 @@ impl Replica {
         let (index, ticks) = self.commit_wait;
         let is_waiting = index == self.commit_index() && index < self.log().last_index();
         self.commit_wait = (self.commit_index(), if is_waiting { ticks.saturating_add(1) } else { 0 });
+        self.is_apply_due = true;
         self.tick_suspension(context);
         self.tick_restart_check(context);
         self.tick_recovery(context);

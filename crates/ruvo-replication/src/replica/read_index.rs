@@ -49,6 +49,10 @@ impl ReadQueue {
         (self.is_state_verified, self.waiting.verifies_state) = (false, true);
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && self.running.is_none() && self.confirmed.is_empty()
+    }
+
     pub fn running_batch_id(&self) -> Option<u64> {
         self.running.as_ref().map(|batch| batch.batch_id)
     }

@@ -31,6 +31,8 @@ fn voters_that_all_reboot_with_old_disks_start_a_new_epoch() {
     let images = [0, 1, 2].map(|node| cluster.machines[node].disk.save_image());
     run_load(&mut cluster, 5);
     assert_eq!(restart_and_converge(&mut cluster), (0, 25));
+    // The followers have applied at a tick, whose heartbeats would reveal the loss if they were still in flight.
+    cluster.run_for(50);
     reboot_nodes(&mut cluster, &[0, 1, 2]);
     cluster.machines.iter().zip(&images).for_each(|(machine, image)| machine.disk.restore_image(image));
     assert_ne!(restart_and_converge(&mut cluster), (0, 20), "committed entries are lost in the same epoch");

@@ -170,13 +170,15 @@ fn a_slow_follower_delays_one_entry_by_a_short_timeout() {
 fn only_a_follower_that_asks_is_notified_of_commits() {
     // By default, node 2 receives the entries only if the quorum is late.
     let without_deferral = Options { max_deferring_requests_per_tick: 0, ..Options::default() };
-    for (options, expected_counts) in [(Options::default(), 20..=21), (without_deferral, 21..=21)] {
+    for (options, expected_lags) in [(Options::default(), 1..=2), (without_deferral, 1..=1)] {
         let mut cluster = start_cluster(1, options);
         cluster.update_node(1, |process, _| process.replication.set_commit_notification(SHARD, true));
         cluster.run_for(310 - cluster.time_ms % 100);
         run_load(&mut cluster, 2);
-        let applied_counts = [0, 1, 2].map(|node| cluster.get_process(node).shards[&SHARD].history.values.len());
-        assert!(applied_counts[..2] == [22, 22] && expected_counts.contains(&applied_counts[2]), "{applied_counts:?}");
+        assert_eq!([0, 1].map(|node| cluster.get_process(node).shards[&SHARD].history.values.len()), [22, 22]);
+        let commit_indexes =
+            [0, 2].map(|node| cluster.get_process(node).replication.replica_status(SHARD).commit_index);
+        assert!(expected_lags.contains(&(commit_indexes[0] - commit_indexes[1])), "{commit_indexes:?}");
     }
 }
 

@@ -287,7 +287,10 @@ impl Host {
         let excess_inputs = self.cpu.map(|cpu| cpu.take_excess_inputs(&mut process.inputs)).unwrap_or_default();
         let input_time = self.cpu.map(|cpu| cpu.compute_input_time(process.inputs.iter()));
         let node = &mut process.node;
+        let mut needs_full_round = process.is_shutting_down
+            || !process.inputs.iter().all(|input| matches!(input, Input::PeerFrame(..) | Input::JobResult(_)));
         if scheduler.now >= process.next_disk_report_time {
+            needs_full_round = true;
             process.next_disk_report_time = scheduler.now + DISK_REPORT_INTERVAL;
             node.handle_disk_space(self.available_disk_bytes, TOTAL_DISK_BYTES);
             node.handle_store_size(self.store_bytes);
@@ -344,7 +347,10 @@ impl Host {
             let time = scheduler.now + Duration::from_micros(50);
             process.input_alarm.set(time, ClusterTask::RunRound(self.config.node_id), scheduler);
         }
-        node.run_round(&mut runtime, now).inspect_err(record_failure)?;
+        match needs_full_round {
+            true => node.run_round(&mut runtime, now).inspect_err(record_failure)?,
+            false => node.run_replication_round(&mut runtime, now).inspect_err(record_failure)?,
+        }
         // Without a CPU model, a node with a slow disk stands for a busy one, which sheds no load.
         let mut round_time = self.disk_latency.min(Duration::from_millis(5));
         if let Some((cpu, input_time)) = self.cpu.as_mut().zip(input_time) {

@@ -43,8 +43,8 @@ pub struct Link {
     /// Set once this node has sent its hello.
     pub peer_chain: Option<PeerChain>,
     pub is_active: bool,
-    /// Whether its socket is in [`super::Peers::urgent_registry`].
-    pub is_urgent: bool,
+    /// Its socket's registration in [`super::Peers::urgent_registry`].
+    pub urgent_interest: Option<mio::Interest>,
     /// It was reported as disconnected for its silence, but is still open.
     pub is_suspended: bool,
     decoder: FrameDecoder,
@@ -107,7 +107,7 @@ impl Link {
             node_id,
             peer_chain: None,
             is_active: false,
-            is_urgent: false,
+            urgent_interest: None,
             is_suspended: false,
             decoder: FrameDecoder::default(),
             last_progress: None,

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use mio::Registry;
 use mio::event::Event;
+use mio::{Interest, Registry};
 use rustls::server::danger::ClientCertVerifier;
 use ruvo_protocol::{ClusterId, NodeId};
 use slab::Slab;
@@ -283,12 +283,20 @@ impl Peers {
             let peer = link.node_id.filter(|_| link.is_established()).and_then(|node_id| self.peers.get_mut(&node_id));
             let is_on_demand = peer.as_ref().is_some_and(|peer| !peer.is_persistent);
             let is_urgent = peer.is_some() && !is_on_demand;
-            if is_urgent != link.is_urgent && link.stream.set_urgent(&self.urgent_registry, is_urgent).is_ok() {
-                link.is_urgent = is_urgent;
-            }
             let mut empty_queue = FrameQueue::default();
             let queue = peer.map_or(&mut empty_queue, |peer| &mut peer.queue);
             let result = link.flush(queue, &mut self.write_buffers, &self.settings.counters.peer_write_count);
+            // A socket that is writable would be reported again for input that the other epoll instance has reported.
+            let interest = match link.stream.is_writable() {
+                true => is_urgent.then_some(Interest::READABLE),
+                false => is_urgent.then_some(Interest::READABLE | Interest::WRITABLE),
+            };
+            let previous = link.urgent_interest;
+            if interest != previous
+                && link.stream.set_urgent_interest(&self.urgent_registry, previous, interest).is_ok()
+            {
+                link.urgent_interest = interest;
+            }
             self.scan_time = find_earliest([self.scan_time, link.deadline()]);
             match result {
                 Ok(has_more_output) if has_more_output || link.stream.is_readable() => self.activate_link(link_index),
