@@ -5,7 +5,7 @@ use std::time::Instant;
 use ruvo_cluster::LocalNode;
 use ruvo_controller::ShardInfo;
 use ruvo_node::Routing;
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, ShardId};
 
 use crate::fixture::{TIMEOUT, TestCluster, set_small_controller, wait_for_value, wait_until};
 use crate::restarts::Conversation;
@@ -26,6 +26,12 @@ fn start_cluster(routing: Routing, has_partition_proxies: bool) -> TestCluster {
 /// A status query can time out on a busy machine, so it is repeated.
 fn count_relayed_messages(cluster: &TestCluster, index: usize) -> u64 {
     wait_for_value("the node's status", || cluster.get_node_state(index)).counters.relayed_message_count
+}
+
+/// Returns the term in which the node leads `shard_id`, if it does.
+fn get_leader_term(cluster: &TestCluster, index: usize, shard_id: ShardId) -> Option<u64> {
+    let shard = cluster.get_node_state(index)?.shards.into_iter().find(|shard| shard.shard_id == shard_id)?;
+    shard.replica.is_leader.then_some(shard.replica.term)
 }
 
 /// Sends messages to every shard, and returns the node other than the source that relayed the most of them.
@@ -81,18 +87,34 @@ async fn forwards_reach_a_leader_through_its_follower_when_only_their_link_fails
     let cluster = start_cluster(Routing::Direct, true);
     let mut conversation = Conversation::create(&cluster).await;
     conversation.send_messages(10).await;
-    let shares_no_shard = |index: &usize| {
-        cluster
-            .cluster_map()
-            .list_node_groups(NodeId(*index as u32))
-            .all(|group| !group.has_node(NodeId(SOURCE_INDEX as u32)))
-    };
-    // Each of these keeps its followers, so it remains a leader.
-    for leader_index in (0..CLUSTER_SIZE).filter(shares_no_shard).take(2) {
-        cluster.block_links(|from, to| [from, to].contains(&SOURCE_INDEX) && [from, to].contains(&leader_index));
+    let shard_ids = cluster.list_shard_ids();
+    let find_leader_index = |shard_id| cluster.find_leader(shard_id).index();
+    let count_all_relayed = || (0..CLUSTER_SIZE).map(|index| count_relayed_messages(&cluster, index)).sum::<u64>();
+    let deadline = Instant::now() + TIMEOUT;
+    // A busy machine moves leaderships, so a trial counts only if both leaders stay in their terms.
+    let mut trial_count = 0;
+    for &shard_id in shard_ids.iter().cycle() {
+        assert!(Instant::now() < deadline, "only {trial_count} trials had stable leaders");
+        let (source_index, leader_index) = (find_leader_index(shard_ids[0]), find_leader_index(shard_id));
+        let mut leader_groups = cluster.cluster_map().list_node_groups(NodeId(leader_index as u32));
+        if leader_groups.any(|group| group.has_node(NodeId(source_index as u32))) {
+            continue;
+        }
+        let get_terms = || {
+            get_leader_term(&cluster, source_index, shard_ids[0]).zip(get_leader_term(&cluster, leader_index, shard_id))
+        };
+        let (terms, relayed_count) = (get_terms(), count_all_relayed());
+        // The leader keeps its followers.
+        cluster.block_links(|from, to| [from, to].contains(&source_index) && [from, to].contains(&leader_index));
         conversation.send_messages(50).await;
+        if terms.is_some() && terms == get_terms() {
+            assert!(count_all_relayed() > relayed_count);
+            trial_count += 1;
+        }
+        if trial_count == 2 {
+            break;
+        }
     }
-    assert!((0..CLUSTER_SIZE).any(|index| count_relayed_messages(&cluster, index) > 0));
     cluster.heal_partition();
     conversation.assert_delivered().await;
 }
