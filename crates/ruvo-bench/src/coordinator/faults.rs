@@ -108,6 +108,10 @@ impl<'a> FaultInjector<'a> {
             FaultAction::Pause => fail_nodes(&|nodes| self.pause_nodes(nodes, end)),
             FaultAction::Partition => fail_nodes(&|nodes| self.partition_nodes(nodes, end)),
             FaultAction::DropPackets => fail_nodes(&|nodes| self.drop_packets(nodes, end)),
+            FaultAction::LimitBandwidth => {
+                let mbit_per_s = spec.mbit_per_s.expect("the workload is validated");
+                fail_nodes(&|nodes| self.limit_bandwidth(nodes, end, mbit_per_s))
+            }
             FaultAction::FillDisk => fail_nodes(&|nodes| self.fill_disks(nodes, end)),
             FaultAction::SlowDisk | FaultAction::BlockDisk => {
                 let delay = spec.delay_ms.map_or(Duration::MAX, |delay_ms| Duration::from_secs_f64(delay_ms / 1e3));
@@ -185,7 +189,8 @@ impl<'a> FaultInjector<'a> {
     ) -> anyhow::Result<FaultOutcome> {
         let nodes = self.select_nodes(fault_index, |nodes| self.relay.begin_fault(nodes))?;
         let spec = &self.faults[fault_index].spec;
-        let is_slowdown = matches!(spec.action, FaultAction::SlowCpu | FaultAction::ContendCpu);
+        let is_slowdown =
+            matches!(spec.action, FaultAction::SlowCpu | FaultAction::ContendCpu | FaultAction::LimitBandwidth);
         std::thread::scope(|scope| {
             // A failed node may not answer, and the timeouts must not extend the fault.
             let status_threads: Vec<_> =

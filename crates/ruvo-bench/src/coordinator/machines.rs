@@ -35,6 +35,7 @@ impl Machines {
         let needs_network = workload.private_network
             || workload.network.is_some()
             || workload.has_fault(FaultAction::DropPackets)
+            || workload.has_fault(FaultAction::LimitBandwidth)
             // A node behind partition proxies does not read the settings that aging changes.
             || (workload.aging.is_some() && workload.has_fault(FaultAction::Partition));
         if workload.has_fault(FaultAction::FillDisk) {

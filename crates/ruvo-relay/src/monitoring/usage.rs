@@ -50,7 +50,7 @@ pub struct MachineUsage {
     pub io_wait_s: f64,
     /// The time for which a hypervisor withheld them.
     pub steal_s: f64,
-    /// The packets that those interfaces have sent.
+    /// The packets that the busiest of those interfaces has sent.
     pub sent_packet_count: u64,
 }
 
@@ -135,6 +135,7 @@ fn read_machine(process: &Process) -> ProcResult<MachineUsage> {
         usage.steal_s += time.steal_duration().unwrap_or_default().as_secs_f64();
     }
     let interfaces = process.dev_status()?.into_values();
-    usage.sent_packet_count = interfaces.filter(|it| it.name != "lo").map(|it| it.sent_packets).sum();
+    // A sum would count the packets of a tunnel or a bond twice.
+    usage.sent_packet_count = interfaces.filter(|it| it.name != "lo").map(|it| it.sent_packets).max().unwrap_or(0);
     Ok(usage)
 }

@@ -57,6 +57,14 @@ impl FaultInjector<'_> {
         Ok(Some(FaultEffect::DroppedPacketCount(dropped_count)))
     }
 
+    pub(super) fn limit_bandwidth(&self, nodes: &[usize], end: Instant, mbit_per_s: f64) -> FailureResult {
+        let network = self.relay.machines.network.as_ref().expect("this action implies a private network");
+        network.set_bandwidth_limit(nodes, Some(mbit_per_s))?;
+        self.sleep_until(end)?;
+        network.set_bandwidth_limit(nodes, None)?;
+        Ok(None)
+    }
+
     pub(super) fn delay_syncs(&self, nodes: &[usize], end: Instant, delay: Duration) -> FailureResult {
         let models = nodes.iter().map(|&index| &self.relay.machines.disk_models[index]);
         models.clone().for_each(|model| model.state.lock().fault_delay = delay);

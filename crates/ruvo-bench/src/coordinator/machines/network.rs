@@ -29,6 +29,8 @@ const DELAY_RULE_PRIORITY: usize = 30_000;
 const FIRST_DELAY_TABLE: usize = 1_000;
 /// The packets that may wait for the thread of a delay device.
 const DELAY_QUEUE_LENGTH: usize = 100_000;
+/// A limited link queues packets for this latency, and drops further ones.
+const TOKEN_BUCKET_SETTINGS: &str = "burst 16k latency 200ms";
 
 /// The network of one run.
 pub struct Network {
@@ -62,6 +64,25 @@ impl Network {
         let mac_address = if is_enabled { MISMATCHED_MAC_ADDRESS } else { LINK_MAC_ADDRESS };
         let links = node_indexes.iter().map(|&index| format_link_name(find_node_host_index(index)));
         run_ip_commands(&links.map(|link| format!("link set {link} address {mac_address}\n")).collect::<String>())
+    }
+
+    /// Sets or removes a limit on each direction of the links of the nodes with `node_indexes`.
+    pub fn set_bandwidth_limit(&self, node_indexes: &[usize], mbit_per_s: Option<f64>) -> anyhow::Result<()> {
+        let limit_link = |link: &str| {
+            let command = match mbit_per_s {
+                Some(rate) => format!("qdisc add dev {link} root tbf rate {rate}mbit {TOKEN_BUCKET_SETTINGS}\n"),
+                None => format!("qdisc delete dev {link} root\n"),
+            };
+            run_batch("tc", &command)
+        };
+        for host_index in node_indexes.iter().copied().map(find_node_host_index) {
+            limit_link(&format_link_name(host_index))?;
+            run_in_thread(|| {
+                self.enter_host(host_index)?;
+                limit_link("eth0")
+            })?;
+        }
+        Ok(())
     }
 
     /// Starts or stops discarding the packets between the nodes with `node_indexes` and all other nodes.
@@ -154,12 +175,16 @@ fn write_setting(name: &str, value: &str) -> anyhow::Result<()> {
     fs::write(format!("/proc/sys/net/ipv4/{name}"), value).with_context(|| format!("cannot set net.ipv4.{name}"))
 }
 
-/// Runs `commands`, one per line, in the calling thread's network namespace.
 fn run_ip_commands(commands: &str) -> anyhow::Result<()> {
+    run_batch("ip", commands)
+}
+
+/// Runs the `commands` of `program`, one per line, in the calling thread's network namespace.
+fn run_batch(program: &str, commands: &str) -> anyhow::Result<()> {
     let mut input = tempfile::tempfile()?;
     input.write_all(commands.as_bytes()).and_then(|()| input.rewind())?;
-    let output = Command::new("ip").args(["-batch", "-"]).stdin(input).output();
-    let output = output.context("cannot run ip, which is part of iproute2")?;
-    ensure!(output.status.success(), "ip failed: {}", String::from_utf8_lossy(&output.stderr).trim_end());
+    let output = Command::new(program).args(["-batch", "-"]).stdin(input).output();
+    let output = output.with_context(|| format!("cannot run {program}, which is part of iproute2"))?;
+    ensure!(output.status.success(), "{program} failed: {}", String::from_utf8_lossy(&output.stderr).trim_end());
     Ok(())
 }
