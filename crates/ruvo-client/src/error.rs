@@ -94,6 +94,12 @@ pub enum Error {
     UploadRefused(wire::Error),
     #[error("the object store's disk is full")]
     ObjectStoreFull,
+    #[error("the account has no backup; enable it first")]
+    BackupDisabled,
+    #[error("the account's backup cannot be used: {reason}")]
+    BackupUnreadable { reason: &'static str },
+    #[error("{segment_count} parts of the account's backup are missing or damaged; the others were imported")]
+    BackupDamaged { segment_count: usize },
     #[error("this device is revoking itself or deleting its account, and creates no operation until that call fails")]
     Retiring,
     #[error("this device was revoked")]
@@ -201,6 +207,9 @@ impl Error {
             Self::AttachmentExpired { .. } => "attachment_expired",
             Self::AttachmentDamaged { .. } => "attachment_damaged",
             Self::ObjectStoreUnavailable { .. } => "object_store_unavailable",
+            Self::BackupDisabled => "backup_disabled",
+            Self::BackupUnreadable { .. } => "backup_unreadable",
+            Self::BackupDamaged { .. } => "backup_damaged",
             Self::ObjectStoreFull => "object_store_full",
             Self::Retiring => "retiring",
             Self::DeviceRevoked => "device_revoked",
@@ -251,6 +260,17 @@ impl Error {
 
     pub(crate) fn is_corruption(&self) -> bool {
         self.code() == "corrupt_store"
+    }
+
+    /// Whether the error of an import leaves the mailbox usable.
+    pub(crate) fn is_about_backup(&self) -> bool {
+        matches!(
+            self,
+            Self::BackupUnreadable { .. }
+                | Self::BackupDamaged { .. }
+                | Self::ObjectStoreUnavailable { .. }
+                | Self::Refused(_)
+        )
     }
 
     pub(crate) fn build_corruption(record: &'static str, reason: impl ToString) -> Self {

@@ -39,7 +39,8 @@ pub use client::fetch_notification;
 #[doc(hidden)]
 pub use client::runtime;
 pub use client::{
-    CancellationGuard, Client, Deadline, FileOptions, PendingAccount, PendingRecovery, Subscription, SyncReport,
+    BackupStatus, CancellationGuard, Client, Deadline, FileOptions, PendingAccount, PendingRecovery, Subscription,
+    SyncReport,
 };
 #[doc(hidden)]
 pub use device::ChangeCursor;

@@ -7,11 +7,13 @@ use ruvo_protocol::AccountId;
 use vodozemac::Ed25519SecretKey;
 use zeroize::Zeroize;
 
+use crate::crypto::backup::ReaderKey;
 use crate::crypto::checksum::{append_checksum, strip_checksum};
 use crate::crypto::sealing::derive_key;
 use crate::store::Store;
 use crate::{Error, Result};
 
+const SIGNING_KEY_CONTEXT: &str = "ruvo recovery signing key v1";
 const TEXT_PREFIX: &str = "ruvo-recovery-";
 /// The stored secret of a new account whose app may not have received it.
 const STATE_NAME: &str = "unconfirmed_recovery_secret";
@@ -53,7 +55,12 @@ impl RecoverySecret {
     }
 
     pub fn derive_signing_key(&self) -> Ed25519SecretKey {
-        Ed25519SecretKey::from_slice(&derive_key(&self.0, "ruvo recovery signing key v1"))
+        Ed25519SecretKey::from_slice(&derive_key(&self.0, SIGNING_KEY_CONTEXT))
+    }
+
+    /// Returns the key that opens the backup. Devices derive its public key from that of the signing key.
+    pub fn derive_reader_key(&self) -> ReaderKey {
+        ReaderKey::from_signing_seed(&derive_key(&self.0, SIGNING_KEY_CONTEXT))
     }
 
     pub fn derive_record_key(&self) -> [u8; 32] {

@@ -4,6 +4,7 @@ mod apply;
 mod change_tags;
 mod create;
 mod damage;
+mod erasures;
 mod first_copies;
 mod holes;
 mod inherited_state;

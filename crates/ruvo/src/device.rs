@@ -30,6 +30,7 @@ use ruvo_client::{
 use ruvo_protocol::{Now, format_time};
 use serde_json::{Value, json};
 pub use views::HistoryView;
+use views::describe_backup;
 
 use crate::output::{Failure, Output, TIMEOUT_EXIT_CODE};
 
@@ -128,6 +129,19 @@ impl Invocation {
                 let key = self.open_client_with_warnings()?.replace_recovery_key(self.compute_remaining_time())?;
                 let result = json!({"account_id": key.account_id(), "recovery_key": key.to_string()});
                 return self.print_recovery_key(&result, "replace-recovery-key").map(|()| ExitCode::SUCCESS);
+            }
+            DeviceCommand::EnableBackup => {
+                describe_backup(Some(self.open_client_with_warnings()?.enable_backup(self.compute_remaining_time())?))
+            }
+            DeviceCommand::BackUp => {
+                describe_backup(Some(self.open_client_with_warnings()?.back_up(self.compute_remaining_time())?))
+            }
+            DeviceCommand::BackupStatus => {
+                describe_backup(self.open_client_with_warnings()?.fetch_backup_status(self.compute_remaining_time())?)
+            }
+            DeviceCommand::DisableBackup => {
+                self.open_client_with_warnings()?.disable_backup(self.compute_remaining_time())?;
+                describe_backup(None)
             }
             DeviceCommand::RequestLink { relay } => {
                 let code = Client::request_link(&self.store, &read_config(&relay)?, self.timeout)?;

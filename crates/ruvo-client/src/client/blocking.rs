@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use super::runtime::block_on;
-use super::{Client, Deadline, PendingAccount, PendingRecovery, SyncReport};
+use super::{BackupStatus, Client, Deadline, PendingAccount, PendingRecovery, SyncReport};
 use crate::{
     AccountId, ClientConfig, ConversationId, DeviceId, FileOptions, HoldReason, Identity, LinkCode, Receipt,
     RecoveryKey, Result, SafetyNumber, StoreOptions, SyncProgress,
@@ -81,6 +81,11 @@ define_blocking_calls! {
     ) -> Result<SafetyNumber>;
     register_again = register_again_async(&self; token: &str, timeout: impl Into<Deadline>) -> Result<()>;
     verify_accounts = verify_accounts_async(&self; account_ids: &[AccountId], timeout: impl Into<Deadline>) -> Result<()>;
+
+    enable_backup = enable_backup_async(&self; timeout: impl Into<Deadline>) -> Result<BackupStatus>;
+    disable_backup = disable_backup_async(&self; timeout: impl Into<Deadline>) -> Result<()>;
+    fetch_backup_status = fetch_backup_status_async(&self; timeout: impl Into<Deadline>) -> Result<Option<BackupStatus>>;
+    back_up = back_up_async(&self; timeout: impl Into<Deadline>) -> Result<BackupStatus>;
 
     set_push_token = set_push_token_async(&self; token: Option<&str>, timeout: impl Into<Deadline>) -> Result<()>;
     set_blocked = set_blocked_async(

@@ -13,8 +13,10 @@ use ruvo_protocol::wire::{
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceId, DeviceIndex, DeviceList};
 use ruvo_session::Signer;
 
+use super::backup::fetch_backup;
 use super::connection::{Call, StartMode};
 use super::{Client, Deadline};
+use crate::crypto::backup::{AccountKeys, hash_manifest};
 use crate::crypto::identity::PublicKeys;
 use crate::device::extend_record;
 use crate::profile::Membership;
@@ -60,6 +62,7 @@ impl Client {
         // The device is in the list, and is of no use without its record.
         let deadline = &deadline.ignore_cancellation();
         self.fetch_device_list(self.account_id(), deadline).await?;
+        self.edit_manifest(deadline)?.update_readers().await?;
         let result = self.send_request(request, deadline).await.map(drop);
         // Another account has approved the code at the same time, and has the device.
         if matches!(&result, Err(Error::Refused(error)) if error.code() == ErrorCode::PermissionDenied) {
@@ -188,6 +191,7 @@ impl Client {
         let deadline = &timeout.into();
         self.open_connection(StartMode::KeyRetirement, Some(deadline))?;
         let secret = self.edit_own_list(deadline)?.replace_recovery_key().await?;
+        self.edit_manifest(deadline)?.update_readers().await?;
         self.wait_for_cutoffs(deadline).await;
         let inherited_record_key = Some(self.membership.recovery_record_key);
         Ok(RecoveryKey { account_id: self.account_id(), secret, inherited_record_key })
@@ -262,13 +266,15 @@ pub(super) trait ListAccess {
     /// Whether the signer can sign key cutoffs by itself, which an entry that retires a key then promises.
     async fn can_promise_cutoffs(&mut self) -> Result<bool>;
     async fn fetch_list(&mut self) -> Result<Arc<DeviceList>>;
+    /// Includes the last fetched list.
+    fn load_account_keys(&mut self) -> Result<AccountKeys>;
     async fn send_request(&mut self, kind: request::Kind) -> Result<Option<response::Kind>>;
 }
 
 /// The access of a device that belongs to the account.
-struct OwnList<'a> {
-    client: &'a Client,
-    deadline: &'a Deadline,
+pub(super) struct OwnList<'a> {
+    pub client: &'a Client,
+    pub deadline: &'a Deadline,
 }
 
 impl ListAccess for OwnList<'_> {
@@ -279,6 +285,10 @@ impl ListAccess for OwnList<'_> {
 
     async fn fetch_list(&mut self) -> Result<Arc<DeviceList>> {
         self.client.fetch_device_list(self.client.account_id(), self.deadline).await
+    }
+
+    fn load_account_keys(&mut self) -> Result<AccountKeys> {
+        self.client.shared.lock_device()?.load_account_keys()
     }
 
     async fn send_request(&mut self, kind: request::Kind) -> Result<Option<response::Kind>> {
@@ -398,10 +408,14 @@ impl<A: ListAccess> ListEditor<A> {
         change: &DeviceListChange,
         fallback_key: Option<Prekey>,
     ) -> Result<bool> {
-        let entry = change.sign(&*self.signer);
+        let mut entry = change.sign(&*self.signer);
         list.clone().append(&entry)?;
         if change.revoke_device_index != 0 {
             self.record_mailbox_senders(list.account_id()).await?;
+            if let Some(backup) = fetch_backup(&mut self.access).await? {
+                let backup_manifest_hash = hash_manifest(&backup.manifest).to_vec().into();
+                entry = DeviceListChange { backup_manifest_hash, ..change.clone() }.sign(&*self.signer);
+            }
         }
         let request = request::Kind::AppendDeviceList(AppendDeviceList { entry: Some(entry), fallback_key });
         match self.access.send_request(request).await {

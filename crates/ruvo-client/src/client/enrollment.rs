@@ -12,13 +12,15 @@ use ruvo_protocol::{ClientConfig, DeviceAddress, DeviceId, DeviceIndex, DeviceLi
 use ruvo_session::transport::Connector;
 use ruvo_session::{Credentials, StopReason};
 
+use super::backup::ManifestEditor;
 use super::devices::{ListAccess, ListEditor, ListFetch};
 use super::runtime::sleep;
 use super::single_request::{SingleResponse, run_single_request};
 use super::{Client, Deadline};
+use crate::crypto::backup::AccountKeys;
 use crate::crypto::identity::Identity;
 use crate::device::{Device, open_enrollment_gap};
-use crate::directory::save_verified_list;
+use crate::directory::{build_list, save_verified_list};
 use crate::profile::{Enrollment, Incarnation, Membership, Profile, Progress};
 use crate::recovery::RecoverySecret;
 use crate::store::Store;
@@ -295,6 +297,10 @@ impl Client {
         }?;
         device.progress.incarnation.epoch = editor.access.epoch;
         let address = DeviceAddress { account_id, device_index };
+        let (reader_key, signer) =
+            (recovery_key.secret.derive_reader_key(), device.identity.build_login(address).signer);
+        let mut editor = ManifestEditor { access: editor.access, reader_key, address, signer };
+        editor.update_readers().await?;
         let membership = Membership { address, recovery_record_key: recovery_key.derive_record_key() };
         Ok(PendingRecovery { device, membership, list_entries: editor.access.list_entries })
     }
@@ -402,6 +408,11 @@ impl ListAccess for RecoveryAccess<'_> {
         let list = DeviceList::from_entries_with_recovery_key(self.login.account_id, &fetch.entries, &self.public_key)?;
         self.list_entries = fetch.entries;
         Ok(Arc::new(list))
+    }
+
+    fn load_account_keys(&mut self) -> Result<AccountKeys> {
+        let (list, entries) = (build_list(self.login.account_id, &self.list_entries)?, self.list_entries.clone());
+        Ok(AccountKeys { recovery_key: list.recovery_key().copied(), list: list.into(), entries, accepted_hash: None })
     }
 
     async fn send_request(&mut self, kind: request::Kind) -> Result<Option<response::Kind>> {

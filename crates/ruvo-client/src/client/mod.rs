@@ -2,6 +2,7 @@
 
 mod account;
 mod attachments;
+mod backup;
 #[cfg(not(target_family = "wasm"))]
 mod blocking;
 mod connection;
@@ -25,6 +26,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 pub use attachments::FileOptions;
+pub use backup::BackupStatus;
 use connection::{Call, Connection, ConnectionHandle, StartMode};
 pub use deadline::{CancellationGuard, Deadline};
 pub use enrollment::{PendingAccount, PendingRecovery};
@@ -63,6 +65,7 @@ pub struct Client {
     /// Read with `connection` locked, so that no connection starts after [`Self::close`] has taken the last.
     is_closed: AtomicBool,
     retirement: Mutex<Retirement>,
+    backup_lock: tokio::sync::Mutex<()>,
     shared: Arc<Shared>,
     membership: Membership,
     device_id: DeviceId,
@@ -92,6 +95,7 @@ impl Client {
             connection: Mutex::new(None),
             is_closed: AtomicBool::new(false),
             retirement: Mutex::default(),
+            backup_lock: Default::default(),
             membership: device.membership(),
             device_id: device.identity().public_keys().device_id(),
             shared: Arc::new(Shared {

@@ -34,6 +34,8 @@ impl Client {
     /// Uploads the outbox, downloads the mailbox, and sends and answers sync requests. It does not wait for other
     /// devices, and only 5 s for an unavailable shard that no operation needs. It waits for a pending file until an attempt
     /// to upload it has failed. Whatever is done when it times out stays done.
+    ///
+    /// After a link, a recovery or a restore, it first imports the account's backup. If that fails, it still does the rest.
     pub async fn sync_async(&self, timeout: impl Into<Deadline>) -> Result<SyncReport> {
         self.sync_with_progress_async(timeout, |_| ()).await
     }
@@ -46,12 +48,17 @@ impl Client {
     ) -> Result<SyncReport> {
         let deadline = &timeout.into();
         let old_counters = self.shared.lock_device()?.counters();
+        // The requests to other devices then omit what the backup has.
+        let import_result = match self.import_backup(deadline).await {
+            Err(error) if !error.is_about_backup() => return Err(error),
+            result => result,
+        };
         let mut report = || report_progress(self.get_sync_progress());
         self.open_connection(StartMode::Subscribed, Some(deadline))?
             .poll_call(Call::SyncWithFiles, deadline, PROGRESS_INTERVAL, &mut report)
             .await?;
         report();
-        self.build_sync_report(old_counters)
+        import_result.and_then(|()| self.build_sync_report(old_counters))
     }
 
     /// Returns the progress of the connection's work. It neither waits for that work nor delays it.

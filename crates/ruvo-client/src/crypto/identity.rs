@@ -6,11 +6,13 @@ use bytes::Bytes;
 use ruvo_protocol::wire::{DeviceKeys, Prekey, PublishPrekeys};
 use ruvo_protocol::{Device, DeviceAddress, DeviceId, verify_signature};
 use serde::{Deserialize, Serialize};
-use vodozemac::Curve25519PublicKey;
 use vodozemac::olm::{Account, AccountPickle};
+use vodozemac::{Curve25519PublicKey, Curve25519SecretKey};
+use zeroize::Zeroizing;
 
+use super::backup::ReaderKey;
 use crate::Result;
-use crate::store::Store;
+use crate::store::{Store, decode_json, encode_json};
 
 const PREKEY_CONTEXT: &[u8] = b"ruvo prekey v1";
 /// The number of one-time keys that the relay holds after a publication.
@@ -90,6 +92,17 @@ impl Identity {
         let account = Account::from_pickle(self.account.pickle());
         let signer = Arc::new(move |text: &[u8]| account.sign(text).to_bytes());
         ruvo_session::Identity { account_id: address.account_id, device_index: address.device_index.0, signer }
+    }
+
+    /// Returns the private identity key, which vodozemac reveals only in its serialized state.
+    pub fn derive_reader_key(&self) -> ReaderKey {
+        #[derive(Deserialize)]
+        struct Pickle {
+            diffie_hellman_key: Curve25519SecretKey,
+        }
+        let pickle: Pickle =
+            decode_json(STATE_NAME, &encode_json(&self.account.pickle())).expect("a pickle has that key");
+        ReaderKey::new(&Zeroizing::new(*pickle.diffie_hellman_key.to_bytes()))
     }
 
     pub fn sign_fallback_key(&self) -> Prekey {

@@ -1,6 +1,7 @@
 //! Keys and ratchets. Every primitive comes from a library; these modules store and select the sessions.
 
 pub mod attachment;
+pub mod backup;
 pub mod checksum;
 pub mod identity;
 pub mod inbound_megolm;

@@ -16,6 +16,7 @@
 
 mod accept;
 mod attachments;
+mod backup;
 mod changes;
 mod context;
 mod decryption;
@@ -49,6 +50,7 @@ mod uplink;
 use std::sync::Arc;
 
 pub use attachments::{AttachmentTask, Upload, UploadPlan, compute_transferred_bytes};
+pub use backup::{NewSegment, SegmentIndex};
 use bytes::Bytes;
 pub use changes::ChangeCursor;
 use context::Context;

@@ -367,13 +367,7 @@ impl<'a> Uplink<'a> {
         peers: &[DeviceAddress],
         authors: BTreeSet<(AccountId, ConversationId)>,
     ) -> Result<()> {
-        let mut encoded_lists = BTreeSet::new();
-        for author in authors {
-            let lists = load_usable_lists(&context.store, author, &[context.account_id()])?;
-            encoded_lists.extend(lists.iter().map(|list| encode_entries(&list.entries)));
-        }
-        for list in encoded_lists.into_iter().filter(|list| list.len() <= MAX_OPERATION_BYTES) {
-            let batch = OperationBatch { abandoned_device_list: Some(list.into()), ..OperationBatch::default() };
+        for batch in build_abandoned_list_batches(context, authors)? {
             for &peer in peers {
                 self.send_olm_message(context, peer, device_message::Kind::Operations(batch.clone()))?;
             }
@@ -401,6 +395,20 @@ impl<'a> Uplink<'a> {
         self.session.queue_send(send)?;
         Ok(send_sequence)
     }
+}
+
+/// Returns a batch for each abandoned device list that counts for one of `authors` in its conversation.
+pub fn build_abandoned_list_batches(
+    context: &Context,
+    authors: BTreeSet<(AccountId, ConversationId)>,
+) -> Result<Vec<OperationBatch>> {
+    let mut encoded_lists = BTreeSet::new();
+    for author in authors {
+        let lists = load_usable_lists(&context.store, author, &[context.account_id()])?;
+        encoded_lists.extend(lists.iter().map(|list| encode_entries(&list.entries)));
+    }
+    let lists = encoded_lists.into_iter().filter(|list| list.len() <= MAX_OPERATION_BYTES);
+    Ok(lists.map(|list| OperationBatch { abandoned_device_list: Some(list.into()), ..Default::default() }).collect())
 }
 
 pub fn build_recipient(list: &DeviceList, headers: Vec<DeviceHeader>, explicit_devices: bool) -> Recipient {

@@ -57,3 +57,21 @@ CREATE TABLE attachment_copies (
     is_complete INTEGER NOT NULL,
     UNIQUE (conversation_id, author, message_id)
 );
+
+-- The operations in the account's backup. Both columns are version vectors.
+CREATE TABLE backup_dots (
+    conversation_id BLOB PRIMARY KEY,
+    known BLOB NOT NULL,
+    awaited_contents BLOB NOT NULL
+);
+
+-- The operations whose content each segment of the backup has.
+CREATE TABLE backup_contents (
+    conversation_id BLOB NOT NULL,
+    segment_number INTEGER NOT NULL,
+    dots BLOB NOT NULL,
+    PRIMARY KEY (conversation_id, segment_number)
+);
+
+-- The SHA-256 of each of the backup's batches without operations.
+CREATE TABLE backup_batches (hash BLOB PRIMARY KEY) WITHOUT ROWID;

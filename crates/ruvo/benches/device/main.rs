@@ -3,6 +3,7 @@
 
 #[path = "../../src/allocator.rs"]
 mod allocator;
+mod backup;
 mod calls;
 mod measured;
 mod traffic;
@@ -53,6 +54,7 @@ enum Scenario {
     Sending,
     LocalCalls,
     AllCalls,
+    Backup,
 }
 
 /// A build of this benchmark. Each task runs in a new process, so that its peak memory is its own.
@@ -102,7 +104,7 @@ fn main() -> Result<()> {
     cluster.start()?;
     cluster.wait_until_ready(TIMEOUT)?;
     let reader_store = locate_store("reader");
-    let reader = Client::create_account(&reader_store, cluster.client_config(), None, TIMEOUT)?.0;
+    let (reader, recovery_key) = Client::create_account(&reader_store, cluster.client_config(), None, TIMEOUT)?;
     let select_runs = |scenario, runs: &[_]| -> Vec<&Program> {
         if arguments.only.is_empty() || arguments.only.contains(&scenario) { runs.to_vec() } else { Vec::new() }
     };
@@ -154,6 +156,10 @@ fn main() -> Result<()> {
     if !select_runs(Scenario::AllCalls, &programs).is_empty() {
         println!("commands{}", calls::time_commands(&cluster, &reader_store)?.format_latencies());
         println!("SDK calls{}", calls::time_sdk_calls(&cluster, &reader_store)?.format_latencies());
+    }
+    // It is last, since every later link would import the backup.
+    if let runs @ [_, ..] = &select_runs(Scenario::Backup, &runs)[..] {
+        backup::measure_backup(&cluster, &reader_store, &recovery_key, runs)?;
     }
     Ok(())
 }

@@ -27,6 +27,8 @@ pub enum Task {
     Send,
     /// Repeatedly opens the store, lists the conversations, reads a page and sends, without a connection.
     LocalCalls,
+    /// Adds what the account's backup lacks.
+    BackUp,
 }
 
 impl fmt::Display for Task {
@@ -103,6 +105,7 @@ pub fn run_task(task: Task, store: &StoreOptions) -> Result<Measurement> {
             client.sync(TIMEOUT)?;
             (0..LOCAL_CALL_COUNT).try_for_each(|_| measurement.send_after_interval(&client))?;
         }
+        Task::BackUp => drop(Client::open(store, TIMEOUT)?.back_up(TIMEOUT)?),
         Task::LocalCalls => (0..LOCAL_CALL_COUNT).try_for_each(|_| make_local_calls(store, &mut measurement))?,
     }
     measurement.duration = start.elapsed();

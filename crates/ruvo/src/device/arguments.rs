@@ -59,6 +59,14 @@ pub enum DeviceCommand {
     },
     /// Replace the account's recovery key, and print the new one once. After a failure, repeat the command.
     ReplaceRecoveryKey,
+    /// Create an empty, encrypted backup for the account, which the recovery key opens. Then run `back-up` regularly.
+    EnableBackup,
+    /// Add everything that this device has to the backup. After `recover-account` or a link, `sync` imports it.
+    BackUp,
+    /// Show whether the account has a backup, its size, and when it last grew.
+    BackupStatus,
+    /// Delete the account's backup.
+    DisableBackup,
     /// Create the account again on a relay that lost it in a restore. Then run `sync`.
     RegisterAgain {
         /// The cluster's client.toml, for its sign-up token.

@@ -107,6 +107,12 @@ fn read_pages(
     })
 }
 
+pub fn describe_backup(status: Option<ruvo_client::BackupStatus>) -> Value {
+    let Some(status) = status else { return json!({"enabled": false}) };
+    let updated_at = status.updated_at_ms.map(ruvo_protocol::format_time);
+    json!({"enabled": true, "size_bytes": status.size_bytes, "updated_at": updated_at})
+}
+
 /// Returns the result of `ruvo device fetch-notification`.
 pub fn describe_notification(notification: Notification) -> Value {
     match notification {

@@ -1,5 +1,6 @@
 //! The results, errors and exit codes of `ruvo device` and `ruvo demo`.
 
+mod backups;
 mod files;
 mod results;
 

@@ -9,6 +9,7 @@ mod app_suspension;
 mod async_calls;
 mod attachments;
 mod backfills;
+mod backups;
 mod blocked_admins;
 mod change_tags;
 mod commands;

@@ -2,6 +2,7 @@
 
 pub mod attachments;
 pub mod backfills;
+pub mod backups;
 pub mod conversation_gaps;
 pub mod deferred_envelopes;
 pub mod device_lists;

@@ -1,0 +1,152 @@
+//! The account's encrypted backup. `docs/backup.md` has the rules.
+
+mod compaction;
+mod revisions;
+mod segments;
+mod writer;
+
+use std::time::Duration;
+
+pub(super) use revisions::{ManifestEditor, fetch_backup};
+use revisions::{Revision, try_put_backup};
+use ruvo_protocol::wire::PutBackup;
+use writer::BackupWriter;
+
+use super::devices::OwnList;
+use super::{Client, Deadline};
+use crate::device::Device;
+use crate::{Error, Result};
+
+/// How long [`Client::back_up`] waits for the outbox before it writes what is acknowledged.
+const OUTBOX_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// An account's backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[non_exhaustive]
+pub struct BackupStatus {
+    /// What it counts toward the account's quota.
+    pub size_bytes: u64,
+    /// The relay's Unix time at which a device last added operations, or `None` while it is empty.
+    pub updated_at_ms: Option<u64>,
+}
+
+impl From<Revision> for BackupStatus {
+    fn from(Revision { manifest, .. }: Revision) -> Self {
+        let size_bytes = manifest.segments.iter().map(|segment| segment.size_bytes).fold(0, u64::saturating_add);
+        Self { size_bytes, updated_at_ms: Some(manifest.updated_at_ms).filter(|&time_ms| time_ms > 0) }
+    }
+}
+
+impl Client {
+    /// Creates an empty backup for the account, unless it has one. Each of its devices can then call [`Self::back_up`], and the
+    /// recovery key opens all that they write.
+    pub async fn enable_backup_async(&self, timeout: impl Into<Deadline>) -> Result<BackupStatus> {
+        let deadline = &timeout.into();
+        let mut editor = self.edit_manifest(deadline)?;
+        loop {
+            if let Some(revision) = editor.fetch_revision().await? {
+                return Ok(revision.into());
+            }
+            let revision = editor.prepare_first_revision().await?;
+            if let Some(revision) = editor.put_revision(revision).await? {
+                return Ok(revision.into());
+            }
+        }
+    }
+
+    /// Deletes the account's backup, if it has one. The relay's next sweep deletes its objects.
+    pub async fn disable_backup_async(&self, timeout: impl Into<Deadline>) -> Result<()> {
+        let mut access = OwnList { client: self, deadline: &timeout.into() };
+        while let Some(backup) = fetch_backup(&mut access).await? {
+            let put = PutBackup { previous_revision_id: backup.revision_id, ..PutBackup::default() };
+            try_put_backup(&mut access, put).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` unless the account's backup is enabled.
+    pub async fn fetch_backup_status_async(&self, timeout: impl Into<Deadline>) -> Result<Option<BackupStatus>> {
+        Ok(self.edit_manifest(&timeout.into())?.fetch_revision().await?.map(BackupStatus::from))
+    }
+
+    /// Returns once the backup has everything that this device has, apart from held operations, and no text of a deleted
+    /// message. It uploads the outbox, and then only what the backup lacks. It does not read the mailbox.
+    ///
+    /// Call it regularly: the client never backs up by itself. Whatever is done when it fails stays done. It fails with
+    /// [`Error::BackupDisabled`] without [`Self::enable_backup`].
+    pub async fn back_up_async(&self, timeout: impl Into<Deadline>) -> Result<BackupStatus> {
+        let deadline = &timeout.into();
+        if self.shared.lock_device()?.has_unacknowledged_operations()? {
+            let outbox_timeout = OUTBOX_TIMEOUT.min(deadline.compute_remaining_time() / 3);
+            match self.wait_for_unheld_operations_async(deadline.shorten(outbox_timeout)).await {
+                Err(Error::Timeout { .. }) => {
+                    self.write_backup(deadline).await?;
+                    self.wait_for_unheld_operations_async(deadline).await?
+                }
+                result => result?,
+            };
+        }
+        self.write_backup(deadline).await
+    }
+
+    /// Imports the backup if the device may lack operations of it. Only the first complete attempt fails if the backup is
+    /// damaged or unreadable. Later ones continue while the device has a gap.
+    pub(super) async fn import_backup(&self, deadline: &Deadline) -> Result<()> {
+        if !self.shared.lock_device()?.may_lack_backup()? {
+            return Ok(());
+        }
+        let (mut editor, _guard) = (self.edit_manifest(deadline)?, self.lock_backup(deadline).await?);
+        let mut imported_hash = None;
+        let failure = loop {
+            let revision = match editor.fetch_revision().await {
+                Ok(Some(revision)) => revision,
+                Ok(None) => break None,
+                Err(error @ Error::BackupUnreadable { .. }) => break Some(error),
+                Err(error) => return Err(error),
+            };
+            // Another device may have replaced a segment that was missing.
+            let is_unchanged = imported_hash.replace(revision.hash) == Some(revision.hash);
+            if !is_unchanged {
+                self.import_segments(&revision, true, deadline).await?;
+            }
+            match self.shared.lock_device()?.load_backup_position()?.damaged_numbers.len() {
+                0 => break None,
+                segment_count if is_unchanged => break Some(Error::BackupDamaged { segment_count }),
+                _ => {}
+            }
+        };
+        let is_first_import = self.change_device(Device::complete_import)?;
+        failure.filter(|_| is_first_import).map_or(Ok(()), Err)
+    }
+
+    pub(super) fn edit_manifest<'a>(&'a self, deadline: &'a Deadline) -> Result<ManifestEditor<OwnList<'a>>> {
+        let (device, address) = (self.shared.lock_device()?, self.membership.address);
+        let (reader_key, signer) =
+            (device.identity().derive_reader_key(), device.identity().build_login(address).signer);
+        Ok(ManifestEditor { access: OwnList { client: self, deadline }, reader_key, address, signer })
+    }
+
+    async fn write_backup(&self, deadline: &Deadline) -> Result<BackupStatus> {
+        let _guard = self.lock_backup(deadline).await?;
+        let mut writer = BackupWriter { client: self, editor: self.edit_manifest(deadline)?, deadline };
+        loop {
+            if let Some(revision) = writer.write_backup().await? {
+                return Ok(revision.into());
+            }
+        }
+    }
+
+    /// Excludes the client's other imports and writes, which would change the same position.
+    async fn lock_backup(&self, deadline: &Deadline) -> Result<tokio::sync::MutexGuard<'_, ()>> {
+        let mut lock = std::pin::pin!(self.backup_lock.lock());
+        loop {
+            match super::runtime::await_with_timeout(deadline.compute_sleep_time(), &mut lock).await {
+                Some(guard) => return Ok(guard),
+                None if deadline.has_passed() => {
+                    return Err(deadline.build_error(Some(crate::TimeoutCause::Transferring)));
+                }
+                None => {}
+            }
+        }
+    }
+}
