@@ -216,7 +216,6 @@ impl RelayConfig {
         check_range("storage.block_cache_bytes", storage.block_cache_bytes, 64 << 10..=1 << 40)?;
         check_range("storage.memtable_bytes", storage.memtable_bytes, 4 << 10..=1 << 30)?;
         check_range("storage.wal_reserve_bytes", storage.wal_reserve_bytes, 0..=1 << 30)?;
-        check_range("storage.large_value_bytes", storage.large_value_bytes, 1..=1 << 30)?;
 
         let overrides = self.peer_address_overrides.values().map(|address| ("peer_address_overrides", address));
         let balancer = self.load_balancer.address.iter().map(|address| ("load_balancer.address", address));

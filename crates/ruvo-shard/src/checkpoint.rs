@@ -13,22 +13,19 @@ use ruvo_storage::{FullDiskAction, StorageError};
 
 use crate::account::AccountCapture;
 use crate::archived_watermarks::copy_archive;
-use crate::backlog::split_backlogs;
-use crate::chunks::sweep::{MAX_STEP_COST, sweep_chunks};
-use crate::chunks::{MailboxChanges, delete_chunks, write_chunk_changes};
+use crate::backlog::{delete_page_files, split_backlogs, write_page_files};
+use crate::chunks::checkpoint::ChunkWrite;
+use crate::chunks::compact_checkpoint::CompactProgress;
 use crate::envelope_log::{EnvelopeLog, LoggedEnvelopes, UnstoredBytes};
-use crate::format::{AccountRecord, EnvelopeLogRecord, RetentionRecord, ShardRecord};
+use crate::format::{AccountRecord, RetentionRecord, ShardRecord};
 use crate::keys::{Table, parse_run_number};
 use crate::mailbox::Mailbox;
 use crate::record_expiry::reclaim_records;
 use crate::record_overlay::RecordChanges;
-use crate::runs::{
-    FIRST_CHECKPOINT_RUN_NUMBER, MergeSchedule, has_chunks, list_run_files, split_migration, start_migration,
-    write_checkpoint_run,
-};
+use crate::runs::{FIRST_CHECKPOINT_RUN_NUMBER, MergeSchedule, list_run_files, write_checkpoint_run};
 use crate::shard::Shard;
 use crate::stored_accounts::{MIN_FILE_ACCOUNT_COUNT, write_accounts};
-use crate::{CHUNKED_FORMAT_VERSION, COMPACT_FORMAT_VERSION, FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
+use crate::{CHUNKED_FORMAT_VERSION, FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
 
 /// In a step of a checkpoint, this many pending sends count as one more account.
 const PENDING_SENDS_PER_ACCOUNT: usize = 256;
@@ -59,16 +56,11 @@ pub struct CheckpointProgress {
     block_count: usize,
     /// The memory that completing the checkpoint frees.
     bytes: usize,
-    /// The memory of the envelopes and accounts that the last checkpoint kept; 0 only if it was not compact.
-    pub retained_bytes: usize,
-    /// The size of the envelopes in the checkpoint in progress, if it is compact.
-    compact_bytes: Option<u64>,
-    /// The accounts whose envelopes that checkpoint keeps in the log.
-    retained_account_ids: Vec<AccountId>,
+    pub compact: CompactProgress,
     /// Set by the write if it left expired data in the store.
     has_reclamation_backlog: Arc<AtomicBool>,
     /// Whether checkpoints write runs. It never changes back.
-    uses_runs: bool,
+    pub uses_runs: bool,
     /// The number of the last checkpoint's run, or 0 if none has written runs.
     pub last_run_number: u64,
     /// The stored sequences that the checkpoint in progress trims.
@@ -78,24 +70,22 @@ pub struct CheckpointProgress {
 
 /// The blocking part of a checkpoint, which runs outside the event loop.
 pub struct CheckpointWrite {
-    range: HashRange,
+    pub(crate) range: HashRange,
     /// The hashes that the checkpoint gives to a child.
     pub(crate) child_range: Option<HashRange>,
-    shard: ShardRecord,
+    pub(crate) shard: ShardRecord,
     /// Decides which envelopes are deleted. It may be later than the one in `shard`.
-    latest_retention: RetentionRecord,
+    pub(crate) latest_retention: RetentionRecord,
     accounts: Vec<(AccountId, AccountRecord)>,
     min_file_account_count: usize,
     /// `None` until the first account is prepared, unless the checkpoint is compact.
-    layout: Option<EnvelopeLayout>,
-    chunks: Vec<(DeviceAddress, MailboxChanges)>,
+    pub(crate) layout: Option<EnvelopeLayout>,
+    pub(crate) chunks: ChunkWrite,
     /// The new envelopes, unless they become chunks. `chunks` then has only deletions.
-    new_envelopes: Vec<(DeviceAddress, LoggedEnvelopes)>,
-    is_previous_compact: bool,
-    envelope_log: EnvelopeLog,
+    pub(crate) new_envelopes: Vec<(DeviceAddress, LoggedEnvelopes)>,
+    pub(crate) envelope_log: Arc<EnvelopeLog>,
     /// Whether every new envelope expired before the write, which then omits their contents.
-    has_expired: bool,
-    revoked_devices: Vec<DeviceAddress>,
+    pub(crate) has_expired: bool,
     records: Arc<RecordChanges>,
     /// The changes of the outbox and, in a split, the child's shard-wide records.
     pub(crate) shard_keys: RecordChanges,
@@ -115,25 +105,14 @@ impl Shard {
         self.checkpoint.uses_runs = true;
     }
 
-    /// Whether a checkpoint may be compact. With runs that holds only while the previous one is, since the bound of a run's
-    /// size is then too high.
-    pub fn permits_compact_checkpoint(&self) -> bool {
-        !self.checkpoint.uses_runs || (self.checkpoint.last_run_number == 0 && self.checkpoint.retained_bytes > 0)
-    }
-
     /// An estimate of the memory that the next checkpoint would free; 0 only if there is nothing to write.
     pub fn modified_bytes(&self) -> usize {
         let bytes = self.envelope_log.count_bytes(self.checkpoint.block_count) + self.accounts.modified_bytes();
         let is_idle = self.checkpoint.bytes == 0;
         usize::from(self.is_modified)
-            + bytes.saturating_sub(if is_idle { self.checkpoint.retained_bytes } else { 0 })
+            + bytes.saturating_sub(if is_idle { self.checkpoint.compact.retained_bytes } else { 0 })
             + self.records.written_bytes()
             + self.edited_account_logs.bytes()
-    }
-
-    /// An estimate of the memory that only a checkpoint which is not compact frees. The other two estimates exclude it.
-    pub fn get_retained_bytes(&self) -> usize {
-        self.checkpoint.retained_bytes
     }
 
     /// An estimate of the memory that the checkpoint in progress will free.
@@ -154,7 +133,7 @@ impl Shard {
     }
 
     fn adjust_unstored_bytes(&self, bytes: UnstoredBytes) -> UnstoredBytes {
-        match self.checkpoint.compact_bytes {
+        match self.checkpoint.compact.envelope_bytes {
             Some(compact_bytes) => UnstoredBytes { captured: compact_bytes, recent: bytes.captured + bytes.recent },
             None if self.has_capture_expired() => UnstoredBytes { captured: 0, ..bytes },
             None => bytes,
@@ -211,32 +190,24 @@ impl Shard {
             // The small caches of simulations make their few accounts use files too.
             min_file_account_count: self.accounts.capacity.clamp(1, MIN_FILE_ACCOUNT_COUNT),
             layout: None,
-            chunks: Vec::new(),
+            chunks: ChunkWrite {
+                changes: Vec::new(),
+                revoked_devices: self.revoked_mailboxes.drain(..).map(|(device, _)| device).collect(),
+                is_previous_compact: self.checkpoint.compact.retained_bytes > 0,
+            },
             new_envelopes: Vec::new(),
-            is_previous_compact: self.checkpoint.retained_bytes > 0,
-            envelope_log,
+            envelope_log: Arc::new(envelope_log),
             has_expired: false,
-            revoked_devices: self.revoked_mailboxes.drain(..).map(|(device, _)| device).collect(),
             records: self.records.begin_checkpoint(),
             shard_keys,
             has_reclamation_backlog: Arc::clone(&self.checkpoint.has_reclamation_backlog),
         });
     }
 
-    /// Makes the checkpoint that has begun compact. Call it before [`Self::prepare_checkpoint_write`], with the result of
-    /// [`Self::measure_compact_checkpoint`].
-    pub fn make_checkpoint_compact(&mut self, compact_bytes: u64) {
-        let write = self.checkpoint.captured.as_mut().expect("begin_checkpoint precedes make_checkpoint_compact");
-        assert!(write.accounts.is_empty(), "the write already has {} accounts", write.accounts.len());
-        assert_eq!(self.checkpoint.last_run_number, 0, "a shard with runs writes no compact checkpoint");
-        (write.layout, write.shard.format_version) = (Some(EnvelopeLayout::Compact), COMPACT_FORMAT_VERSION);
-        self.checkpoint.compact_bytes = Some(compact_bytes);
-    }
-
     /// Adds up to `max_account_count` accounts to the write, with their captured envelopes that are still not trimmed.
     /// Returns the write once it has them all.
     pub fn prepare_checkpoint_write(&mut self, max_account_count: usize) -> Option<CheckpointWrite> {
-        let is_compact = self.checkpoint.compact_bytes.is_some();
+        let is_compact = self.checkpoint.compact.envelope_bytes.is_some();
         let has_expired = self.has_capture_expired() && !is_compact;
         let write = self.checkpoint.captured.as_mut().expect("begin_checkpoint precedes prepare_checkpoint_write");
         let layout = *write.layout.get_or_insert_with(|| {
@@ -274,11 +245,11 @@ impl Shard {
                 self.checkpoint.trim_count += changes.trim_count;
                 if layout != EnvelopeLayout::Chunks && changes.new_envelopes.envelope_count > 0 {
                     write.new_envelopes.push((address, changes.new_envelopes));
-                    self.checkpoint.retained_account_ids.extend(is_compact.then_some(account_id));
+                    self.checkpoint.compact.account_ids.extend(is_compact.then_some(account_id));
                     changes.new_envelopes.envelope_count = 0;
                 }
                 if changes.trimmed_ends.is_some() || changes.new_envelopes.envelope_count > 0 {
-                    write.chunks.push((address, changes));
+                    write.chunks.changes.push((address, changes));
                 }
             }
             write.accounts.push((account_id, record));
@@ -292,9 +263,10 @@ impl Shard {
     /// Frees what the store now holds. Call it once the write is durable.
     pub fn complete_checkpoint(&mut self) {
         let block_count = std::mem::take(&mut self.checkpoint.block_count);
-        (self.checkpoint.bytes, self.checkpoint.retained_bytes, self.envelope_log.unstored_bytes.captured) = (0, 0, 0);
-        if self.checkpoint.compact_bytes.take().is_some() {
-            let account_ids = std::mem::take(&mut self.checkpoint.retained_account_ids);
+        (self.checkpoint.bytes, self.envelope_log.unstored_bytes.captured) = (0, 0);
+        if let CompactProgress { envelope_bytes: Some(_), account_ids, .. } =
+            std::mem::take(&mut self.checkpoint.compact)
+        {
             self.compact_envelope_log(account_ids);
         } else {
             self.envelope_log.release_blocks(block_count);
@@ -309,17 +281,13 @@ impl CheckpointWrite {
     /// Writes the checkpoint on top of `state`. The caller commits `writer` atomically with the applied index.
     pub fn write(mut self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
         let run_number = self.shard.last_run_number;
-        let is_first_run = run_number == FIRST_CHECKPOINT_RUN_NUMBER;
-        let migration = is_first_run.then(|| start_migration(state, self.range)).transpose()?.flatten();
-        let uses_chunks = run_number == 0 || migration.is_some() || has_chunks(state, self.range)?;
-        split_migration(migration, self.range, self.child_range, state, writer)?;
         // Reclamation sees only the previous checkpoint, so it comes first and the changes below override it.
-        if let Some(retention) = &self.shard.retention {
-            let has_record_backlog = reclaim_records(state, writer, self.range, retention.get_earliest_time_ms())?;
-            let has_chunk_backlog =
-                uses_chunks && sweep_chunks(state, writer, self.range, &self.latest_retention, MAX_STEP_COST)?;
-            self.has_reclamation_backlog.store(has_record_backlog || has_chunk_backlog, Ordering::Relaxed);
-        }
+        let has_record_backlog = match &self.shard.retention {
+            Some(retention) => reclaim_records(state, writer, self.range, retention.get_earliest_time_ms())?,
+            None => false,
+        };
+        let has_chunk_backlog = self.write_chunks(state, writer)?;
+        self.has_reclamation_backlog.store(has_record_backlog || has_chunk_backlog, Ordering::Relaxed);
         if let Some(child_range) = self.child_range {
             let ranges = [self.range, child_range];
             let backlogs =
@@ -329,25 +297,27 @@ impl CheckpointWrite {
             writer.put(&Table::Shard.build_shard_key(child_range, &[]), child.encode_to_vec());
         }
         writer.put(&Table::Shard.build_shard_key(self.range, &[]), self.shard.encode_to_vec());
-        self.write_envelope_log(writer);
         if run_number > 0 {
             self.write_run(run_number, state, writer)?;
         }
         let uses_file = run_number > 0 && self.accounts.len() >= self.min_file_account_count;
         write_accounts(self.accounts, uses_file, (self.range, self.child_range), state, writer)?;
-        if uses_chunks {
-            write_chunk_changes(state, writer, &Arc::new(self.envelope_log), self.chunks, self.has_expired)?;
-            for device in self.revoked_devices {
-                delete_chunks(state, writer, device, 0..=u64::MAX)?;
-            }
-        }
         for (key, value) in self.records.iter().chain(&self.shard_keys) {
             match value {
                 Some(value) => writer.put(key, value.clone()),
                 None => writer.delete(key),
             }
         }
-        Ok(())
+        if run_number == 0 {
+            return Ok(());
+        }
+        // A split has rewritten every page.
+        let (records, changes) = match self.child_range {
+            Some(_) => (&[][..], &self.shard_keys),
+            None => (&self.shard.backlogs[..], &*self.records),
+        };
+        delete_page_files(records, self.range, state, writer)?;
+        write_page_files(changes, state, writer)
     }
 
     /// Writes the new envelopes as the run with `number`. In a split, the child shares all runs.
@@ -367,22 +337,5 @@ impl CheckpointWrite {
             }
         }
         Ok(())
-    }
-
-    fn write_envelope_log(&self, writer: &mut StateWriter) {
-        let build_key = |range| Table::EnvelopeLog.build_shard_key(range, &[]);
-        if self.layout != Some(EnvelopeLayout::Compact) {
-            if self.is_previous_compact {
-                writer.delete(&build_key(self.range));
-            }
-            return;
-        }
-        let last = self.child_range.map_or(self.range.last, |child_range| child_range.first - 1);
-        for range in [HashRange { last, ..self.range }].into_iter().chain(self.child_range) {
-            let runs =
-                self.new_envelopes.iter().copied().filter(|(device, _)| range.contains(device.account_id.shard_hash()));
-            let record = EnvelopeLogRecord::build(&self.envelope_log, self.latest_retention.expired_period, runs);
-            writer.put(&build_key(range), record.encode_to_vec());
-        }
     }
 }

@@ -67,6 +67,8 @@ pub enum Table {
     DeviceListPage = 28,
     /// Account, a signing key that an archived page adds: the device's index.
     ArchivedDeviceKey = 29,
+    /// Shard, backlog ID, the number of the last page: a file of `BacklogPage`s.
+    BacklogFile = 30,
     /// Account, an `ObjectKind`: `UploadRecord`.
     Uploads = 34,
     /// Account: `BackupRecord`.
@@ -100,22 +102,14 @@ impl Table {
     }
 }
 
-pub fn build_chunk_key(device: DeviceAddress, last_sequence: u64) -> Vec<u8> {
-    Table::Chunk.build_key(&[&device.account_id.0, &device.device_index.0.to_be_bytes(), &last_sequence.to_be_bytes()])
-}
-
-pub fn parse_chunk_sequence(key: &[u8]) -> u64 {
-    u64::from_be_bytes(*key.last_chunk().expect("a chunk key ends with a sequence"))
-}
-
 pub fn parse_run_number(key: &[u8]) -> u64 {
     key.last_chunk().map_or(0, |&bytes| u64::from_be_bytes(bytes))
 }
 
-/// Returns the mailbox of a chunk key.
-pub fn parse_chunk_device(key: &[u8]) -> DeviceAddress {
-    let (account_id, rest) = key[1..].split_first_chunk().expect("a chunk key has an account ID");
-    let device_index = u32::from_be_bytes(*rest.first_chunk().expect("a chunk key has a device index"));
+/// Returns the device that follows the table of `key`.
+pub fn parse_device_key(key: &[u8]) -> DeviceAddress {
+    let (account_id, rest) = key[1..].split_first_chunk().expect("the key has an account ID");
+    let device_index = u32::from_be_bytes(*rest.first_chunk().expect("the key has a device index"));
     DeviceAddress { account_id: AccountId(*account_id), device_index: DeviceIndex(device_index) }
 }
 

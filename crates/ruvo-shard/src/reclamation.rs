@@ -13,10 +13,10 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
 use crate::chunks::delete_chunks;
+use crate::chunks::migration::has_chunks;
 use crate::chunks::sweep::{MAX_STEP_COST, sweep_chunks};
 use crate::format::{AccountRecord, RetentionRecord, ShardRecord};
 use crate::keys::{Table, decode_value};
-use crate::runs::has_chunks;
 use crate::shard::Shard;
 use crate::stored_accounts::scan_accounts;
 
@@ -52,7 +52,8 @@ impl ReclamationWrite {
     pub fn write(mut self, state: &StateReader, writer: &mut StateWriter) -> Result<(), StorageError> {
         // A state without a shard record has no chunks, and must stay empty.
         let Some(shard) = state.get(&Table::Shard.build_shard_key(self.range, &[]))? else { return Ok(()) };
-        if decode_value::<ShardRecord>(shard)?.last_run_number == 0 || has_chunks(state, self.range)? {
+        let uses_chunks = decode_value::<ShardRecord>(shard)?.last_run_number == 0 || has_chunks(state, self.range)?;
+        if uses_chunks {
             // The deletions below override the sweep's markers.
             sweep_chunks(state, writer, self.range, &self.retention, MAX_STEP_COST)?;
         }
@@ -64,8 +65,10 @@ impl ReclamationWrite {
                 let device = record.devices.iter_mut().find(|device| device.device_index == device_index.0);
                 let mailbox = device.and_then(|device| device.mailbox.as_mut());
                 let Some(mailbox) = mailbox.filter(|mailbox| mailbox.trimmed_sequence < sequence) else { continue };
-                let address = DeviceAddress { account_id, device_index };
-                delete_chunks(state, writer, address, mailbox.trimmed_sequence + 1..=sequence)?;
+                if uses_chunks {
+                    let address = DeviceAddress { account_id, device_index };
+                    delete_chunks(state, writer, address, mailbox.trimmed_sequence + 1..=sequence)?;
+                }
                 mailbox.early_trim_count += sequence - mailbox.trimmed_sequence;
                 (mailbox.trimmed_sequence, is_changed) = (sequence, true);
             }

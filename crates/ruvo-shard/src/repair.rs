@@ -18,7 +18,7 @@ use crate::device_lists::has_whole_list;
 use crate::format::{AccountRecord, EnvelopeLogRecord, MailboxRecord, OutboxRecord, ShardRecord};
 use crate::forwards::parse_sender;
 use crate::groups::{is_head_update, repair_group_heads, repair_group_logs};
-use crate::keys::{Table, decode_value, parse_chunk_device};
+use crate::keys::{Table, decode_value, parse_device_key};
 use crate::outbox::Outbox;
 use crate::runs::{FIRST_CHECKPOINT_RUN_NUMBER, RunRepair};
 use crate::stored_accounts::list_account_files;
@@ -135,7 +135,7 @@ pub fn repair_state(range: HashRange, state: &StateReader, writer: &mut StateWri
         delete_keys(state, writer, table, |key| !account_ids.contains(&parse_account_id(key)))?;
     }
     delete_keys(state, writer, Table::OutdatedAccount, |_| true)?;
-    delete_keys(state, writer, Table::Chunk, |key| !devices.contains(&parse_chunk_device(key)))?;
+    delete_keys(state, writer, Table::Chunk, |key| !devices.contains(&parse_device_key(key)))?;
     for operation in outbox.list_operations() {
         if !is_head_update(&operation.item) && !account_ids.contains(&parse_sender(operation).account_id) {
             writer.delete(&Table::Outbox.build_number_key(range, operation.item.position));
@@ -169,6 +169,14 @@ fn has_identity(state: &StateReader, account_id: AccountId, account: &AccountRec
     }
     // A deleted account stays deleted.
     Ok(is_complete || account.devices.is_empty())
+}
+
+/// Turns a failed checksum or a malformed part into `None`.
+pub fn ignore_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
+    match result {
+        Err(StorageError::Corrupt { .. }) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 pub fn scan_table(

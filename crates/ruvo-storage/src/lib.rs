@@ -45,7 +45,7 @@ pub use error::StorageError;
 pub use file_system::{DiskSpace, compute_max_open_stored_file_count, read_disk_space};
 pub use job::{Job, JobQueue};
 pub use local_disk::{is_on_tmpfs, read_store_size};
-pub use options::{StorageOptions, ValuePlacement};
+pub use options::StorageOptions;
 pub use owner::{DiskClaim, DiskOwner, OwnerFinder};
 pub use prefetch::prefetch;
 pub use simulation::{DiskImage, MachineImage, SimulatedDisk};

@@ -18,29 +18,20 @@ pub struct StorageOptions {
     pub memtable_bytes: u64,
     /// The size of the store's block cache.
     pub block_cache_bytes: u64,
-    /// Whether the WAL and the value log bypass the page cache when they write, where the file system supports that.
+    /// Whether the WAL and the store's files bypass the page cache when they write, where the file system supports that.
     pub direct_io: bool,
-    /// Where the store keeps values of at least `large_value_bytes`.
-    pub value_placement: ValuePlacement,
-    /// The length from which a value is large.
+    /// The length from which a value may go to the value log.
+    #[serde(skip)]
     pub large_value_bytes: usize,
     /// The size at which a file of the value log is sealed.
     #[serde(skip)]
     pub value_file_bytes: u64,
-}
-
-/// Where the store keeps large values. `journal/value-log.md` compares the choices.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ValuePlacement {
-    /// In Ruvo's value log, which writes each value once.
-    ValueLog,
-    /// In the LSM tree. Compactions make a mailbox contiguous, so an old backlog needs fewer reads, but they cost
-    /// several times the CPU and disk bandwidth. Choose it for disks with slow random reads.
-    Inline,
-    /// In fjall's blob files; fixed when the store is created. It is only for comparison: values still pass through
-    /// the journal and the memtable, and deleted ones leave the disk late.
-    EngineBlobs,
+    /// Has no effect. The settings that version 0.2.0 has written include this key.
+    #[serde(rename = "value_placement", skip_serializing)]
+    pub ignored_value_placement: Option<String>,
+    /// Like `ignored_value_placement`.
+    #[serde(rename = "large_value_bytes", skip_serializing)]
+    pub ignored_large_value_bytes: Option<u64>,
 }
 
 impl Default for StorageOptions {
@@ -52,9 +43,10 @@ impl Default for StorageOptions {
             memtable_bytes: 8 << 20,
             block_cache_bytes: 16 << 20,
             direct_io: true,
-            value_placement: ValuePlacement::ValueLog,
             large_value_bytes: 512,
             value_file_bytes: 32 << 20,
+            ignored_value_placement: None,
+            ignored_large_value_bytes: None,
         }
     }
 }

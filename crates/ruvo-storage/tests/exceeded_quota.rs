@@ -12,7 +12,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use common::{verify_records, write_record};
-use ruvo_storage::{DiskCondition, Storage, StorageError, StorageOptions, ValuePlacement, WriteBatch};
+use ruvo_storage::{DiskCondition, Storage, StorageError, StorageOptions, WriteBatch};
 
 use crate::claim::CLAIM;
 
@@ -54,8 +54,7 @@ fn write_records_across_an_exceeded_quota() {
 fn fill_a_journal_with_an_exceeded_quota() {
     let Some(marker_path) = std::env::var_os("QUOTA_MARKER_PATH").map(PathBuf::from) else { return };
     let root = marker_path.parent().unwrap();
-    let options = StorageOptions { value_placement: ValuePlacement::Inline, ..StorageOptions::default() };
-    let storage = Storage::open(&root.join("data"), &root.join("run"), &options, CLAIM).unwrap();
+    let storage = Storage::open(&root.join("data"), &root.join("run"), &StorageOptions::default(), CLAIM).unwrap();
     storage.activate().unwrap();
     fs::write(&marker_path, "").unwrap();
     let commit_megabyte = || {

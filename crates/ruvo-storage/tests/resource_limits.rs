@@ -6,7 +6,7 @@ mod claim;
 use std::fs;
 use std::path::Path;
 
-use ruvo_storage::{Storage, StorageOptions, ValuePlacement, WriteBatch};
+use ruvo_storage::{Storage, StorageOptions};
 
 use crate::claim::CLAIM;
 
@@ -37,26 +37,4 @@ fn retained_wal_segments_hold_no_descriptors() {
     };
     check_storage(storage);
     check_storage(open_storage(directory.path(), &options));
-}
-
-#[test]
-fn oversized_batch_bypasses_the_engine_with_any_placement() {
-    let placements =
-        [(ValuePlacement::Inline, 512), (ValuePlacement::EngineBlobs, 512), (ValuePlacement::ValueLog, 1 << 20)];
-    for (value_placement, large_value_bytes) in placements {
-        let directory = tempfile::tempdir().unwrap();
-        let storage = open_storage(
-            directory.path(),
-            &StorageOptions { value_placement, large_value_bytes, ..Default::default() },
-        );
-        let value = bytes::Bytes::from(vec![7; 100_000]);
-        for (value_count, is_oversized) in [(2, false), (700_u32, true)] {
-            let mut batch = WriteBatch::new();
-            (0..value_count).for_each(|index| batch.put(index.to_be_bytes(), value.clone()));
-            storage.store.commit(batch).unwrap();
-            let has_value_file = directory.path().join("data/values-0000000000000000").exists();
-            assert_eq!(has_value_file, is_oversized, "{value_placement:?}");
-            assert_eq!(storage.store.get(&(value_count - 1).to_be_bytes()).unwrap().unwrap(), value);
-        }
-    }
 }

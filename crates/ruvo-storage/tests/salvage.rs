@@ -48,6 +48,7 @@ fn salvage_after(memtable_bytes: u64, value_length: usize, damage_disk: impl FnO
     let options = StorageOptions { memtable_bytes, wal_reserve_bytes: 0, ..StorageOptions::default() };
     let storage = Storage::open(&data_directory, &directory.path().join("run"), &options, CLAIM).unwrap();
     storage.activate().unwrap();
+    storage.store.set_value_log_enabled(true);
     for first_number in (0..KEY_COUNT).step_by(KEYS_PER_COMMIT as usize) {
         let mut batch = WriteBatch::new();
         for number in first_number..first_number + KEYS_PER_COMMIT {

@@ -187,12 +187,7 @@ fn failed_append_is_never_followed_by_a_successful_one() {
 
 #[test]
 fn wal_continues_in_its_reserve_on_a_full_disk() {
-    let options = StorageOptions {
-        min_segment_bytes: 4096,
-        wal_reserve_bytes: 1 << 20,
-        large_value_bytes: usize::MAX,
-        ..StorageOptions::default()
-    };
+    let options = StorageOptions { min_segment_bytes: 4096, wal_reserve_bytes: 1 << 20, ..StorageOptions::default() };
     let disk = SimulatedDisk::with_options(1, options);
     let storage = disk.open().unwrap();
     storage.activate().unwrap();

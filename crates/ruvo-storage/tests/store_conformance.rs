@@ -11,9 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::claim::CLAIM;
-use ruvo_storage::{
-    MAX_KEY_BYTES, MemoryStore, SimulatedDisk, Storage, StorageOptions, Store, StoreView, ValuePlacement, WriteBatch,
-};
+use ruvo_storage::{MAX_KEY_BYTES, MemoryStore, SimulatedDisk, Storage, StorageOptions, Store, StoreView, WriteBatch};
 
 type Entries = Vec<(Vec<u8>, Bytes)>;
 
@@ -21,20 +19,18 @@ type Entries = Vec<(Vec<u8>, Bytes)>;
 fn check_each_store(check: impl Fn(&dyn Store)) {
     check(&MemoryStore::default());
     check(&*SimulatedDisk::new(1).open().unwrap().store);
-    for value_placement in [ValuePlacement::ValueLog, ValuePlacement::Inline, ValuePlacement::EngineBlobs] {
+    for uses_value_log in [true, false] {
         let directory = tempfile::tempdir().unwrap();
         let options = StorageOptions {
             memtable_bytes: 32 << 10,
             large_value_bytes: 100,
             value_file_bytes: 64 << 10,
-            value_placement,
             ..StorageOptions::default()
         };
-        check(
-            &*Storage::open(&directory.path().join("data"), &directory.path().join("run"), &options, CLAIM)
-                .unwrap()
-                .store,
-        );
+        let storage = Storage::open(&directory.path().join("data"), &directory.path().join("run"), &options, CLAIM);
+        let store = storage.unwrap().store;
+        store.set_value_log_enabled(uses_value_log);
+        check(&*store);
     }
 }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ruvo_storage::{DamagedDisk, DiskCondition, Storage, StorageOptions, StoreView, ValuePlacement, WriteBatch};
+use ruvo_storage::{DamagedDisk, DiskCondition, Storage, StorageOptions, StoreView, WriteBatch};
 use tempfile::TempDir;
 
 use crate::claim::CLAIM;
@@ -47,12 +47,7 @@ impl TestDisk {
     }
 
     fn open_storage(&self) -> Storage {
-        let options = StorageOptions {
-            memtable_bytes: 64 << 10,
-            wal_reserve_bytes: 0,
-            value_placement: ValuePlacement::Inline,
-            ..StorageOptions::default()
-        };
+        let options = StorageOptions { memtable_bytes: 64 << 10, wal_reserve_bytes: 0, ..StorageOptions::default() };
         Storage::open(&self.get_path("data"), &self.get_path("run"), &options, CLAIM).unwrap()
     }
 

@@ -68,6 +68,7 @@ fn crashes_during_commits_and_collections_keep_each_batch_atomic() {
             let model = read_model(&*storage.store);
             assert!(model == durable_model || model == attempted_model, "seed {seed}");
             attempted_model = model;
+            storage.store.set_value_log_enabled(random.random_bool(0.7));
             disk.fail_after(random.random_range(0..120));
             let error = loop {
                 durable_model = attempted_model.clone();
@@ -86,6 +87,7 @@ fn files_stay_while_a_snapshot_needs_them_and_are_bounded_afterwards() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let disk = SimulatedDisk::new(1);
     let store = disk.open().unwrap().store;
+    store.set_value_log_enabled(true);
     let mut model = Model::new();
     let mut commit_batches = |count: usize| {
         (0..count).for_each(|_| store.commit(generate_batch(&mut random, &mut model)).unwrap());
@@ -113,6 +115,7 @@ fn background_collection_runs_beside_commits_and_reads() {
     let data_directory = directory.path().join("data");
     let options = StorageOptions { large_value_bytes: 100, value_file_bytes: 64 << 10, ..StorageOptions::default() };
     let store = Storage::open(&data_directory, &directory.path().join("run"), &options, CLAIM).unwrap().store;
+    store.set_value_log_enabled(true);
     // Only a relocation can free the first file, since this value is never replaced.
     let mut model = Model::from([(vec![200], Bytes::from(vec![7; 2000]))]);
     let mut batch = WriteBatch::new();
@@ -148,4 +151,41 @@ fn headers_are_read_without_the_value_files() {
     assert!(headers.iter().any(|header| !header.is_empty()));
     assert!(headers.into_iter().eq(model.into_values().map(|value| split_value_header(value).0)));
     assert!(store.scan(&[], &[0xff], &mut |_, _| ControlFlow::Continue(())).is_err());
+}
+
+#[test]
+fn disabled_log_takes_only_values_with_a_header_and_ends_with_the_last_of_them() {
+    let directory = tempfile::tempdir().unwrap();
+    let data_directory = directory.path().join("data");
+    let storage = Storage::open(&data_directory, &directory.path().join("run"), &StorageOptions::default(), CLAIM);
+    let (store, mut model) = (storage.unwrap().store, Model::new());
+    let count_value_files = || {
+        let names = std::fs::read_dir(&data_directory).unwrap().map(|entry| entry.unwrap().file_name());
+        names.filter(|name| name.to_string_lossy().starts_with("values-")).count()
+    };
+    let mut put_value = |key: u8, has_header: bool| {
+        let (mut batch, mut value) = (WriteBatch::new(), Vec::new());
+        if has_header {
+            write_value_header(&mut value, |output| output.push(key));
+        }
+        value.resize(100_000, key);
+        batch.put([key], value.clone());
+        model.insert(vec![key], value.into());
+        store.commit(batch).unwrap();
+    };
+    put_value(1, false);
+    assert_eq!(count_value_files(), 0);
+    put_value(2, true);
+    assert_eq!(count_value_files(), 1);
+    store.set_value_log_enabled(true);
+    (3..10).for_each(|key| put_value(key, false));
+
+    store.set_value_log_enabled(false);
+    put_value(2, false);
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while count_value_files() > 0 {
+        assert!(Instant::now() < deadline, "the value log still has files");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    assert!(read_model(&*store) == model);
 }

@@ -4,8 +4,9 @@ use std::time::{Duration, Instant};
 
 use ruvo_protocol::ShardId;
 use ruvo_replication::CheckpointPosition;
-use ruvo_shard::{COMPACT_CHECKPOINT_FEATURE_VERSION, RUN_FEATURE_VERSION};
+use ruvo_shard::RUN_FEATURE_VERSION;
 
+use super::chunk_checkpoints::select_compact_size;
 use super::splits::SplitState;
 use super::{Shards, ShardsView};
 
@@ -17,11 +18,6 @@ const CHECKPOINT_STEP_COUNT: usize = 512;
 const MAX_STEP_ACCOUNT_COUNT: usize = 96;
 /// While a checkpoint waits for space, the stored one gets the shard's trims this often.
 const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
-/// A checkpoint is compact only if that divides the size of its envelopes by this much, since the next one repeats them.
-const MIN_COMPACTION_RATIO: u64 = 2;
-/// A compact checkpoint also retains the envelopes whose trims are still on their way. So its memory counts as exhausted only
-/// after this long above the limit, and a checkpoint measures it again halfway.
-const RETENTION_GRACE_PERIOD: Duration = Duration::from_secs(10);
 
 pub enum CheckpointState {
     Idle {
@@ -63,10 +59,8 @@ impl ShardsView<'_> {
         let modified_bytes: usize = shards().map(|shard| shard.modified_bytes()).sum();
         let total_bytes = modified_bytes + shards().map(|shard| shard.checkpoint_bytes()).sum::<usize>();
         let retained_bytes: usize = shards().map(|shard| shard.get_retained_bytes()).sum();
-        let excess_start = (retained_bytes >= limit * 3).then(|| self.state.retention_excess_start.unwrap_or(now));
-        self.state.retention_excess_start = excess_start;
-        let remeasured_at = excess_start.map(|start| start + RETENTION_GRACE_PERIOD / 2).filter(|&time| time <= now);
-        let is_compaction_enabled = self.context.cluster_map.feature_version >= COMPACT_CHECKPOINT_FEATURE_VERSION;
+        let chunk_checkpoints = &mut self.state.chunk_checkpoints;
+        chunk_checkpoints.update(retained_bytes, self.context);
         let uses_runs = self.context.cluster_map.feature_version >= RUN_FEATURE_VERSION;
         // Taking only the largest shard staggers the checkpoints and makes their runs large.
         let largest_shard = self.state.replicas.iter().filter(|_| modified_bytes >= limit);
@@ -88,7 +82,7 @@ impl ShardsView<'_> {
                 && (largest_shard == Some(shard_id)
                     || replica.is_checkpoint_required
                     || shard.has_reclamation_backlog()
-                    || (shard.get_retained_bytes() > 0 && remeasured_at > Some(began_at))
+                    || chunk_checkpoints.requires_checkpoint(shard, began_at, now)
                     || (shard.modified_bytes() > 0 && now >= began_at + self.context.options.max_checkpoint_interval))
             {
                 replica.is_checkpoint_required = false;
@@ -107,11 +101,7 @@ impl ShardsView<'_> {
                 && (is_short_of_memory || is_splitting || now >= began_at + self.context.options.checkpoint_delay)
             {
                 let (budget, copied_bytes) = (self.state.disk_budget.as_ref(), shard.get_unstored_bytes().captured);
-                let lacks_space_for_copies = budget.is_some_and(|budget| !budget.can_write_copies(copied_bytes));
-                let compact_bytes =
-                    (is_compaction_enabled && lacks_space_for_copies && shard.permits_compact_checkpoint())
-                        .then(|| *compact_bytes.get_or_insert_with(|| shard.measure_compact_checkpoint()))
-                        .filter(|&bytes| bytes * MIN_COMPACTION_RATIO < copied_bytes);
+                let compact_bytes = select_compact_size(shard, budget, compact_bytes, self.context);
                 let envelope_bytes = compact_bytes.unwrap_or(copied_bytes);
                 // A write that does not fit would block every later one. Until it starts, trims and expiry shrink it.
                 if budget.is_some_and(|budget| !budget.can_write(envelope_bytes)) {
@@ -148,8 +138,7 @@ impl ShardsView<'_> {
         if let Some(budget) = &mut self.state.disk_budget {
             budget.has_waiting_checkpoint = lacks_disk_space;
             budget.is_memory_exhausted = (lacks_disk_space && retained_bytes + total_bytes >= limit * 3)
-                || excess_start.is_some_and(|start| now >= start + RETENTION_GRACE_PERIOD)
-                || retained_bytes >= limit * 6;
+                || chunk_checkpoints.is_memory_exhausted;
         }
         self.update_disk_level();
         let is_apply_paused = is_at_memory_limit && !lacks_disk_space;

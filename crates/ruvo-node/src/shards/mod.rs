@@ -6,6 +6,7 @@ mod account_state;
 mod backlog_budget;
 mod backlogs;
 mod checkpoints;
+mod chunk_checkpoints;
 mod commit_interval;
 mod disk;
 mod disk_budget;
@@ -29,7 +30,7 @@ mod submissions;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ruvo_controller::ClusterMap;
 use ruvo_protocol::{NodeId, ShardId};
@@ -38,6 +39,7 @@ use ruvo_storage::Store;
 
 pub use self::account_state::{AccountStateChange, UNKNOWN_ACCOUNT_FEATURE_VERSION};
 use self::backlogs::BacklogTraffic;
+use self::chunk_checkpoints::ChunkCheckpoints;
 pub use self::disk::build_disk_error;
 use self::disk_budget::DiskBudget;
 use self::group_waits::GroupWaits;
@@ -59,8 +61,7 @@ use crate::routing::{RouteKey, Routes, RoutingView};
 pub struct Shards {
     replicas: BTreeMap<ShardId, Replica>,
     is_apply_paused: bool,
-    /// Since when compact checkpoints have retained more than their limit of memory.
-    retention_excess_start: Option<Instant>,
+    chunk_checkpoints: ChunkCheckpoints,
     /// The nodes whose disks are not at the normal level: this one and its replication peers.
     disk_levels: BTreeMap<NodeId, DiskLevel>,
     /// `None` until the disk has been measured.
@@ -101,7 +102,7 @@ impl Shards {
         Self {
             replicas: BTreeMap::new(),
             is_apply_paused: false,
-            retention_excess_start: None,
+            chunk_checkpoints: ChunkCheckpoints::new(Arc::clone(&store)),
             disk_levels: BTreeMap::new(),
             disk_budget: None,
             peer_retentions: BTreeMap::new(),

@@ -13,7 +13,7 @@ use super::stored_pages::read_page;
 use super::{Backlog, Backlogs};
 use crate::format::{BacklogPage, BacklogSend, CompleteBacklogPage, ForwardAck, ForwardItem, OutboxRecord};
 use crate::forwards::BatchContent;
-use crate::keys::{build_backlog_key, decode_value};
+use crate::keys::build_backlog_key;
 use crate::partition::{get_range, parse_shard_hash};
 use crate::recipients::Recipients;
 use crate::shard::Shard;
@@ -53,9 +53,9 @@ impl BacklogRead {
     pub fn run(mut self) -> Result<BacklogPages, StorageError> {
         let mut total_bytes = 0;
         for (key, value) in self.pages {
-            let value = read_page(&self.state, &key, value)?;
-            total_bytes += value.len() as u64;
-            self.result.pages.push(decode_value(value)?);
+            let (page, page_bytes) = read_page(&self.state, &key, value)?;
+            total_bytes += page_bytes as u64;
+            self.result.pages.push(page);
             if total_bytes >= self.max_bytes {
                 break;
             }
@@ -160,7 +160,7 @@ impl Shard {
         let Some(backlog) = backlog.filter(|it| it.list_unloaded_pages().start == read.first_page_number) else {
             return;
         };
-        for BacklogPage { operations } in read.pages {
+        for BacklogPage { operations, .. } in read.pages {
             let previous_position = backlog.loaded_pages.back().map_or(backlog.record.progress, |it| it.last_position);
             let sends = operations.iter().map(OutboxRecord::to_backlog_send).collect();
             let items: Vec<_> = operations.into_iter().map(|record| record.item.unwrap_or_default()).collect();

@@ -7,6 +7,7 @@
 
 mod commands;
 mod loaded_pages;
+mod page_files;
 mod stored_pages;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -17,6 +18,7 @@ use ruvo_protocol::HashRange;
 use ruvo_storage::StorageError;
 
 pub use self::loaded_pages::{BacklogPages, BacklogRead};
+pub use self::page_files::{delete_page_files, write_page_files};
 pub use self::stored_pages::{repair_backlogs, split_backlogs};
 use crate::format::{BacklogRecord, BacklogSend, Origin, OutboxRecord};
 

@@ -9,15 +9,22 @@ use ruvo_protocol::HashRange;
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::StorageError;
 
+use super::page_files::{delete_damaged_page_files, resolve_page};
 use crate::format::{BacklogPage, BacklogRecord, BacklogSend, OutboxRecord};
-use crate::keys::{Table, build_backlog_key, decode_value};
+use crate::keys::{Table, build_backlog_key};
 use crate::partition::parse_shard_hash;
 use crate::record_overlay::RecordChanges;
+use crate::repair::ignore_damage;
 
-/// Returns `unstored_value`, or else the page that `state` has under `key`.
-pub fn read_page(state: &StateReader, key: &[u8], unstored_value: Option<Bytes>) -> Result<Bytes, StorageError> {
+/// Returns the page in `unstored_value`, or else the one that `state` has under `key`, and its size.
+pub fn read_page(
+    state: &StateReader,
+    key: &[u8],
+    unstored_value: Option<Bytes>,
+) -> Result<(BacklogPage, usize), StorageError> {
     let value = if unstored_value.is_some() { unstored_value } else { state.get(key)? };
-    value.ok_or_else(|| StorageError::corrupt(format!("the backlog page with key {key:x?} is missing")))
+    let value = value.ok_or_else(|| StorageError::corrupt(format!("the backlog page with key {key:x?} is missing")))?;
+    resolve_page(state, key, value)
 }
 
 /// Moves the operations of the senders in `child_range` to pages of the child, and returns its records.
@@ -38,14 +45,13 @@ pub fn split_backlogs(
     for (record, child_record) in records.iter_mut().zip(&mut child_records) {
         for page_number in record.first_page_number..record.end_page_number {
             let key = build_backlog_key(range, record.id, page_number);
-            let value = read_page(state, &key, unstored_pages.get(&key).cloned().flatten())?;
-            let operations = decode_value::<BacklogPage>(value)?.operations;
+            let operations = read_page(state, &key, unstored_pages.get(&key).cloned().flatten())?.0.operations;
             let (child_operations, operations): (Vec<_>, Vec<_>) = operations.into_iter().partition(is_from_child);
             for (range, record, operations) in
                 [(range, &mut *record, operations), (child_range, &mut *child_record, child_operations)]
             {
                 record.add_operations(&operations);
-                let value = BacklogPage { operations }.encode_to_vec();
+                let value = BacklogPage { operations, location: None }.encode_to_vec();
                 changes.insert(build_backlog_key(range, record.id, page_number), Some(value.into()));
             }
         }
@@ -53,7 +59,7 @@ pub fn split_backlogs(
     Ok(child_records)
 }
 
-/// Replaces the missing pages of `records` with empty ones, deletes all other pages, and corrects the counts of `records`.
+/// Replaces the missing or damaged pages of `records` with empty ones, deletes all other pages, and corrects the counts of `records`.
 /// Calls `visit` for each remaining operation.
 pub fn repair_backlogs(
     records: &mut [BacklogRecord],
@@ -62,16 +68,16 @@ pub fn repair_backlogs(
     writer: &mut StateWriter,
     mut visit: impl FnMut(BacklogSend),
 ) -> Result<(), StorageError> {
-    let mut keys = BTreeSet::new();
+    let (mut keys, moved_keys) = (BTreeSet::new(), delete_damaged_page_files(state, writer)?);
     for record in records {
         (record.operation_count, record.bytes) = (0, 0);
         for page_number in record.first_page_number..record.end_page_number {
             let key = build_backlog_key(range, record.id, page_number);
-            if let Some(BacklogPage { operations }) = state.get(&key)?.map(decode_value).transpose()? {
-                record.add_operations(&operations);
-                operations.iter().map(OutboxRecord::to_backlog_send).for_each(&mut visit);
-            } else {
-                writer.put(&key, Vec::new());
+            let (page, _) = ignore_damage(read_page(state, &key, None))?.unwrap_or_default();
+            record.add_operations(&page.operations);
+            page.operations.iter().map(OutboxRecord::to_backlog_send).for_each(&mut visit);
+            if moved_keys.iter().any(|keys| keys.contains(&key)) || page.operations.is_empty() {
+                writer.put(&key, page.encode_to_vec());
             }
             keys.insert(key);
         }

@@ -13,6 +13,8 @@ use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, HashRange};
 use ruvo_replication::StateReader;
 use ruvo_storage::StorageError;
 
+use crate::COMPACT_FORMAT_VERSION;
+use crate::checkpoint::EnvelopeLayout;
 use crate::chunks::read_stored_envelope;
 use crate::envelope_log::{EnvelopeLog, EnvelopeView, LoggedEnvelopes};
 use crate::format::{EnvelopeLogRecord, LoggedMailboxRecord, LoggedOperationRecord};
@@ -23,7 +25,40 @@ use crate::shard::Shard;
 /// The feature version from which a node may write a compact checkpoint, which snapshots carry to its peers.
 pub const COMPACT_CHECKPOINT_FEATURE_VERSION: u32 = 3;
 
+/// What a shard's compact checkpoints keep in memory.
+#[derive(Default)]
+pub struct CompactProgress {
+    /// The memory of the envelopes and accounts that the last checkpoint kept; 0 only if it was not compact.
+    pub retained_bytes: usize,
+    /// The size of the envelopes in the checkpoint in progress, if it is compact.
+    pub envelope_bytes: Option<u64>,
+    /// The accounts whose envelopes that checkpoint keeps in the log.
+    pub account_ids: Vec<AccountId>,
+}
+
 impl Shard {
+    /// Whether a checkpoint may be compact. With runs that holds only while the previous one is, since the bound of a run's
+    /// size is then too high.
+    pub fn permits_compact_checkpoint(&self) -> bool {
+        !self.checkpoint.uses_runs
+            || (self.checkpoint.last_run_number == 0 && self.checkpoint.compact.retained_bytes > 0)
+    }
+
+    /// An estimate of the memory that only a checkpoint which is not compact frees. The other two estimates exclude it.
+    pub fn get_retained_bytes(&self) -> usize {
+        self.checkpoint.compact.retained_bytes
+    }
+
+    /// Makes the checkpoint that has begun compact. Call it before [`Self::prepare_checkpoint_write`], with the result of
+    /// [`Self::measure_compact_checkpoint`].
+    pub fn make_checkpoint_compact(&mut self, compact_bytes: u64) {
+        let write = self.checkpoint.captured.as_mut().expect("begin_checkpoint precedes make_checkpoint_compact");
+        assert!(write.layout.is_none(), "the write already has accounts");
+        assert_eq!(self.checkpoint.last_run_number, 0, "a shard with runs writes no compact checkpoint");
+        (write.layout, write.shard.format_version) = (Some(EnvelopeLayout::Compact), COMPACT_FORMAT_VERSION);
+        self.checkpoint.compact.envelope_bytes = Some(compact_bytes);
+    }
+
     /// Returns about the size of the envelopes in the checkpoint that has begun, if it were compact. It reads all of them.
     pub fn measure_compact_checkpoint(&self) -> u64 {
         let mut account_ids = [&self.checkpoint.account_ids, self.accounts.get_modified_ids()].concat();
@@ -70,7 +105,7 @@ impl Shard {
                 mailbox.append(log, *operations.get(index).ok_or_else(build_error)?, header);
             }
         }
-        self.checkpoint.retained_bytes = 1 + log.count_bytes(0) + self.accounts.modified_bytes();
+        self.checkpoint.compact.retained_bytes = 1 + log.count_bytes(0) + self.accounts.modified_bytes();
         self.is_modified = true;
         Ok(())
     }

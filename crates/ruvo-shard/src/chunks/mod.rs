@@ -1,8 +1,10 @@
 //! Chunks: consecutive envelopes of one mailbox under one key. Checkpoints write them until the cluster has
 //! [`crate::RUN_FEATURE_VERSION`], and runs then replace them. This module has what only that layout needs.
 
+pub mod checkpoint;
 pub mod compact_checkpoint;
 pub mod merge_log;
+pub mod migration;
 pub mod repair;
 pub mod sweep;
 pub mod view;
@@ -17,7 +19,7 @@ use ruvo_storage::{StorageError, write_value_header};
 
 use crate::chunks::view::ChunkView;
 use crate::envelope_log::{EnvelopeLog, EnvelopeView, LogAddress, LoggedEnvelopes};
-use crate::keys::{build_chunk_key, parse_chunk_sequence};
+use crate::keys::Table;
 use crate::page::PageContents;
 use crate::sender_set::SenderSet;
 
@@ -37,6 +39,14 @@ pub struct MailboxChanges {
     /// The chunks that end in this range are trimmed.
     pub trimmed_ends: Option<RangeInclusive<u64>>,
     pub new_envelopes: LoggedEnvelopes,
+}
+
+pub fn build_chunk_key(device: DeviceAddress, last_sequence: u64) -> Vec<u8> {
+    Table::Chunk.build_key(&[&device.account_id.0, &device.device_index.0.to_be_bytes(), &last_sequence.to_be_bytes()])
+}
+
+pub fn parse_chunk_sequence(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key.last_chunk().expect("a chunk key ends with a sequence"))
 }
 
 /// Visits each chunk of `device` that ends at or after `first_end`, with its last sequence.

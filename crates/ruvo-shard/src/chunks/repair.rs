@@ -10,9 +10,10 @@ use ruvo_storage::{StorageError, write_value_header};
 use super::CHUNK_ENVELOPES_TAG;
 use super::merge_log::find_first_key;
 use super::view::ChunkView;
+use crate::chunks::{build_chunk_key, parse_chunk_sequence};
 use crate::envelope_log::EnvelopeView;
 use crate::format::{ChunkHeader, MailboxRecord};
-use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
+use crate::keys::{Table, decode_value, parse_device_key};
 use crate::sender_set::SenderSet;
 
 /// Makes the chunks of `device` cover exactly the sequences of `mailbox` through `last_chunk_sequence`.
@@ -59,7 +60,7 @@ pub fn merge_chunk(
     state: &StateReader,
     writer: &mut StateWriter,
 ) -> Result<(), StorageError> {
-    let (device, last_sequence) = (parse_chunk_device(key), parse_chunk_sequence(key));
+    let (device, last_sequence) = (parse_device_key(key), parse_chunk_sequence(key));
     let previous_sequence = last_sequence.saturating_sub(chunk.header.periods.len() as u64);
     let has_log = mailbox.logged_count > 0 && find_first_key(state, Table::EnvelopeLog)?.is_some();
     let last_chunk_sequence = mailbox.last_sequence.saturating_sub(if has_log { mailbox.logged_count } else { 0 });

@@ -11,8 +11,9 @@ use ruvo_protocol::{DeviceAddress, HashRange};
 use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{StorageError, write_value_header};
 
+use crate::chunks::{build_chunk_key, parse_chunk_sequence};
 use crate::format::{ChunkHeader, RetentionRecord, SweepRecord};
-use crate::keys::{Table, build_chunk_key, decode_value, parse_chunk_device, parse_chunk_sequence};
+use crate::keys::{Table, decode_value, parse_device_key};
 use crate::sender_set::SenderSet;
 
 /// An expired chunk stays in the store for up to the duration of one pass.
@@ -100,7 +101,7 @@ fn build_end_key(range: HashRange, elapsed_ms: u64, pass_ms: u64) -> Vec<u8> {
 impl SweepStep<'_> {
     /// Returns the key at which the next step resumes, if this one has to end.
     fn visit_chunk(&mut self, key: &[u8], header: Bytes) -> Result<Option<Vec<u8>>, StorageError> {
-        let (device, last_sequence) = (parse_chunk_device(key), parse_chunk_sequence(key));
+        let (device, last_sequence) = (parse_device_key(key), parse_chunk_sequence(key));
         if self.mailbox.as_ref().is_some_and(|mailbox| mailbox.device != device) {
             self.finish_mailbox();
         }

@@ -16,7 +16,7 @@ use crate::chunks::view::ChunkView;
 use crate::device_lists::merge_list_pair;
 use crate::format::AccountRecord;
 use crate::groups::merge_group_pair;
-use crate::keys::{Table, decode_value, parse_chunk_device};
+use crate::keys::{Table, decode_value, parse_device_key};
 use crate::runs::RunRepair;
 use crate::stored_accounts::{count_outdated_accounts, merge_account_pair};
 
@@ -49,8 +49,7 @@ impl Shard {
         ];
         let Some(table) = tables.into_iter().find(|&table| key.first() == Some(&(table as u8))) else { return Ok(()) };
         let Some(account) = read_account(state, parse_account_id(key))? else { return Ok(()) };
-        let find_device =
-            || account.devices.iter().find(|it| it.device_index == parse_chunk_device(key).device_index.0);
+        let find_device = || account.devices.iter().find(|it| it.device_index == parse_device_key(key).device_index.0);
         match table {
             // A deleted account has no device.
             _ if account.devices.is_empty() => {}

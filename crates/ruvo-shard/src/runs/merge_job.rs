@@ -10,12 +10,12 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{FullDiskAction, StorageError, StoredFile};
 
 use super::merge::merge_runs;
-use super::migration::{MigrationStep, has_chunks};
 use super::policy::{
     MergeLimits, RunSummary, select_expired_runs, select_overdue_run, select_small_runs, select_sparse_run,
 };
 use super::trims::StoredTrims;
 use super::{Run, list_run_files};
+use crate::chunks::migration::{MigrationStep, has_chunks};
 use crate::format::RetentionRecord;
 use crate::keys::Table;
 use crate::shard::Shard;

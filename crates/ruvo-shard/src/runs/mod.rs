@@ -6,16 +6,15 @@
 
 mod checkpoint;
 mod cursor;
-mod group;
+pub mod group;
 mod index;
 mod lookup;
 mod merge;
 mod merge_job;
-mod migration;
 mod policy;
 mod repair;
-mod trims;
-mod writer;
+pub mod trims;
+pub mod writer;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -28,7 +27,6 @@ use ruvo_storage::{StorageError, StoredFile};
 pub use self::checkpoint::{MAX_COPIED_BODY_BYTES, RUN_ENVELOPE_OVERHEAD_BYTES, RunSizeBound, write_checkpoint_run};
 pub use self::lookup::read_runs;
 pub use self::merge_job::{MergeCommit, MergeJob, MergeOutcome, MergeSchedule};
-pub use self::migration::{has_chunks, split_migration, start_migration};
 pub use self::policy::MergeLimits;
 pub use self::repair::{RunRepair, merge_salvaged_files};
 use crate::format::RunIndex;
@@ -41,7 +39,7 @@ pub const FIRST_CHECKPOINT_RUN_NUMBER: u64 = 1 << 20;
 
 /// A run and its index.
 #[derive(Clone)]
-struct Run {
+pub struct Run {
     /// That of its last checkpoint.
     number: u64,
     file: StoredFile,

@@ -16,11 +16,13 @@ use super::cursor::GroupCursor;
 use super::group::{Entry, Group, GroupKind, Part, Span, pop_next_entry};
 use super::index::{HEADER_BYTES, check_header};
 use super::merge::SharedBodySources;
-use super::migration::{find_chunk_span, list_chunk_entries};
 use super::writer::RunWriter;
+use crate::chunks::build_chunk_key;
+use crate::chunks::migration::{find_chunk_span, list_chunk_entries};
 use crate::chunks::view::ChunkView;
 use crate::format::RetentionRecord;
-use crate::keys::{Table, build_chunk_key, parse_chunk_device};
+use crate::keys::{Table, parse_device_key};
+use crate::repair::ignore_damage;
 use crate::sender_set::SenderSet;
 
 const READ_BYTES: u64 = 128 << 10;
@@ -62,14 +64,6 @@ struct MailboxContents<'a> {
 pub fn merge_salvaged_files(range: HashRange, files: Vec<(Bytes, StoredFile)>, writer: &mut StateWriter) {
     for (number, (_, file)) in (0..).zip(files.into_iter().filter(|(key, _)| key.starts_with(&[Table::Run as u8]))) {
         writer.put_file(&Table::SalvagedRun.build_number_key(range, number), file);
-    }
-}
-
-/// Turns a failed checksum or a malformed part into `None`.
-fn ignore_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
-    match result {
-        Err(StorageError::Corrupt { .. }) => Ok(None),
-        result => result.map(Some),
     }
 }
 
@@ -219,8 +213,7 @@ impl<'a> RunRepair<'a> {
         let end_key = build_chunk_key(DeviceAddress { account_id, device_index: DeviceIndex(u32::MAX) }, u64::MAX);
         let mut chunks = Vec::<(Span, ChunkView)>::new();
         self.state.scan(&Table::Chunk.build_account_key(account_id), &end_key, &mut |key, value| {
-            let previous =
-                chunks.last().filter(|(span, _)| span.device_index == parse_chunk_device(key).device_index.0);
+            let previous = chunks.last().filter(|(span, _)| span.device_index == parse_device_key(key).device_index.0);
             let previous_sequence = previous.map_or(0, |(span, _)| span.last_sequence);
             chunks.extend(ChunkView::decode(value).map(|it| (find_chunk_span(key, &it, previous_sequence), it)));
             ControlFlow::Continue(())

@@ -6,6 +6,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ruvo_protocol::NodeId;
+use ruvo_storage::StoredFile;
 
 use super::*;
 use crate::format::{CompleteBacklogPage, ForwardAck, ForwardBatch, SpillOutbox};
@@ -29,6 +30,8 @@ struct Fixture {
     send_sequences: [u64; 2],
     expected_bodies: [Vec<Bytes>; 2],
     is_destination_split: bool,
+    /// The length to which bodies are padded.
+    min_body_bytes: usize,
 }
 
 impl Fixture {
@@ -43,6 +46,7 @@ impl Fixture {
             send_sequences: [0; 2],
             expected_bodies: Default::default(),
             is_destination_split: false,
+            min_body_bytes: 0,
         };
         fixture.source.apply(command::Kind::StartBranch(1));
         fixture.update_destinations();
@@ -66,7 +70,9 @@ impl Fixture {
     fn send_operation(&mut self, sender_index: usize, recipient_indexes: &[usize]) {
         self.send_sequences[sender_index] += 1;
         let sequence = self.send_sequences[sender_index];
-        let body = Bytes::from(format!("{sender_index}:{sequence}"));
+        let mut body = format!("{sender_index}:{sequence}").into_bytes();
+        body.resize(body.len().max(self.min_body_bytes), 0);
+        let body = Bytes::from(body);
         recipient_indexes.iter().for_each(|&index| self.expected_bodies[index].push(body.clone()));
         let recipients: Vec<_> = recipient_indexes.iter().map(|&index| &self.recipients[index]).collect();
         self.source.apply(self.senders[sender_index].build_send(sequence, &recipients, body));
@@ -121,6 +127,18 @@ impl Fixture {
 
     fn complete_pages(&mut self, completions: &[CompleteBacklogPage]) -> Vec<ShardEvent> {
         completions.iter().flat_map(|it| self.source.apply(command::Kind::CompleteBacklogPage(it.clone()))).collect()
+    }
+
+    fn list_page_files(&self) -> Vec<(Bytes, StoredFile)> {
+        self.source.shard.state.list_files(&[Table::BacklogFile as u8], &[Table::BacklogFile as u8 + 1]).unwrap()
+    }
+
+    /// Stores `operation_count` pages of 128 KiB, from alternating senders, in one checkpoint.
+    fn store_large_pages(&mut self, operation_count: usize) {
+        self.min_body_bytes = 128 << 10;
+        (0..operation_count).for_each(|index| self.send_operation(index % 2, &[0]));
+        self.spill_range(DESTINATION_RANGE);
+        self.source.write_checkpoint();
     }
 
     /// Forwards everything, and checks that the source keeps nothing of it.
@@ -262,6 +280,59 @@ fn split_gives_each_half_the_backlog_of_its_senders() {
         assert_eq!(fixture.source.shard.outbox().backlogs().count_operations(), expected_count);
         fixture.drain_source();
     }
+    fixture.assert_delivered();
+}
+
+#[test]
+fn large_pages_are_in_files_that_end_with_their_last_page() {
+    let mut fixture = Fixture::new();
+    [5, 1, 4].into_iter().for_each(|operation_count| fixture.store_large_pages(operation_count));
+    fixture.restart_source();
+    let completions = fixture.forward_all();
+    for (page_numbers, expected_file_count) in [(0..4, 2), (4..5, 1), (5..9, 1), (9..10, 0)] {
+        fixture.complete_pages(&completions[page_numbers]);
+        fixture.source.write_checkpoint();
+        assert_eq!(fixture.list_page_files().len(), expected_file_count);
+    }
+    fixture.drain_source();
+    fixture.assert_delivered();
+}
+
+#[test]
+fn split_divides_the_pages_of_a_file() {
+    let mut fixture = Fixture::new();
+    fixture.store_large_pages(10);
+    let [parent_range, child_range] = halve_range(SOURCE_RANGE);
+    fixture.source.shard.begin_split_checkpoint(child_range);
+    let write = fixture.source.shard.prepare_checkpoint_write(usize::MAX).unwrap();
+    fixture.source.commit(write);
+    assert_eq!(Vec::from_iter(fixture.list_page_files().iter().map(|(_, file)| file.length() >> 17)), [5, 5]);
+    for range in [parent_range, child_range] {
+        fixture.source = TestShard::load(range, fixture.source.store.clone());
+        fixture.update_destinations();
+        fixture.drain_source();
+    }
+    assert!(fixture.list_page_files().is_empty());
+    fixture.assert_delivered();
+}
+
+#[test]
+fn repair_keeps_the_readable_pages_of_a_damaged_file() {
+    let mut fixture = Fixture::new();
+    [4, 4].into_iter().for_each(|operation_count| fixture.store_large_pages(operation_count));
+    fixture.source.unpack_accounts();
+    let (key, file) = fixture.list_page_files().remove(1);
+    let damage_page = move |_: &_, writer: &mut ruvo_replication::StateWriter| {
+        file.copy_with_damage(200_000).map(|file| writer.put_file(&key, file))
+    };
+    fixture.source.shard.state.commit_rewrite(Box::new(damage_page)).unwrap();
+    let repair = |state: &_, writer: &mut _| repair_state(SOURCE_RANGE, state, writer);
+    fixture.source.shard.state.commit_rewrite(Box::new(repair)).unwrap();
+    assert_eq!(fixture.list_page_files().len(), 1);
+
+    fixture.restart_source();
+    fixture.expected_bodies[0].remove(5);
+    fixture.drain_source();
     fixture.assert_delivered();
 }
 

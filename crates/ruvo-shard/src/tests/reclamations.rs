@@ -137,7 +137,7 @@ fn sweep_keeps_a_repaired_gap_after_an_expired_chunk() {
         fixture.apply(build_time(sequence * 100));
         fixture.write_checkpoint();
     }
-    let lost_key = crate::keys::build_chunk_key(recipient.device, 2);
+    let lost_key = crate::chunks::build_chunk_key(recipient.device, 2);
     let lose_chunk: ruvo_replication::CheckpointBuilder = Box::new(move |_, writer| {
         writer.delete(&lost_key);
         Ok(())

@@ -3,8 +3,9 @@
 use ruvo_storage::{StorageError, split_value_header, write_value_header};
 
 use super::*;
+use crate::chunks::build_chunk_key;
 use crate::format::{AccountRecord, ChunkHeader, ForwardItem, OutboxRecord, ProgressRecord, ShardRecord};
-use crate::keys::{Table, build_chunk_key};
+use crate::keys::Table;
 use crate::recipients::encode_recipients;
 
 const RANGE: HashRange = HashRange { first: 0, last: u64::MAX };

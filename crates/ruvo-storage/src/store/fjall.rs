@@ -11,7 +11,7 @@ use fjall::config::{
     BlockSizePolicy, BloomConstructionPolicy, CompressionPolicy, FilterPolicy, FilterPolicyEntry, PartitioningPolicy,
     PinningPolicy,
 };
-use fjall::{AbstractTree, Database, KeyspaceCreateOptions, KvSeparationOptions, LsmError, OwnedWriteBatch};
+use fjall::{AbstractTree, Database, KeyspaceCreateOptions, LsmError, OwnedWriteBatch};
 
 use super::compaction::{CompactionThread, build_inactive_strategy};
 use super::fjall_files::{discard_last_batch, persist_files, verify_version_files};
@@ -20,7 +20,7 @@ use super::fjall_writer::KeyspaceWriter;
 use super::{ScanVisitor, Store, StoreView, WriteBatch};
 use crate::error::{Result, StorageError};
 use crate::file_system::{DISK_SPACE_POLL_INTERVAL, limit_open_file_count, read_disk_space};
-use crate::options::{StorageOptions, ValuePlacement};
+use crate::options::StorageOptions;
 
 pub(super) const KEYSPACE_NAME: &str = "data";
 const BLOCK_BYTES: u32 = 16 << 10;
@@ -66,12 +66,9 @@ impl FjallStore {
         if database.seqno() > MAX_SEQUENCE_NUMBER {
             return Err(StorageError::corrupt(format!("the store's sequence number is {}", database.seqno())));
         }
-        let blob_options = (options.value_placement == ValuePlacement::EngineBlobs)
-            .then(|| KvSeparationOptions::default().separation_threshold(options.large_value_bytes as u32));
         let create_options = || {
             KeyspaceCreateOptions::default()
                 .max_memtable_size(options.memtable_bytes)
-                .with_kv_separation(blob_options)
                 .compaction_strategy(Arc::new(build_inactive_strategy()))
                 // A table's whole index would not fit into one shard of the block cache.
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
@@ -225,6 +222,21 @@ mod tests {
         assert!(wrap(rustix::io::Errno::NOSPC).is_disk_full() && wrap(rustix::io::Errno::DQUOT).is_disk_full());
         assert!(matches!(wrap(rustix::io::Errno::MFILE), StorageError::Io { .. }));
         assert!(matches!(convert(io::Error::other("fails its checksum")), StorageError::Corrupt { .. }));
+    }
+
+    #[test]
+    fn store_with_the_blob_files_of_an_earlier_release_is_readable() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, value) = (directory.path().join("store"), vec![7; 100_000]);
+        {
+            let database = Database::builder(&path).open().unwrap();
+            let options = || KeyspaceCreateOptions::default().with_kv_separation(Some(Default::default()));
+            let keyspace = database.keyspace(KEYSPACE_NAME, options).unwrap();
+            keyspace.insert("key", value.clone()).unwrap();
+            keyspace.rotate_memtable_and_wait().unwrap();
+        }
+        let store = FjallStore::open(path, &StorageOptions::default(), |_| Ok(())).unwrap();
+        assert_eq!(store.get(b"key").unwrap().unwrap(), value);
     }
 
     #[test]

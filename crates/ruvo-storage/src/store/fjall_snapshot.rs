@@ -59,7 +59,7 @@ impl FjallSnapshot {
                     Box::new(entries.map(|entry| Ok(entry.map(|entry| (entry.key.user_key, entry.value))?)))
                 })
             }
-            // Only lsm-tree can resolve references to its blob files.
+            // Version 0.2.0 had a setting for blob files. Only lsm-tree can resolve references to them.
             AnyTree::Blob(_) => Box::new(move |snapshot, range| {
                 Box::new(snapshot.range::<&[u8], _>(&keyspace, range).map(|entry| entry.into_inner()))
             }),

@@ -1,7 +1,7 @@
 //! An ordered key-value store with atomic, durable batches.
 //!
-//! A disk's store has four layers. [`FileStore`] lets a key have a file, [`ValueLogStore`] moves large values out of the
-//! engine, [`CountedStore`] numbers the commits, and the engine below them is [`FjallStore`] or its simulation.
+//! A disk's store has four layers. [`FileStore`] lets a key have a file, [`ValueLogStore`] has the large values of
+//! earlier releases, [`CountedStore`] numbers the commits, and the engine below them is [`FjallStore`] or its simulation.
 
 mod batch;
 mod compaction;
@@ -14,7 +14,6 @@ mod fjall_journal;
 mod fjall_snapshot;
 mod fjall_writer;
 mod memory;
-mod value_header;
 mod value_log;
 
 use std::ops::ControlFlow;
@@ -31,8 +30,8 @@ pub use self::files::{FileWriter, FullDiskAction, PAGE_CONTENT_BYTES, StoredFile
 pub(crate) use self::fjall::FjallStore;
 pub(crate) use self::fjall_copy::FjallCopy;
 pub use self::memory::MemoryStore;
-pub use self::value_header::{split_value_header, write_value_header};
 pub(crate) use self::value_log::{ValueLogStore, create_read_only_view};
+pub use self::value_log::{split_value_header, write_value_header};
 use crate::error::Result;
 
 /// Receives each key and value of a scan, and ends the scan by returning `Break`.
@@ -84,6 +83,10 @@ pub trait Store: StoreView {
     fn create_file(&self, full_disk_action: FullDiskAction) -> FileWriter {
         FileWriter::new(None, full_disk_action)
     }
+
+    /// Selects whether later commits put large values into the value log, as a cluster does until its upgrade is finalized.
+    /// Otherwise the store empties that log. A store opens with `is_enabled` if it has one.
+    fn set_value_log_enabled(&self, _is_enabled: bool) {}
 
     /// Applies `batch` atomically, and returns when it is durable. A failed commit may still have been applied.
     ///

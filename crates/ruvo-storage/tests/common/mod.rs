@@ -30,6 +30,7 @@ pub fn write_record(storage: &Storage, index: u64, on_durable: impl FnOnce()) ->
         for index in count_stored_records(storage)?..index {
             batch.put(index.to_be_bytes(), generate_record(index));
         }
+        storage.store.set_value_log_enabled(true);
         storage.store.commit(batch)?;
         storage.wal.release_before(position)?;
     }

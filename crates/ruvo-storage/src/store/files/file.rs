@@ -93,6 +93,14 @@ impl StoredFile {
         result
     }
 
+    /// Like [`Self::read`], in bounded memory and without a result. It pauses while the WAL is slow.
+    pub fn verify(&self, range: Range<u64>) -> Result<()> {
+        range.clone().step_by(WRITE_BYTES).try_for_each(|start| {
+            self.yield_to_wal();
+            self.read(start..range.end.min(start + WRITE_BYTES as u64)).map(drop)
+        })
+    }
+
     /// Starts to read `range` into the page cache, so that the reads of several ranges overlap.
     pub fn prefetch(&self, range: Range<u64>) -> Result<()> {
         if let Location::Disk(directory) = &self.contents.location

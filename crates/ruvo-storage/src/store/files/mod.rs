@@ -189,6 +189,10 @@ impl Store for FileStore {
         FileWriter::new(Some(Arc::clone(&self.directory)), full_disk_action)
     }
 
+    fn set_value_log_enabled(&self, is_enabled: bool) {
+        self.store.set_value_log_enabled(is_enabled);
+    }
+
     fn commit(&self, mut batch: WriteBatch) -> Result<()> {
         let _commit_guard = self.commit_lock.lock();
         let FileVersions { committed: mut files, pending: None } = self.files.lock().clone() else {

@@ -1,7 +1,7 @@
 //! Frees value files by mark and sweep.
 //!
 //! Counting a file's live bytes at each deletion would need a lookup of the old reference, which costs more than the
-//! deletion. A scan of all references is sequential and about 1% of the data, and leaves no counts to keep consistent.
+//! deletion. A scan of all references is sequential, and leaves no counts to keep consistent.
 //! A sealed file never gains references, so a scan that runs beside commits can only overestimate what is live.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -26,6 +26,8 @@ const NEARLY_FULL_PAUSE_FACTOR: u32 = 20;
 /// While the files together are less live than this, those that are less live than this are rewritten.
 const MIN_LIVE_PERCENT: u64 = 50;
 const NEARLY_FULL_MIN_LIVE_PERCENT: u64 = 80;
+/// One collection moves at most this fraction of the free space to the engine, whose journal and compactions copy it.
+const ENGINE_SPACE_DIVISOR: u64 = 8;
 /// One step of a scan holds a snapshot of the engine and, if it relocates values, delays commits.
 const MAX_STEP_KEY_COUNT: usize = 20_000;
 const MAX_STEP_BYTES: u64 = 2 << 20;
@@ -34,18 +36,20 @@ pub(super) struct Collector {
     log: Arc<ValueLog>,
     /// Files without references, each set with the token of the last views that may still read it.
     retired_files: VecDeque<(Weak<()>, BTreeSet<FileId>)>,
-    /// The commit count and the fullness of the disk at the last collection.
-    collected_state: Option<(u64, bool)>,
+    /// At the last collection: the commit count, and whether the disk was nearly full and the log enabled.
+    collected_state: Option<(u64, bool, bool)>,
     collected_at: Option<Instant>,
     marking_cpu_time: Duration,
     /// The length of all files at the last collection.
     stored_bytes: u64,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct FileUsage {
     length: u64,
     live_bytes: u64,
+    /// The part of `live_bytes` in values without a header.
+    headerless_bytes: u64,
 }
 
 impl Collector {
@@ -63,7 +67,8 @@ impl Collector {
     /// Collects if anything has changed and the pause has ended. Returns the delay until the next call.
     pub fn collect_if_due(&mut self) -> Result<Duration> {
         let is_nearly_full = self.log.state.data_directory.read_space()?.is_nearly_filled_by(self.stored_bytes);
-        let state = Some((self.log.commit_count.load(Ordering::Relaxed), is_nearly_full));
+        let is_enabled = self.log.is_enabled.load(Ordering::Relaxed);
+        let state = Some((self.log.commit_count.load(Ordering::Relaxed), is_nearly_full, is_enabled));
         let pause = self.marking_cpu_time * if is_nearly_full { NEARLY_FULL_PAUSE_FACTOR } else { PAUSE_FACTOR };
         if state != self.collected_state && self.collected_at.is_none_or(|instant| instant.elapsed() >= pause) {
             self.collected_state = state;
@@ -73,20 +78,33 @@ impl Collector {
         self.remove_retired_files().map(|()| CHECK_INTERVAL)
     }
 
-    /// Removes the files without live values, and rewrites those with few.
+    /// Removes the files without live values, and rewrites those with few, or with values that belong in the engine.
     pub fn collect(&mut self) -> Result<()> {
+        if !self.log.has_files.load(Ordering::Relaxed) {
+            return self.remove_retired_files();
+        }
+        let is_enabled = self.log.is_enabled.load(Ordering::Relaxed);
         let space = self.log.state.data_directory.read_space()?;
         let is_nearly_full = space.is_nearly_filled_by(self.stored_bytes);
         let start_cpu_time = read_thread_cpu_time();
-        let files = self.mark_files(is_nearly_full).inspect_err(|error| self.log.state.record_failure(error))?;
+        let files =
+            self.mark_files(is_nearly_full || !is_enabled).inspect_err(|error| self.log.state.record_failure(error))?;
         self.marking_cpu_time = read_thread_cpu_time() - start_cpu_time;
         self.retire_files(files.iter().filter(|(_, usage)| usage.live_bytes == 0).map(|(&id, _)| id).collect())?;
 
         let min_live_percent = if is_nearly_full { NEARLY_FULL_MIN_LIVE_PERCENT } else { MIN_LIVE_PERCENT };
         // Most of the free space is left to commits, and to other nodes on this disk.
-        let file_ids = select_sparse_files(files, min_live_percent, space.available_bytes / 4);
+        let max_bytes = space.available_bytes / if is_enabled { 4 } else { ENGINE_SPACE_DIVISOR };
+        let mixed_ids =
+            if is_enabled { BTreeSet::new() } else { select_files_with_headerless_values(&files, max_bytes) };
+        if !mixed_ids.is_empty() {
+            self.relocate_values(&mixed_ids, |header| header.is_empty())?;
+            self.collected_state = None;
+            return Ok(());
+        }
+        let file_ids = select_sparse_files(files, min_live_percent, max_bytes);
         if !file_ids.is_empty() {
-            self.relocate_values(&file_ids)?;
+            self.relocate_values(&file_ids, |_| true)?;
             self.retire_files(file_ids)?;
             // The freed space may allow more.
             self.collected_state = None;
@@ -101,23 +119,27 @@ impl Collector {
             if seals_active_file {
                 writer.seal_file();
             }
+            if list_file_ids(directory)?.is_empty() && self.log.has_files.swap(false, Ordering::Relaxed) {
+                tracing::info!("the value log has no file left");
+            }
             Ok(writer.file_id)
         })?;
         let is_retired = |file_id| self.retired_files.iter().any(|(_, file_ids)| file_ids.contains(&file_id));
         let mut files = BTreeMap::new();
         for file_id in list_file_ids(directory)?.into_iter().filter(|&id| !is_retired(id)) {
             if let Some(file) = directory.open_file_for_reading(&format_file_name(file_id))? {
-                files.insert(file_id, FileUsage { length: file.read_length()?, live_bytes: 0 });
+                files.insert(file_id, FileUsage { length: file.read_length()?, ..FileUsage::default() });
             }
         }
         self.stored_bytes = files.values().map(|usage| usage.length).sum();
         files.retain(|&file_id, _| file_id < active_file_id);
         let mut next_key = (!files.is_empty()).then(Vec::new);
         while let Some(start_key) = next_key {
-            next_key = self.scan_step(&start_key, |_, reference| {
+            next_key = self.scan_step(&start_key, |_, reference, header| {
                 match files.get_mut(&reference.file_id) {
                     Some(usage) if u64::from(reference.offset) + u64::from(reference.length) <= usage.length => {
                         usage.live_bytes += u64::from(reference.length);
+                        usage.headerless_bytes += if header.is_empty() { reference.length.into() } else { 0 };
                     }
                     None if reference.file_id >= active_file_id => {}
                     _ => return Err(StorageError::corrupt(format!("the value at {reference:?} is missing"))),
@@ -128,15 +150,16 @@ impl Collector {
         Ok(files)
     }
 
-    /// Copies the live values of `file_ids` to the active file. Each step excludes commits, so none is overwritten.
-    fn relocate_values(&self, file_ids: &BTreeSet<FileId>) -> Result<()> {
+    /// Commits the live values of `file_ids` whose header `is_selected` again. Each step excludes other commits, so none is
+    /// overwritten.
+    fn relocate_values(&self, file_ids: &BTreeSet<FileId>, is_selected: fn(&[u8]) -> bool) -> Result<()> {
         let mut readahead = Readahead::default();
         let mut next_key = Some(Vec::new());
         while let Some(start_key) = next_key {
             next_key = self.log.use_writer(|writer| {
                 let mut batch = WriteBatch::new();
-                let next_key = self.scan_step(&start_key, |key, reference| {
-                    if !file_ids.contains(&reference.file_id) {
+                let next_key = self.scan_step(&start_key, |key, reference, header| {
+                    if !file_ids.contains(&reference.file_id) || !is_selected(header) {
                         return Ok(0);
                     }
                     batch.put(key, self.log.reader.read_value(reference, &mut readahead)?);
@@ -153,11 +176,11 @@ impl Collector {
 
     /// Visits a bounded number of references from `start_key` on, and returns the key at which to continue.
     ///
-    /// `visit` returns the number of bytes that it read.
+    /// `visit` gets the key, the reference and the header, and returns the number of bytes that it read.
     fn scan_step(
         &self,
         start_key: &[u8],
-        mut visit: impl FnMut(&[u8], Reference) -> Result<u64>,
+        mut visit: impl FnMut(&[u8], Reference, &[u8]) -> Result<u64>,
     ) -> Result<Option<Vec<u8>>> {
         let (mut key_count, mut read_bytes, mut next_key) = (0, 0, None);
         try_scan(&*self.log.engine, start_key, &[RESERVED_KEY_PREFIX], |key, stored_bytes| {
@@ -166,8 +189,8 @@ impl Collector {
                 return Ok(ControlFlow::Break(()));
             }
             key_count += 1;
-            if let StoredValue::Referenced(reference, _) = StoredValue::decode(stored_bytes)? {
-                read_bytes += visit(key, reference)?;
+            if let StoredValue::Referenced(reference, header) = StoredValue::decode(stored_bytes)? {
+                read_bytes += visit(key, reference, &header)?;
             }
             Ok(ControlFlow::Continue(()))
         })?;
@@ -195,6 +218,16 @@ fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is not negative")
 }
 
+/// Selects the first files whose values without a header have at most `max_bytes` together.
+fn select_files_with_headerless_values(files: &BTreeMap<FileId, FileUsage>, mut max_bytes: u64) -> BTreeSet<FileId> {
+    let files = files.iter().filter(|(_, usage)| usage.headerless_bytes > 0);
+    let selected_ids = files.map_while(|(&file_id, usage)| {
+        max_bytes = max_bytes.checked_sub(usage.headerless_bytes)?;
+        Some(file_id)
+    });
+    selected_ids.collect()
+}
+
 /// Selects partly live files for rewriting, the sparsest first, unless all of them together are live enough.
 fn select_sparse_files(
     files: BTreeMap<FileId, FileUsage>,
@@ -206,6 +239,7 @@ fn select_sparse_files(
     let total_usage = FileUsage {
         length: files.iter().map(|(_, usage)| usage.length).sum(),
         live_bytes: files.iter().map(|(_, usage)| usage.live_bytes).sum(),
+        ..FileUsage::default()
     };
     files.retain(|&(_, usage)| is_sparse(total_usage) && is_sparse(usage));
     files.sort_by_key(|(_, usage)| usage.live_bytes * 1000 / usage.length);

@@ -1,40 +1,36 @@
-//! Keeps large values in append-only files, and only references to them in the engine.
+//! The value log of earlier releases: append-only files with the large values, to which the engine has only references.
 //!
-//! An LSM tree writes each value 7 to 8 times, through the page cache. Here a value is written once, with direct I/O,
-//! and is synced before the commit of its reference. [`collection`] frees the files.
+//! A value is synced before the commit of its reference, and [`collection`] frees the files. Once the log is disabled, it
+//! takes only values with a [header](header), which are chunks that a shard has yet to migrate. The collector then moves
+//! all other values to the engine, and does nothing after the last file is gone.
 
 mod collection;
 mod files;
+mod header;
 mod readahead;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::{Bytes, BytesMut};
 use parking_lot::{FairMutex, Mutex};
 
 use self::collection::Collector;
 pub(crate) use self::files::parse_value_file_name;
-use self::files::{REFERENCE_BYTES, StoredValue, ValueReader, ValueWriter, encode_inline_value};
+use self::files::{REFERENCE_BYTES, StoredValue, ValueReader, ValueWriter, encode_inline_value, list_file_ids};
+use self::header::locate_header;
+pub use self::header::{split_value_header, write_value_header};
 use self::readahead::Readahead;
-use super::value_header::locate_header;
 use super::{KeyVisitor, ScanVisitor, Store, StoreView, WriteBatch};
 use crate::background::BackgroundThread;
 use crate::disk_state::DiskState;
 use crate::error::{Result, StorageError};
 use crate::file_system::Directory;
-use crate::options::{StorageOptions, ValuePlacement};
+use crate::options::StorageOptions;
 
 /// A commit keeps its large values inline unless they total this many times the minimum, which saves a sync.
 const MIN_LARGE_VALUES_FACTOR: usize = 16;
-/// The engine needs about three times a batch's size in memory, and twice its size on the disk. With a group's messages, a
-/// checkpoint can be thousands of times larger than the memory that it frees.
-const MAX_INLINE_BATCH_BYTES: u64 = 64 << 20;
-/// A smaller batch is committed without a check of the free space.
-const MIN_CHECKED_BATCH_BYTES: u64 = 1 << 20;
-/// Whatever the settings, an oversized batch puts its values of at least this length into a file.
-const OVERSIZED_MIN_VALUE_BYTES: usize = 512;
 /// Without a thread, a collection follows each commit whose number is a multiple of this.
 const INLINE_COLLECTION_INTERVAL: u64 = 4;
 
@@ -57,6 +53,9 @@ struct ValueLog {
     reader: Arc<ValueReader>,
     /// The length from which a value goes to a file.
     min_value_bytes: usize,
+    is_enabled: AtomicBool,
+    /// False only if no file has a live value. It changes while `writer` is locked.
+    has_files: AtomicBool,
     /// Held from the first value of a commit until its references are committed. A failure leaves `None`.
     writer: FairMutex<Option<ValueWriter>>,
     /// Each view holds the token from its creation. The collector replaces it to learn when older views have ended.
@@ -89,13 +88,15 @@ impl ValueLogStore {
         options: &StorageOptions,
         uses_threads: bool,
     ) -> Result<Self> {
-        let is_enabled = options.value_placement == ValuePlacement::ValueLog;
+        let has_files = !list_file_ids(&*state.data_directory)?.is_empty();
         let writer = ValueWriter::open(Arc::clone(&state.data_directory), options.value_file_bytes)?;
         let log = Arc::new(ValueLog {
             engine,
             reader: Arc::new(ValueReader::new(Arc::clone(&state.data_directory))),
             state,
-            min_value_bytes: if is_enabled { options.large_value_bytes.max(1) } else { usize::MAX },
+            min_value_bytes: options.large_value_bytes.max(1),
+            is_enabled: has_files.into(),
+            has_files: has_files.into(),
             writer: FairMutex::new(Some(writer)),
             view_token: Mutex::default(),
             commit_count: AtomicU64::new(0),
@@ -138,11 +139,15 @@ impl Store for ValueLogStore {
         Arc::new(ValueLogView { engine: self.log.engine.create_unrecorded_snapshot(), state: None, ..view })
     }
 
+    fn set_value_log_enabled(&self, is_enabled: bool) {
+        self.log.is_enabled.store(is_enabled, Ordering::Relaxed);
+    }
+
     fn commit(&self, mut batch: WriteBatch) -> Result<()> {
         // In key order, the values that one scan reads are adjacent in the file.
         batch.sort();
         let result = self.log.use_writer(|writer| {
-            let min_value_bytes = self.log.select_min_value_bytes(&batch)?;
+            let min_value_bytes = self.log.select_min_value_bytes(&batch);
             self.log.write_batch(writer, batch, min_value_bytes)
         });
         result.inspect_err(|_| self.log.state.has_failed_commit.store(true, Ordering::Relaxed))?;
@@ -166,15 +171,10 @@ impl ValueLog {
         ValueLogView { engine: self.engine.snapshot(), state, reader, _token: token }
     }
 
-    /// Returns the length from which the values of `batch` go to a file.
-    fn select_min_value_bytes(&self, batch: &WriteBatch) -> Result<usize> {
+    /// Returns the length from which the values of `batch` may go to a file.
+    fn select_min_value_bytes(&self, batch: &WriteBatch) -> usize {
         let large_bytes: usize = batch.list_value_lengths().filter(|&length| length >= self.min_value_bytes).sum();
-        let is_worth_a_sync = large_bytes / MIN_LARGE_VALUES_FACTOR >= self.min_value_bytes;
-        let min_value_bytes = if is_worth_a_sync { self.min_value_bytes } else { usize::MAX };
-        let inline_bytes = (batch.size_bytes() - if is_worth_a_sync { large_bytes } else { 0 }) as u64;
-        let is_oversized = inline_bytes >= MIN_CHECKED_BATCH_BYTES
-            && inline_bytes > MAX_INLINE_BATCH_BYTES.min(self.state.data_directory.read_space()?.available_bytes / 4);
-        Ok(if is_oversized { min_value_bytes.min(OVERSIZED_MIN_VALUE_BYTES) } else { min_value_bytes })
+        if large_bytes / MIN_LARGE_VALUES_FACTOR >= self.min_value_bytes { self.min_value_bytes } else { usize::MAX }
     }
 
     /// Calls `write` while no other commit runs. After an error, every later call fails.
@@ -190,10 +190,10 @@ impl ValueLog {
     fn write_batch(&self, writer: &mut ValueWriter, mut batch: WriteBatch, min_value_bytes: usize) -> Result<()> {
         let measure = |length| if length < min_value_bytes { 1 + length } else { REFERENCE_BYTES };
         let mut arena = BytesMut::with_capacity(batch.list_value_lengths().map(measure).sum());
-        let mut has_references = false;
+        let (is_enabled, mut has_references) = (self.is_enabled.load(Ordering::Relaxed), false);
         batch.convert_values(|value| {
             let (header, rest) = locate_header(value);
-            if rest.len() < min_value_bytes {
+            if rest.len() < min_value_bytes || (header.is_empty() && !is_enabled) {
                 encode_inline_value(value, &mut arena);
             } else {
                 has_references = true;
@@ -202,6 +202,7 @@ impl ValueLog {
             Ok(arena.split().freeze())
         })?;
         if has_references {
+            self.has_files.store(true, Ordering::Relaxed);
             writer.sync()?;
         }
         self.engine.commit(batch)

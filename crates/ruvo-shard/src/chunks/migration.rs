@@ -11,14 +11,15 @@ use ruvo_replication::{StateReader, StateWriter};
 use ruvo_storage::{FileWriter, StorageError, StoredFile};
 use smallvec::smallvec;
 
-use super::FIRST_CHECKPOINT_RUN_NUMBER;
-use super::group::{Entry, Part, Span};
-use super::policy::MergeLimits;
-use super::trims::StoredTrims;
-use super::writer::RunWriter;
+use crate::chunks::parse_chunk_sequence;
 use crate::chunks::view::ChunkView;
 use crate::format::{ChunkMigrationRecord, RetentionRecord};
-use crate::keys::{Table, decode_value, parse_chunk_device, parse_chunk_sequence};
+use crate::keys::{Table, decode_value, parse_device_key};
+use crate::runs::FIRST_CHECKPOINT_RUN_NUMBER;
+use crate::runs::MergeLimits;
+use crate::runs::group::{Entry, Part, Span};
+use crate::runs::trims::StoredTrims;
+use crate::runs::writer::RunWriter;
 
 /// A step ends with the account that reaches either limit. The second bounds the deletions of its commit.
 const MAX_STEP_BYTES: u64 = 256 << 20;
@@ -75,7 +76,7 @@ fn build_record_key(range: HashRange) -> Vec<u8> {
 
 /// Returns the sequences of `chunk`, which has `key`. A marker covers all that precede its key and follow `previous_sequence`.
 pub fn find_chunk_span(key: &[u8], chunk: &ChunkView, previous_sequence: u64) -> Span {
-    let (device_index, last_sequence) = (parse_chunk_device(key).device_index.0, parse_chunk_sequence(key));
+    let (device_index, last_sequence) = (parse_device_key(key).device_index.0, parse_chunk_sequence(key));
     let previous_sequence = match chunk.header.periods.len() {
         0 => previous_sequence,
         envelope_count => last_sequence.saturating_sub(envelope_count as u64),
@@ -115,7 +116,7 @@ impl MigrationStep {
         let mut writer = RunWriter::new(file, max_bytes, retention.expired_period)?;
         let (mut chunk_keys, mut previous_end) = (Vec::new(), None::<(DeviceAddress, u64)>);
         let mut add_chunk = |key: &[u8], value| -> Result<Option<AccountId>, StorageError> {
-            let device @ DeviceAddress { account_id, .. } = parse_chunk_device(key);
+            let device @ DeviceAddress { account_id, .. } = parse_device_key(key);
             let is_full = writer.count_bytes() >= max_bytes || chunk_keys.len() >= MAX_STEP_CHUNK_COUNT;
             if is_full
                 && has_later_number
