@@ -107,9 +107,10 @@ groups:
           runbook: docs/monitoring.md#ruvodiskstalled
       - alert: RuvoReplicaDamaged
         expr: ruvo_damaged_replicas{job="ruvo"} > 0
+        for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "A backup has found a damaged replica on {{ $labels.instance }}"
+          summary: "A replica is damaged on {{ $labels.instance }}"
           runbook: docs/monitoring.md#ruvoreplicadamaged
       - alert: RuvoNodeWithdrawn
         expr: ruvo_withdrawn{job="ruvo"} == 1

@@ -338,10 +338,10 @@ impl ClusterSurvey {
         let commands =
             status.damaged_shards.iter().copied().filter(has_undamaged_replica).map(format_command).join(" and ");
         Some(match commands.is_empty() {
-            false => format!("a backup found a damaged replica; run {commands}"),
+            false => format!("it has a damaged replica; unless it rebuilds that by itself, run {commands}"),
             true => format!(
-                "a backup found a damaged replica of shard {shard} on all of its nodes, so none can be rebuilt \
-                 safely. A node that reads the damage exits, and its next start keeps its files for `ruvo admin salvage`"
+                "the replica of shard {shard} is damaged on all of its nodes, so none can be rebuilt safely. Each serves \
+                 what it can read, and `ruvo admin salvage` can merge them"
             ),
         })
     }

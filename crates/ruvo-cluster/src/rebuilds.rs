@@ -1,4 +1,4 @@
-//! Replaces a replica in which a backup has found damage.
+//! Replaces a replica in which a read has found damage.
 
 use std::collections::BTreeSet;
 use std::io::BufReader;

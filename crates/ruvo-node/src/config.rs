@@ -42,6 +42,11 @@ pub struct NodeOptions {
     /// The number of runs of similar size that are merged, from 2 to 128. A lower one makes a returning device read fewer
     /// runs, and writes each stored envelope more often.
     pub merge_fan_in: usize,
+    /// How often deleted and delivered data is overwritten in the WAL, and removed from the store's tables and journals.
+    #[serde(with = "humantime_serde")]
+    pub erasure_interval: Duration,
+    /// Whether a damaged replica is deleted and copied again once that is safe, without `rebuild-replica`.
+    pub rebuilds_damaged_replicas: bool,
     /// The bytes that one connection reads from its mailbox at a time.
     pub page_bytes: usize,
     /// The typical operations that an idle shard admits at once. Under load, its limit follows its completion rate.
@@ -124,6 +129,8 @@ impl Default for NodeOptions {
             checkpoint_delay: Duration::from_millis(1_500),
             max_checkpoint_interval: Duration::from_secs(30),
             merge_fan_in: 32,
+            erasure_interval: Duration::from_secs(86_400),
+            rebuilds_damaged_replicas: true,
             page_bytes: 128 << 10,
             send_burst_count: 4_096,
             max_queued_send_bytes: 128 << 20,

@@ -7,7 +7,7 @@ use ruvo_protocol::wire::MailboxSenders;
 use ruvo_protocol::{AccountId, DeviceAddress, NodeId, ShardId};
 use ruvo_shard::format::TrimPage;
 use ruvo_shard::{BacklogPages, LoadPriority, LoadedRecords, MergeOutcome, Page, Peek, WakeUp};
-use ruvo_storage::Job;
+use ruvo_storage::{Job, JobQueue, StorageError};
 
 /// A device connection. The runtime chooses the number and never reuses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -53,12 +53,37 @@ pub(crate) enum JobOutput {
     BacklogPages { shard_id: ShardId, read_id: u64, pages: BacklogPages },
     TrimPage { node_id: NodeId, page: Box<TrimPage> },
     Records { shard_id: ShardId, priority: LoadPriority, records: LoadedRecords },
+    FileDamaged { shard_id: ShardId, reader: FileReader, error: StorageError },
     Unused,
     Merged { shard_id: ShardId, outcome: Box<MergeOutcome> },
     MergeCommitted,
     MapStored,
     AccountChangesStored,
     BootstrapIdStored(u64),
+}
+
+/// Who needs an answer if a read fails.
+pub(crate) enum FileReader {
+    Connection(ConnectionId),
+    Query(QuerySource),
+    /// The next leader repeats the read.
+    Backlog,
+}
+
+impl Effect {
+    /// Creates a job that reads files of `shard_id`. A damaged one fails only that read, and not the node.
+    pub(crate) fn new_file_read(
+        shard_id: ShardId,
+        reader: FileReader,
+        read: impl FnOnce() -> Result<JobOutput, StorageError> + Send + 'static,
+    ) -> Self {
+        Self::RunJob(Job::new(JobQueue::StoreRead, move || match read() {
+            Err(error @ StorageError::DamagedFile { .. }) => {
+                Ok(JobResult(JobOutput::FileDamaged { shard_id, reader, error }))
+            }
+            result => result.map(JobResult),
+        }))
+    }
 }
 
 /// Who made a query.

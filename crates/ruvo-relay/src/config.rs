@@ -208,6 +208,7 @@ impl RelayConfig {
         check_range("node.checkpoint_delay", node.checkpoint_delay, millis(0)..=seconds(60))?;
         check_range("node.max_checkpoint_interval", node.max_checkpoint_interval, millis(10)..=seconds(86_400))?;
         check_range("node.peer_batch_delay", node.peer_batch_delay, millis(0)..=seconds(1))?;
+        check_range("node.erasure_interval", node.erasure_interval, seconds(1)..=seconds(365 * 86_400))?;
         check_range("node.merge_fan_in", node.merge_fan_in, 2..=128)?;
         check_range("node.page_bytes", node.page_bytes, 1..=1 << 20)?;
         check_range("node.backlog_start_bytes", node.backlog_start_bytes, 1..=4 << 20)?;

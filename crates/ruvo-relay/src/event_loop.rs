@@ -215,7 +215,7 @@ impl EventLoop {
             }
             AdminRequest::RebuildReplica { shard_id } => {
                 if !self.node.list_damaged_replicas().contains(&shard_id) {
-                    return Err(format!("no backup has found damage in its replica of shard {shard_id}"));
+                    return Err(format!("no read has found damage in its replica of shard {shard_id}"));
                 }
                 self.node.rebuild_replica(shard_id);
                 Ok(Value::Null)

@@ -19,7 +19,7 @@ use crate::position::MAX_NUMBER;
 use crate::record::{self, Checkpoint, ReplicaRecord};
 use crate::salvage::SalvagedLog;
 use crate::state::{StateRegion, ValuePart};
-use crate::state_pages::{FileProgress, PageWriter, StatePage};
+use crate::state_pages::{FileProgress, KnownFiles, PageWriter, StatePage};
 use crate::{Configuration, LogPosition};
 
 /// Includes the format version. The first frame repeats it before the cluster ID, so that a checksum covers it.
@@ -132,7 +132,7 @@ pub fn write_backup_with_log(
         let mut summary = ShardBackup { shard, position: checkpoint.position, key_count: 0 };
         let mut next_key = Some(Bytes::new());
         while let Some(start_key) = next_key {
-            let page = record.region().read_page(view, &start_key, PAGE_BYTES, &[])?;
+            let page = record.region().read_page(view, &start_key, PAGE_BYTES, KnownFiles::default())?;
             summary.key_count += page.count_keys();
             next_key = page.next_key.clone();
             let configuration = record.configuration.clone();
@@ -282,7 +282,7 @@ fn read_pages(
         if summaries.iter().any(|summary| summary.shard == shard) {
             return Err(BackupError::DuplicateShard { shard });
         }
-        if !file_progress.advance(&shard_page.page, &[]) {
+        if !file_progress.advance(&shard_page.page, KnownFiles::default()) {
             return Err(BackupError::Invalid { reason: "the parts of a run are not consecutive" });
         }
         key_count += shard_page.page.count_keys();

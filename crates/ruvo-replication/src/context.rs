@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
 use ruvo_storage::{Job, JobQueue, Storage, StorageError, WriteBatch};
 
+use crate::erasure::Erasure;
 use crate::event::Completion;
 use crate::fitness::Fitness;
 use crate::garbage::GarbageCollector;
@@ -52,6 +53,7 @@ pub(crate) struct Context {
     pub wal_writer: WalWriter,
     pub wal_latency: WalLatency,
     pub garbage: GarbageCollector,
+    pub erasure: Erasure,
     pub outputs: VecDeque<Output>,
     pub counters: Counters,
     pub budgets: Budgets,

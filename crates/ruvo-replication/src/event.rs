@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use ruvo_protocol::{HashRange, NodeId, ShardId};
-use ruvo_storage::{Job, WalPosition};
+use ruvo_storage::{Job, StorageError, WalPosition};
 
 use crate::context::NewReplica;
 use crate::message::SnapshotChunk;
@@ -97,6 +97,7 @@ pub(crate) enum Completion {
     GarbageDeleted {
         next_key: Option<Bytes>,
     },
+    Erased(crate::erasure::ErasureRecord),
     /// Has the replicas that waited for their records.
     RecordsWritten(Vec<NewReplica>),
     Replica {
@@ -108,11 +109,39 @@ pub(crate) enum Completion {
 
 #[derive(Debug)]
 pub(crate) enum ReplicaCompletion {
-    EntriesRead { reader: EntryReader, state_id: StateId, first_index: u64, entries: Vec<Bytes> },
+    EntriesRead {
+        reader: EntryReader,
+        state_id: StateId,
+        first_index: u64,
+        entries: Vec<Bytes>,
+    },
     CheckpointWritten(ReplicaRecord),
-    SplitWritten { parent: ReplicaRecord, child: Option<Box<NewReplica>>, states: PreloadedStates },
-    ChunkRead { node: NodeId, term: u64, chunk: SnapshotChunk },
-    ChunkWritten { state_id: StateId },
+    SplitWritten {
+        parent: ReplicaRecord,
+        child: Option<Box<NewReplica>>,
+        states: PreloadedStates,
+    },
+    ChunkRead {
+        node: NodeId,
+        term: u64,
+        chunk: SnapshotChunk,
+    },
+    /// A read for a snapshot or a verification has found damage in the state with `state_id`.
+    StateDamaged {
+        state_id: StateId,
+        error: StorageError,
+    },
+    StateVerified {
+        term: u64,
+        next_key: Option<Bytes>,
+    },
+    ChunkWritten {
+        state_id: StateId,
+    },
     StatePreserved(Option<LogPosition>),
-    SnapshotInstalled { record: ReplicaRecord, children: Vec<NewReplica>, states: PreloadedStates },
+    SnapshotInstalled {
+        record: ReplicaRecord,
+        children: Vec<NewReplica>,
+        states: PreloadedStates,
+    },
 }

@@ -9,6 +9,7 @@ mod configuration;
 mod context;
 mod disk_claim;
 mod disk_reserve;
+mod erasure;
 mod error;
 mod event;
 mod fitness;

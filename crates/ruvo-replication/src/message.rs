@@ -9,7 +9,7 @@ use crate::position::MAX_NUMBER;
 use crate::record::Checkpoint;
 use crate::round_trip::{Echo, Probe};
 use crate::state::StateWriter;
-use crate::state_pages::StatePage;
+use crate::state_pages::{PartialFile, StatePage};
 use crate::wal_record::Resumption;
 use crate::{Configuration, LogPosition, ReplicaCondition};
 
@@ -42,7 +42,7 @@ pub(crate) struct ShardMessage {
     /// `None` if a later release added the kind of message.
     #[prost(
         oneof = "Body",
-        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33, 34"
+        tags = "3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31, 32, 33, 34, 40"
     )]
     pub body: Option<Body>,
 }
@@ -132,6 +132,9 @@ pub(crate) enum Body {
     /// Precedes the requests of a survey that lacks a voter. The receiver moves to the message's term, despite its lease.
     #[prost(message, tag = "34")]
     SurveyFence(()),
+    /// From the leader, to a follower that has asked for it: delete the damaged replica.
+    #[prost(message, tag = "40")]
+    RebuildOrder(()),
 }
 
 #[derive(Clone, Copy, PartialEq, Message)]
@@ -236,6 +239,9 @@ pub(crate) struct HeartbeatResponse {
     /// Some voter on its node is catching up, or this one is damaged or degraded, so it leads only if it must.
     #[prost(bool, tag = "5")]
     pub is_node_catching_up: bool,
+    /// Its state is damaged, and it waits for a `RebuildOrder`.
+    #[prost(bool, tag = "12")]
+    pub needs_rebuild: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -317,6 +323,9 @@ pub(crate) struct SnapshotOffer {
     /// An entry that the follower has committed and the leader's log lacks.
     #[prost(message, optional, tag = "2")]
     pub lost_position: Option<LogPosition>,
+    /// The leader's log continues any checkpoint from this index on, so the follower may get one from another replica.
+    #[prost(uint64, optional, tag = "3")]
+    pub min_index: Option<u64>,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -331,6 +340,15 @@ pub(crate) struct SnapshotRequest {
     /// The sender's files that the receiver has from an earlier transfer, in ascending order.
     #[prost(fixed64, repeated, tag = "4")]
     pub known_file_ids: Vec<u64>,
+    /// Another such file, of which it has only the start.
+    #[prost(message, optional, tag = "5")]
+    pub partial_file: Option<PartialFile>,
+    /// In a request to another follower: [`SnapshotOffer::min_index`].
+    #[prost(uint64, optional, tag = "6")]
+    pub min_index: Option<u64>,
+    /// To the leader: another replica is sending the checkpoint with this index. The request gets no chunk.
+    #[prost(uint64, optional, tag = "7")]
+    pub supplied_index: Option<u64>,
     /// Whether the receiver is log-only, and needs no keys.
     #[prost(bool, tag = "15")]
     pub is_log_only: bool,
@@ -349,6 +367,9 @@ pub(crate) struct SnapshotChunk {
     /// The page has one pair, whose value continues in the next chunk.
     #[prost(bool, tag = "5")]
     pub is_value_incomplete: bool,
+    /// Random, and the same in all chunks from one snapshot of the sender's store. It is 0 from earlier releases.
+    #[prost(fixed64, tag = "6")]
+    pub view_id: u64,
 }
 
 impl Body {

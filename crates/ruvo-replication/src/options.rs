@@ -45,6 +45,10 @@ pub struct Options {
     pub max_snapshot_rate_factor: u64,
     /// The snapshots that the node receives at the same time.
     pub max_incoming_snapshot_count: usize,
+    /// How often deleted data is removed from the WAL and the store.
+    pub erasure_interval: Duration,
+    /// Whether a damaged replica asks its leader for a rebuild.
+    pub rebuilds_damaged_replicas: bool,
 }
 
 impl Default for Options {
@@ -64,6 +68,8 @@ impl Default for Options {
             snapshot_bytes_per_second: 96 * MIB,
             max_snapshot_rate_factor: 16,
             max_incoming_snapshot_count: 3,
+            erasure_interval: Duration::from_secs(86_400),
+            rebuilds_damaged_replicas: true,
         }
     }
 }

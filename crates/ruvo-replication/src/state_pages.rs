@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use prost::Message;
@@ -46,20 +46,45 @@ pub(crate) struct StatePage {
     pub next_key: Option<Bytes>,
 }
 
+/// The start of a sender's file.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub(crate) struct PartialFile {
+    #[prost(fixed64, tag = "1")]
+    pub file_id: u64,
+    #[prost(uint64, tag = "2")]
+    pub length: u64,
+}
+
+/// What a receiver has of a sender's files before a transfer.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct KnownFiles<'a> {
+    /// The complete ones, in ascending order.
+    pub ids: &'a [u64],
+    pub partial_file: Option<PartialFile>,
+}
+
 /// The key, the length and the next offset of the file within which the last page ended.
 #[derive(Default)]
 pub(crate) struct FileProgress(Option<(Bytes, u64, u64)>);
 
-/// Stores the pages of one state in order. Clones share the incomplete file.
+/// Stores the pages of one sender in order. Clones share its files, which stay on the disk while one exists.
 #[derive(Clone, Default)]
-pub(crate) struct PageWriter {
-    incomplete_file: Arc<Mutex<Option<FileWriter>>>,
-    received_files: ReceivedFiles,
+pub(crate) struct PageWriter(Arc<Mutex<WrittenFiles>>);
+
+/// By the sender's IDs.
+#[derive(Default)]
+struct WrittenFiles {
+    complete: BTreeMap<u64, StoredFile>,
+    incomplete: BTreeMap<u64, FileWriter>,
 }
 
-/// The complete copies of one sender's files, by the sender's IDs. They stay on the disk while a clone exists.
-#[derive(Clone, Default)]
-pub(crate) struct ReceivedFiles(Arc<Mutex<BTreeMap<u64, StoredFile>>>);
+/// The parts of one sender's files that `writer` has, once it has written the pages so far.
+#[derive(Default)]
+pub(crate) struct ReceivedFiles {
+    pub writer: PageWriter,
+    /// The received bytes of each file, and whether they are all.
+    lengths: BTreeMap<u64, (u64, bool)>,
+}
 
 struct PageBuilder {
     page: StatePage,
@@ -67,14 +92,14 @@ struct PageBuilder {
 }
 
 impl StateRegion {
-    /// Reads about `max_bytes` from `start_key` on, and at least one key or part of a file if there is one. It only
-    /// names the files with the ascending `known_file_ids`.
+    /// Reads about `max_bytes` from `start_key` on, and at least one key or part of a file if there is one. It omits
+    /// what is in `known_files`.
     pub fn read_page(
         self,
         view: &dyn StoreView,
         start_key: &[u8],
         max_bytes: u64,
-        known_file_ids: &[u64],
+        known_files: KnownFiles<'_>,
     ) -> Result<StatePage, StorageError> {
         let files = BTreeMap::from_iter(self.list_files(view, &[], None)?);
         let (start_key, mut offset) = match start_key.split_last_chunk() {
@@ -84,7 +109,7 @@ impl StateRegion {
         let (mut builder, mut result) = (PageBuilder::new(max_bytes), Ok(()));
         self.scan(view, start_key, None, ValuePart::Whole, &mut |key, value| {
             let Some(file) = files.get(key) else { return builder.add_pair(key, value) };
-            if offset == 0 && known_file_ids.binary_search(&file.id()).is_ok() {
+            if offset == 0 && known_files.ids.binary_search(&file.id()).is_ok() {
                 builder.add_pair(key, Bytes::new())?;
                 builder
                     .page
@@ -94,10 +119,13 @@ impl StateRegion {
                     .for_each(|pair| (pair.file_id, pair.is_file_known) = (file.id(), true));
                 return ControlFlow::Continue(());
             }
-            builder.add_file_part(key, file, std::mem::take(&mut offset)).unwrap_or_else(|error| {
-                result = Err(error);
-                ControlFlow::Break(())
-            })
+            let known_length = known_files.partial_file.filter(|it| it.file_id == file.id()).map_or(0, |it| it.length);
+            builder
+                .add_file_part(key, &file.to_unrecorded(), known_length.max(std::mem::take(&mut offset)))
+                .unwrap_or_else(|error| {
+                    result = Err(error);
+                    ControlFlow::Break(())
+                })
         })?;
         result.map(|()| builder.page)
     }
@@ -162,17 +190,19 @@ impl PageBuilder {
 }
 
 impl FileProgress {
-    /// Returns whether the parts of files in `page` continue those of the earlier pages, and it omits only those with the
-    /// ascending `known_file_ids`. If not, nothing changes.
-    pub fn advance(&mut self, page: &StatePage, known_file_ids: &[u64]) -> bool {
+    /// Returns whether the parts of files in `page` continue those of the earlier pages, and it omits only what is in
+    /// `known_files`. If not, nothing changes.
+    pub fn advance(&mut self, page: &StatePage, known_files: KnownFiles<'_>) -> bool {
         if page.pairs.iter().any(|pair| {
-            pair.is_file_known && (pair.file_length.is_some() || known_file_ids.binary_search(&pair.file_id).is_err())
+            pair.is_file_known && (pair.file_length.is_some() || known_files.ids.binary_search(&pair.file_id).is_err())
         }) {
             return false;
         }
         let mut position = self.0.clone();
-        for KeyValue { key, value, file_length, file_offset, .. } in &page.pairs {
-            let start = file_length.filter(|_| *file_offset > 0).map(|length| (key.clone(), length, *file_offset));
+        for &KeyValue { ref key, ref value, file_length, file_offset, file_id, .. } in &page.pairs {
+            let is_resumed =
+                position.is_none() && known_files.partial_file == Some(PartialFile { file_id, length: file_offset });
+            let start = file_length.filter(|_| file_offset > 0 && !is_resumed).map(|it| (key.clone(), it, file_offset));
             let end = file_offset.saturating_add(value.len() as u64);
             if position != start || file_length.is_some_and(|length| end > length || (end == 0 && length > 0)) {
                 return false;
@@ -188,23 +218,31 @@ impl FileProgress {
 }
 
 impl ReceivedFiles {
-    /// Returns the sender's IDs in ascending order.
-    pub fn list_ids(&self) -> Vec<u64> {
-        self.lock_files().keys().copied().collect()
+    /// Counts a `page` that [`FileProgress`] has accepted, and that `writer` gets next.
+    pub fn record_page(&mut self, page: &StatePage) {
+        for pair in &page.pairs {
+            let end = pair.file_offset + pair.value.len() as u64;
+            self.lengths.extend(pair.file_length.map(|length| (pair.file_id, (end, end == length))));
+        }
     }
 
-    /// No disk access holds the lock, so the event loop may take it.
-    fn lock_files(&self) -> MutexGuard<'_, BTreeMap<u64, StoredFile>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn count_bytes(&self) -> u64 {
+        self.lengths.values().map(|(length, _)| length).sum()
+    }
+
+    /// Returns the IDs of the complete files in ascending order.
+    pub fn list_complete_ids(&self) -> Vec<u64> {
+        self.lengths.iter().filter(|(_, (_, is_complete))| *is_complete).map(|(&file_id, _)| file_id).collect()
+    }
+
+    /// Returns the longest start of an incomplete file.
+    pub fn find_partial_file(&self) -> Option<PartialFile> {
+        let files = self.lengths.iter().filter(|(_, (_, is_complete))| !is_complete);
+        files.map(|(&file_id, &(length, _))| PartialFile { file_id, length }).max_by_key(|file| file.length)
     }
 }
 
 impl PageWriter {
-    /// Creates a writer that takes known files from `received_files`, and adds the others to it.
-    pub fn new(received_files: ReceivedFiles) -> Self {
-        Self { received_files, ..Self::default() }
-    }
-
     /// Writes the files in `pairs`, and returns a batch that stores the complete keys in `region`. [`FileProgress`] must
     /// have accepted their page.
     pub fn build_batch(
@@ -213,25 +251,27 @@ impl PageWriter {
         pairs: Vec<KeyValue>,
         store: &dyn Store,
     ) -> Result<WriteBatch, StorageError> {
-        let mut incomplete_file = self.incomplete_file.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut files = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let mut writer = StateWriter::new(region);
-        for KeyValue { key, value, file_length, file_id, is_file_known, .. } in pairs {
+        for KeyValue { key, value, file_length, file_offset, file_id, is_file_known } in pairs {
             if is_file_known {
-                writer.put_file(&key, self.received_files.lock_files()[&file_id].clone());
+                writer.put_file(&key, files.complete[&file_id].clone());
                 continue;
             }
             let Some(length) = file_length else {
                 writer.put(&key, value);
                 continue;
             };
-            let mut file = incomplete_file.take().unwrap_or_else(|| store.create_file(FullDiskAction::Wait));
+            let file = files.incomplete.remove(&file_id).filter(|_| file_offset > 0);
+            let mut file = file.unwrap_or_else(|| store.create_file(FullDiskAction::Wait));
+            assert_eq!(file.length(), file_offset, "a part of file {file_id:x} does not continue the earlier ones");
             file.append(&value)?;
             if file.length() == length {
                 let file = file.finish()?;
-                self.received_files.lock_files().insert(file_id, file.clone());
+                files.complete.insert(file_id, file.clone());
                 writer.put_file(&key, file);
             } else {
-                *incomplete_file = Some(file);
+                files.incomplete.insert(file_id, file);
             }
         }
         Ok(writer.batch)
@@ -267,7 +307,8 @@ mod tests {
     }
 
     fn read_pages(store: &MemoryStore, max_bytes: u64) -> Vec<StatePage> {
-        let read_page = |key: &[u8]| StateRegion::new_full(1).read_page(store, key, max_bytes, &[]).unwrap();
+        let read_page =
+            |key: &[u8]| StateRegion::new_full(1).read_page(store, key, max_bytes, KnownFiles::default()).unwrap();
         std::iter::successors(Some(read_page(&[])), |page| page.next_key.as_deref().map(read_page)).collect()
     }
 
@@ -280,7 +321,7 @@ mod tests {
             assert!(pages.len() <= 13, "{} pages of {max_bytes} bytes", pages.len());
             assert_eq!(pages.iter().map(StatePage::count_keys).sum::<u64>(), 9);
             for page in pages {
-                assert!(progress.advance(&page, &[]));
+                assert!(progress.advance(&page, KnownFiles::default()));
                 writer.commit_pairs(StateRegion::new_full(1), page.pairs, &copy).unwrap();
             }
             assert!(read_pages(&copy, u64::MAX) == read_pages(&source, u64::MAX), "max_bytes {max_bytes}");
@@ -292,8 +333,8 @@ mod tests {
         let pages = read_pages(&create_state(), 2_000);
         let last_page = StatePage { next_key: None, ..pages[1].clone() };
         let mut progress = FileProgress::default();
-        let results =
-            [&pages[1], &pages[0], &pages[0], &pages[2], &last_page, &pages[1]].map(|it| progress.advance(it, &[]));
+        let results = [&pages[1], &pages[0], &pages[0], &pages[2], &last_page, &pages[1]]
+            .map(|it| progress.advance(it, KnownFiles::default()));
         assert_eq!(results, [false, true, false, false, false, true]);
     }
 }

@@ -174,7 +174,7 @@ fn has_identity(state: &StateReader, account_id: AccountId, account: &AccountRec
 /// Turns a failed checksum or a malformed part into `None`.
 pub fn ignore_damage<T>(result: Result<T, StorageError>) -> Result<Option<T>, StorageError> {
     match result {
-        Err(StorageError::Corrupt { .. }) => Ok(None),
+        Err(error) if error.is_damage() => Ok(None),
         result => result.map(Some),
     }
 }

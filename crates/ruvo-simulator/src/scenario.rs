@@ -323,6 +323,7 @@ impl Scenario {
             checkpoint_bytes: random.draw_size(2 << 10..=256 << 10) as usize,
             checkpoint_delay: random.draw_millis(1..=1_500),
             max_checkpoint_interval: random.draw_millis(200..=10_000),
+            erasure_interval: Duration::from_secs(20),
             page_bytes: random.draw_size(64..=64 << 10) as usize,
             send_burst_count: random.draw_size(1..=4_096) as usize,
             backlog_start_bytes: random.draw_size(1..=16 << 10),

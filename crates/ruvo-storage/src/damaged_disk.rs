@@ -214,7 +214,7 @@ enum KeyProbe {
 /// Returns `error` as a value if it is a failed checksum or an unreadable sector.
 pub(crate) fn check_damage(error: StorageError) -> Result<StorageError> {
     match &error {
-        StorageError::Corrupt { .. } => Ok(error),
+        _ if error.is_damage() => Ok(error),
         StorageError::Io { cause, .. } if cause.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => {
             Ok(error)
         }

@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use crate::owner::DiskOwner;
 
-/// A failed storage operation. A node exits on any of these except [`Self::NotCached`], since a failed write may still have been applied.
+/// A failed storage operation. A node exits on any of these except [`Self::NotCached`] and [`Self::DamagedFile`], since a
+/// failed write may still have been applied.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum StorageError {
@@ -23,6 +24,12 @@ pub enum StorageError {
     #[error("corrupt disk: {detail}")]
     Corrupt {
         /// The location and the kind of the damage.
+        detail: String,
+    },
+    /// An [unrecorded](crate::StoredFile::to_unrecorded) file is unreadable in part or missing. The rest of the disk is unaffected.
+    #[error("damaged file: {detail}")]
+    DamagedFile {
+        /// The file, and the range or the operating system's error.
         detail: String,
     },
     /// Another process has opened the data directory.
@@ -65,6 +72,11 @@ impl StorageError {
     /// Creates [`StorageError::Corrupt`]. Only [`crate::Storage::record_failure`] makes it affect the next start.
     pub fn corrupt(detail: impl Into<String>) -> Self {
         Self::Corrupt { detail: detail.into() }
+    }
+
+    /// Whether stored data has failed a check, or is missing.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Corrupt { .. } | Self::DamagedFile { .. })
     }
 
     /// Whether the file system or the quota has no space left.

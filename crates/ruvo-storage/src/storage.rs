@@ -204,7 +204,7 @@ fn verify_contents(disk: &dyn Disk) -> Result<Option<VerifiedContents>> {
         return Err(StorageError::corrupt(detail));
     }
     let counts = WriteCounts { store_commit_count: store_counts.store_commit_count, ..log.counts };
-    let files = FileList::read(&*create_read_only_view(engine.clone(), directory.clone()), &*directory)?;
+    let files = FileList::read(&*create_read_only_view(engine.clone(), directory))?;
     Ok(Some(VerifiedContents { manifest, log, engine, files, counts }))
 }
 

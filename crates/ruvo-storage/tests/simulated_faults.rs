@@ -187,7 +187,12 @@ fn failed_append_is_never_followed_by_a_successful_one() {
 
 #[test]
 fn wal_continues_in_its_reserve_on_a_full_disk() {
-    let options = StorageOptions { min_segment_bytes: 4096, wal_reserve_bytes: 1 << 20, ..StorageOptions::default() };
+    let options = StorageOptions {
+        min_segment_bytes: 4096,
+        wal_reserve_bytes: 1 << 20,
+        large_value_bytes: usize::MAX,
+        ..StorageOptions::default()
+    };
     let disk = SimulatedDisk::with_options(1, options);
     let storage = disk.open().unwrap();
     storage.activate().unwrap();
@@ -226,6 +231,7 @@ fn handles_of_a_crashed_process_cannot_write() {
 fn release_after_a_failed_commit_discards_nothing() {
     let (disk, storage) = create_used_disk(1, 0);
     let positions = Vec::from_iter((0..100).map(|index| storage.wal.append(&[generate_record(index)]).unwrap()));
+    storage.store.set_value_log_enabled(true);
     disk.fail_sync_after(0);
     let mut batch = WriteBatch::new();
     batch.put("key", vec![1; 100_000]);

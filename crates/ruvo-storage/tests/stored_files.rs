@@ -182,11 +182,14 @@ fn damaged_or_missing_file_is_corruption_and_its_other_pages_are_salvaged() {
             let mut bytes = std::fs::read(&path).unwrap();
             bytes[300 * 4_096 + 7] ^= 1;
             std::fs::write(path, bytes).unwrap();
-            let read_file = |view: &dyn StoreView| view.list_files(b"k", b"l").unwrap()[0].1.read(0..2_000_000);
-            assert!(read_file(&*storage.store.create_unrecorded_snapshot()).is_err());
-            assert!(!directory.path().join("data/corrupt").exists());
-            assert!(read_file(&*storage.store).is_err());
         }
+        drop(storage);
+        let storage = open_real_disk(directory.path());
+        let read_file = |view: &dyn StoreView| view.list_files(b"k", b"l").unwrap()[0].1.read(0..2_000_000);
+        let result = read_file(&*storage.store.create_unrecorded_snapshot());
+        assert!(matches!(result, Err(StorageError::DamagedFile { .. })));
+        assert!(!directory.path().join("data/corrupt").exists());
+        assert!(matches!(read_file(&*storage.store), Err(StorageError::Corrupt { .. })));
         drop(storage);
         let storage = open_real_disk(directory.path());
         assert_eq!(storage.condition(), DiskCondition::Corrupt);

@@ -118,7 +118,7 @@ enum AdminCommand {
     },
     /// Load what is readable in a damaged disk into a stopped node on this machine, for shards that have no other copy.
     Salvage(backups::SalvageArguments),
-    /// Delete a replica in which a backup has found damage, and copy it from the others.
+    /// Delete a replica in which a read has found damage, and copy it from the others.
     RebuildReplica {
         /// The shard's ID, or `controller`.
         #[arg(value_parser = parse_shard_id)]

@@ -5,11 +5,11 @@ use std::time::Duration;
 use ruvo_protocol::wire::{Ack, CaughtUp, Error, ErrorCode, HistoryPosition, Subscribe, server_message};
 use ruvo_shard::format::{Trim, command};
 use ruvo_shard::{MailboxReader, Page, ReadStatus};
-use ruvo_storage::{Job, JobQueue, StorageError};
+use ruvo_storage::StorageError;
 
 use super::connection::Session;
 use super::{Devices, DevicesView};
-use crate::effect::{ConnectionId, Effect, JobOutput, JobResult};
+use crate::effect::{ConnectionId, Effect, FileReader, JobOutput};
 use crate::shards::ReadWaiter;
 
 /// How long a trim waits for other commands to share its entry. The device's own cursor decides where it resumes.
@@ -201,11 +201,17 @@ impl DevicesView<'_> {
             };
             let max_bytes = (self.context.options.page_bytes * page_factor).min((*credit_bytes).max(1) as usize);
             let read = self.shards.get_replica(*shard_id).shard().prepare_page_read(reader, max_bytes);
-            let job = Job::new(JobQueue::StoreRead, || read.run());
-            let job = job.map(move |page| JobResult(JobOutput::Page { connection_id, page }));
-            self.context.output.effects.push_back(Effect::RunJob(job));
+            let read = move || Ok(JobOutput::Page { connection_id, page: read.run()? });
+            let effect = Effect::new_file_read(*shard_id, FileReader::Connection(connection_id), read);
+            self.context.output.effects.push_back(effect);
         }
         Ok(())
+    }
+
+    /// Ends the read of a page that is damaged on this replica. The device continues on another one.
+    pub fn fail_page_read(&mut self, connection_id: ConnectionId) {
+        self.state.catch_up.finish_page_read(connection_id);
+        self.redirect_to_other_replica(connection_id);
     }
 
     fn write_envelopes(&mut self, connection_id: ConnectionId, page: Option<Page>) -> Result<(), StorageError> {

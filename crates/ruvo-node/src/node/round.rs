@@ -6,7 +6,7 @@ use ruvo_protocol::Now;
 use ruvo_storage::StorageError;
 
 use super::{Node, check_feature_version};
-use crate::effect::{Effect, JobOutput, JobResult};
+use crate::effect::{Effect, FileReader, JobOutput, JobResult};
 use crate::error::NodeError;
 use crate::runtime::Runtime;
 use crate::timing::TICK_INTERVAL;
@@ -95,6 +95,14 @@ impl Node {
             }
             Ok(JobResult(JobOutput::BacklogPages { shard_id, read_id, pages })) => {
                 self.shards().handle_backlog_pages(shard_id, read_id, pages)
+            }
+            Ok(JobResult(JobOutput::FileDamaged { shard_id, reader, error })) => {
+                self.context.replication.report_damage(shard_id, &error);
+                match reader {
+                    FileReader::Connection(connection_id) => self.devices().fail_page_read(connection_id),
+                    FileReader::Query(source) => self.shards().fail_mailbox_query(source),
+                    FileReader::Backlog => {}
+                }
             }
             Ok(JobResult(JobOutput::TrimPage { node_id, page })) => self.shards().send_trim_page(node_id, *page),
             Ok(JobResult(JobOutput::Merged { shard_id, outcome })) => {

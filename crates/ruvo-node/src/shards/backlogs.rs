@@ -10,10 +10,9 @@ use std::time::{Duration, Instant};
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, ShardId};
 use ruvo_shard::format::{ForwardAck, SpillOutbox, command};
 use ruvo_shard::{Backlog, BacklogPages};
-use ruvo_storage::{Job, JobQueue};
 
 use super::ShardsView;
-use crate::effect::{Effect, JobOutput, JobResult};
+use crate::effect::{Effect, FileReader, JobOutput};
 use crate::timing::{MIN_STREAM_RETRY_TIMEOUT, QUEUE_STALL_TICK_COUNT, TICK_INTERVAL};
 
 /// A backlog loads no further page while it has this much in memory.
@@ -208,9 +207,8 @@ impl ShardsView<'_> {
                 if is_paced {
                     reader.paced_page_number = Some(backlog.list_unloaded_pages().start);
                 }
-                let job = Job::new(JobQueue::StoreRead, || read.run());
-                let job = job.map(move |pages| JobResult(JobOutput::BacklogPages { shard_id, read_id, pages }));
-                self.context.output.effects.push_back(Effect::RunJob(job));
+                let read = move || Ok(JobOutput::BacklogPages { shard_id, read_id, pages: read.run()? });
+                self.context.output.effects.push_back(Effect::new_file_read(shard_id, FileReader::Backlog, read));
             }
         }
         for completion in completions {

@@ -59,6 +59,7 @@ impl ShardsView<'_> {
 
     pub fn handle_merge_outcome(&mut self, shard_id: ShardId, outcome: MergeOutcome) {
         self.state.replicas.entry(shard_id).and_modify(|replica| replica.shard.complete_merge(&outcome));
+        outcome.damage.iter().for_each(|error| self.context.replication.report_damage(shard_id, error));
         let merges = &mut self.state.merges;
         if outcome.lacks_space && !merges.waiting_ids.contains(&shard_id) {
             merges.waiting_ids.push(shard_id);

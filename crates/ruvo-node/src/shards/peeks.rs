@@ -3,10 +3,10 @@
 use ruvo_protocol::wire::{Error, ErrorCode, MailboxSenders, PeekEnvelope, response};
 use ruvo_protocol::{DeviceAddress, ShardId};
 use ruvo_shard::{Page, PeekStatus, SenderScan};
-use ruvo_storage::{Job, JobQueue, StorageError};
+use ruvo_storage::StorageError;
 
 use super::ShardsView;
-use crate::effect::{Effect, JobOutput, JobResult, PendingPeek, QuerySource};
+use crate::effect::{Effect, FileReader, JobOutput, PendingPeek, QuerySource};
 
 /// The peeks and scans of senders that wait for the store. Each holds at most 256 headers or 256 KiB of envelopes, and a page.
 const MAX_READING_PEEK_COUNT: usize = 8;
@@ -43,9 +43,9 @@ impl ShardsView<'_> {
             }
             PeekStatus::PageRequired(read) => {
                 self.state.reading_peek_count += 1;
-                let job = Job::new(JobQueue::StoreRead, || read.run());
-                let job = job.map(move |page| JobResult(JobOutput::PeekPage { pending, page }));
-                self.context.output.effects.push_back(Effect::RunJob(job));
+                let reader = FileReader::Query(pending.source);
+                let read = || Ok(JobOutput::PeekPage { pending, page: read.run()? });
+                self.context.output.effects.push_back(Effect::new_file_read(shard_id, reader, read));
                 return Ok(());
             }
         };
@@ -53,7 +53,12 @@ impl ShardsView<'_> {
         Ok(())
     }
 
-    pub(super) fn start_sender_scan(&mut self, source: QuerySource, scan: Result<SenderScan, Error>) {
+    pub(super) fn start_sender_scan(
+        &mut self,
+        shard_id: ShardId,
+        source: QuerySource,
+        scan: Result<SenderScan, Error>,
+    ) {
         match scan {
             _ if self.state.reading_peek_count == MAX_READING_PEEK_COUNT => {
                 self.send_query_response(source, Some(build_overload_error()));
@@ -62,11 +67,17 @@ impl ShardsView<'_> {
             Ok(scan) => {
                 self.state.query_usage.record_read(source.account_id, SENDER_SCAN_BYTES);
                 self.state.reading_peek_count += 1;
-                let job = Job::new(JobQueue::StoreRead, || scan.run());
-                let job = job.map(move |senders| JobResult(JobOutput::MailboxSenders { source, senders }));
-                self.context.output.effects.push_back(Effect::RunJob(job));
+                let read = move || Ok(JobOutput::MailboxSenders { source, senders: scan.run()? });
+                self.context.output.effects.push_back(Effect::new_file_read(shard_id, FileReader::Query(source), read));
             }
         }
+    }
+
+    /// Answers a peek or a scan of senders that has read a damaged run.
+    pub fn fail_mailbox_query(&mut self, source: QuerySource) {
+        self.state.reading_peek_count -= 1;
+        let error = Error::new(ErrorCode::Unavailable, "this replica's copy of the mailbox is damaged");
+        self.send_query_response(source, Some(response::Kind::Error(error)));
     }
 
     pub fn complete_sender_scan(&mut self, source: QuerySource, senders: MailboxSenders) {

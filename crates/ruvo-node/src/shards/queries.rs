@@ -103,7 +103,7 @@ impl ShardsView<'_> {
         {
             let shard = self.state.get_shard_mut(shard_id);
             match shard.try_read(LoadPriority::Request, |shard| shard.prepare_sender_scan(origin))? {
-                (Some(scan), _) => self.start_sender_scan(source, scan),
+                (Some(scan), _) => self.start_sender_scan(shard_id, source, scan),
                 (None, pins) => self.state.wait_for_records(shard_id, ReadWaiter::Query(node_id, request), pins),
             }
         } else {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use rustls::{ServerConfig, ServerConnection, StreamOwned};
 use ruvo_protocol::ShardId;
 use ruvo_replication::{BackupError, LogSuffix, write_backup_with_log};
-use ruvo_storage::{StorageError, Store};
+use ruvo_storage::Store;
 
 use super::{AdminRequest, read_line, write_line};
 use crate::certificates::build_admin_name;
@@ -157,7 +157,9 @@ impl<F: Fn(AdminRequest) -> AdminResponse + Send + Sync + 'static> AdminServer<F
     /// A backup reads all data of the cluster. If its findings discarded disks, it could discard every one at once.
     fn stream_backup(&self, shard_id: ShardId, suffix: LogSuffix, output: &mut dyn Write) -> Result<(), BackupError> {
         let result = write_backup_with_log(&*self.store.create_unrecorded_snapshot(), [(shard_id, suffix)], output);
-        if let Err(BackupError::Storage(error @ StorageError::Corrupt { .. })) = &result {
+        if let Err(BackupError::Storage(error)) = &result
+            && error.is_damage()
+        {
             tracing::error!(%shard_id, %error, "a backup found a damaged replica");
             (self.report_damage)(shard_id, true);
         } else if result.is_ok() {

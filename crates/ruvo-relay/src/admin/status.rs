@@ -31,7 +31,7 @@ pub struct RelayStatus {
     /// The write that its disk does not complete.
     #[serde(default)]
     pub disk_stall: Option<DiskStall>,
-    /// The replicas in which a backup has found corruption since the process started. They still serve.
+    /// The replicas in which a read has found damage since the process started. They still serve.
     #[serde(default)]
     pub damaged_shards: Vec<ShardId>,
     /// The certificate that it presents on new connections.

@@ -94,7 +94,7 @@ fn register_gauges(registry: &mut Registry, status: &RelayStatus) {
         ("disk_low", "1 if the disk lacks space, so shards that need this node refuse sends", node.is_disk_low.into()),
         ("disk_stalled", "1 if the disk does not complete a write", status.disk_stall.is_some().into()),
         ("missing_replicas", "Replicas that its map lists and that it lacks", node.missing_replica_count as u64),
-        ("damaged_replicas", "Replicas in which a backup has found corruption", status.damaged_shards.len() as u64),
+        ("damaged_replicas", "Replicas in which a read has found damage", status.damaged_shards.len() as u64),
         (
             "history_conflict",
             "1 if it has met a history that conflicts with its own",

@@ -84,6 +84,7 @@ impl Replica {
             needs_commit_notification: self.needs_commit_notification,
             is_suspended: self.suspension.is_active || self.snapshot_receiver.has_exceeded_space_wait(),
             is_node_catching_up: context.is_catching_up || context.fitness.avoids_leadership(self.shard),
+            needs_rebuild: self.needs_rebuild(context),
         })
     }
 

@@ -7,6 +7,7 @@ use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 use ruvo_protocol::NodeId;
 
+use super::damage::Rebuilds;
 use super::deferral::Deferral;
 use super::raft_core::{Transition, build_raft_message};
 use super::snapshot_sender::{IDLE_TIMEOUT_TICKS, OutgoingSnapshot};
@@ -32,6 +33,7 @@ pub(super) struct Leadership {
     pub followers: BTreeMap<NodeId, Follower>,
     pub last_snapshot_id: u64,
     pub deferral: Deferral,
+    pub rebuilds: Rebuilds,
     transfer_ticks: u32,
     /// The consecutive ticks in which no quorum had answered its last heartbeat.
     isolated_ticks: usize,
@@ -70,6 +72,7 @@ pub(super) struct Follower {
     is_node_catching_up: bool,
     pub needs_commit_notification: bool,
     pub is_suspended: bool,
+    pub needs_rebuild: bool,
     sent_commit_index: u64,
     is_wal_read_running: bool,
 }
@@ -261,6 +264,7 @@ impl Replica {
         self.run_transition(Transition::Tick, context);
         self.notify_deferred_followers(context);
         self.tick_outgoing_snapshots(context);
+        self.tick_rebuilds(context);
         self.transfer_leadership_if_needed(context);
     }
 
@@ -300,6 +304,7 @@ impl Replica {
         (follower.silent_ticks, follower.response_sent_at_ms) = (0, context.peers.get_send_time_ms(from));
         follower.can_lead = response.can_lead;
         follower.is_suspended = response.is_suspended;
+        follower.needs_rebuild = response.needs_rebuild;
         follower.is_node_catching_up = response.is_node_catching_up;
         follower.needs_commit_notification = response.needs_commit_notification;
         let message = build_raft_message(MessageType::MsgHeartbeatResponse, from, self.raft.term());

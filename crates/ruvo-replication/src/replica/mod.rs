@@ -1,6 +1,7 @@
 //! One replica of one shard. [`RaftCore`] decides elections and commits; the submodules do everything around it.
 
 mod apply;
+mod damage;
 mod deferral;
 mod election;
 mod follower;
@@ -50,6 +51,7 @@ use self::recovery::Recovery;
 use self::restart_check::RestartCheck;
 use self::shutdown_proof::Shutdown;
 use self::snapshot_receiver::SnapshotReceiver;
+use self::snapshot_sender::SuppliedSnapshots;
 use self::suspension::Suspension;
 use crate::configuration::Split;
 use crate::context::Context;
@@ -130,6 +132,7 @@ pub(crate) struct Replica {
     opened_term: u64,
     preservation: Preservation,
     snapshot_receiver: SnapshotReceiver,
+    supplied_snapshots: SuppliedSnapshots,
     suspension: Suspension,
     /// The term, the leader and `is_current` of the last [`Event::StatusChanged`].
     reported_status: Option<(u64, Option<NodeId>, bool)>,
@@ -187,6 +190,7 @@ impl Replica {
             opened_term: 0,
             preservation: Preservation::default(),
             snapshot_receiver: SnapshotReceiver::default(),
+            supplied_snapshots: SuppliedSnapshots::default(),
             suspension: Suspension::default(),
             reported_status: None,
         };
@@ -307,14 +311,12 @@ impl Replica {
             Body::ReadIndexRequest(batch_id) => self.handle_read_index_request(from, batch_id),
             Body::SnapshotRequest(request) => self.handle_snapshot_request(from, request, context),
             Body::SnapshotOffer(_) | Body::SnapshotChunk(_) if self.suspension.is_active => {}
-            // It may have delayed the heartbeats beyond the election timeout. Only this term's leader has the transfer.
-            Body::SnapshotChunk(chunk) if self.leader().is_none_or(|leader| leader == from) => {
-                self.handle_snapshot_chunk(*chunk, context);
-            }
-            Body::SnapshotChunk(_) => {}
+            // It may have delayed the heartbeats beyond the election timeout, so the leader may be unknown.
+            Body::SnapshotChunk(chunk) => self.handle_snapshot_chunk(from, *chunk, context),
 
             _ if self.leader() != Some(from) => {}
             Body::CommitNotification(position) => self.raft.commit_if_present(position),
+            Body::RebuildOrder(()) => self.handle_rebuild_order(context),
             Body::TimeoutNow(()) => self.handle_timeout_now(context),
             Body::ReadIndexResponse(response) => self.confirm_read_batch(response.batch_id, response.index, context),
             Body::SnapshotOffer(offer) => self.handle_snapshot_offer(offer, context),
@@ -350,6 +352,8 @@ impl Replica {
                 self.handle_written_split(parent, child, context);
             }
             ReplicaCompletion::ChunkRead { node, term, chunk } => self.handle_read_chunk(node, term, chunk, context),
+            ReplicaCompletion::StateDamaged { state_id, error } => self.handle_damaged_state(state_id, &error, context),
+            ReplicaCompletion::StateVerified { term, next_key } => self.handle_verified_page(term, next_key, context),
             ReplicaCompletion::ChunkWritten { state_id } => self.handle_written_chunk(state_id, context),
             ReplicaCompletion::StatePreserved(position) => self.handle_preserved_state(position),
             ReplicaCompletion::SnapshotInstalled { record, children, states } => {
@@ -376,6 +380,7 @@ impl Replica {
         self.announce_forced_recovery(context);
         self.tick_reads(context);
         self.tick_snapshot_receiver(context);
+        self.tick_supplied_snapshots();
         self.tick_commit_write(context);
         self.compact_log(context);
         self.preservation.tick();

@@ -204,8 +204,10 @@ impl Replica {
 
     /// Removes the entries that nobody needs, and frees this replica's old WAL records.
     pub(super) fn compact_log(&mut self, context: &mut Context) {
-        let Context { options, budgets, storage, .. } = &*context;
-        let is_older_than = |record, distance_bytes| storage.wal.count_bytes_from(record) > distance_bytes;
+        let Context { options, budgets, storage, erasure, .. } = &*context;
+        let is_older_than = |record, distance_bytes| {
+            erasure.is_obsolete(record) || storage.wal.count_bytes_from(record) > distance_bytes
+        };
         let log = self.raft.log();
 
         let restart_count = self.count_snapshot_restarts();

@@ -12,6 +12,7 @@ use crate::message::Body;
 impl Replica {
     /// Handles the arrival of another part of a large message from `node`.
     pub fn handle_peer_progress(&mut self, node: NodeId, context: &mut Context) {
+        self.snapshot_receiver.postpone_retry(node);
         let lease_ms = context.options.tick_interval.as_millis() as u64 * LEASE_TICKS as u64;
         let sent_at_ms = context.peers.get_send_time_ms(node);
         let was_active = |active_at_ms: u64| active_at_ms.abs_diff(sent_at_ms) <= lease_ms;
@@ -19,7 +20,6 @@ impl Replica {
             self.excuse_follower(node);
         } else if self.leader() == Some(node) && was_active(self.leader_sent_at_ms) {
             self.raft.reset_election_ticks();
-            self.snapshot_receiver.postpone_retry();
             self.send_now(node, Body::HeartbeatDelayed(()), context);
         }
     }

@@ -1,8 +1,11 @@
 //! The follower's side of a snapshot: it requests one chunk at a time, and writes them under a new state ID while it gets
-//! the next. A transfer that starts again with the same leader omits the files that have arrived.
+//! the next. A transfer that starts again omits the files and the part of a file that have arrived. Only their sender has
+//! those files, so it remains the source under another leader, unless it does not answer.
 //!
 //! The last chunk's batch also replaces the replica record, which switches states atomically. After a crash before
 //! that, the new state is garbage; after it, the old one is.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use ruvo_protocol::NodeId;
@@ -15,11 +18,13 @@ use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
 use crate::preloading::preload_states;
 use crate::record::{Checkpoint, ReplicaRecord};
 use crate::state::{StateId, StateRegion};
-use crate::state_pages::{FileProgress, KeyValue, PageWriter, ReceivedFiles};
+use crate::state_pages::{FileProgress, KeyValue, KnownFiles, PageWriter, PartialFile, ReceivedFiles};
 use crate::{Configuration, LogPosition};
 
 /// How long to wait for a chunk before requesting it again.
 const RETRY_TICKS: u32 = 10;
+/// The leader replaces another source that leaves a request unanswered for this long. That may first need a checkpoint.
+const SOURCE_TIMEOUT_TICKS: u32 = 100;
 /// A transfer ends after this long without an offer, which the leader repeats every tick. On a slow link, the offers
 /// wait behind the chunks.
 const OFFER_TIMEOUT_TICKS: u32 = 300;
@@ -39,21 +44,27 @@ pub(super) struct SnapshotReceiver {
     latest_offer: (u64, u64),
     /// Whether a heartbeat has arrived since the last tick.
     pub has_heartbeat: bool,
-    /// The files that transfers have completed, of the last two leaders that have offered one, the latest last.
-    received_files: Vec<(Option<NodeId>, ReceivedFiles)>,
+    /// The files from the source of the last transfer, and from the other one that has sent the most.
+    received_files: BTreeMap<NodeId, ReceivedFiles>,
     ticks_without_transfer: u32,
 }
 
 struct IncomingSnapshot {
     term: u64,
     offer: SnapshotOffer,
+    source: NodeId,
+    is_source_leader: bool,
+    /// The time for which the source has not answered a request.
+    unanswered_ticks: u32,
+    /// The ID of the source's view and the index of its checkpoint, once a chunk has arrived.
+    view: Option<(u64, u64)>,
     state_id: StateId,
     next_key: Bytes,
     /// The parts so far of the first value from `next_key` on, if that exceeds a peer message.
     partial_value: Vec<u8>,
     file_progress: FileProgress,
-    page_writer: PageWriter,
     known_file_ids: Vec<u64>,
+    partial_file: Option<PartialFile>,
     /// The chunks whose write has not completed.
     unwritten_count: usize,
     received_bytes: u64,
@@ -64,16 +75,20 @@ struct IncomingSnapshot {
 }
 
 impl IncomingSnapshot {
-    fn new(term: u64, offer: SnapshotOffer, state_id: StateId, phase: Phase, files: ReceivedFiles) -> Self {
+    fn new(term: u64, offer: SnapshotOffer, source: NodeId, state_id: StateId, phase: Phase) -> Self {
         Self {
             term,
             offer,
+            source,
+            is_source_leader: true,
+            unanswered_ticks: 0,
+            view: None,
             state_id,
             next_key: Bytes::new(),
             partial_value: Vec::new(),
             file_progress: FileProgress::default(),
-            known_file_ids: files.list_ids(),
-            page_writer: PageWriter::new(files),
+            known_file_ids: Vec::new(),
+            partial_file: None,
             unwritten_count: 0,
             received_bytes: 0,
             phase,
@@ -101,10 +116,12 @@ impl SnapshotReceiver {
         self.transfer.is_some()
     }
 
-    /// Restarts the wait for the requested chunk, which is arriving or waits behind a message that is.
-    pub fn postpone_retry(&mut self) {
-        if let Some(IncomingSnapshot { phase: Phase::Requested { elapsed_ticks }, .. }) = &mut self.transfer {
-            *elapsed_ticks = 0;
+    /// Restarts the wait for a chunk from `node`, which is arriving or waits behind a message that is.
+    pub fn postpone_retry(&mut self, node: NodeId) {
+        if let Some(IncomingSnapshot { phase: Phase::Requested { elapsed_ticks }, unanswered_ticks, .. }) =
+            self.transfer.as_mut().filter(|transfer| transfer.source == node)
+        {
+            (*elapsed_ticks, *unanswered_ticks) = (0, 0);
         }
     }
 
@@ -113,12 +130,10 @@ impl SnapshotReceiver {
         self.transfer.as_ref().is_some_and(|transfer| transfer.space_wait_ticks > MAX_SPACE_WAIT_TICKS)
     }
 
-    /// Returns the files that have arrived from `leader`.
-    fn select_received_files(&mut self, leader: Option<NodeId>) -> ReceivedFiles {
-        let files = self.received_files.extract_if(.., |(sender, _)| *sender == leader).last().unwrap_or_default().1;
-        self.received_files.drain(..self.received_files.len().saturating_sub(1));
-        self.received_files.push((leader, files.clone()));
-        files
+    /// Returns the node among `is_candidate` that has sent the most bytes of files, if one has.
+    fn find_best_source(&self, is_candidate: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        let sources = self.received_files.iter().map(|(&node, files)| (files.count_bytes(), node));
+        sources.filter(|&(bytes, node)| bytes > 0 && is_candidate(node)).max().map(|(_, node)| node)
     }
 
     pub fn is_installing(&self) -> bool {
@@ -156,16 +171,53 @@ impl Replica {
         if context.budgets.incoming_snapshot_count >= context.options.max_incoming_snapshot_count {
             return;
         }
+        let Some(leader) = self.leader() else { return };
+        let can_supply = |node| node == leader || (offer.min_index.is_some() && self.is_possible_source(node));
+        let source = self.snapshot_receiver.find_best_source(can_supply).unwrap_or(leader);
+        self.start_transfer(offer, source, context);
+    }
+
+    fn is_possible_source(&self, node: NodeId) -> bool {
+        self.has_member(node) && !self.unresponsive_nodes.contains(&node.0)
+    }
+
+    fn start_transfer(&mut self, offer: SnapshotOffer, source: NodeId, context: &mut Context) {
         context.budgets.incoming_snapshot_count += 1;
-        let (leader, receiver) = (self.leader(), &mut self.snapshot_receiver);
+        let (term, is_source_leader) = (self.raft.term(), self.leader() == Some(source));
+        let receiver = &mut self.snapshot_receiver;
         receiver.latest_offer = (term, offer.snapshot_id);
-        let files = receiver.select_received_files(leader);
-        receiver.transfer =
-            Some(IncomingSnapshot::new(term, offer, context.allocate_state_id(), Phase::Throttled, files));
+        let other_source = receiver.find_best_source(|node| node != source);
+        receiver.received_files.retain(|&node, _| node == source || Some(node) == other_source);
+        let files = receiver.received_files.entry(source).or_default();
+        receiver.transfer = Some(IncomingSnapshot {
+            is_source_leader,
+            known_file_ids: files.list_complete_ids(),
+            partial_file: files.find_partial_file(),
+            ..IncomingSnapshot::new(term, offer, source, context.allocate_state_id(), Phase::Throttled)
+        });
         self.request_chunk(context);
     }
 
+    /// Replaces a source other than the leader if it has failed. Otherwise the leader learns which entries it must retain.
+    fn tick_other_source(&mut self, context: &mut Context) {
+        let (Some(leader), Some(transfer)) = (self.leader(), &mut self.snapshot_receiver.transfer) else { return };
+        if transfer.is_source_leader || transfer.phase == Phase::Installing || transfer.term != self.raft.term() {
+            return;
+        }
+        transfer.unanswered_ticks += u32::from(matches!(transfer.phase, Phase::Requested { .. }));
+        let IncomingSnapshot { offer, source, unanswered_ticks, view, .. } = *transfer;
+        if unanswered_ticks > SOURCE_TIMEOUT_TICKS || !self.is_possible_source(source) {
+            self.cancel_incoming_snapshot(context);
+            self.start_transfer(offer, leader, context);
+        } else if let Some((_, index)) = view {
+            let (snapshot_id, supplied_index) = (offer.snapshot_id, Some(index));
+            let request = SnapshotRequest { snapshot_id, supplied_index, ..SnapshotRequest::default() };
+            self.send_now(leader, Body::SnapshotRequest(request), context);
+        }
+    }
+
     pub(super) fn tick_snapshot_receiver(&mut self, context: &mut Context) {
+        self.tick_other_source(context);
         let has_heartbeat = std::mem::take(&mut self.snapshot_receiver.has_heartbeat);
         let has_space = self.has_snapshot_space(context);
         let receiver = &mut self.snapshot_receiver;
@@ -173,7 +225,8 @@ impl Replica {
             if receiver.is_receiving() { 0 } else { receiver.ticks_without_transfer.saturating_add(1) };
         // They take space that no key accounts for.
         if receiver.ticks_without_transfer > MAX_RETAINED_FILE_TICKS || !has_space || self.suspension.is_active {
-            receiver.received_files.clear();
+            let source = receiver.transfer.as_ref().map(|transfer| transfer.source);
+            receiver.received_files.retain(|&node, _| Some(node) == source);
         }
         let Some(transfer) = &mut receiver.transfer else { return };
         transfer.space_wait_ticks = if has_space { 0 } else { transfer.space_wait_ticks + 1 };
@@ -190,9 +243,10 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_snapshot_chunk(&mut self, chunk: SnapshotChunk, context: &mut Context) {
-        let SnapshotChunk { request, checkpoint, mut page, configuration, is_value_incomplete } = chunk;
-        if !self.apply_splits_before(&configuration) {
+    pub(super) fn handle_snapshot_chunk(&mut self, from: NodeId, chunk: SnapshotChunk, context: &mut Context) {
+        let SnapshotChunk { request, checkpoint, mut page, configuration, is_value_incomplete, view_id } = chunk;
+        let is_from_source = self.snapshot_receiver.transfer.as_ref().is_some_and(|transfer| transfer.source == from);
+        if !is_from_source || !self.apply_splits_before(&configuration) {
             return;
         }
         let committed = self.committed_position();
@@ -202,6 +256,7 @@ impl Replica {
                 == (self.raft.term(), request.snapshot_id, &request.start_key)
                 && request.value_offset.unwrap_or(0) == transfer.partial_value.len() as u64
                 && matches!(transfer.phase, Phase::Requested { .. } | Phase::Throttled)
+                && transfer.view.is_none_or(|(id, _)| id == view_id)
         }) else {
             return;
         };
@@ -212,9 +267,13 @@ impl Replica {
             self.cancel_incoming_snapshot(context);
             return self.report_committed_position(context);
         }
-        if !transfer.file_progress.advance(&page, &transfer.known_file_ids) {
+        let known_files = KnownFiles { ids: &transfer.known_file_ids, partial_file: transfer.partial_file };
+        if !transfer.file_progress.advance(&page, known_files) {
             return;
         }
+        (transfer.view, transfer.unanswered_ticks) = (Some((view_id, checkpoint.position.index)), 0);
+        let files = self.snapshot_receiver.received_files.entry(from).or_default();
+        files.record_page(&page);
 
         let page_bytes = page.pairs.iter().map(|pair| pair.key.len() + pair.value.len()).sum::<usize>();
         context.budgets.snapshot_bytes -= page_bytes as i64;
@@ -227,7 +286,7 @@ impl Replica {
             }
             pair.value = std::mem::take(&mut transfer.partial_value).into();
         }
-        let (state_id, writer, is_last) = (transfer.state_id, transfer.page_writer.clone(), page.next_key.is_none());
+        let (state_id, writer, is_last) = (transfer.state_id, files.writer.clone(), page.next_key.is_none());
         transfer.phase = if is_last { Phase::Installing } else { Phase::Writing };
         transfer.next_key = page.next_key.map(|key| Bytes::copy_from_slice(&key)).unwrap_or_default();
         if is_last {
@@ -251,13 +310,8 @@ impl Replica {
         self.cancel_incoming_snapshot(context);
         context.budgets.incoming_snapshot_count += 1;
         let (term, state_id) = (self.raft.term(), context.allocate_state_id());
-        self.snapshot_receiver.transfer = Some(IncomingSnapshot::new(
-            term,
-            SnapshotOffer::default(),
-            state_id,
-            Phase::Installing,
-            ReceivedFiles::default(),
-        ));
+        self.snapshot_receiver.transfer =
+            Some(IncomingSnapshot::new(term, SnapshotOffer::default(), self.node_id(), state_id, Phase::Installing));
         let configuration = Configuration::clone(self.newest_committed_configuration());
         let record = self.build_full_record(Checkpoint { state_id, position, ..Checkpoint::default() }, configuration);
         self.install_state(record, Default::default(), Vec::new(), context);
@@ -295,7 +349,8 @@ impl Replica {
     pub(super) fn handle_installed_snapshot(&mut self, record: ReplicaRecord, context: &mut Context) {
         let checkpoint = record.checkpoint;
         tracing::info!(shard = %self.shard, position = ?checkpoint.position, "installed a snapshot");
-        (self.snapshot_receiver.transfer, self.snapshot_receiver.received_files) = (None, Vec::new());
+        (self.snapshot_receiver.transfer, self.snapshot_receiver.received_files) = (None, BTreeMap::new());
+        context.fitness.damaged_shards.remove(&self.shard);
         context.budgets.incoming_snapshot_count -= 1;
         context.counters.installed_snapshot_count += 1;
         context.garbage.add_region(self.region());
@@ -317,7 +372,7 @@ impl Replica {
         let leader = self.leader().filter(|_| context.budgets.snapshot_bytes >= 0 && self.has_snapshot_space(context));
         let Some(transfer) = &mut self.snapshot_receiver.transfer else { return };
         transfer.phase = Phase::Throttled;
-        if let Some(leader) = leader.filter(|_| transfer.term == self.raft.term()) {
+        if leader.is_some() && transfer.term == self.raft.term() {
             transfer.phase = Phase::Requested { elapsed_ticks: 0 };
             let request = SnapshotRequest {
                 is_log_only: self.empty_state.is_some(),
@@ -325,8 +380,12 @@ impl Replica {
                 start_key: transfer.next_key.clone(),
                 value_offset: Some(transfer.partial_value.len() as u64),
                 known_file_ids: transfer.known_file_ids.clone(),
+                partial_file: transfer.partial_file,
+                min_index: transfer.offer.min_index.filter(|_| !transfer.is_source_leader),
+                supplied_index: None,
             };
-            self.send_now(leader, Body::SnapshotRequest(request), context);
+            let source = transfer.source;
+            self.send_now(source, Body::SnapshotRequest(request), context);
         }
     }
 

@@ -1,17 +1,23 @@
-//! The leader's side of a snapshot: it offers one, and answers each request with a chunk from a store snapshot.
+//! The sender's side of a snapshot: the leader offers one, and answers each request with a chunk from a store snapshot.
+//!
+//! Each replica has other files. So a follower also answers a receiver that has some of its files from an earlier term.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use rand::RngExt;
 use ruvo_protocol::NodeId;
 use ruvo_storage::{JobQueue, StorageError, StoreView};
 
 use super::Replica;
+use super::damage::catch_damage;
 use crate::context::Context;
 use crate::event::ReplicaCompletion;
 use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
 use crate::position::extract_generation;
 use crate::record::ReplicaRecord;
+use crate::state_pages::KnownFiles;
 use crate::{LogPosition, MAX_ENTRY_BYTES};
 
 /// A store snapshot retains replaced files, so it is dropped after this long without a request.
@@ -24,12 +30,16 @@ const RESEND_DELAY_TICKS: RangeInclusive<u32> = 5..=600;
 /// A value above [`MAX_ENTRY_BYTES`] exceeds a peer message, and is sent in parts of this size.
 const VALUE_PART_BYTES: usize = 1 << 20;
 
+/// The snapshots that a follower sends, by receiver, each with its term.
+pub(super) type SuppliedSnapshots = BTreeMap<NodeId, (u64, OutgoingSnapshot)>;
+
+#[derive(Default)]
 pub(super) struct OutgoingSnapshot {
     offer: SnapshotOffer,
     /// The transfer is over when the follower's match index exceeds this.
     initial_matched_index: u64,
-    /// Taken at the first request, since the follower may be busy with other shards until then.
-    view: Option<Arc<dyn StoreView>>,
+    /// With its ID. It is taken at the first request, since the follower may be busy with other shards until then.
+    view: Option<(Arc<dyn StoreView>, u64)>,
     /// The index of the checkpoint in `view`, once a chunk has been read.
     index: Option<u64>,
     idle_ticks: u32,
@@ -48,6 +58,13 @@ struct AnsweredRequest {
 }
 
 impl OutgoingSnapshot {
+    /// Returns whether it has had no request for more than `timeout_ticks`.
+    fn tick(&mut self, timeout_ticks: u32) -> bool {
+        self.idle_ticks += 1;
+        self.last_request.iter_mut().for_each(|last| last.age_ticks += 1);
+        self.idle_ticks > timeout_ticks
+    }
+
     /// Returns whether `request` gets an answer now.
     fn admit_request(&mut self, request: &SnapshotRequest) -> bool {
         let limit_delay = |ticks: u32| ticks.clamp(*RESEND_DELAY_TICKS.start(), *RESEND_DELAY_TICKS.end());
@@ -85,11 +102,7 @@ impl Replica {
             let Some(follower) = self.find_follower(node) else { continue };
             let may_be_writing = follower.silent_ticks < IDLE_TIMEOUT_TICKS && !follower.is_suspended;
             let timeout_ticks = if may_be_writing { STALL_TIMEOUT_TICKS } else { IDLE_TIMEOUT_TICKS };
-            follower.snapshot.take_if(|snapshot| {
-                snapshot.idle_ticks += 1;
-                snapshot.last_request.iter_mut().for_each(|last| last.age_ticks += 1);
-                snapshot.idle_ticks > timeout_ticks || matched_index > snapshot.initial_matched_index
-            });
+            follower.snapshot.take_if(|it| it.tick(timeout_ticks) || matched_index > it.initial_matched_index);
             if !follower.is_responsive() || follower.is_suspended {
                 continue;
             }
@@ -99,6 +112,11 @@ impl Replica {
                 self.offer_new_snapshot(node, None, context);
             }
         }
+    }
+
+    pub(super) fn tick_supplied_snapshots(&mut self) {
+        let current_term = self.raft.term();
+        self.supplied_snapshots.retain(|_, (term, it)| *term == current_term && !it.tick(IDLE_TIMEOUT_TICKS));
     }
 
     /// Handles a follower whose last committed entry, at `position`, is not in this leader's log.
@@ -136,10 +154,18 @@ impl Replica {
     pub(super) fn handle_snapshot_request(&mut self, node: NodeId, request: SnapshotRequest, context: &mut Context) {
         let (shard, term, max_bytes) = (self.shard, self.raft.term(), context.options.snapshot_chunk_bytes);
         let has_state = request.is_log_only || !self.is_log_only();
+        if let Some(min_index) = request.min_index.filter(|_| request.start_key.is_empty()) {
+            self.start_supplied_snapshot(node, request.snapshot_id, min_index, context);
+        }
         let Some(snapshot) = self.find_outgoing_snapshot(node, request.snapshot_id).filter(|_| has_state) else {
             return;
         };
         snapshot.idle_ticks = 0;
+        if let Some(index) = request.supplied_index {
+            snapshot.index = Some(index);
+            self.restart_outdated_snapshot(node, index, context);
+            return;
+        }
         if snapshot.is_read_running || !snapshot.admit_request(&request) {
             return;
         }
@@ -147,35 +173,64 @@ impl Replica {
         if let Some(chunk) = snapshot.oversized_chunk.take().filter(|it| it.request.start_key == request.start_key) {
             return self.handle_read_chunk(node, term, SnapshotChunk { request, ..chunk }, context);
         }
-        let view = Arc::clone(snapshot.view.get_or_insert_with(|| context.storage.store.snapshot()));
+        let take_view = || (context.storage.store.snapshot(), context.random.random());
+        let (view, view_id) = snapshot.view.get_or_insert_with(take_view).clone();
         self.run_job(JobQueue::StoreRead, context, move |_| {
             let record = ReplicaRecord::read(&*view, shard)?;
             let record = record.ok_or_else(|| StorageError::corrupt(format!("shard {shard} has no replica record")))?;
-            let page = if request.is_log_only {
-                Default::default()
-            } else {
-                record.region().read_page(&*view, &request.start_key, max_bytes, &request.known_file_ids)?
+            let known_files = KnownFiles { ids: &request.known_file_ids, partial_file: request.partial_file };
+            let page = match request.is_log_only {
+                true => Ok(Default::default()),
+                false => record.region().read_page(&*view, &request.start_key, max_bytes, known_files),
             };
             let ReplicaRecord { checkpoint, configuration, .. } = record;
-            let chunk = SnapshotChunk { request, checkpoint, page, configuration, is_value_incomplete: false };
-            Ok(ReplicaCompletion::ChunkRead { node, term, chunk })
+            let chunk = page.map(|page| SnapshotChunk {
+                request,
+                checkpoint,
+                page,
+                configuration,
+                is_value_incomplete: false,
+                view_id,
+            });
+            catch_damage(checkpoint.state_id, chunk.map(|chunk| ReplicaCompletion::ChunkRead { node, term, chunk }))
         });
     }
 
     pub(super) fn handle_read_chunk(&mut self, node: NodeId, term: u64, chunk: SnapshotChunk, context: &mut Context) {
-        let (is_current_term, base_index) = (term == self.raft.term(), self.log().base().index);
+        let (is_current_term, index) = (term == self.raft.term(), chunk.checkpoint.position.index);
         let snapshot = self.find_outgoing_snapshot(node, chunk.request.snapshot_id);
         let Some(snapshot) = snapshot.filter(|_| is_current_term) else { return };
-        (snapshot.is_read_running, snapshot.index) = (false, Some(chunk.checkpoint.position.index));
-        if chunk.checkpoint.position.index < base_index {
-            // The log after the snapshot exceeded the retention limit, so the follower could not continue from it.
-            let lost_position = snapshot.offer.lost_position;
-            self.find_follower(node).into_iter().for_each(|follower| follower.snapshot_restart_count += 1);
-            self.offer_new_snapshot(node, lost_position, context);
-        } else {
-            let chunk = snapshot.select_value_part(chunk);
+        (snapshot.is_read_running, snapshot.index) = (false, Some(index));
+        let chunk = snapshot.select_value_part(chunk);
+        if !self.restart_outdated_snapshot(node, index, context) {
             self.send_now(node, Body::SnapshotChunk(Box::new(chunk)), context);
         }
+    }
+
+    /// Lets this follower send its checkpoint to `node`, once that has `min_index`.
+    fn start_supplied_snapshot(&mut self, node: NodeId, snapshot_id: u64, min_index: u64, context: &mut Context) {
+        let term = self.raft.term();
+        // With an entry of this term, the state is part of the leader's history.
+        let can_supply = self.is_current() && self.applied.position.term == term && !self.is_damaged(context);
+        let is_new =
+            self.supplied_snapshots.get(&node).is_none_or(|it| (it.0, it.1.offer.snapshot_id) < (term, snapshot_id));
+        if self.is_leader() || self.is_log_only() || !can_supply || !is_new {
+            return;
+        } else if self.checkpoint.position.index < min_index {
+            return self.checkpoint_applied_entries(context);
+        }
+        let offer = SnapshotOffer { snapshot_id, ..SnapshotOffer::default() };
+        self.supplied_snapshots.insert(node, (term, OutgoingSnapshot { offer, ..OutgoingSnapshot::default() }));
+    }
+
+    /// Offers `node` another snapshot, and returns true, if this leader's log no longer continues the checkpoint with `index`.
+    fn restart_outdated_snapshot(&mut self, node: NodeId, index: u64, context: &mut Context) -> bool {
+        let is_outdated = index < self.log().base().index;
+        let Some(follower) = self.find_follower(node).filter(|_| is_outdated) else { return false };
+        follower.snapshot_restart_count += 1;
+        let lost_position = follower.snapshot.as_ref().and_then(|snapshot| snapshot.offer.lost_position);
+        self.offer_new_snapshot(node, lost_position, context);
+        true
     }
 
     fn offer_new_snapshot(&mut self, node: NodeId, lost_position: Option<LogPosition>, context: &mut Context) {
@@ -183,19 +238,11 @@ impl Replica {
             return;
         }
         let initial_matched_index = self.raft.get_progress(node).matched;
+        let min_index = lost_position.is_none().then_some(self.log().base().index);
         let Some(leadership) = &mut self.leadership else { return };
         leadership.last_snapshot_id += 1;
-        let offer = SnapshotOffer { snapshot_id: leadership.last_snapshot_id, lost_position };
-        let snapshot = OutgoingSnapshot {
-            offer,
-            initial_matched_index,
-            view: None,
-            index: None,
-            idle_ticks: 0,
-            is_read_running: false,
-            oversized_chunk: None,
-            last_request: None,
-        };
+        let offer = SnapshotOffer { snapshot_id: leadership.last_snapshot_id, lost_position, min_index };
+        let snapshot = OutgoingSnapshot { offer, initial_matched_index, ..OutgoingSnapshot::default() };
         leadership
             .followers
             .entry(node)
@@ -204,6 +251,10 @@ impl Replica {
     }
 
     fn find_outgoing_snapshot(&mut self, node: NodeId, snapshot_id: u64) -> Option<&mut OutgoingSnapshot> {
-        self.find_follower(node)?.snapshot.as_mut().filter(|snapshot| snapshot.offer.snapshot_id == snapshot_id)
+        let snapshot = match &mut self.leadership {
+            Some(leadership) => leadership.followers.get_mut(&node)?.snapshot.as_mut()?,
+            None => &mut self.supplied_snapshots.get_mut(&node).filter(|(term, _)| *term == self.raft.term())?.1,
+        };
+        (snapshot.offer.snapshot_id == snapshot_id).then_some(snapshot)
     }
 }

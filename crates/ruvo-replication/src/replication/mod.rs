@@ -17,6 +17,7 @@ use ruvo_protocol::{ClusterId, FEATURE_VERSION, NodeId, Now, ShardId, Withdrawal
 use ruvo_storage::Storage;
 
 use crate::context::{Budgets, Context, Output, ShardClaim};
+use crate::erasure::Erasure;
 use crate::event::Completion;
 use crate::incarnations::Incarnations;
 use crate::message::{Body, PeerMessage, ShardMessage};
@@ -103,6 +104,7 @@ impl Replication {
             fitness: Default::default(),
             wal_latency: Default::default(),
             wal_writer: WalWriter::new(storage.wal.clone()),
+            erasure: Erasure::read(&*storage.store)?,
             storage,
             garbage: Default::default(),
             outputs: VecDeque::new(),
@@ -241,6 +243,7 @@ impl Replication {
             }
             Completion::WalReleased(segment) => self.context.wal_writer.finish_release(segment),
             Completion::GarbageDeleted { next_key } => self.context.garbage.finish_batch(next_key),
+            Completion::Erased(record) => self.context.erasure.finish(record),
             Completion::RecordsWritten(children) => self.context.new_replicas.extend(children),
             Completion::Replica { shard, replica_id, completion } => {
                 self.update_replica(shard, |replica, context| {
@@ -271,6 +274,7 @@ impl Replication {
         self.stop_superseded_children();
         self.update_all_replicas(Replica::tick);
         self.tick_exit();
+        self.context.tick_erasure();
         for node in self.context.peers.take_late_disconnections(now, self.context.options.tick_interval) {
             self.update_shared_replicas(node, |replica, context| replica.handle_peer_disconnected(node, context));
         }

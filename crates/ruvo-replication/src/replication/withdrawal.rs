@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
+use ruvo_storage::StorageError;
 
 use super::Replication;
 use crate::context::Context;
@@ -44,6 +45,11 @@ impl Replication {
             true => self.context.fitness.damaged_shards.insert(shard),
             false => self.context.fitness.damaged_shards.remove(&shard),
         };
+    }
+
+    /// Marks the replica of `shard` as [damaged](Self::set_replica_damaged), since a read of it has failed with `error`.
+    pub fn report_damage(&mut self, shard: ShardId, error: &StorageError) {
+        self.update_replica(shard, |replica, context| replica.report_damage(error, context));
     }
 
     /// Lists the shards whose replicas are [damaged](Self::set_replica_damaged).

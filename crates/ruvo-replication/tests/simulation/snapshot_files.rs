@@ -1,11 +1,11 @@
 //! Snapshots and backups of a state with files.
 
 use bytes::Bytes;
-use ruvo_replication::{Options, restore_backup, write_backup};
+use ruvo_replication::{Options, ReplicaCondition, restore_backup, write_backup};
 use ruvo_storage::{SimulatedDisk, Storage, WriteBatch};
 
 use crate::cluster::Cluster;
-use crate::scenarios::{SHARD, start_cluster, wipe_node, write_checkpoints};
+use crate::scenarios::{SHARD, run_load, start_cluster, wipe_node, write_checkpoints};
 
 const FILE_COUNT: usize = 20;
 const FILE_BYTES: usize = 300_000;
@@ -76,6 +76,59 @@ fn transfer_continues_with_the_other_files_of_another_leader() {
     cluster.run_for(3_000);
     cluster.start_node(leader);
     complete_rebuild(&mut cluster);
+}
+
+/// Makes the leader hand over to the other complete replica, and returns the former.
+fn replace_leader(cluster: &mut Cluster) -> usize {
+    let leader = cluster.list_leaders(SHARD)[0];
+    cluster.update_node(leader, |process, _| process.replication.set_replica_damaged(SHARD, true));
+    cluster.run_until(10_000, |cluster| cluster.list_leaders(SHARD) == [1 - leader]);
+    cluster.update_node(leader, |process, _| process.replication.set_replica_damaged(SHARD, false));
+    leader
+}
+
+#[test]
+fn transfer_continues_within_a_file_under_other_leaders() {
+    let mut cluster = start_rebuild(1);
+    for eighths in 1..8 {
+        cluster.run_until(10_000, |cluster| count_sent_bytes(cluster) > FILE_COUNT * FILE_BYTES * eighths / 8);
+        replace_leader(&mut cluster);
+        run_load(&mut cluster, 2);
+    }
+    complete_rebuild(&mut cluster);
+    let sent_bytes = count_sent_bytes(&cluster);
+    assert!(sent_bytes < FILE_COUNT * FILE_BYTES + 7 * (64 << 10), "{sent_bytes} bytes were sent");
+}
+
+#[test]
+fn leader_replaces_a_former_one_that_cannot_reach_the_receiver() {
+    let mut cluster = start_rebuild(1);
+    cluster.run_until(10_000, |cluster| count_sent_bytes(cluster) > FILE_COUNT * FILE_BYTES / 2);
+    let former_leader = replace_leader(&mut cluster);
+    cluster.partition_nodes(&[former_leader], &[2]);
+    complete_rebuild(&mut cluster);
+}
+
+#[test]
+fn damaged_replicas_are_rebuilt_in_turn_and_only_beside_a_healthy_quorum() {
+    let mut cluster = start_rebuild(16);
+    complete_rebuild(&mut cluster);
+    let count_snapshots = |cluster: &Cluster| {
+        [0, 1].map(|node| cluster.get_process(node).replication.counters().installed_snapshot_count)
+    };
+    cluster.stop_node(1, true);
+    cluster.update_node(0, |process, _| process.replication.set_replica_damaged(SHARD, true));
+    cluster.run_for(20_000);
+    assert!(cluster.get_status(0, SHARD).is_some_and(|status| status.is_current));
+
+    cluster.start_node(1);
+    cluster.update_node(1, |process, _| process.replication.set_replica_damaged(SHARD, true));
+    cluster.run_until(60_000, |cluster| {
+        let is_intact =
+            |node| cluster.get_status(node, SHARD).is_some_and(|it| it.condition == ReplicaCondition::Intact);
+        assert!(is_intact(0) || is_intact(1));
+        count_snapshots(cluster) == [1, 1] && cluster.is_converged()
+    });
 }
 
 #[test]

@@ -13,6 +13,7 @@ use super::merge::merge_runs;
 use super::policy::{
     MergeLimits, RunSummary, select_expired_runs, select_overdue_run, select_small_runs, select_sparse_run,
 };
+use super::scrub::{count_scrub_steps, scrub_runs};
 use super::trims::StoredTrims;
 use super::{Run, list_run_files};
 use crate::chunks::migration::{MigrationStep, has_chunks};
@@ -38,6 +39,10 @@ pub struct MergeSchedule {
     last_measurement: Option<Measurement>,
     /// The `max_output_bytes` and the shard's clock when a step of the migration last did not fit.
     failed_migration: Option<(u64, u64)>,
+    /// The scrub's steps at the last job.
+    scrub_step_count: Option<u64>,
+    /// Whether a job has found a damaged run since the last of those steps. Another would write its output in vain.
+    is_damaged: bool,
 }
 
 /// A measurement that found no run to rewrite.
@@ -61,6 +66,7 @@ pub struct MergeJob {
     trim_count: u64,
     last_measurement: Option<Measurement>,
     may_migrate: bool,
+    scrub_steps: Range<u64>,
 }
 
 /// The result of a [`MergeJob`].
@@ -70,6 +76,8 @@ pub struct MergeOutcome {
     pub commit: Option<MergeCommit>,
     /// Whether work remains that needs more free space.
     pub lacks_space: bool,
+    /// The [`StorageError::DamagedFile`] that has ended the job.
+    pub damage: Option<StorageError>,
     measurement: Option<Measurement>,
     failed_migration: Option<(u64, u64)>,
 }
@@ -88,7 +96,15 @@ enum Change {
 
 impl Default for MergeSchedule {
     fn default() -> Self {
-        Self { is_due: true, expired_period: 0, trim_count: 0, last_measurement: None, failed_migration: None }
+        Self {
+            is_due: true,
+            expired_period: 0,
+            trim_count: 0,
+            last_measurement: None,
+            failed_migration: None,
+            scrub_step_count: None,
+            is_damaged: false,
+        }
     }
 }
 
@@ -100,17 +116,19 @@ impl MergeSchedule {
 }
 
 impl Shard {
-    /// Returns a job if the store has changed or a period has expired since the last one. Pass its result to [`Self::complete_merge`].
+    /// Returns a job if the store has changed, a period has expired or a step of the scrub is due since the last one. Pass
+    /// its result to [`Self::complete_merge`].
     pub fn prepare_merge(&mut self, limits: MergeLimits) -> Option<MergeJob> {
         let expired_period = self.get_latest_retention().expired_period;
+        let step_count = count_scrub_steps(self.get_latest_retention().get_latest_time_ms());
         let (has_runs, schedule) = (self.checkpoint.last_run_number > 0, &mut self.checkpoint.merge_schedule);
         let has_disk_filled = limits.is_disk_low && schedule.last_measurement.is_some_and(|it| !it.is_disk_low);
-        if !has_runs
-            || self.is_splitting
-            || !(schedule.is_due || has_disk_filled || expired_period > schedule.expired_period)
-        {
+        let scrub_steps = schedule.scrub_step_count.unwrap_or(step_count)..step_count;
+        let is_due = schedule.is_due || has_disk_filled || expired_period > schedule.expired_period;
+        if !has_runs || self.is_splitting || (scrub_steps.is_empty() && (schedule.is_damaged || !is_due)) {
             return None;
         }
+        schedule.scrub_step_count = Some(step_count);
         (schedule.is_due, schedule.expired_period) = (false, expired_period);
         schedule.last_measurement.take_if(|_| has_disk_filled);
         let MergeSchedule { trim_count, last_measurement, failed_migration, .. } = *schedule;
@@ -131,6 +149,7 @@ impl Shard {
             trim_count,
             last_measurement,
             may_migrate,
+            scrub_steps,
         })
     }
 
@@ -146,6 +165,7 @@ impl Shard {
         }
         schedule.failed_migration = outcome.failed_migration.or(schedule.failed_migration);
         schedule.is_due |= outcome.commit.is_some();
+        schedule.is_damaged = outcome.damage.is_some();
     }
 
     /// Makes the next call of [`Self::prepare_merge`] return a job, after one has lacked space.
@@ -157,8 +177,18 @@ impl Shard {
 impl MergeJob {
     /// Writes the run that is due first, if there is one.
     pub fn run(self) -> Result<MergeOutcome, StorageError> {
+        match self.scrub_and_merge() {
+            Err(error @ StorageError::DamagedFile { .. }) => {
+                Ok(MergeOutcome { damage: Some(error), ..Default::default() })
+            }
+            result => result,
+        }
+    }
+
+    fn scrub_and_merge(self) -> Result<MergeOutcome, StorageError> {
         let files = list_run_files(&self.snapshot, self.range, 0)?;
         let runs = files.into_iter().map(|(key, file)| Run::open(&key, file)).collect::<Result<Vec<_>, _>>()?;
+        scrub_runs(&runs, self.scrub_steps.clone())?;
         let summaries = Vec::from_iter(runs.iter().map(|run| RunSummary {
             bytes: run.file.length(),
             first_period: run.first_period,

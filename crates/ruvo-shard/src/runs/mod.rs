@@ -13,6 +13,7 @@ mod merge;
 mod merge_job;
 mod policy;
 mod repair;
+mod scrub;
 pub mod trims;
 pub mod writer;
 
@@ -47,8 +48,9 @@ pub struct Run {
 }
 
 impl Run {
-    /// Reads the index, unless an earlier call for this file has.
+    /// Reads the index, unless an earlier call for this file has. Damage to a run affects only its replica.
     fn open(key: &[u8], file: StoredFile) -> Result<Self, StorageError> {
+        let file = file.to_unrecorded();
         Ok(Self { number: parse_run_number(key), index: file.get_or_decode(RunIndex::read)?, file })
     }
 }

@@ -104,7 +104,7 @@ impl AccountFileReader {
             self.next_page_number += pages_per_read;
             let end = self.file.length().min(self.next_page_number * PAGE_CONTENT_BYTES as u64);
             match self.file.read(start..end).and_then(|pages| self.append_pages(&pages)) {
-                Err(StorageError::Corrupt { .. }) if self.skips_damage => {
+                Err(error) if error.is_damage() && self.skips_damage => {
                     (self.buffer, self.is_at_record, self.has_skipped_damage) = (BytesMut::new(), false, true);
                 }
                 result => result?,

@@ -416,6 +416,48 @@ fn trims_and_expiry_free_the_runs() {
 }
 
 #[test]
+fn body_leaves_the_runs_within_1_2_retention_periods_although_later_ones_keep_them_live() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let (mut model, mut shard) = Model::create(8, true);
+    let mut bodies = Vec::<(u64, Bytes)>::new();
+    while model.time_ms < 3 * RETENTION_MS {
+        let body = Bytes::from(random.random::<[u8; 16]>().to_vec());
+        let send = model.accounts[0].build_send(bodies.len() as u64 + 1, &[&model.accounts[7]], body.clone());
+        shard.apply(send);
+        bodies.push((model.time_ms, body));
+        model.advance_time(&mut shard, RETENTION_MS / 100);
+        shard.write_checkpoint();
+        shard.merge_runs(MergeLimits::new_unlimited(2));
+        let files = list_run_files(&shard.shard.state, shard.shard.range, 0).unwrap();
+        let bytes = Vec::from_iter(files.iter().flat_map(|(_, file)| file.read(0..file.length()).unwrap()));
+        for (time_ms, body) in &bodies {
+            let (age_ms, is_stored) = (model.time_ms - time_ms, bytes.windows(body.len()).any(|it| it == body));
+            assert!(if is_stored { age_ms <= RETENTION_MS * 6 / 5 } else { age_ms >= RETENTION_MS }, "age_ms {age_ms}");
+        }
+    }
+}
+
+#[test]
+fn scrub_finds_a_damaged_page_within_a_week() {
+    const HOUR_MS: u64 = 3_600_000;
+    let (mut model, mut shard) = Model::create(8, true);
+    (0..100).for_each(|seed| model.send(&mut shard, 1_000, 1.0, &mut ChaCha8Rng::seed_from_u64(seed)));
+    shard.write_checkpoint();
+    let (key, file) = shard.store.list_files(&[], &[0xff]).unwrap().remove(0);
+    let mut batch = WriteBatch::new();
+    batch.put_file(key, file.copy_with_damage(file.length() / 2).unwrap());
+    shard.store.commit(batch).unwrap();
+    let mut run_job = |hour: u64| {
+        let (time_ms, retention_ms) = (hour * HOUR_MS, 720 * HOUR_MS);
+        shard.apply(command::Kind::AdvanceTime(AdvanceTime { earliest_ms: time_ms, latest_ms: time_ms, retention_ms }));
+        shard.shard.prepare_merge(LIMITS).unwrap().run().unwrap().damage.is_some()
+    };
+    // The steps of the week's middle read that page.
+    let hour = (1..=168).find(|&hour| run_job(hour));
+    assert!(hour.is_some_and(|hour| (80..=86).contains(&hour)), "{hour:?}");
+}
+
+#[test]
 fn changed_byte_of_a_run_causes_an_error_or_other_envelopes_but_no_panic() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let (mut model, mut shard) = Model::create(8, true);

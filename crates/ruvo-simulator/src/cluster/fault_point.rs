@@ -9,9 +9,9 @@ use ruvo_protocol::wire::server_message::Kind;
 use ruvo_shard::format::{LogEntry, command};
 use ruvo_storage::{Job, JobQueue, StorageError};
 
-use super::{Cluster, Interruption, ReplicaView};
-use crate::CheckResult;
+use super::{Cluster, Damage, Interruption, ReplicaView};
 use crate::scheduler::Scheduler;
+use crate::{CheckResult, ensure};
 
 /// A step of the protocol. A crash at a frame falls just before or just after it, and loses the rest of the round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,6 +137,11 @@ impl Cluster {
             shard.epoch = self.oracle.get_epoch(shard.range.expect("the controller has only full replicas").first);
             shards.push(shard);
         }
+        let damaged_ids = process.node.list_damaged_replicas();
+        let has_hidden_damage = self.hosts[node_id.0 as usize].has_hidden_damage;
+        ensure!(damaged_ids.is_empty() || has_hidden_damage, "node {node_id} finds its intact {damaged_ids:?} damaged");
+        let previous_ids = self.monitor.damaged_shard_ids.insert(node_id, damaged_ids).unwrap_or_default();
+        let has_deleted_damage = previous_ids.iter().any(|&id| shards.iter().all(|shard| shard.shard_id != id));
         let map = process.node.cluster_map();
         let (bootstrap_id, last_node_id) = (map.find_bootstrap_id(), map.nodes.last().map_or(node_id, |it| it.node_id));
         let is_confirmed = !map.recoveries.is_empty() && bootstrap_id == self.first_bootstrap_id;
@@ -164,6 +169,10 @@ impl Cluster {
         let hash_share = views.iter().map(count_hashes).sum::<f64>() / u64::MAX as f64;
         self.get_host(node_id).store_bytes = (hash_share * self.scenario.total_store_bytes as f64) as u64;
         self.reach_point(node_id, |_| is_reached);
+        if has_deleted_damage {
+            // The flipped bit takes effect now, as it does at a start that quarantines the disk.
+            self.oracle.record_damage(node_id, Damage::Empty, Vec::new());
+        }
         self.oracle.record_views(node_id, views)
     }
 

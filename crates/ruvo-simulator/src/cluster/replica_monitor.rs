@@ -14,6 +14,8 @@ pub struct ReplicaMonitor {
     statuses: BTreeMap<(NodeId, ShardId), (ReplicaStatus, Vec<NodeId>)>,
     pub added_voter_count: u64,
     leaders: BTreeMap<(ShardId, u64), NodeId>,
+    /// The replicas that each node has reported as damaged after its last round.
+    pub damaged_shard_ids: BTreeMap<NodeId, Vec<ShardId>>,
 }
 
 impl ReplicaMonitor {

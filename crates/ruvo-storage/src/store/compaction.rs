@@ -14,7 +14,7 @@ use lsm_tree::compaction::{CompactionStrategy, PullDown};
 use parking_lot::Mutex;
 
 use super::fjall::convert_error;
-use super::fjall_writer::KeyspaceWriter;
+use super::fjall_writer::{KeyspaceWriter, MAX_JOURNAL_LENGTH};
 use crate::background::BackgroundThread;
 use crate::error::{Result, StorageError};
 use crate::file_system::{DiskSpace, read_disk_space};
@@ -35,6 +35,9 @@ const RECLAMATION_PAUSE_FACTOR: u32 = 50;
 /// Not a key of [`super::CountedStore`]. Deleting it gives the memtable an entry, without which it does not rotate.
 const UNUSED_KEY: [u8; 1] = [super::RESERVED_KEY_PREFIX];
 
+/// An erasure fills the journal with values of this size, between which other commits proceed.
+const PADDING_BYTES: usize = 1 << 20;
+
 /// The compaction thread of a keyspace. Dropping it waits for a running compaction.
 pub(super) struct CompactionThread {
     thread: BackgroundThread,
@@ -49,6 +52,7 @@ struct Compactor {
     reclamation_due_at: Mutex<Instant>,
     lacks_space: AtomicBool,
     has_replaced_files: AtomicBool,
+    is_erasure_due: AtomicBool,
 }
 
 /// Returns the strategy for fjall's workers: its thresholds are never reached.
@@ -77,6 +81,10 @@ impl CompactionThread {
         self.compactor.deleted_count.fetch_add(count, Ordering::Relaxed);
     }
 
+    pub fn request_erasure(&self) {
+        self.compactor.is_erasure_due.store(true, Ordering::Relaxed);
+    }
+
     /// Returns, once, the error of a compaction that failed for another reason than disk space.
     pub fn take_failure(&self) -> Result<()> {
         self.thread.take_failure()
@@ -98,6 +106,7 @@ impl Compactor {
             reclamation_due_at: Mutex::new(Instant::now()),
             lacks_space: AtomicBool::new(false),
             has_replaced_files: AtomicBool::new(false),
+            is_erasure_due: AtomicBool::new(false),
         }
     }
 
@@ -119,6 +128,12 @@ impl Compactor {
             tracing::warn!(space.available_bytes, stored_bytes, "the store's compactions wait for disk space");
         }
 
+        // The padding is in the journal and in tables.
+        if stored_bytes + 2 * MAX_JOURNAL_LENGTH <= max_output_bytes
+            && self.is_erasure_due.swap(false, Ordering::Relaxed)
+        {
+            return self.erase_deleted_values().map(|()| true);
+        }
         if (space.is_nearly_filled_by(stored_bytes) || lacks_space) && max_output_bytes > 0 {
             self.remove_replaced_files()?;
             if self.reclaim_space(max_output_bytes.min(stored_bytes / 2))? {
@@ -172,15 +187,32 @@ impl Compactor {
         let does_fit = live_bytes <= max_live_bytes;
         if does_fit {
             tracing::info!(live_bytes, "the disk is nearly full; compacting the whole store");
-            self.flush_memtable()?;
-            self.writer.run_compaction(|| self.keyspace.major_compact())?;
-            self.has_replaced_files.store(true, Ordering::Relaxed);
-            self.remove_replaced_files()?;
+            self.compact_whole_store()?;
         }
         // One deletion remains after a failed attempt, which more free space may let succeed.
         self.deleted_count.fetch_sub(deleted_count - usize::from(!does_fit), Ordering::Relaxed);
         *self.reclamation_due_at.lock() = Instant::now() + started_at.elapsed() * RECLAMATION_PAUSE_FACTOR;
         Ok(does_fit)
+    }
+
+    /// Replaces the journal and every table. fjall replaces only a full journal, so this fills it first.
+    fn erase_deleted_values(&self) -> Result<()> {
+        self.flush_memtable()?;
+        let mut length = self.writer.get_journal_length();
+        while length <= MAX_JOURNAL_LENGTH && !self.writer.is_closing.load(Ordering::Relaxed) {
+            let mut batch = self.writer.create_batch();
+            batch.insert(&self.keyspace, UNUSED_KEY, vec![0; PADDING_BYTES]);
+            self.writer.commit_batch(batch, (UNUSED_KEY.len() + PADDING_BYTES) as u64, false)?;
+            length = (length + PADDING_BYTES as u64).max(self.writer.get_journal_length());
+        }
+        self.compact_whole_store()
+    }
+
+    fn compact_whole_store(&self) -> Result<()> {
+        self.flush_memtable()?;
+        self.writer.run_compaction(|| self.keyspace.major_compact())?;
+        self.has_replaced_files.store(true, Ordering::Relaxed);
+        self.remove_replaced_files()
     }
 
     /// fjall removes the inputs of a compaction only when the memtable rotates, which may never happen without sends.

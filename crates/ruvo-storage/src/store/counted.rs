@@ -75,6 +75,10 @@ impl Store for CountedStore {
         self.engine.snapshot()
     }
 
+    fn erase_deleted_values(&self) {
+        self.engine.erase_deleted_values();
+    }
+
     fn commit(&self, mut batch: WriteBatch) -> Result<()> {
         let mut is_poisoned = self.is_poisoned.lock();
         if std::mem::replace(&mut *is_poisoned, true) {

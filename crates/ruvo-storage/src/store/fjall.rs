@@ -142,6 +142,10 @@ impl Store for FjallStore {
         self.writer.publisher.get_snapshot()
     }
 
+    fn erase_deleted_values(&self) {
+        self.compaction_thread.request_erasure();
+    }
+
     fn commit(&self, batch: WriteBatch) -> Result<()> {
         let batch_bytes = batch.size_bytes() as u64;
         let deletion_count = batch.count_deletions();

@@ -31,7 +31,7 @@ const JOURNAL_RESERVE_BYTES: u64 = 2 << 20;
 /// At least the memtable's bytes for each item beside its key and value.
 const MEMTABLE_ITEM_OVERHEAD_BYTES: u64 = 128;
 /// After each rotation of the memtable, a worker replaces a journal that is longer than this.
-const MAX_JOURNAL_LENGTH: u64 = 64_000_000;
+pub(super) const MAX_JOURNAL_LENGTH: u64 = 64_000_000;
 /// A flush that lacks space writes until the disk is full, so it is repeated less often than other writes.
 const FLUSH_RETRY_FACTOR: u32 = 10;
 
@@ -139,6 +139,11 @@ impl KeyspaceWriter {
     /// Fails after a worker has failed, whose version file `current` may name. A compaction would overwrite that file.
     pub fn check_workers(&self) -> Result<()> {
         self.database.persist(PersistMode::Buffer).map_err(|error| convert_error("write", &self.path, error))
+    }
+
+    /// The length of the active journal after the last commit.
+    pub fn get_journal_length(&self) -> u64 {
+        self.journal_space.lock().used_length
     }
 
     /// The size of the next flush so far.

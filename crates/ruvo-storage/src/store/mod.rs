@@ -88,6 +88,9 @@ pub trait Store: StoreView {
     /// Otherwise the store empties that log. A store opens with `is_enabled` if it has one.
     fn set_value_log_enabled(&self, _is_enabled: bool) {}
 
+    /// Starts to rewrite the store in the background without its deleted and overwritten values, once the disk has the space.
+    fn erase_deleted_values(&self) {}
+
     /// Applies `batch` atomically, and returns when it is durable. A failed commit may still have been applied.
     ///
     /// Waits while background work lags or the disk is full.

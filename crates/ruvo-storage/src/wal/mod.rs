@@ -1,12 +1,13 @@
 //! The write-ahead log: checksummed records in a sequence of segment files.
 
+mod erasure;
 mod record;
 mod recovery;
 mod segments;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -67,6 +68,8 @@ pub struct Wal {
     tail: Mutex<UsedSegment>,
     /// The incomplete last block of the log, which the next append writes again. A failed append leaves `None`.
     append_buffer: Mutex<Option<AlignedBuffer>>,
+    /// Whether the next record starts a segment, although the last one has space.
+    is_tail_sealed: AtomicBool,
     release_lock: Mutex<()>,
 }
 
@@ -83,7 +86,8 @@ impl Wal {
 
         let record_length = record::compute_record_length(payload_length);
         let mut tail = self.clone_last_segment();
-        if tail.end_offset > 0 && tail.end_offset + record_length > tail.segment.length {
+        let is_sealed = self.is_tail_sealed.swap(false, Ordering::Relaxed);
+        if tail.end_offset > 0 && (is_sealed || tail.end_offset + record_length > tail.segment.length) {
             tail = start_segment(&self.pool, &self.state)?;
             self.preparation_thread.iter().for_each(BackgroundThread::wake);
             buffer.resize(0);
@@ -255,6 +259,7 @@ impl Wal {
             segments: Mutex::new(segments),
             tail: Mutex::new(tail),
             append_buffer: Mutex::new(Some(append_buffer)),
+            is_tail_sealed: AtomicBool::new(false),
             release_lock: Mutex::new(()),
             preparation_thread: None,
         };

@@ -19,7 +19,7 @@ const TEMPORARY_NAME: &str = "segment.tmp";
 /// Released segments beyond this number are deleted.
 const MAX_SPARE_SEGMENT_COUNT: usize = 4;
 /// Zeros are synced in steps of this size, so that an append never waits for the disk to write more of them.
-const ZERO_FILL_STEP_BYTES: u64 = 1 << 20;
+pub(super) const ZERO_FILL_STEP_BYTES: u64 = 1 << 20;
 
 /// A segment file. Records fill `length`; only a record that is larger than an empty segment extends it.
 #[derive(Clone)]
@@ -94,6 +94,11 @@ impl SegmentPool {
                 result => result?,
             }
         }
+    }
+
+    /// Returns the sequence number and the length of each segment in the pool.
+    pub fn list_spare_segments(&self) -> Vec<(u64, u64)> {
+        self.spare_segments.lock().iter().map(|segment| (segment.sequence, segment.length)).collect()
     }
 
     /// Creates a segment unless the pool has one.

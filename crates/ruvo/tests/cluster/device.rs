@@ -251,7 +251,7 @@ impl Device {
 }
 
 /// Returns `number` followed by pseudorandom bytes that depend on it.
-fn generate_body(number: u64, body_bytes: usize) -> Bytes {
+pub fn generate_body(number: u64, body_bytes: usize) -> Bytes {
     let mut body = vec![0; body_bytes];
     rand::rngs::SmallRng::seed_from_u64(number).fill_bytes(&mut body);
     body[..8].copy_from_slice(&number.to_be_bytes());

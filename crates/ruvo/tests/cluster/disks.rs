@@ -31,7 +31,7 @@ pub fn compile_library(source_name: &str, output_directory: &Path) -> PathBuf {
     path
 }
 
-fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     match path.is_dir() {
         true => fs::read_dir(path).unwrap().flat_map(|entry| read_files(&entry.unwrap().path())).collect(),
         false => [(path.to_owned(), fs::read(path).unwrap())].into(),
@@ -39,7 +39,7 @@ fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 /// Returns the file that has the backlog of [`create_backlog`].
-fn find_largest_run(node: &LocalNode) -> PathBuf {
+pub fn find_largest_run(node: &LocalNode) -> PathBuf {
     let paths = fs::read_dir(node.data_directory()).unwrap().map(|entry| entry.unwrap().path());
     let paths = paths.filter(|path| path.file_name().unwrap().to_str().unwrap().starts_with("run-"));
     paths.max_by_key(|path| fs::metadata(path).unwrap().len()).unwrap()
@@ -93,12 +93,20 @@ async fn disk_of_another_node_is_refused_unchanged_also_without_its_owner_file()
 /// The backlog that each store has. The WALs have `LOGGED_MESSAGE_COUNT` more.
 const STORED_MESSAGE_COUNT: u64 = 200;
 const LOGGED_MESSAGE_COUNT: u64 = 5;
-const MESSAGE_COUNT: u64 = STORED_MESSAGE_COUNT + LOGGED_MESSAGE_COUNT;
+pub const MESSAGE_COUNT: u64 = STORED_MESSAGE_COUNT + LOGGED_MESSAGE_COUNT;
 
-/// Returns a stopped cluster in which a recipient on shard 0 has a backlog, and its sender. The shard has split.
+/// Returns a stopped cluster in which a recipient on shard 0 has a backlog, and its sender. The shard has split. Only
+/// commands rebuild a replica.
 async fn create_backlog() -> (TestCluster, Device, Device) {
-    let cluster =
-        TestCluster::start_with(|options| options.spec.node.max_checkpoint_interval = Duration::from_secs(3600));
+    create_backlog_with(false).await
+}
+
+/// Like [`create_backlog`], with the nodes' setting `rebuilds_damaged_replicas`.
+pub async fn create_backlog_with(rebuilds_damaged_replicas: bool) -> (TestCluster, Device, Device) {
+    let cluster = TestCluster::start_with(|options| {
+        options.spec.node.max_checkpoint_interval = Duration::from_secs(3600);
+        options.spec.node.rebuilds_damaged_replicas = rebuilds_damaged_replicas;
+    });
     cluster.run_admin(&["split-shard", "0"]);
     let cluster_map = cluster.administrator().fetch_cluster_map();
     let is_on_shard_0 =
@@ -155,7 +163,7 @@ pub fn salvage_directory(node: &LocalNode, source_path: &Path, arguments: &[&str
     replicas.map(|it| (ShardId(it["shard"].as_u64().unwrap() as u32), it["outcome"].clone())).collect()
 }
 
-fn flip_bit(path: &Path, offset: usize) {
+pub fn flip_bit(path: &Path, offset: usize) {
     let byte = fs::read(path).unwrap()[offset];
     fs::File::options().write(true).open(path).unwrap().write_all_at(&[byte ^ 1], offset as u64).unwrap();
 }
@@ -473,7 +481,7 @@ fn back_up_damaged_leader(cluster: &TestCluster) -> (&LocalNode, PathBuf) {
     wait_until("a backup from the damaged node", || {
         drop(fs::remove_dir_all(&backup_path));
         cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
-        cluster.run_admin(&["status"]).to_string().contains("a backup found a damaged replica")
+        cluster.run_admin(&["status"]).to_string().contains("it has a damaged replica")
     });
     (damaged_node, backup_path)
 }
@@ -484,7 +492,7 @@ async fn damaged_replica_is_rebuilt_alone() {
     let (node, _) = back_up_damaged_leader(&cluster);
     let (pid, node_id) = (node.find_pid().unwrap(), NodeId(node.index() as u32));
     let error = cluster.administrator().rebuild_replica(ShardId(1), node_id).unwrap_err();
-    assert!(error.to_string().contains("no backup has found damage"), "{error}");
+    assert!(error.to_string().contains("no read has found damage"), "{error}");
     cluster.wait_for_advice(&format!("`ruvo admin rebuild-replica 0 --node {node_id}`"));
     cluster.run_admin(&["rebuild-replica", "0", "--node", &node_id.to_string()]);
     wait_until("a snapshot", || {

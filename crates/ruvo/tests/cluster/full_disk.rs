@@ -540,6 +540,10 @@ async fn finalized_upgrade_keeps_the_envelopes_of_a_low_disk_and_moves_them_to_r
         let mut logs = cluster.nodes().iter().map(|node| std::fs::read_to_string(node.log_path()).unwrap());
         logs.all(|log| log.contains("moved the shard's last chunks to runs"))
     });
+    wait_until("the end of the value logs", || {
+        let mut entries = cluster.nodes().iter().flat_map(|node| std::fs::read_dir(node.data_directory()).unwrap());
+        entries.all(|entry| !entry.unwrap().file_name().to_string_lossy().starts_with("values-"))
+    });
     cluster.apply_to_nodes(LocalNode::kill).unwrap();
     cluster.apply_to_nodes(LocalNode::start).unwrap();
     recipients[19].assert_received(sender.account_id(), 0..60).await;

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use super::directory::{FileDirectory, FileId, format_file_name};
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
+use crate::damaged_disk::check_damage;
 use crate::error::{Result, StorageError};
 use crate::file_system::File;
 
@@ -84,13 +85,18 @@ impl StoredFile {
 
     /// Reads and verifies `range`. A range beyond the file's end counts as corruption.
     pub fn read(&self, range: Range<u64>) -> Result<Vec<u8>> {
-        let result = self.read_and_verify(range);
-        if let (Err(error), Location::Disk(directory), true) =
-            (&result, &self.contents.location, self.records_corruption)
-        {
-            directory.record_failure(error);
-        }
-        result
+        self.read_and_verify(range).map_err(|error| match &self.contents.location {
+            _ if !self.records_corruption => match check_damage(error) {
+                Ok(StorageError::Corrupt { detail }) => StorageError::DamagedFile { detail },
+                Ok(error) => StorageError::DamagedFile { detail: error.to_string() },
+                Err(error) => error,
+            },
+            Location::Disk(directory) => {
+                directory.record_failure(&error);
+                error
+            }
+            Location::Memory(_) => error,
+        })
     }
 
     /// Like [`Self::read`], in bounded memory and without a result. It pauses while the WAL is slow.
@@ -121,7 +127,7 @@ impl StoredFile {
         }
     }
 
-    /// Returns a clone whose failed checksums do not make the next start discard the disk.
+    /// Returns a clone whose damage is [`StorageError::DamagedFile`], and does not make the next start discard the disk.
     pub fn to_unrecorded(&self) -> Self {
         Self { records_corruption: false, ..self.clone() }
     }

@@ -15,8 +15,8 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 
+use self::directory::FileId;
 pub(crate) use self::directory::{FileDirectory, list_file_ids, parse_stored_file_name};
-use self::directory::{FileId, format_file_name};
 pub use self::file::{FileWriter, FullDiskAction, PAGE_CONTENT_BYTES, StoredFile};
 pub(crate) use self::map::FileMap;
 use super::{KeyVisitor, RESERVED_KEY_PREFIX, ScanVisitor, Store, StoreView, Value, WriteBatch};
@@ -63,18 +63,14 @@ struct FileView {
 }
 
 impl FileList {
-    /// Reads the list in `view`, which shows reserved keys, and verifies that `directory` has each file.
-    pub fn read(view: &dyn StoreView, directory: &dyn Directory) -> Result<Self> {
+    /// Reads the list in `view`, which shows reserved keys. A missing file fails its reads.
+    pub fn read(view: &dyn StoreView) -> Result<Self> {
         let mut pairs = Vec::new();
         view.scan(FILE_LIST_PREFIX, FILE_LIST_END, &mut |key, value| {
             pairs.push((Bytes::copy_from_slice(&key[FILE_LIST_PREFIX.len()..]), value));
             ControlFlow::Continue(())
         })?;
-        let present_ids = list_file_ids(directory)?;
-        let decode_pair = |(key, value)| match decode_reference(value)? {
-            (id, length) if present_ids.contains(&id) => Ok((key, id, length)),
-            (id, _) => Err(StorageError::corrupt(format!("the store's file {} is missing", format_file_name(id)))),
-        };
+        let decode_pair = |(key, value)| decode_reference(value).map(|(id, length)| (key, id, length));
         pairs.into_iter().map(decode_pair).collect::<Result<_>>().map(Self)
     }
 }
@@ -191,6 +187,10 @@ impl Store for FileStore {
 
     fn set_value_log_enabled(&self, is_enabled: bool) {
         self.store.set_value_log_enabled(is_enabled);
+    }
+
+    fn erase_deleted_values(&self) {
+        self.store.erase_deleted_values();
     }
 
     fn commit(&self, mut batch: WriteBatch) -> Result<()> {

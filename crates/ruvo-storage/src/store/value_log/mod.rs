@@ -143,6 +143,10 @@ impl Store for ValueLogStore {
         self.log.is_enabled.store(is_enabled, Ordering::Relaxed);
     }
 
+    fn erase_deleted_values(&self) {
+        self.log.engine.erase_deleted_values();
+    }
+
     fn commit(&self, mut batch: WriteBatch) -> Result<()> {
         // In key order, the values that one scan reads are adjacent in the file.
         batch.sort();
