@@ -140,8 +140,8 @@ impl Cluster {
         let damaged_ids = process.node.list_damaged_replicas();
         let has_hidden_damage = self.hosts[node_id.0 as usize].has_hidden_damage;
         ensure!(damaged_ids.is_empty() || has_hidden_damage, "node {node_id} finds its intact {damaged_ids:?} damaged");
-        let previous_ids = self.monitor.damaged_shard_ids.insert(node_id, damaged_ids).unwrap_or_default();
-        let has_deleted_damage = previous_ids.iter().any(|&id| shards.iter().all(|shard| shard.shard_id != id));
+        let previous_ids = self.monitor.damaged_shard_ids.insert(node_id, damaged_ids.clone()).unwrap_or_default();
+        let has_deleted_damage = previous_ids.iter().any(|id| !damaged_ids.contains(id));
         let map = process.node.cluster_map();
         let (bootstrap_id, last_node_id) = (map.find_bootstrap_id(), map.nodes.last().map_or(node_id, |it| it.node_id));
         let is_confirmed = !map.recoveries.is_empty() && bootstrap_id == self.first_bootstrap_id;
