@@ -51,6 +51,9 @@ pub struct NodeOptions {
     pub page_bytes: usize,
     /// The typical operations that an idle shard admits at once. Under load, its limit follows its completion rate.
     pub send_burst_count: usize,
+    /// The real devices that one connection stands for in a simulation. It divides the rates at which devices move.
+    #[serde(skip)]
+    pub connection_weight: u32,
     /// The memory of the sends that wait for admission. Above half of it, new sends are refused and keep their turn.
     pub max_queued_send_bytes: usize,
     /// The free disk space below which the node withdraws, or a fifth of the disk if that is less. Shards whose quorum needs
@@ -133,6 +136,7 @@ impl Default for NodeOptions {
             rebuilds_damaged_replicas: true,
             page_bytes: 128 << 10,
             send_burst_count: 4_096,
+            connection_weight: 1,
             max_queued_send_bytes: 128 << 20,
             min_free_disk_bytes: 2 << 30,
             backlog_start_bytes: 4 << 20,

@@ -8,7 +8,7 @@ mod loop_delay;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use prost::Message;
@@ -16,7 +16,7 @@ use ruvo_protocol::{NodeId, ShardId, WithdrawalReason};
 
 use self::link_delays::LinkDelays;
 pub use self::load_share::RETURN_DURATION;
-use self::load_share::{LoadShare, MAX_AVERAGED_DELAY, MAX_DELAY, Receiver, Sample};
+use self::load_share::{LoadShare, MAX_AVERAGED_DELAY, MAX_DELAY, PeerLoad, Receiver, Sample};
 use self::loop_delay::LoopDelay;
 use crate::wal_latency::LatencyBounds;
 
@@ -30,7 +30,7 @@ const MIN_DISK_RATIO: u32 = 4;
 const MIN_FAILED_DISK_LATENCY: Duration = Duration::from_millis(500);
 /// A node that stalls this long between rounds would also take that long for each step of a gradual handover.
 const MIN_BLOCKING_STALL: Duration = Duration::from_millis(250);
-/// A degraded node hands over one leadership in this many ticks, so that the next one follows the receivers' new delays.
+/// A degraded node gives a peer one leadership in this many ticks, so that the next one follows that peer's new delay.
 const HANDOVER_INTERVAL_TICKS: u32 = 3;
 /// The time constants of the mean disk latency that a node reports.
 const DISK_RISE_TICKS: u32 = 4;
@@ -61,6 +61,9 @@ pub(crate) struct FitnessReport {
     /// When the message was sent, by a monotonic clock.
     #[prost(uint64, optional, tag = "8")]
     pub uptime_ms: Option<u64>,
+    /// Its mean queueing delay over some seconds.
+    #[prost(uint32, tag = "9")]
+    pub typical_delay_us: u32,
 }
 
 /// Whether a node gives or takes load.
@@ -74,7 +77,7 @@ pub enum LoadState {
     Slow = 2,
     /// It has shed load, and slowly takes what others shed.
     Reduced = 3,
-    /// Its own devices also return.
+    /// It has shed load, and takes both again.
     Returning = 4,
 }
 
@@ -89,8 +92,20 @@ pub struct NodeLoad {
     pub degradation_reason: Option<WithdrawalReason>,
 }
 
+/// What a node knows about its devices.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DeviceLoad {
+    /// The devices that it serves.
+    pub device_count: u32,
+    /// Whether only a few accounts send, so that moving load gains little.
+    pub is_nearly_idle: bool,
+    /// Whether devices that exceed the node's share have yet to be asked to move.
+    pub has_pending_moves: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Fitness {
+    pub devices: DeviceLoad,
     pub external_reason: Option<WithdrawalReason>,
     /// The local replicas with an unreadable part. They lead only while no other replica can.
     pub damaged_shards: BTreeSet<ShardId>,
@@ -103,8 +118,8 @@ pub(crate) struct Fitness {
     last_tick: Option<Instant>,
     /// It wraps.
     pub tick_count: u32,
-    /// The ticks until the node may hand over another leadership.
-    handover_wait_ticks: u32,
+    /// The peers that have just got a leadership of this node, each with the ticks until it may get another.
+    handover_wait_ticks: BTreeMap<NodeId, u32>,
 }
 
 /// The state of the disk since the last tick.
@@ -126,7 +141,7 @@ impl FitnessReport {
 
     fn as_receiver(&self) -> Option<Receiver> {
         let state = self.find_load_state().filter(|&state| state != LoadState::Slow)?;
-        let has_shed_load = matches!(state, LoadState::Reduced | LoadState::Returning);
+        let has_shed_load = state == LoadState::Reduced;
         (self.withdrawal_reason.is_none() && self.delay() < MAX_DELAY)
             .then_some(Receiver { delay: self.delay(), has_shed_load })
     }
@@ -159,11 +174,13 @@ impl Fitness {
         self.damaged_shards.contains(&shard) || self.share.degradation_reason().is_some()
     }
 
-    /// Returns whether the node may hand over a leadership now, and if so delays the next one.
-    pub fn start_handover(&mut self) -> bool {
-        let is_due = self.handover_wait_ticks == 0;
-        self.handover_wait_ticks = if is_due { HANDOVER_INTERVAL_TICKS } else { self.handover_wait_ticks };
-        is_due
+    /// Whether `node` may get a leadership of this node now.
+    pub fn permits_handover(&self, node: NodeId) -> bool {
+        !self.handover_wait_ticks.contains_key(&node)
+    }
+
+    pub fn record_handover(&mut self, node: NodeId) {
+        self.handover_wait_ticks.insert(node, HANDOVER_INTERVAL_TICKS);
     }
 
     pub fn build_report(&self) -> FitnessReport {
@@ -179,6 +196,7 @@ impl Fitness {
             latest_peer_id: latest_peer.0,
             latest_peer_delay_ms: convert_to_ms(latest_peer_delay),
             uptime_ms: None,
+            typical_delay_us: self.share.typical_delay().as_micros() as u32,
         }
     }
 
@@ -186,15 +204,23 @@ impl Fitness {
     pub fn tick(&mut self, node_id: NodeId, disk: Option<DiskSample>, peer_reports: &[FitnessReport], now: Instant) {
         let elapsed = self.last_tick.replace(now).map_or(Duration::ZERO, |last_tick| now - last_tick);
         self.tick_count = self.tick_count.wrapping_add(1);
-        self.handover_wait_ticks = self.handover_wait_ticks.saturating_sub(1);
+        self.handover_wait_ticks.retain(|_, ticks| {
+            *ticks -= 1;
+            *ticks > 0
+        });
         self.last_loop_delay = self.loop_delay.take_sample(elapsed);
         let fit_peers = peer_reports.iter().filter(|report| report.withdrawal_reason.is_none());
         let median_delay = compute_median(fit_peers.map(FitnessReport::delay));
         let is_blocking = self.loop_delay.take_max_stall() >= MIN_BLOCKING_STALL;
         // A peer that reports the greatest delay may stall as well.
         let is_failure = is_blocking && median_delay.is_some_and(|delay| delay < MAX_AVERAGED_DELAY * 3 / 4);
-        let mut sample =
-            Sample { delay: self.last_loop_delay, reason: WithdrawalReason::SlowCpu, is_blocking, is_failure };
+        let mut sample = Sample {
+            delay: self.last_loop_delay,
+            reason: WithdrawalReason::SlowCpu,
+            is_blocking,
+            is_failure,
+            devices: self.devices,
+        };
 
         let find_outbound_delay = |report: &FitnessReport| {
             Duration::from_millis(if report.latest_peer_id == node_id.0 {
@@ -222,12 +248,21 @@ impl Fitness {
             let delay = min.saturating_sub(2 * self.last_loop_delay) / DISK_DELAY_DIVISOR;
             if min >= median * MIN_DISK_RATIO && delay > sample.delay {
                 let is_failure = median_delay.is_some() && (is_blocking || min >= MIN_FAILED_DISK_LATENCY);
-                sample = Sample { delay, reason: WithdrawalReason::SlowDisk, is_blocking, is_failure };
+                sample = Sample { delay, reason: WithdrawalReason::SlowDisk, is_blocking, is_failure, ..sample };
             }
         }
 
         let receivers = peer_reports.iter().filter_map(FitnessReport::as_receiver);
-        self.share.update(sample, receivers, median_delay.unwrap_or_default(), elapsed, now);
+        let is_whole =
+            |report: &&FitnessReport| matches!(report.find_load_state(), Some(LoadState::Busy | LoadState::Spare));
+        let typical_delays =
+            peer_reports.iter().filter(is_whole).map(|it| Duration::from_micros(it.typical_delay_us.into()));
+        let peers = PeerLoad {
+            median_delay: median_delay.unwrap_or_default(),
+            typical_delay: compute_median(typical_delays).unwrap_or_default(),
+            is_any_shedding: peer_reports.iter().any(|report| report.find_load_state() == Some(LoadState::Slow)),
+        };
+        self.share.update(sample, receivers, peers, elapsed, now);
     }
 }
 

@@ -46,7 +46,7 @@ pub use disk_claim::find_other_owner;
 pub use disk_reserve::DiskReserve;
 pub use error::{ForceRecoveryError, OpenError, PeerMessageError, ProposeError, SplitError};
 pub use event::{EntryPreparer, Event, JobResult};
-pub use fitness::{LoadState, NodeLoad, RETURN_DURATION};
+pub use fitness::{DeviceLoad, LoadState, NodeLoad, RETURN_DURATION};
 pub use offline_split::StateSplit;
 pub use options::{DEFAULT_TICK_INTERVAL, MAX_ENTRY_BYTES, MAX_PEER_MESSAGE_BYTES, Options};
 pub use position::{LogPosition, is_recovered_epoch};

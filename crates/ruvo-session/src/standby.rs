@@ -25,6 +25,8 @@ const MAX_RETRY_EXPONENT: u32 = 3;
 pub(crate) struct Standby {
     pub is_enabled: bool,
     state: State,
+    /// Whether the connection takes over as soon as it is ready.
+    is_moving: bool,
     /// Whether the transport has a standby connection that the session has abandoned.
     must_close: bool,
     /// In order of preference. Unless the state is `Closed`, the first is that of the connection.
@@ -63,6 +65,7 @@ impl Standby {
         Self {
             is_enabled: true,
             state: State::Closed,
+            is_moving: false,
             must_close: false,
             addresses: Vec::new(),
             primary_node_id: 0,
@@ -103,17 +106,37 @@ impl Standby {
     pub fn handle_offer(&mut self, welcome: &Welcome, options: &SessionOptions, now: Instant) {
         let offer = welcome.standby_offer.clone().unwrap_or_default();
         let indexes = offer.replica_indexes.iter().take(MAX_REPLICA_COUNT);
-        let mut addresses: Vec<_> =
-            indexes.filter_map(|&index| welcome.replica_addresses.get(index as usize).cloned()).collect();
+        self.replace_addresses(
+            indexes.filter_map(|&index| welcome.replica_addresses.get(index as usize).cloned()).collect(),
+        );
+        (self.primary_node_id, self.must_report_primary, self.is_moving) = (offer.node_id, true, false);
+        let delay = Duration::from_millis(offer.delay_ms.into()).min(MAX_OFFER_DELAY);
+        self.offered_at = now + delay + options.standby_delay.unwrap_or_default();
+    }
+
+    /// Makes a connection to one of `addresses` take over once it is ready, and opens it at once if there is none.
+    pub fn start_move(&mut self, addresses: Vec<String>, now: Instant) {
+        let other_addresses = Vec::from_iter(self.addresses.iter().filter(|it| !addresses.contains(it)).cloned());
+        self.replace_addresses(addresses);
+        self.addresses.extend(other_addresses);
+        self.addresses.truncate(MAX_REPLICA_COUNT);
+        (self.is_moving, self.offered_at, self.retry_at) = (true, now, now);
+    }
+
+    /// Whether the connection is ready for the takeover that a `Move` has asked for.
+    pub fn is_move_due(&self) -> bool {
+        self.is_moving && self.find_ready_address().is_some()
+    }
+
+    /// Closes the connection unless its address is among `addresses`.
+    fn replace_addresses(&mut self, mut addresses: Vec<String>) {
         if self.is_open() {
             match addresses.iter().position(|address| *address == self.addresses[0]) {
                 Some(index) => addresses.swap(0, index),
                 None => self.close(),
             }
         }
-        (self.addresses, self.primary_node_id, self.must_report_primary) = (addresses, offer.node_id, true);
-        let delay = Duration::from_millis(offer.delay_ms.into()).min(MAX_OFFER_DELAY);
-        self.offered_at = now + delay + options.standby_delay.unwrap_or_default();
+        self.addresses = addresses;
     }
 
     /// Answers the challenge with `login`, which has the device's identity and signature.
@@ -177,7 +200,7 @@ impl Standby {
 
     pub fn close(&mut self) {
         self.must_close |= self.is_open();
-        self.state = State::Closed;
+        (self.state, self.is_moving) = (State::Closed, false);
     }
 
     /// Gives up the connection, which becomes the primary one.

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use ruvo_node::Routing;
 use serde::{Deserialize, Serialize};
 
 use crate::availability::{Outage, Scope};
@@ -28,8 +29,19 @@ pub struct LoadScenario {
     first_shard_fraction: Option<f64>,
     /// Between zones 0 and 1, 0 and 2, and 1 and 2.
     pub(crate) zone_round_trips_ms: [u32; 3],
+    pub(crate) routing: Routing,
+    /// Those of every machine.
+    pub(crate) pauses: Option<Pauses>,
     pub(crate) slowdown: Option<Slowdown>,
     pub(crate) silent_zone: Option<SilentZone>,
+}
+
+/// A machine does not run for `time_fraction` of the time, in pauses of exponentially distributed lengths.
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Pauses {
+    pub time_fraction: f64,
+    pub mean_ms: f64,
 }
 
 /// From `at_s` on, some machines are slow, and others every `interval_s`.
@@ -41,6 +53,8 @@ pub(crate) struct Slowdown {
     pub node_fraction: f64,
     /// What remains of their speed.
     pub cpu_fraction: f64,
+    /// Makes them lose the rest in pauses of this mean length, instead of evenly.
+    pub mean_pause_ms: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
@@ -54,6 +68,8 @@ pub(crate) struct SilentZone {
 #[derive(Debug, Serialize)]
 pub struct LoadReport {
     pub(crate) seconds: Vec<LoadSecond>,
+    /// Over all seconds.
+    pub(crate) delivery_p99_ms: f64,
 }
 
 /// The latencies of what was sent in one second, and the events in it.
@@ -82,6 +98,8 @@ impl Default for LoadScenario {
             min_cpu_speed: 1.0,
             first_shard_fraction: None,
             zone_round_trips_ms: [0; 3],
+            routing: Routing::Auto,
+            pauses: None,
             slowdown: None,
             silent_zone: None,
         }
@@ -126,6 +144,7 @@ impl LoadScenario {
 
     fn validate(&self) -> CheckResult {
         let slowdown = self.slowdown.map_or([0.0, 1.0], |it| [it.node_fraction, it.cpu_fraction]);
+        let pauses = self.pauses.map_or([0.5, 1.0], |it| [it.time_fraction, it.mean_ms]);
         for (key, value, min, max) in [
             ("node_count", self.node_count.into(), 3.0, 3_000.0),
             ("accounts_per_node", self.accounts_per_node.into(), 2.0, 100_000.0),
@@ -135,6 +154,9 @@ impl LoadScenario {
             ("first_shard_fraction", self.first_shard_fraction.unwrap_or(0.5), 0.01, 0.99),
             ("slowdown.node_fraction", slowdown[0], 0.0, 0.5),
             ("slowdown.cpu_fraction", slowdown[1], 0.01, 1.0),
+            ("slowdown.mean_pause_ms", self.slowdown.and_then(|it| it.mean_pause_ms).unwrap_or(1.0), 0.1, 10_000.0),
+            ("pauses.time_fraction", pauses[0], 0.0, 0.99),
+            ("pauses.mean_ms", pauses[1], 0.1, 10_000.0),
         ] {
             ensure!((min..=max).contains(&value), "{key} is {value}, but must be between {min} and {max}");
         }
@@ -163,7 +185,7 @@ impl fmt::Display for LoadReport {
                 row.max_utilization
             )?;
         }
-        Ok(())
+        write!(formatter, "\ndelivery p99: {:.0} ms", self.delivery_p99_ms)
     }
 }
 
@@ -187,8 +209,13 @@ mod tests {
 
     #[test]
     fn slow_machine_sheds_load_until_it_keeps_up() {
-        let slowdown =
-            Slowdown { at_s: 1, interval_s: 100.try_into().unwrap(), node_fraction: 0.33, cpu_fraction: 0.3 };
+        let slowdown = Slowdown {
+            at_s: 1,
+            interval_s: 100.try_into().unwrap(),
+            node_fraction: 0.33,
+            cpu_fraction: 0.3,
+            mean_pause_ms: None,
+        };
         let scenario =
             LoadScenario { accounts_per_node: 100, duration_s: 10, slowdown: Some(slowdown), ..build_small_scenario() };
         let report = scenario.run(0).unwrap();

@@ -337,6 +337,7 @@ impl DevicesView<'_> {
             device,
             incarnation,
             is_peek_only,
+            accepts_moves: pending.login.accepts_moves,
             is_key_replaced: false,
             device_list_version: welcome.device_list_version,
             fence,

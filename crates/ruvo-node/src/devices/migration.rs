@@ -49,8 +49,9 @@ impl DevicesView<'_> {
             let migration =
                 devices.migration.take().filter(|migration| migration.cause == cause).unwrap_or_else(|| {
                     let connection_ids = devices.list_connections();
-                    let interval =
-                        (RETURN_DURATION / connection_ids.len().max(1) as u32).clamp(MIN_INTERVAL, MAX_INTERVAL);
+                    let weight = self.context.options.connection_weight;
+                    let interval = (RETURN_DURATION / connection_ids.len().max(1) as u32)
+                        .clamp(MIN_INTERVAL * weight, MAX_INTERVAL * weight);
                     let delay =
                         if state == Some(LoadState::Returning) { Duration::ZERO } else { MIGRATION_START_DELAY };
                     Migration { cause, next_redirect_at: now + delay, interval, connection_ids }
@@ -72,7 +73,7 @@ impl DevicesView<'_> {
         }
         for (connection_id, shard_id, node_id) in redirects {
             self.context.counters.migrated_connection_count += 1;
-            self.redirect_to_node(connection_id, shard_id, node_id, false);
+            self.move_connection(connection_id, shard_id, &[node_id]);
         }
     }
 }

@@ -107,7 +107,7 @@ impl Devices {
         Self {
             connections: Connections::default(),
             registry: Registry::default(),
-            standbys: Standbys::new(now),
+            standbys: Standbys::new(context.options.connection_weight, now),
             request_logins: RequestLogins::default(),
             handovers: Vec::new(),
             login_deadlines: VecDeque::new(),

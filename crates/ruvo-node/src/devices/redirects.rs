@@ -1,7 +1,7 @@
 //! Sends devices to other replicas of their shard.
 
 use rand::seq::{IndexedRandom, SliceRandom};
-use ruvo_protocol::wire::{Redirect, server_message};
+use ruvo_protocol::wire::{Move, Redirect, server_message};
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::LoadState;
 
@@ -10,7 +10,7 @@ use crate::effect::ConnectionId;
 use crate::routing::RouteKey;
 use crate::timing::{ELECTION_TIMEOUT, UNAVAILABLE_TIMEOUT};
 
-/// A device that is shed may use its standby connection unless a replica has this many times less room than the chosen one.
+/// A device that is shed may use its standby connection unless that replica has this many times less room than the chosen one.
 const MAX_STANDBY_INTAKE_RATIO: f64 = 4.0;
 
 impl DevicesView<'_> {
@@ -37,32 +37,38 @@ impl DevicesView<'_> {
         self.redirect_to_route(connection_id, self.shards.get_replica(shard_id).get_route_key(), avoids_self);
     }
 
-    /// Sends the device to another replica that has room, with a probability that is proportional to that room. Returns
-    /// whether there is one.
-    pub(super) fn redirect_to_spare_replica(&mut self, connection_id: ConnectionId, shard_id: ShardId) -> bool {
+    /// Selects other replicas that have room, or returns `None` if there is none. The first is drawn with a probability that
+    /// is proportional to its room. The others are good enough if the device has its standby connection there.
+    pub(super) fn select_spare_replicas(&mut self, shard_id: ShardId) -> Option<Vec<NodeId>> {
         let key = self.shards.get_replica(shard_id).get_route_key();
         let (leader, followers) = self.routes.list_replicas(key, &self.context.cluster_map);
         let others = leader.into_iter().chain(followers).filter(|&node_id| node_id != self.context.node_id);
-        let intakes = Vec::from_iter(others.map(|it| (it, self.context.replication.find_intake(it).unwrap_or(0.0))));
-        let Ok(&(node_id, intake)) = intakes.choose_weighted(&mut self.context.rng, |&(_, intake)| intake) else {
-            return false;
+        let intakes = Vec::from_iter(others.filter_map(|it| Some((it, self.context.replication.find_intake(it)?))));
+        let &(first_id, first_intake) = intakes.choose_weighted(&mut self.context.rng, |&(_, intake)| intake).ok()?;
+        let is_comparable = |&(node_id, intake): &(NodeId, f64)| {
+            node_id != first_id && intake * MAX_STANDBY_INTAKE_RATIO >= first_intake
         };
-        // A standby connection saves the handshake, but may be on any replica.
-        let allows_standby = intakes.iter().all(|&(_, other_intake)| other_intake * MAX_STANDBY_INTAKE_RATIO >= intake);
-        self.redirect_to_node(connection_id, shard_id, node_id, allows_standby);
-        true
+        Some([first_id].into_iter().chain(intakes.into_iter().filter(is_comparable).map(|(it, _)| it)).collect())
     }
 
-    /// Sends the device to the replica on `node_id`, and to this one last.
-    pub(super) fn redirect_to_node(
-        &mut self,
-        connection_id: ConnectionId,
-        shard_id: ShardId,
-        node_id: NodeId,
-        allows_standby: bool,
-    ) {
+    /// Asks the device to move to one of the replicas on `node_ids`, and serves it until then. A device that does not
+    /// understand that is redirected.
+    pub(super) fn move_connection(&mut self, connection_id: ConnectionId, shard_id: ShardId, node_ids: &[NodeId]) {
+        if self.state.connections.get_session(connection_id).is_some_and(|session| session.accepts_moves) {
+            let request = Move { addresses: self.list_device_addresses(node_ids) };
+            self.state.connections.queue_message(connection_id, server_message::Kind::Move(request));
+        } else {
+            self.redirect_to_nodes(connection_id, shard_id, node_ids);
+        }
+    }
+
+    /// Sends the device to the replicas on `node_ids`, then to the others, and to this one last.
+    pub(super) fn redirect_to_nodes(&mut self, connection_id: ConnectionId, shard_id: ShardId, node_ids: &[NodeId]) {
         let mut replicas = self.order_replicas(self.shards.get_replica(shard_id).get_route_key());
-        replicas.sort_by_key(|&replica| (replica != node_id, replica == self.context.node_id));
+        let find_rank = |replica: NodeId| node_ids.iter().position(|&it| it == replica).unwrap_or(usize::MAX);
+        replicas.sort_by_key(|&replica| (find_rank(replica), replica == self.context.node_id));
+        // A standby connection saves the handshake, but may be on any other replica.
+        let allows_standby = replicas.iter().all(|it| *it == self.context.node_id || node_ids.contains(it));
         let addresses = self.list_device_addresses(&replicas);
         let redirect = Redirect { addresses, is_leader_missing: false, allows_standby };
         self.close_connection(connection_id, server_message::Kind::Redirect(redirect));

@@ -299,6 +299,7 @@ impl DevicesView<'_> {
     }
 
     pub fn handle_send_accepted(&mut self, shard_id: ShardId, device: DeviceAddress, send_sequence: u64) {
+        self.state.shedding.record_sender(device.account_id);
         self.context.stages.record_send_acceptance(device, send_sequence, self.context.now.instant);
         let Some(connection_id) = self.state.registry.get(shard_id).find_connection(device) else { return };
         let Some(session) = self.state.connections.get_session(connection_id) else { return };

@@ -2,26 +2,35 @@
 
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::ShardId;
 use ruvo_protocol::wire::Login;
+use ruvo_protocol::{AccountId, ShardId};
+use ruvo_replication::DeviceLoad;
 
 use super::DevicesView;
 use crate::effect::ConnectionId;
+use crate::timing::TICK_INTERVAL;
 
-/// The redirects of all devices take at least this long, since the logins delay the traffic of the other replicas.
-const REDIRECT_DURATION: Duration = Duration::from_millis(2_500);
+/// A withdrawal's redirects take at least this long, since the logins delay the traffic of the other replicas.
+const WITHDRAWAL_DURATION: Duration = Duration::from_millis(2_500);
 /// At most 3,000 redirects per second, which the node's peers share.
 const MIN_REDIRECT_INTERVAL: Duration = Duration::from_micros(333);
 /// A plan ends this long after the share last fell, since the node is then fast enough with the devices that remain.
 const PLAN_LIFETIME: Duration = Duration::from_millis(500);
 /// A device with this many failed attempts has tried the other replicas, so a withdrawn one serves it.
 const MAX_REDIRECT_COUNT: u32 = 4;
+/// A node is nearly idle while its senders set fewer bits of [`Shedding::sender_bits`].
+const MIN_SENDER_BIT_COUNT: u32 = 16;
+/// The ticks of one period of those bits, which make a second.
+const SENDER_PERIOD_TICK_COUNT: u32 = 20;
 
 pub struct Shedding {
     /// The node's share and its withdrawn replicas at the last tick.
     share: f64,
     withdrawn_shard_ids: Vec<ShardId>,
     plan: Option<Plan>,
+    /// One of 64 bits for each account whose send a local replica has accepted, in the previous period and in this one.
+    sender_bits: [u64; 2],
+    tick_count: u32,
 }
 
 /// The remaining connections of those that the node had when it began to shed.
@@ -38,7 +47,29 @@ struct Plan {
 
 impl Default for Shedding {
     fn default() -> Self {
-        Self { share: 1.0, withdrawn_shard_ids: Vec::new(), plan: None }
+        Self { share: 1.0, withdrawn_shard_ids: Vec::new(), plan: None, sender_bits: [0; 2], tick_count: 0 }
+    }
+}
+
+impl Shedding {
+    pub fn record_sender(&mut self, account_id: AccountId) {
+        self.sender_bits[1] |= 1 << (account_id.shard_hash() % 64);
+    }
+
+    /// Counts a tick, and returns whether only a few accounts have sent lately.
+    fn check_idleness(&mut self) -> bool {
+        let [previous_bits, current_bits] = self.sender_bits;
+        self.tick_count = (self.tick_count + 1) % SENDER_PERIOD_TICK_COUNT;
+        if self.tick_count == 0 {
+            self.sender_bits = [current_bits, 0];
+        }
+        (previous_bits | current_bits).count_ones() < MIN_SENDER_BIT_COUNT
+    }
+}
+
+impl Plan {
+    fn exceeds_share(&self, share: f64) -> bool {
+        self.connection_ids.len() as f64 > (self.full_count * share).round()
     }
 }
 
@@ -48,9 +79,10 @@ impl DevicesView<'_> {
         let (now, share) = (self.context.now.instant, self.context.replication.load().share);
         let shard_ids = Vec::from_iter(self.shards.list_replicas().map(|(shard_id, _)| shard_id));
         let withdrawn_shard_ids = Vec::from_iter(shard_ids.iter().copied().filter(|&id| self.is_replica_withdrawn(id)));
-        let previous = std::mem::take(&mut self.state.shedding);
-        let mut plan = previous.plan.filter(|plan| {
-            withdrawn_shard_ids == previous.withdrawn_shard_ids && plan.expires_at.is_none_or(|time| now < time)
+        let mut previous = std::mem::take(&mut self.state.shedding);
+        let mut plan = previous.plan.take().filter(|plan| {
+            withdrawn_shard_ids == previous.withdrawn_shard_ids
+                && (plan.exceeds_share(share) || plan.expires_at.is_none_or(|time| now < time))
         });
         if !withdrawn_shard_ids.is_empty() {
             // A replica that its quorum needs still does not have to serve devices.
@@ -61,8 +93,8 @@ impl DevicesView<'_> {
                 Some(now + PLAN_LIFETIME);
         }
         if let Some(plan) = &mut plan {
-            while plan.next_redirect_at <= now
-                && plan.connection_ids.len() as f64 > (plan.full_count * share).round()
+            while plan.next_redirect_at < now + TICK_INTERVAL
+                && plan.exceeds_share(share)
                 && let Some(connection_id) = plan.connection_ids.pop()
             {
                 plan.next_redirect_at += plan.interval * u32::from(self.shed_connection(connection_id));
@@ -70,7 +102,11 @@ impl DevicesView<'_> {
             // Time in which no device had to move is not made up for.
             plan.next_redirect_at = plan.next_redirect_at.max(now);
         }
-        self.state.shedding = Shedding { share, withdrawn_shard_ids, plan };
+        let has_pending_moves = plan.as_ref().is_some_and(|plan| plan.exceeds_share(share));
+        let is_nearly_idle = previous.check_idleness() && share == 1.0;
+        let device_count = self.state.connection_count() as u32 * self.context.options.connection_weight;
+        self.context.replication.set_device_load(DeviceLoad { device_count, is_nearly_idle, has_pending_moves });
+        self.state.shedding = Shedding { share, withdrawn_shard_ids, plan, ..previous };
     }
 
     /// Plans for the connections of `shard_ids`, which are the `share` of the node's load.
@@ -78,9 +114,11 @@ impl DevicesView<'_> {
         let mut connection_ids =
             Vec::from_iter(shard_ids.iter().flat_map(|&id| self.state.registry.get(id).list_connections()));
         connection_ids.sort_by_cached_key(|id| self.state.connections.by_id.get(id).map(|it| it.last_frame_at));
+        let duration = if share.is_finite() { Duration::ZERO } else { WITHDRAWAL_DURATION };
         Plan {
             full_count: connection_ids.len() as f64 / share,
-            interval: MIN_REDIRECT_INTERVAL.max(REDIRECT_DURATION / connection_ids.len().max(1) as u32),
+            interval: (MIN_REDIRECT_INTERVAL * self.context.options.connection_weight)
+                .max(duration / connection_ids.len().max(1) as u32),
             next_redirect_at: self.context.now.instant,
             expires_at: None,
             connection_ids,
@@ -92,12 +130,14 @@ impl DevicesView<'_> {
         let Some(shard_id) = self.state.connections.by_id.get(&connection_id).and_then(|it| it.get_shard_id()) else {
             return false;
         };
-        let is_redirected = self.redirect_to_spare_replica(connection_id, shard_id) || {
-            let is_withdrawn = self.is_replica_withdrawn(shard_id);
-            is_withdrawn.then(|| self.redirect_connection(connection_id, shard_id, true)).is_some()
-        };
-        self.context.counters.shed_connection_count += u64::from(is_redirected);
-        is_redirected
+        match (self.select_spare_replicas(shard_id), self.is_replica_withdrawn(shard_id)) {
+            (Some(node_ids), false) => self.move_connection(connection_id, shard_id, &node_ids),
+            (Some(node_ids), true) => self.redirect_to_nodes(connection_id, shard_id, &node_ids),
+            (None, true) => self.redirect_connection(connection_id, shard_id, true),
+            (None, false) => return false,
+        }
+        self.context.counters.shed_connection_count += 1;
+        true
     }
 
     pub(super) fn is_login_refused_by_withdrawal(&self, shard_id: ShardId, login: &Login) -> bool {

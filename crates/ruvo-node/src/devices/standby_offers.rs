@@ -17,25 +17,26 @@ const MAX_DEFERRED_DELAY: Duration = Duration::from_secs(300);
 pub struct OfferSchedule {
     next_prompt_at: Instant,
     next_deferred_at: Instant,
+    connection_weight: u32,
 }
 
 impl OfferSchedule {
-    pub fn new(now: Instant) -> Self {
-        Self { next_prompt_at: now, next_deferred_at: now }
+    pub fn new(connection_weight: u32, now: Instant) -> Self {
+        Self { next_prompt_at: now, next_deferred_at: now, connection_weight }
     }
 
     /// Returns the delay of an offer that its device will accept.
     pub fn reserve_delay(&mut self, is_takeover: bool, now: Instant, rng: &mut impl RngExt) -> Duration {
         let delay = self.next_prompt_at.saturating_duration_since(now);
         if !is_takeover && delay < MAX_PROMPT_DELAY {
-            self.next_prompt_at = now + delay + PROMPT_INTERVAL;
+            self.next_prompt_at = now + delay + PROMPT_INTERVAL * self.connection_weight;
             return delay;
         }
         let delay = self.next_deferred_at.saturating_duration_since(now);
         if delay >= MAX_DEFERRED_DELAY {
             return rng.random_range(Duration::ZERO..MAX_DEFERRED_DELAY);
         }
-        self.next_deferred_at = now + delay + DEFERRED_INTERVAL;
+        self.next_deferred_at = now + delay + DEFERRED_INTERVAL * self.connection_weight;
         delay
     }
 }
@@ -49,7 +50,7 @@ mod tests {
     #[test]
     fn storm_is_spread_and_does_not_delay_later_logins() {
         let (now, mut rng) = (Instant::now(), rand_chacha::ChaCha12Rng::seed_from_u64(1));
-        let mut schedule = OfferSchedule::new(now);
+        let mut schedule = OfferSchedule::new(1, now);
         let mut counts_by_second = [0; MAX_DEFERRED_DELAY.as_secs() as usize];
         for _ in 0..60_000 {
             counts_by_second[schedule.reserve_delay(false, now, &mut rng).as_secs() as usize] += 1;

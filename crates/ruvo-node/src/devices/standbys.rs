@@ -42,8 +42,8 @@ pub struct Standbys {
 }
 
 impl Standbys {
-    pub fn new(now: Instant) -> Self {
-        Self { groups: BTreeMap::new(), offers: OfferSchedule::new(now) }
+    pub fn new(connection_weight: u32, now: Instant) -> Self {
+        Self { groups: BTreeMap::new(), offers: OfferSchedule::new(connection_weight, now) }
     }
 
     /// Returns a connection of the largest group, whose loss leaves the other nodes' devices protected.
@@ -157,8 +157,9 @@ impl DevicesView<'_> {
                 }
             }
         }
-        urgent.truncate(MAX_URGENT_TAKEOVERS_PER_TICK);
-        idle.truncate(MIN_IDLE_TAKEOVERS_PER_TICK.max(idle.len() / IDLE_TAKEOVER_DIVISOR));
+        let weight = self.context.options.connection_weight as usize;
+        urgent.truncate(MAX_URGENT_TAKEOVERS_PER_TICK.div_ceil(weight));
+        idle.truncate(MIN_IDLE_TAKEOVERS_PER_TICK.div_ceil(weight).max(idle.len() / IDLE_TAKEOVER_DIVISOR));
         for (connection_id, device, node_id) in urgent.into_iter().chain(idle) {
             self.state.standbys.remove(connection_id, device, node_id);
             self.state.standbys.insert(connection_id, device, None);

@@ -8,23 +8,35 @@ use std::time::{Duration, Instant};
 
 use ruvo_protocol::WithdrawalReason;
 
-use super::LoadState;
+use super::{DeviceLoad, LoadState};
 
 /// A node with this delay sheds load, and takes none. Eight such rounds keep a delivery below 100 ms.
 pub(super) const MAX_DELAY: Duration = Duration::from_millis(10);
 /// It sheds only if its delay is this many times that of a peer that takes load.
 const MIN_PEER_RATIO: u32 = 3;
-/// A node has room below this delay, and up to the second one if the median of its peers is as high. Beyond that, only a
+/// Its *limit* is at least this many times the typical delay of its peers, since machines with that much jitter have such
+/// delays in turns. For a degraded node, it is the ratio above.
+const MIN_TYPICAL_RATIO: u32 = 5;
+/// A nearly idle node has this many times the limit, and takes at least that many times its slow time to start shedding.
+const IDLE_FACTOR: u32 = 2;
+/// A delay below this part of the previous tick's is the end of a backlog, and causes no shedding.
+const RECOVERY_RATIO: f64 = 0.7;
+/// A node has room below this delay, and up to the second one if that is usual among its peers. Beyond that, only a
 /// node that is much faster than they are has room.
 const SPARE_DELAY: Duration = Duration::from_millis(4);
 const MAX_SPARE_DELAY: Duration = Duration::from_millis(7);
-/// The time constant of the mean delay, and the most that one tick contributes to it.
+/// The time constants of the mean delay and of the typical one, and the most that one tick contributes to them.
 const MEAN_TICKS: u32 = 4;
+const TYPICAL_TICKS: u32 = 30;
 pub(super) const MAX_AVERAGED_DELAY: Duration = Duration::from_millis(40);
 
-/// Slow ticks add their time to a slow time, and others subtract half of theirs. Shedding starts at these values, for the
+/// Slow ticks add to a slow time, and others subtract from it. Shedding starts at these values, for the
 /// event loop or the network, and for the disk. A shard commits without one disk, so that is less urgent.
 const MIN_SLOW_TIMES: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(1_500)];
+/// A tick adds its own length if its delay exceeds the limit by the first of these, plus the second for each device, and
+/// otherwise in proportion. So load moves once the delay has cost about as much as the move will.
+const BASE_MOVE_COST: Duration = Duration::from_millis(8);
+const DEVICE_MOVE_COST: Duration = Duration::from_nanos(2_500);
 /// The disk's slow time at which a node withdraws if its WAL is about to refuse entries.
 const MAX_BLOCKING_TIME: Duration = Duration::from_millis(700);
 /// The most by which a slow time exceeds that.
@@ -33,18 +45,16 @@ const MAX_EXCESS_SLOW_TIME: Duration = Duration::from_millis(250);
 const MAX_TICK_WEIGHT: Duration = Duration::from_millis(200);
 /// The part of its remaining load that a node sheds per second is proportional to the ratio of its delay to that of the
 /// receiver, up to a limit. The flow thus ends as the receiver fills.
-const SHEDDING_GAIN: f64 = 0.03;
-const MAX_SHEDDING_RATE: f64 = 0.5;
+const SHEDDING_GAIN: f64 = 0.08;
+const MAX_SHEDDING_RATE: f64 = 2.0;
 /// That limit grows with delays above this one, which a backlog hardly reaches before shedding starts.
 const MAX_BACKLOG_DELAY: Duration = Duration::from_millis(400);
 /// The most time that one tick makes up for.
 const MAX_SHEDDING_STEP: Duration = Duration::from_millis(500);
-/// A slow disk sheds this many times faster, since it cannot shed too much.
-const DISK_SHEDDING_FACTOR: f64 = 4.0;
 /// A shorter delay shows no more room.
 const MIN_RECEIVER_DELAY: Duration = Duration::from_millis(1);
-/// A node that has shed load is near its limit, however short its delay is.
-const MAX_RETURNING_INTAKE: f64 = 0.04;
+/// A node that has just shed load is near its limit, however short its delay is.
+const MAX_REDUCED_INTAKE: f64 = 0.04;
 /// Counts as remaining load, so that the share reaches 0.
 const SHARE_OFFSET: f64 = 0.15;
 /// A node keeps this share until it has shed for the time below without a break, so nodes that stall in turns do not withdraw.
@@ -52,12 +62,13 @@ const SHARE_OFFSET: f64 = 0.15;
 const MIN_INTERMITTENT_SHARE: f64 = 0.1;
 const MIN_WITHDRAWAL_TIME: Duration = Duration::from_secs(2);
 /// Below this share, the node is degraded until the share is whole again.
-const MIN_LEADING_SHARE: f64 = 0.8;
+const MIN_LEADING_SHARE: f64 = 0.9;
 
-/// The time with room before the share rises. It doubles with each relapse within [`RELAPSE_INTERVAL`] of a rise.
-const MIN_RETURN_DELAY: Duration = Duration::from_secs(10);
-const MAX_RETURN_DELAY: Duration = Duration::from_secs(320);
-const RELAPSE_INTERVAL: Duration = Duration::from_secs(600);
+/// The time with room before the share rises, also from 0. It doubles with each relapse within [`RELAPSE_INTERVAL`] of a rise.
+const MIN_RETURN_DELAY: Duration = Duration::from_secs(4);
+const MIN_WITHDRAWN_RETURN_DELAY: Duration = Duration::from_secs(10);
+const MAX_RETURN_DELAY: Duration = Duration::from_secs(128);
+const RELAPSE_INTERVAL: Duration = Duration::from_secs(5);
 /// The time with room in which the share rises from 0 to 1.
 pub const RETURN_DURATION: Duration = Duration::from_secs(20);
 
@@ -70,6 +81,16 @@ pub(super) struct Sample {
     pub is_blocking: bool,
     /// Whether any fit peer is better, even a busy one or one of version 0.2.0.
     pub is_failure: bool,
+    pub devices: DeviceLoad,
+}
+
+/// What a node's fit peers report.
+#[derive(Clone, Copy)]
+pub(super) struct PeerLoad {
+    pub median_delay: Duration,
+    /// The median over those that have shed nothing.
+    pub typical_delay: Duration,
+    pub is_any_shedding: bool,
 }
 
 /// A peer that takes what others shed.
@@ -84,7 +105,7 @@ impl Receiver {
     /// proportional to the length of its rounds.
     pub fn compute_intake(self) -> f64 {
         let intake = MIN_RECEIVER_DELAY.div_duration_f64(self.delay.max(MIN_RECEIVER_DELAY));
-        if self.has_shed_load { intake.min(MAX_RETURNING_INTAKE) } else { intake }
+        if self.has_shed_load { intake.min(MAX_REDUCED_INTAKE) } else { intake }
     }
 }
 
@@ -95,6 +116,8 @@ pub(super) struct LoadShare {
     degradation_reason: Option<WithdrawalReason>,
     shedding_count: u32,
     mean_delay: Duration,
+    typical_delay: Duration,
+    /// That of the last tick.
     last_delay: Duration,
     has_room: bool,
     slow_times: [Duration; 2],
@@ -122,9 +145,13 @@ impl LoadShare {
         self.mean_delay
     }
 
+    pub fn typical_delay(&self) -> Duration {
+        self.typical_delay
+    }
+
     /// Shows at once that a receiver is full.
     pub fn reported_delay(&self) -> Duration {
-        self.mean_delay.max(self.last_delay)
+        self.mean_delay.max(self.last_delay.min(MAX_AVERAGED_DELAY))
     }
 
     pub fn state(&self) -> LoadState {
@@ -137,30 +164,48 @@ impl LoadShare {
         }
     }
 
-    /// `median_delay` is that of the fit peers.
     pub fn update(
         &mut self,
         sample: Sample,
         receivers: impl Iterator<Item = Receiver>,
-        median_delay: Duration,
+        peers: PeerLoad,
         elapsed: Duration,
         now: Instant,
     ) {
-        self.last_delay = sample.delay.min(MAX_AVERAGED_DELAY);
-        self.mean_delay = (self.mean_delay * (MEAN_TICKS - 1) + self.last_delay) / MEAN_TICKS;
-        let receivers = receivers.filter(|receiver| sample.delay >= MAX_DELAY.max(receiver.delay * MIN_PEER_RATIO));
+        let previous_delay = std::mem::replace(&mut self.last_delay, sample.delay);
+        let add_to_mean = |mean: Duration, ticks| (mean * (ticks - 1) + sample.delay.min(MAX_AVERAGED_DELAY)) / ticks;
+        self.mean_delay = add_to_mean(self.mean_delay, MEAN_TICKS);
+        self.typical_delay = add_to_mean(self.typical_delay, TYPICAL_TICKS);
+        let (is_disk, is_urgent) =
+            (sample.reason == WithdrawalReason::SlowDisk, sample.is_blocking || sample.is_failure);
+        let is_recovering = !is_urgent && !is_disk && sample.delay < previous_delay.mul_f64(RECOVERY_RATIO);
+
+        let idle_factor = if sample.devices.is_nearly_idle && !is_urgent { IDLE_FACTOR } else { 1 };
+        let typical_ratio = if self.degradation_reason.is_some() { MIN_PEER_RATIO } else { MIN_TYPICAL_RATIO };
+        let limit = (MAX_DELAY * idle_factor).max(peers.typical_delay * typical_ratio);
+        let receivers = receivers.filter(|receiver| sample.delay >= limit.max(receiver.delay * MIN_PEER_RATIO));
         let intake = receivers.map(Receiver::compute_intake).chain(sample.is_failure.then_some(1.0)).reduce(f64::max);
-        let is_slow = intake.is_some();
-        let spare_delay = median_delay.clamp(SPARE_DELAY, MAX_SPARE_DELAY).max(median_delay / MIN_PEER_RATIO);
-        self.has_room = !is_slow && self.mean_delay <= spare_delay;
-        let is_disk = sample.reason == WithdrawalReason::SlowDisk;
-        // A backlog grows quickly, so a long round counts for more than its tick.
-        let weight = if is_disk { elapsed } else { elapsed.max(sample.delay * 3) }.min(MAX_TICK_WEIGHT);
-        let slow_index = is_slow.then_some(usize::from(is_disk));
+        let spare_delay = peers.median_delay.max(2 * peers.typical_delay).clamp(SPARE_DELAY, MAX_SPARE_DELAY);
+        self.has_room = intake.is_none() && self.mean_delay <= spare_delay.max(peers.median_delay / MIN_PEER_RATIO);
+
+        let tick = elapsed.min(MAX_TICK_WEIGHT);
+        let move_cost = BASE_MOVE_COST + DEVICE_MOVE_COST * sample.devices.device_count;
+        let distance = sample.delay.abs_diff(limit).div_duration_f64(move_cost);
+        let weight = match () {
+            _ if is_disk => tick,
+            _ if is_urgent => MAX_TICK_WEIGHT,
+            _ if is_recovering => Duration::ZERO,
+            // Its delay may come from the load that it has just taken, and ends once it takes no more.
+            _ if peers.is_any_shedding && self.shedding_since.is_none() => tick.mul_f64(distance.min(2.0)) / 2,
+            _ => tick.mul_f64(distance).min(MAX_TICK_WEIGHT),
+        };
+        let weight = if is_disk || idle_factor == 1 { weight } else { weight.min(tick / IDLE_FACTOR) };
+        let slow_index = intake.map(|_| usize::from(is_disk));
         for (index, slow_time) in self.slow_times.iter_mut().enumerate() {
+            let decay = if index == 1 || *slow_time >= MIN_SLOW_TIMES[index] { 0.5 } else { distance.clamp(0.25, 1.0) };
             *slow_time = match slow_index == Some(index) {
                 true => (*slow_time + weight).min(MIN_SLOW_TIMES[index] + MAX_EXCESS_SLOW_TIME),
-                false => slow_time.saturating_sub(elapsed.min(MAX_TICK_WEIGHT) / 2),
+                false => slow_time.saturating_sub(tick.mul_f64(decay)),
             };
         }
         let is_due = |index: usize| self.slow_times[index] >= MIN_SLOW_TIMES[index];
@@ -168,7 +213,14 @@ impl LoadShare {
         let intake = intake.filter(|_| is_blocked || slow_index.is_some_and(is_due));
         self.shedding_since = (is_due(0) || is_due(1)).then(|| self.shedding_since.unwrap_or(now));
         if let Some(intake) = intake {
-            self.shed_load(sample, intake, elapsed.min(MAX_SHEDDING_STEP), now);
+            // What it has shed so far may suffice.
+            let must_wait = is_recovering || (sample.devices.has_pending_moves && !is_urgent);
+            self.shed_load(
+                sample,
+                intake,
+                if must_wait { Duration::ZERO } else { elapsed.min(MAX_SHEDDING_STEP) },
+                now,
+            );
         } else if self.has_room && self.shed_share > 0.0 {
             self.restore_load(elapsed.min(MAX_TICK_WEIGHT), now);
         }
@@ -182,7 +234,6 @@ impl LoadShare {
             None if self.shed_share > 0.0 => {}
             _ => self.return_delay = MIN_RETURN_DELAY,
         }
-        self.remaining_return_delay = self.return_delay;
         let Sample { delay, reason, is_blocking, .. } = sample;
         let max_rate = MAX_SHEDDING_RATE * delay.div_duration_f64(MAX_BACKLOG_DELAY).max(1.0);
         let rate = max_rate.min(SHEDDING_GAIN * intake * delay.div_duration_f64(MIN_RECEIVER_DELAY));
@@ -190,17 +241,19 @@ impl LoadShare {
         let is_continuous = self.shedding_since.is_some_and(|since| now >= since + MIN_WITHDRAWAL_TIME);
         let share = match reason {
             _ if is_blocking => 0.0,
-            WithdrawalReason::SlowDisk => previous_share - step * DISK_SHEDDING_FACTOR,
+            WithdrawalReason::SlowDisk => previous_share - step,
             WithdrawalReason::SlowCpu if is_continuous => previous_share - step,
             _ => (previous_share - step).max(MIN_INTERMITTENT_SHARE.min(previous_share)),
         };
         self.shed_share = 1.0 - share.max(0.0);
+        self.remaining_return_delay =
+            self.return_delay.max(if share <= 0.0 { MIN_WITHDRAWN_RETURN_DELAY } else { Duration::ZERO });
         self.shedding_count = self.shedding_count.wrapping_add((share.max(0.0) < previous_share).into());
         if self.value() < MIN_LEADING_SHARE && self.degradation_reason.replace(reason).is_none() {
             tracing::warn!(%reason, ?delay, "this node is much slower than a peer, and hands over its leaderships");
         }
         if share <= 0.0 && previous_share > 0.0 {
-            tracing::warn!(%reason, ?delay, return_delay = ?self.return_delay, "this node has shed all load, and withdraws");
+            tracing::warn!(%reason, ?delay, return_delay = ?self.remaining_return_delay, "this node has shed all load, and withdraws");
         }
     }
 

@@ -109,13 +109,61 @@ fn stalling_node_without_connections_does_not_return() {
 #[test]
 fn each_relapse_doubles_the_return_delay() {
     let mut cluster = Cluster::new();
-    for expected_delay_s in [10, 20, 40, 80, 160, 320, 320] {
+    for expected_delay_s in [10, 10, 16, 32, 64, 128, 128] {
         cluster.withdraw_first_node();
         let tick_count = (0..4_000).take_while(|_| cluster.run_ticks(1, [1.0; 3])[0] == 0.0).count();
         assert_eq!(tick_count / 10, expected_delay_s);
     }
     assert!(cluster.run_ticks(190, [1.0; 3])[0] < 1.0 && cluster.nodes[0].avoids_leadership(ShardId(0)));
     assert!(cluster.run_ticks(10, [1.0; 3])[0] == 1.0 && !cluster.nodes[0].avoids_leadership(ShardId(0)));
+}
+
+#[test]
+fn slowness_after_a_completed_return_is_no_relapse() {
+    let mut cluster = Cluster::new();
+    for _ in 0..3 {
+        cluster.withdraw_first_node();
+        assert_eq!(cluster.run_ticks(370, [1.0; 3]), [1.0; 3]);
+    }
+}
+
+/// Returns the ticks with `delays_ms` until the first node sheds, if it does within a minute.
+fn count_ticks_until_shedding(devices: DeviceLoad, delays_ms: [f64; 3]) -> Option<u32> {
+    let mut cluster = Cluster::new();
+    cluster.nodes[0].devices = devices;
+    cluster.run_ticks(100, [delays_ms[1]; 3]);
+    (1..=600).find(|_| cluster.run_ticks(1, delays_ms)[0] < 1.0)
+}
+
+#[test]
+fn limit_follows_the_typical_delay_of_the_peers() {
+    let count_ticks = |delays_ms| count_ticks_until_shedding(DeviceLoad::default(), delays_ms);
+    assert_eq!(
+        [[18.0, 4.0, 4.0], [18.0, 1.0, 1.0], [40.0, 4.0, 4.0]].map(|it| count_ticks(it).is_some()),
+        [false, true, true]
+    );
+}
+
+#[test]
+fn node_with_more_devices_tolerates_a_small_excess_for_longer() {
+    let count_ticks = |device_count, delay_ms| {
+        count_ticks_until_shedding(DeviceLoad { device_count, ..DeviceLoad::default() }, [delay_ms, 1.0, 1.0]).unwrap()
+    };
+    assert_eq!([count_ticks(500, 30.0), count_ticks(10_000, 30.0), count_ticks(10_000, 90.0)], [3, 9, 3]);
+}
+
+#[test]
+fn nearly_idle_node_sheds_only_for_a_long_and_lasting_delay() {
+    let devices = DeviceLoad { is_nearly_idle: true, ..DeviceLoad::default() };
+    assert_eq!([18.0, 90.0].map(|it| count_ticks_until_shedding(devices, [it, 1.0, 1.0])), [None, Some(10)]);
+}
+
+#[test]
+fn share_waits_for_the_moves_that_it_has_caused() {
+    let mut cluster = Cluster::new();
+    let shares = cluster.run_ticks(5, [50.0, 1.0, 1.0]);
+    cluster.nodes[0].devices.has_pending_moves = true;
+    assert!(shares[0] < 1.0 && cluster.run_ticks(50, [50.0, 1.0, 1.0]) == shares, "{shares:?}");
 }
 
 #[test]

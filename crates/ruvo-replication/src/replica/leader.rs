@@ -145,8 +145,10 @@ impl Replica {
             let ready = list_candidates().filter(|(_, it)| it.stable_ticks > 0 && !it.is_node_catching_up);
             let receivers = Vec::from_iter(ready.filter_map(|it| Some((it, context.find_intake(it.0)?))));
             let max_intake = receivers.iter().map(|&(_, intake)| intake).fold(0.0, f64::max);
-            let receiver = receivers.into_iter().find(|&(_, intake)| 2.0 * intake >= max_intake);
-            receiver.map(|(candidate, _)| candidate).filter(|_| context.fitness.start_handover())
+            let receiver = receivers
+                .into_iter()
+                .find(|&((node, _), intake)| 2.0 * intake >= max_intake && context.fitness.permits_handover(node));
+            receiver.map(|(candidate, _)| candidate).inspect(|&(node, _)| context.fitness.record_handover(node))
         } else {
             // Waiting for the most preferred follower that keeps up avoids a second transfer.
             // Between regions a transfer stalls the shard for several round trips, so only the first voter gets one.

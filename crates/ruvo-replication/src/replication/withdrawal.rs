@@ -7,7 +7,7 @@ use ruvo_storage::StorageError;
 
 use super::Replication;
 use crate::context::Context;
-use crate::fitness::{DiskSample, LoadState, NodeLoad};
+use crate::fitness::{DeviceLoad, DiskSample, LoadState, NodeLoad};
 use crate::peers::HEARTBEAT_TICKS;
 use crate::wal_latency::LatencyBounds;
 
@@ -90,6 +90,11 @@ impl Replication {
     /// Records that the event loop's last round took `round_time` until `end`, including its waits for a processor.
     pub fn record_round(&mut self, round_time: Duration, end: Instant) {
         self.context.fitness.loop_delay.record_round(round_time, end);
+    }
+
+    /// Call it at every tick of the node.
+    pub fn set_device_load(&mut self, devices: DeviceLoad) {
+        self.context.fitness.devices = devices;
     }
 
     /// How long input waited for the event loop in the last tick.

@@ -36,6 +36,7 @@ impl Session {
         {
             self.handle_failure(failure, now);
         }
+        self.complete_due_move(now);
     }
 
     /// Handles input of the current connection that completes no binary message. It shows that a frame is moving in
@@ -418,6 +419,10 @@ impl Session {
                 self.relay_time = Some((pong.relay_time_ms, now));
                 None
             }
+            Kind::Move(request) => {
+                self.handle_move(request.addresses, now);
+                None
+            }
             Kind::StandbyReady(_) | Kind::TakeOver(_) => {
                 return Err(ProtocolViolation::UnexpectedMessage { name: "standby" }.into());
             }
@@ -468,6 +473,7 @@ impl Session {
             sign_up: login.sign_up.as_deref().cloned(),
             subscribe: self.inbox.start_subscription(&self.config.options, now),
             opens_standby: self.needs_standby(),
+            accepts_moves: self.needs_standby(),
             ..login.build_identification(self.config.cluster_id, challenge)
         }));
         // The timeout of a takeover covers that wait only once the relay has reported it.

@@ -8,6 +8,7 @@ use web_time::Instant;
 
 use super::Session;
 use crate::DisconnectReason;
+use crate::addresses::MAX_REPLICA_COUNT;
 use crate::event::Failure;
 
 impl Session {
@@ -43,6 +44,7 @@ impl Session {
                 self.dispatch_standby_message(kind, now);
             }
         }
+        self.complete_due_move(now);
     }
 
     /// Handles the end of the standby connection, or the failure to open it.
@@ -67,6 +69,27 @@ impl Session {
         }
     }
 
+    pub(super) fn handle_move(&mut self, mut addresses: Vec<String>, now: Instant) {
+        addresses.truncate(MAX_REPLICA_COUNT);
+        addresses.retain(|address| Some(address.as_str()) != self.addresses.current());
+        if self.needs_standby() && !addresses.is_empty() {
+            self.standby.start_move(addresses, now);
+        }
+    }
+
+    /// Call it after a whole frame, whose later messages still belong to the present primary connection.
+    pub(super) fn complete_due_move(&mut self, now: Instant) {
+        if self.is_established() && self.standby.is_move_due() {
+            self.start_takeover(now);
+        }
+    }
+
+    fn start_takeover(&mut self, now: Instant) {
+        self.prefer_standby();
+        self.failure_count = 0;
+        self.handle_failure(Failure::Reconnect(DisconnectReason::Redirected), now);
+    }
+
     fn dispatch_standby_message(&mut self, kind: Kind, now: Instant) {
         match (kind, &self.login) {
             (Kind::Challenge(challenge), Some(login))
@@ -79,9 +102,7 @@ impl Session {
             (Kind::TakeOver(take_over), _) => {
                 let is_current = self.is_established() && take_over.primary_node_id == self.standby.primary_node_id();
                 if is_current && self.standby_address().is_some() {
-                    self.prefer_standby();
-                    self.failure_count = 0;
-                    self.handle_failure(Failure::Reconnect(DisconnectReason::Redirected), now);
+                    self.start_takeover(now);
                 }
             }
             (Kind::Redirect(redirect), _) => {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ruvo_protocol::wire::client_message::Kind as Client;
 use ruvo_protocol::wire::server_message::Kind as Server;
-use ruvo_protocol::wire::{CaughtUp, Pong, Redirect, Standby, StandbyOffer, StandbyReady, TakeOver, Welcome};
+use ruvo_protocol::wire::{CaughtUp, Move, Pong, Redirect, Standby, StandbyOffer, StandbyReady, TakeOver, Welcome};
 use ruvo_session::{Action, SessionOptions};
 
 use crate::fixture::{EPOCH, Fixture, INCARNATION, build_challenge, build_redirect, decode_frame, encode_frame};
@@ -209,4 +209,42 @@ fn failed_probe_takes_over_only_a_standby_that_answered() {
             assert_eq!(fixture.wait_for_connect(), ("b".to_owned(), SessionOptions::default().pong_timeout));
         }
     }
+}
+
+fn build_move(addresses: &[&str]) -> Server {
+    Server::Move(Move { addresses: addresses.iter().map(|&address| address.to_owned()).collect() })
+}
+
+#[test]
+fn move_takes_over_a_ready_standby_connection_to_any_of_its_addresses() {
+    let mut fixture = start_with_standby();
+    fixture.receive(build_move(&["c", "b"]));
+    assert_takeover(&mut fixture);
+}
+
+#[test]
+fn move_keeps_the_primary_connection_until_the_new_one_is_ready() {
+    let mut fixture = start_without_standby();
+    let start = fixture.now;
+    fixture.receive(build_move(&["b"]));
+    assert_eq!((fixture.wait_for_action(), fixture.now), (Action::ConnectStandby("b".to_owned()), start));
+    answer_standby_challenge(&mut fixture);
+    assert!(fixture.session.is_established());
+    receive_on_standby(&mut fixture, Server::StandbyReady(StandbyReady {}));
+    assert_takeover(&mut fixture);
+}
+
+#[test]
+fn failed_move_leaves_the_device_where_it_is() {
+    let mut fixture = start_with_standby();
+    fixture.receive(build_move(&["a", "c"]));
+    assert_eq!(fixture.wait_for_action(), Action::CloseStandby);
+    assert_eq!(fixture.wait_for_action(), Action::ConnectStandby("c".to_owned()));
+    fixture.session.handle_standby_lost(fixture.now);
+    assert_eq!(fixture.wait_for_action(), Action::CloseStandby);
+    assert_eq!(fixture.wait_for_action(), Action::ConnectStandby("b".to_owned()));
+    answer_standby_challenge(&mut fixture);
+    receive_on_standby(&mut fixture, Server::StandbyReady(StandbyReady {}));
+    assert!(fixture.session.is_established());
+    assert_eq!((fixture.session.current_address(), fixture.session.standby_address()), (Some("a"), Some("b")));
 }
