@@ -8,7 +8,10 @@ use ruvo_protocol::ObjectId;
 use ruvo_protocol::limits::OBJECT_CHUNK_BYTES;
 
 use crate::error::check_limit;
-use crate::{Content, HistoryError, MAX_NAME_BYTES, OperationError, OperationId, compute_short_hash, wire};
+use crate::{
+    Content, HistoryError, Identity, MAX_CONTENT_BYTES, MAX_NAME_BYTES, OperationError, OperationId,
+    compute_short_hash, wire,
+};
 
 /// The size of a file.
 pub const MAX_ATTACHMENT_BYTES: usize = 100 << 20;
@@ -30,6 +33,8 @@ pub struct Attachment {
     pub media_type: String,
     /// The size of the file.
     pub size_bytes: u64,
+    /// The author's text. The message's own text is `[file: NAME]` and then this, for an app that shows no attachments.
+    pub caption: String,
     /// A preview in a format that the author's app has chosen, or empty.
     pub thumbnail: Bytes,
     #[doc(hidden)]
@@ -73,7 +78,22 @@ impl Attachment {
         check_limit("thumbnail_bytes", thumbnail.len(), MAX_THUMBNAIL_BYTES)?;
         let is_valid_type = media_type.contains('/') && media_type.bytes().all(|byte| (b' '..=b'~').contains(&byte));
         let media_type = if is_valid_type { media_type } else { DEFAULT_MEDIA_TYPE }.to_owned();
-        Ok(Self { name: sanitize_name(name), media_type, size_bytes, thumbnail, object })
+        Ok(Self { name: sanitize_name(name), media_type, size_bytes, caption: String::new(), thumbnail, object })
+    }
+
+    /// Replaces the caption with `text`, less the first line of the message's text if `text` has it too.
+    #[doc(hidden)]
+    pub fn with_caption(self, text: &str) -> Result<Self, HistoryError> {
+        let attachment = Self { caption: self.extract_caption(text).to_owned(), ..self };
+        check_limit("content_bytes", attachment.build_content(None).body.len(), MAX_CONTENT_BYTES)?;
+        Ok(attachment)
+    }
+
+    /// Returns the message's text.
+    #[doc(hidden)]
+    pub fn build_content(&self, relates_to: Option<Identity>) -> Content {
+        let separator = if self.caption.is_empty() { "" } else { "\n" };
+        Content { relates_to, ..Content::from_text([&self.format_first_line(), separator, &self.caption].concat()) }
     }
 
     /// Returns the size of the plaintext, which Padmé rounds up by at most 6.3%, and by 3.2% from 64 KiB.
@@ -95,13 +115,11 @@ impl Attachment {
         self.compute_padded_bytes() + (self.count_chunks() * TAG_BYTES) as u64
     }
 
-    /// Returns the content of the operation `operation_id`, with the text `caption`. The salt is derived from the key, so
-    /// that a restored copy of an upload creates the same operation as the original.
+    /// Returns the content of the operation `operation_id`. The salt is derived from the key, so that a restored copy of an
+    /// upload creates the same operation as the original.
     #[doc(hidden)]
-    pub fn encode_content(&self, caption: &Content, operation_id: OperationId) -> Bytes {
+    pub fn encode_content(&self, relates_to: Option<Identity>, operation_id: OperationId) -> Bytes {
         let AttachmentObject { id, key, chunk_hashes } = &self.object;
-        let separator = if caption.body.is_empty() { "" } else { "\n" };
-        let body = [self.format_first_line().as_bytes(), separator.as_bytes(), &caption.body].concat().into();
         let salt = compute_short_hash([&b"ruvo attachment salt v1"[..], key, &operation_id.0]);
         let attachment = wire::Attachment {
             name: self.name.clone(),
@@ -113,19 +131,15 @@ impl Attachment {
             chunk_hashes: chunk_hashes.concat().into(),
         };
         let extension = wire::AttachmentExtension { attachment: Some(attachment) }.encode_to_vec();
-        [&Content { body, ..caption.clone() }.encode(salt)[..], &extension].concat().into()
+        [&self.build_content(relates_to).encode(salt)[..], &extension].concat().into()
     }
 
-    /// Parses any content. If it has a valid attachment, the first result is the caption.
+    /// Parses any content, and its attachment if it has a valid one.
     #[doc(hidden)]
     pub fn decode_content(bytes: Bytes) -> Result<(Content, Option<Self>), OperationError> {
-        let mut content = Content::decode(bytes.clone())?;
-        let attachment = wire::AttachmentExtension::decode(bytes).ok().and_then(|it| Self::parse(it.attachment?));
-        if let Some(rest) =
-            attachment.as_ref().and_then(|it| content.body.strip_prefix(it.format_first_line().as_bytes()))
-        {
-            content.body = content.body.slice_ref(rest.strip_prefix(b"\n").unwrap_or(rest));
-        }
+        let content = Content::decode(bytes.clone())?;
+        let message = wire::AttachmentExtension::decode(bytes).ok().and_then(|extension| extension.attachment);
+        let attachment = message.and_then(|message| Self::parse(message)?.with_caption(content.as_text()?).ok());
         Ok((content, attachment))
     }
 
@@ -135,6 +149,10 @@ impl Attachment {
         let object = AttachmentObject { id, key, chunk_hashes: chunk_hashes.to_vec() };
         let attachment = Self::new(&message.name, &message.media_type, message.size_bytes, message.thumbnail, object);
         attachment.ok().filter(|attachment| attachment.count_chunks() == chunk_hashes.len())
+    }
+
+    fn extract_caption<'a>(&self, text: &'a str) -> &'a str {
+        text.strip_prefix(&self.format_first_line()).map_or(text, |rest| rest.strip_prefix('\n').unwrap_or(rest))
     }
 
     fn format_first_line(&self) -> String {
@@ -163,23 +181,24 @@ mod tests {
         attachment
     }
 
-    fn encode_and_decode(attachment: &Attachment, caption: &str) -> (Content, Option<Attachment>) {
-        Attachment::decode_content(attachment.encode_content(&Content::from_text(caption), OperationId([4; 16])))
-            .unwrap()
+    fn encode_and_decode(attachment: &Attachment) -> (Content, Option<Attachment>) {
+        Attachment::decode_content(attachment.encode_content(None, OperationId([4; 16]))).unwrap()
     }
 
     #[test]
-    fn caption_and_attachment_survive_encoding() {
-        for (size_bytes, caption) in [(0, ""), (1 << 20, "\nHello"), (MAX_ATTACHMENT_BYTES as u64, "[file: a.txt]")] {
-            let attachment = build_attachment(size_bytes);
-            assert_eq!(encode_and_decode(&attachment, caption), (Content::from_text(caption), Some(attachment)));
+    fn attachment_survives_encoding() {
+        for (size_bytes, caption) in [(0, ""), (1 << 20, "\nHello"), (MAX_ATTACHMENT_BYTES as u64, "[file: b.txt]")] {
+            let attachment = Attachment { caption: caption.to_owned(), ..build_attachment(size_bytes) };
+            assert_eq!(encode_and_decode(&attachment).1, Some(attachment));
         }
     }
 
     #[test]
-    fn decoder_without_attachments_shows_the_name() {
-        let bytes = build_attachment(5).encode_content(&Content::from_text("Hello"), OperationId([4; 16]));
-        assert_eq!(Content::decode(bytes).unwrap(), Content::from_text("[file: a.txt]\nHello"));
+    fn text_has_the_name_once_also_after_an_app_has_edited_all_of_it() {
+        for caption in ["Hello", "[file: a.txt]\nHello"] {
+            let bytes = build_attachment(5).with_caption(caption).unwrap().encode_content(None, OperationId([4; 16]));
+            assert_eq!(Content::decode(bytes).unwrap(), Content::from_text("[file: a.txt]\nHello"));
+        }
     }
 
     #[test]
@@ -187,7 +206,7 @@ mod tests {
         let too_large = Attachment { size_bytes: u64::MAX, ..build_attachment(5) };
         let too_few_hashes = Attachment { size_bytes: 5 << 20, ..build_attachment(5) };
         for attachment in [too_large, too_few_hashes] {
-            assert_eq!(encode_and_decode(&attachment, ""), (Content::from_text("[file: a.txt]"), None));
+            assert_eq!(encode_and_decode(&attachment), (Content::from_text("[file: a.txt]"), None));
         }
         let wrong_wire_type = [&Content::from_text("Hello").encode([0; 16])[..], &[5 << 3, 1]].concat();
         assert_eq!(Attachment::decode_content(wrong_wire_type.into()).unwrap(), (Content::from_text("Hello"), None));
@@ -199,7 +218,7 @@ mod tests {
         for (name, expected_name) in cases.into_iter().chain([("отчёт 12:30.pdf", "отчёт 12:30.pdf")]) {
             let attachment =
                 Attachment { name: name.to_owned(), media_type: "a/b\r\nc".to_owned(), ..build_attachment(5) };
-            let received = encode_and_decode(&attachment, "").1.unwrap();
+            let received = encode_and_decode(&attachment).1.unwrap();
             assert_eq!((&*received.name, &*received.media_type), (expected_name, DEFAULT_MEDIA_TYPE));
         }
     }

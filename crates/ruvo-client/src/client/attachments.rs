@@ -4,11 +4,11 @@
 mod paths;
 
 use std::io::{self, ErrorKind};
-use std::pin::pin;
 
 use bytes::{Buf, Bytes};
+use futures_util::stream::BoxStream;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use ruvo_history::{Attachment, AttachmentObject, Content, ConversationId, Identity, OperationId};
+use ruvo_history::{Attachment, AttachmentObject, ConversationId, Identity, OperationId};
 use ruvo_protocol::limits::OBJECT_CHUNK_BYTES;
 use ruvo_protocol::wire::{ObjectKind, ObjectMethod};
 use ruvo_protocol::{Now, ObjectId};
@@ -34,7 +34,7 @@ pub struct FileOptions {
     pub name: Option<String>,
     /// The default follows from the extension of a path, and is otherwise `application/octet-stream`.
     pub media_type: Option<String>,
-    /// The message's text.
+    /// A text that accompanies the file.
     pub caption: String,
     /// A preview of at most 16 KiB, which travels in the message.
     pub thumbnail: Bytes,
@@ -48,22 +48,27 @@ impl Client {
         &self,
         conversation_id: ConversationId,
         size_bytes: u64,
-        data: impl Stream<Item = Result<Bytes>>,
+        data: impl Stream<Item = Result<Bytes>> + Send,
         options: FileOptions,
     ) -> Result<Receipt> {
         reseed_after_fork();
         let FileOptions { name, media_type, caption, thumbnail, relates_to } = options;
         let object = AttachmentObject { id: ObjectId(rand::random()), key: rand::random(), chunk_hashes: Vec::new() };
         let (name, media_type) = (name.unwrap_or_default(), media_type.unwrap_or_default());
-        let mut attachment = Attachment::new(&name, &media_type, size_bytes, thumbnail, object)?;
+        let mut attachment =
+            Attachment::new(&name, &media_type, size_bytes, thumbnail, object)?.with_caption(&caption)?;
         attachment.object.chunk_hashes = vec![[0; 32]; attachment.count_chunks()];
-        let caption = Content { relates_to, ..Content::from_text(caption) };
         let message_id = OperationId::generate(Now::read_system_clocks().wall_time_ms, &mut rand::rng());
         let copy = UploadCopy { client: self, message_id, copied_chunk_count: watch::Sender::new(0) };
         let file = self.change_device(|device| {
             self.retirement.lock().require_active()?;
-            let message = (caption.clone(), attachment.clone());
-            device.start_upload(conversation_id, message_id, message, copy.copied_chunk_count.subscribe())
+            device.start_upload(
+                conversation_id,
+                message_id,
+                attachment.clone(),
+                relates_to,
+                copy.copied_chunk_count.subscribe(),
+            )
         })?;
         let chunk_hashes = copy.write_chunks(&attachment, data, &file).await?;
         file.sync().await?;
@@ -163,7 +168,7 @@ impl UploadCopy<'_> {
     async fn write_chunks(
         &self,
         attachment: &Attachment,
-        data: impl Stream<Item = Result<Bytes>>,
+        data: impl Stream<Item = Result<Bytes>> + Send,
         file: &AttachmentFile,
     ) -> Result<Vec<[u8; 32]>> {
         let key = attachment.object.key;
@@ -175,8 +180,10 @@ impl UploadCopy<'_> {
             let (hash, chunk) = run_blocking(encrypt).await;
             file.write_chunk(index, chunk.into()).await.map(|()| hash)
         };
-        let reader = ChunkReader { data: pin!(data.fuse()), part: Bytes::new(), attachment, next_index: 0 };
+        let reader = ChunkReader { data: data.fuse().boxed(), part: Bytes::new(), attachment, next_index: 0 };
+        // Without the box, the compiler cannot prove that the caller's future is `Send`.
         let hashes = stream::try_unfold(reader, ChunkReader::read_chunk)
+            .boxed()
             .map_ok(write_chunk)
             .try_buffered(MAX_COPIED_CHUNK_COUNT);
         hashes.inspect_ok(|_| self.copied_chunk_count.send_modify(|count| *count += 1)).try_collect().await
@@ -192,15 +199,15 @@ impl Drop for UploadCopy<'_> {
 }
 
 /// Divides a file into the padded plaintexts of its chunks.
-struct ChunkReader<'a, S> {
-    data: S,
+struct ChunkReader<'a> {
+    data: BoxStream<'a, Result<Bytes>>,
     /// The unread rest of the last item of `data`.
     part: Bytes,
     attachment: &'a Attachment,
     next_index: usize,
 }
 
-impl<S: Stream<Item = Result<Bytes>> + Unpin> ChunkReader<'_, S> {
+impl ChunkReader<'_> {
     /// Returns the next chunk with its index.
     async fn read_chunk(mut self) -> Result<Option<((usize, Vec<u8>), Self)>> {
         let (index, size_bytes) = (self.next_index, self.attachment.size_bytes);

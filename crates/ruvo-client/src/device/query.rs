@@ -54,7 +54,7 @@ pub struct Message {
     pub position: Position,
     /// The latest revision, or `None` if the message is deleted.
     pub content: Option<Content>,
-    /// The file that the message carries. `content` is then its caption, which may be empty.
+    /// The file that the message carries.
     pub attachment: Option<Attachment>,
     /// Whether `content` comes from an edit.
     pub is_edited: bool,
@@ -321,7 +321,7 @@ impl Device {
             id: row.message_id,
             author: self.context.account_id(),
             position: Position { timestamp: FIRST_UPLOAD_TIMESTAMP + row.id as u64, dot: Dot { stream, counter: 0 } },
-            content: Some(row.caption),
+            content: Some(row.attachment.build_content(row.relates_to)),
             attachment: Some(row.attachment),
             is_edited: false,
             is_unread: false,

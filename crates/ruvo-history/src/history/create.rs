@@ -101,8 +101,8 @@ pub enum Draft {
         conversation_id: ConversationId,
         /// The ID that the message got when its upload began.
         message_id: OperationId,
-        /// A text.
-        caption: Content,
+        /// The message that this one answers.
+        relates_to: Option<Identity>,
         /// The file.
         attachment: Box<Attachment>,
     },
@@ -274,9 +274,10 @@ impl<R: Rng> Builder<'_, '_, R> {
                 let dots = self.history.list_unread_dots(conversation_id, &messages)?;
                 self.add_markers(&dots)
             }
-            Draft::SendAttachment { message_id, caption, attachment, .. } => {
+            Draft::SendAttachment { message_id, relates_to, attachment, .. } => {
+                let content = attachment.build_content(relates_to);
                 self.created.operation_id = message_id;
-                self.add_content(self.build_payload(Lane::Message, Action::Message), None, &caption, Some(&attachment))
+                self.add_content(self.build_payload(Lane::Message, Action::Message), None, &content, Some(&attachment))
             }
             Draft::Change { change, .. } => self.add_change(change),
         }
@@ -427,7 +428,7 @@ impl<R: Rng> Builder<'_, '_, R> {
         let record = record.ok_or(HistoryError::UnknownMessage { message_id })?;
         let shown = self.history.build_message(record)?;
         content.relates_to = content.relates_to.or(shown.content.and_then(|shown| shown.relates_to));
-        let attachment = shown.attachment.filter(|_| content.as_text().is_some());
+        let attachment = shown.attachment.zip(content.as_text()).map(|(it, text)| it.with_caption(text)).transpose()?;
         let original = &record.header.payload;
         let target = original.identity;
         let mut edits = self.history.load_subject(&Subject::from_message(original.conversation_id, target))?;
@@ -472,7 +473,7 @@ impl<R: Rng> Builder<'_, '_, R> {
         let mut salt = [0; 16];
         self.rng.fill_bytes(&mut salt);
         let content = match attachment {
-            Some(attachment) => attachment.encode_content(content, payload.identity.id),
+            Some(attachment) => attachment.encode_content(content.relates_to, payload.identity.id),
             None => content.encode(salt),
         };
         let mut payload = self.authorize(payload)?;

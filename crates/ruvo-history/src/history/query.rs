@@ -53,7 +53,7 @@ pub struct Message {
     pub time_ms: Option<u64>,
     /// The latest revision, or `None` if the message is deleted.
     pub content: Option<Content>,
-    /// The file of the latest revision. `content` is then its caption.
+    /// The file of the latest revision.
     pub attachment: Option<Attachment>,
     /// Whether `content` comes from an edit.
     pub is_edited: bool,

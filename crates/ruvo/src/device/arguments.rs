@@ -261,7 +261,7 @@ pub struct FileArguments {
     /// The default follows from the name's extension.
     #[arg(long)]
     pub media_type: Option<String>,
-    /// The message's text.
+    /// A text that accompanies the file.
     #[arg(long, default_value = "", hide_default_value = true, allow_hyphen_values = true)]
     pub caption: String,
     /// The message that this one answers.

@@ -57,6 +57,8 @@ struct AttachmentView {
     name: String,
     size_bytes: u64,
     media_type: String,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    caption: String,
 }
 
 impl HistoryView {
@@ -143,7 +145,9 @@ impl MessageView {
     }
 
     pub fn shorten(&self, max_length: usize) -> Self {
-        Self { text: self.text.as_deref().map(|text| shorten_text(text, max_length)), ..self.clone() }
+        let shorten = |text: &str| shorten_text(text, max_length);
+        let attachment = self.attachment.clone().map(|it| AttachmentView { caption: shorten(&it.caption), ..it });
+        Self { text: self.text.as_deref().map(shorten), attachment, ..self.clone() }
     }
 }
 
@@ -160,6 +164,7 @@ impl From<&Message> for MessageView {
                 name: attachment.name.clone(),
                 size_bytes: attachment.size_bytes,
                 media_type: attachment.media_type.clone(),
+                caption: attachment.caption.clone(),
             }),
             content_type: content
                 .map(|content| &content.content_type)
@@ -193,14 +198,15 @@ impl fmt::Display for HistoryView {
 
 impl fmt::Display for MessageView {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Some(AttachmentView { name, size_bytes, .. }) = &self.attachment {
-            write!(formatter, "(file {}, {})", Quoted(name), indicatif::HumanBytes(*size_bytes))?;
-        }
         match (&self.text, &self.attachment) {
-            (Some(text), Some(_)) if text.is_empty() => {}
-            (Some(text), Some(_)) => write!(formatter, " {}", Quoted(text))?,
+            (_, Some(AttachmentView { name, size_bytes, caption, .. })) => {
+                write!(formatter, "(file {}, {})", Quoted(name), indicatif::HumanBytes(*size_bytes))?;
+                if !caption.is_empty() {
+                    write!(formatter, " {}", Quoted(caption))?;
+                }
+            }
             (Some(text), None) => write!(formatter, "{}", Quoted(text))?,
-            (None, _) => write!(formatter, "(deleted)")?,
+            (None, None) => write!(formatter, "(deleted)")?,
         }
         let labels = [
             (self.silent, " (silent)"),

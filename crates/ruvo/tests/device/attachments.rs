@@ -16,6 +16,7 @@ use crate::mock_object_store::MockObjectStore;
 use crate::sdk_device::{DELETED, SdkDevice, assert_converged, create_directory_path, list_files, run_sync_rounds};
 
 const MIB: usize = 1 << 20;
+const FILE_TEXT: &str = "[file: photo.jpg]";
 
 /// Two accounts with a direct conversation.
 struct Pair {
@@ -101,7 +102,7 @@ fn every_device_shows_and_downloads_the_same_files() {
     let messages = sizes.map(|size_bytes| pair.send_file(size_bytes));
     let tablet = pair.author.link_device(&pair.cluster);
     run_sync_rounds(&[&pair.author, &tablet]);
-    assert_converged(&[&pair.author, &tablet, &pair.friend], pair.id, &[""; 5]);
+    assert_converged(&[&pair.author, &tablet, &pair.friend], pair.id, &[FILE_TEXT; 5]);
     for (message, size_bytes) in messages.into_iter().zip(sizes) {
         let attachment = get_message(&pair.author, pair.id, message).attachment.unwrap();
         assert_eq!(
@@ -115,6 +116,22 @@ fn every_device_shows_and_downloads_the_same_files() {
         }
     }
     assert!(!contains_bytes(&pair.cluster.directory().join("objects"), &generate_bytes(3 * MIB + 1)[..16]));
+}
+
+#[tokio::test]
+async fn transfers_run_as_spawned_tasks() {
+    let pair = tokio::task::spawn_blocking(|| Pair::new(TestCluster::start())).await.unwrap();
+    let path = write_random_file(&pair.cluster, "a", 2 * MIB);
+    let transfers = async move {
+        let receipt = pair.author.send_file_async(pair.id, &path, FileOptions::default()).await.unwrap();
+        pair.author.wait_for_acknowledgement_async(&receipt, TIMEOUT).await.unwrap();
+        fs::remove_file(&path).unwrap();
+        pair.author.download_file_async(pair.id, pair.identify_message(&receipt), &path, TIMEOUT).await.unwrap();
+        (fs::read(path).unwrap(), pair)
+    };
+    let (bytes, pair) = tokio::spawn(transfers).await.unwrap();
+    tokio::task::spawn_blocking(|| drop(pair)).await.unwrap();
+    assert!(bytes == generate_bytes(2 * MIB));
 }
 
 #[test]
@@ -159,7 +176,7 @@ fn text_overtakes_an_upload_whose_message_waits_for_all_chunks() {
     store.end_stall();
     author.upload(Ok(receipt));
     friend.sync_once();
-    assert_converged(&[author, friend], id, &["first", "second"]);
+    assert_converged(&[author, friend], id, &["first", "[file: photo.jpg]\nsecond"]);
     let progress = std::iter::from_fn(|| events.take_event()).filter_map(|event| match event {
         Event::TransferProgress { transferred_bytes, size_bytes, .. } => {
             Some((transferred_bytes * 4).div_ceil(size_bytes))
@@ -182,8 +199,8 @@ fn edit_replaces_the_caption_and_keeps_the_file() {
     let shown = get_message(&pair.friend, pair.id, message);
     let attachment = shown.attachment.as_ref().unwrap();
     assert_eq!(
-        (shown.text(), &*attachment.name, &attachment.thumbnail[..]),
-        (Some("new"), ".._b.txt", &b"preview"[..])
+        (&*attachment.caption, &*attachment.name, &attachment.thumbnail[..]),
+        ("new", ".._b.txt", &b"preview"[..])
     );
     pair.assert_download(&pair.friend, message, 10);
 }
@@ -289,7 +306,7 @@ fn failing_store_is_named_and_loses_no_message() {
     store.lock_state().failure_status = None;
     wait_until("the retry", || author.get_sync_report().unwrap().pending_count == 0);
     friend.sync_once();
-    assert_converged(&[author, friend], id, &["", "text", ""]);
+    assert_converged(&[author, friend], id, &[FILE_TEXT, "text", FILE_TEXT]);
     pair.assert_download(friend, pair.identify_message(&receipt), MIB);
 }
 
@@ -376,7 +393,7 @@ fn restored_upload_is_shown_once_and_reaches_no_later_member() {
     let events = pair.friend.subscribe();
     run_sync_rounds(&[&backup, &pair.friend, &newcomer]);
     for id in [direct_id, group_id] {
-        assert_converged(&[&backup, &pair.friend], id, &[""]);
+        assert_converged(&[&backup, &pair.friend], id, &[FILE_TEXT]);
     }
     assert_eq!((newcomer.read_texts(group_id).len(), backup.list_failed_operations(None).unwrap().len()), (0, 0));
     assert!(!std::iter::from_fn(|| events.take_event()).any(|event| matches!(event, Event::Conflict(_))));

@@ -3,9 +3,7 @@
 //! An upload becomes a message only once the object store has all of its chunks, so it has no dot and delays no other
 //! operation. Until then, queries show it as a pending message. Its row stays until the message is acknowledged.
 
-use ruvo_history::{
-    Attachment, Change, Content, ConversationId, Draft, HistoryError, Identity, MAX_CONTENT_BYTES, OperationId,
-};
+use ruvo_history::{Attachment, Change, ConversationId, Draft, HistoryError, Identity, OperationId};
 use ruvo_protocol::ObjectId;
 use tokio::sync::watch;
 
@@ -50,11 +48,11 @@ impl Device {
         &mut self,
         conversation_id: ConversationId,
         message_id: OperationId,
-        (caption, attachment): (Content, Attachment),
+        attachment: Attachment,
+        relates_to: Option<Identity>,
         copied_chunk_count: watch::Receiver<usize>,
     ) -> Result<AttachmentFile> {
         self.require_active_device()?;
-        check_caption(&caption)?;
         let account_id = self.context.account_id();
         let members = self.run_query(|device| device.list_members(conversation_id))?;
         if !members.iter().any(|member| member.account_id == account_id) {
@@ -65,7 +63,7 @@ impl Device {
             id: 0,
             conversation_id,
             message_id,
-            caption,
+            relates_to,
             attachment,
             is_copied: false,
             stored_chunks: 0,
@@ -173,9 +171,9 @@ impl Device {
             if !row.is_copied {
                 return device.delete_upload(&row);
             } else if row.outbox_position.is_none() {
-                let (caption, attachment) = (row.caption.clone(), Box::new(row.attachment.clone()));
+                let (relates_to, attachment) = (row.relates_to, Box::new(row.attachment.clone()));
                 let draft =
-                    Draft::SendAttachment { conversation_id: row.conversation_id, message_id, caption, attachment };
+                    Draft::SendAttachment { conversation_id: row.conversation_id, message_id, relates_to, attachment };
                 outbox::add_draft(&mut device.context, draft, wall_time_ms)?;
                 row.outbox_position = Some(device.context.store.outbox().find_last_position()?);
             }
@@ -218,22 +216,21 @@ impl Device {
         draft: &Draft,
         wall_time_ms: u64,
     ) -> Result<Option<Receipt>> {
-        let (conversation_id, message_id, caption) = match *draft {
+        let (conversation_id, message_id, edit) = match *draft {
             Draft::Change { conversation_id, change: Change::Delete { message_id } } => {
                 (conversation_id, message_id, None)
             }
             Draft::Change { conversation_id, change: Change::Edit { message_id, ref content } }
-                if content.as_text().is_some() =>
+                if let Some(text) = content.as_text() =>
             {
-                (conversation_id, message_id, Some(content))
+                (conversation_id, message_id, Some((text, content.relates_to)))
             }
             _ => return Ok(None),
         };
-        match (self.find_unsent_upload(conversation_id, self.identify_own_message(message_id))?, caption) {
-            (Some(row), Some(caption)) => {
-                check_caption(caption)?;
-                let caption = Content { relates_to: caption.relates_to.or(row.caption.relates_to), ..caption.clone() };
-                let row = UploadRow { caption, ..row };
+        match (self.find_unsent_upload(conversation_id, self.identify_own_message(message_id))?, edit) {
+            (Some(row), Some((text, relates_to))) => {
+                let (attachment, relates_to) = (row.attachment.with_caption(text)?, relates_to.or(row.relates_to));
+                let row = UploadRow { attachment, relates_to, ..row };
                 self.context.store.attachments().save_upload(&row)?;
                 self.report_upload_change(&row);
                 self.has_erasures = true;
@@ -327,9 +324,4 @@ impl Device {
     fn identify_own_message(&self, id: OperationId) -> Identity {
         Identity { author: self.context.account_id(), id }
     }
-}
-
-fn check_caption(caption: &Content) -> Result<(), HistoryError> {
-    let (value, limit) = (caption.body.len(), MAX_CONTENT_BYTES);
-    if value > limit { Err(HistoryError::LimitExceeded { name: "content_bytes", value, limit }) } else { Ok(()) }
 }

@@ -1,7 +1,7 @@
 //! `attachment_uploads`, `attachment_deletions` and `attachment_copies`.
 
 use bytes::Bytes;
-use ruvo_history::{Attachment, Content, ConversationId, Identity, OperationId};
+use ruvo_history::{Attachment, ConversationId, Identity, OperationId};
 use ruvo_protocol::{AccountId, ObjectId};
 
 use crate::store::Store;
@@ -14,7 +14,7 @@ pub struct UploadRow {
     pub id: i64,
     pub conversation_id: ConversationId,
     pub message_id: OperationId,
-    pub caption: Content,
+    pub relates_to: Option<Identity>,
     pub attachment: Attachment,
     pub is_copied: bool,
     pub stored_chunks: u128,
@@ -44,7 +44,7 @@ impl AttachmentTables<'_> {
             VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7) ON CONFLICT (message_id)
             DO UPDATE SET content = ?3, is_copied = ?4, stored_chunks = ?5, stale_at_ms = ?6, outbox_position = ?7";
         let UploadRow { conversation_id, message_id, is_copied, stale_at_ms, outbox_position, .. } = upload;
-        let content = upload.attachment.encode_content(&upload.caption, *message_id);
+        let content = upload.attachment.encode_content(upload.relates_to, *message_id);
         let stored_chunks = upload.stored_chunks.to_le_bytes();
         let parameters =
             (conversation_id.0, message_id.0, &content[..], is_copied, stored_chunks, stale_at_ms, outbox_position);
@@ -154,7 +154,7 @@ impl AttachmentTables<'_> {
              FROM attachment_uploads WHERE {condition}"
         );
         self.0.query_all(&sql, parameters, |row| {
-            let Ok((caption, Some(attachment))) = Attachment::decode_content(Bytes::from(row.get::<_, Vec<u8>>(3)?))
+            let Ok((content, Some(attachment))) = Attachment::decode_content(Bytes::from(row.get::<_, Vec<u8>>(3)?))
             else {
                 return Ok(Err(Error::build_corruption("upload", "its content has no attachment")));
             };
@@ -162,7 +162,7 @@ impl AttachmentTables<'_> {
                 id: row.get(0)?,
                 conversation_id: ConversationId(row.get(1)?),
                 message_id: OperationId(row.get(2)?),
-                caption,
+                relates_to: content.relates_to,
                 attachment,
                 is_copied: row.get(4)?,
                 stored_chunks: u128::from_le_bytes(row.get(5)?),

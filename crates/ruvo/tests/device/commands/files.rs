@@ -46,11 +46,11 @@ fn file_commands_have_their_documented_results() {
     let messages = friend.run(&["history", id])["messages"].clone();
     let attachments = [
         json!({"name": "отчёт \x1b[2J.pdf", "size_bytes": 1_500, "media_type": "application/pdf"}),
-        json!({"name": ".._a", "size_bytes": 1_500, "media_type": "application/octet-stream"}),
+        json!({"name": ".._a", "size_bytes": 1_500, "media_type": "application/octet-stream", "caption": "Look"}),
         Value::Null,
     ];
     assert_eq!([0, 1, 2].map(|index| messages[index].get("attachment")), attachments.each_ref().map(Some));
-    assert_eq!(friend.read_texts(id), json!(["", "Look", "text"]));
+    assert_eq!(messages[1]["text"], "[file: .._a]\nLook");
     let lines = String::from_utf8(friend.run_with_input(&["history", id], b"").stdout).unwrap();
     assert!(
         lines.contains("(file \"отчёт \\u{1b}[2J.pdf\", 1.46 KiB)\n") && lines.contains("KiB) \"Look\"\n"),
@@ -125,7 +125,7 @@ fn running_upload_lets_another_command_send_a_text() {
         assert_eq!(result["state"], "acknowledged");
     }
     friend.run(&["sync"]);
-    assert_eq!(friend.read_texts(id), json!(["text", ""]));
+    assert_eq!(friend.read_texts(id), json!(["text", "[file: video]"]));
 }
 
 #[test]
