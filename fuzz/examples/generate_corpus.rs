@@ -11,8 +11,8 @@ use ruvo_fuzz::disk::BACKUP_MAGIC;
 use ruvo_fuzz::node::{CONNECTION_COUNT, PEER_NODE_COUNT, build_peer_channel, start_connected_cluster};
 use ruvo_fuzz::shard::{RESTART_CHANNEL, RUN_TABLE, Replica};
 use ruvo_fuzz::{Script, Step};
-use ruvo_history::MemoryStore;
 use ruvo_history::testing::Simulation;
+use ruvo_history::{Attachment, AttachmentObject, MemoryStore};
 use ruvo_node::ConnectionId;
 use ruvo_node::peer_wire::{PeerFrame, PeerMessage, peer_message};
 use ruvo_protocol::wire::request::Kind as Request;
@@ -46,6 +46,7 @@ fn main() {
         recorder.device_steps.chunks(8).flat_map(|steps| [steps, std::slice::from_ref(&pause)].concat()).collect(),
     );
     write_input("server_frames", 0, recorder.server_steps);
+    write_attachment_input();
 
     let mut recorder = Recorder::record(PEER_NODE_COUNT);
     let entries = write_peer_inputs(&recorder);
@@ -236,6 +237,16 @@ fn write_device_list_input() {
         }
     }
     write_input("device_lists", 0, steps);
+}
+
+fn write_attachment_input() {
+    let build_step = |size_bytes| {
+        let object = AttachmentObject { id: ruvo_protocol::ObjectId([1; 16]), key: [2; 32], chunk_hashes: Vec::new() };
+        let mut attachment = Attachment::new("a.jpg", "image/jpeg", size_bytes, "preview".into(), object).unwrap();
+        attachment.object.chunk_hashes = vec![[3; 32]; attachment.count_chunks()];
+        Step::new(0, attachment.with_caption("Look").unwrap().encode_content(None, ruvo_history::OperationId([4; 16])))
+    };
+    write_input("attachments", 0, [0, 1 << 20, 100 << 20].map(build_step).into());
 }
 
 fn write_operation_input(seed: usize) {

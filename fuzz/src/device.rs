@@ -9,7 +9,7 @@ use ruvo_client::history_store::SqliteHistoryStore;
 use ruvo_client::store::{Durability, Store};
 use ruvo_client::{LinkCode, RecoveryKey};
 use ruvo_history::testing::TestDevice;
-use ruvo_history::{Content, Operation, SyncCursor, SyncFilter, SyncRequest, VersionVector};
+use ruvo_history::{Attachment, Content, Operation, SyncCursor, SyncFilter, SyncRequest, VersionVector};
 use ruvo_protocol::wire::{
     DeviceHeader, DeviceListChange, DeviceListEntry, GetDeviceList, Recipient, SignUpClaims, SignUpToken, request,
 };
@@ -122,6 +122,21 @@ pub fn check_device_lists(steps: &[Step]) {
         let version = device_list.version();
         let is_appended = entry.is_some_and(|entry| device_list.append(&entry).is_ok());
         assert_eq!(device_list.version(), version + u32::from(is_appended));
+    }
+}
+
+/// Each step is an encoded content.
+pub fn check_attachments(steps: &[Step]) {
+    for step in steps {
+        let result = Attachment::decode_content(step.data.clone());
+        assert_eq!(result.as_ref().ok().map(|(content, _)| content), Content::decode(step.data.clone()).ok().as_ref());
+        let Ok((content, Some(attachment))) = result else { continue };
+        let components: Vec<_> = std::path::Path::new(&attachment.name).components().collect();
+        assert_eq!(components, [std::path::Component::Normal(attachment.name.as_ref())]);
+        let chunk_count = ruvo_protocol::list_chunk_sizes(attachment.compute_object_bytes()).count();
+        assert_eq!(chunk_count, attachment.object.chunk_hashes.len());
+        let bytes = attachment.encode_content(content.relates_to, ruvo_history::OperationId([1; 16]));
+        assert_eq!(Attachment::decode_content(bytes).unwrap().1, Some(attachment));
     }
 }
 
