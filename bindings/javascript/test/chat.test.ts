@@ -1,7 +1,7 @@
 // Uses `examples/web-chat` as a person would. With SCREENSHOT_DIRECTORY set, it saves a picture of each screen there.
 
 import assert from "node:assert/strict";
-import { copyFile } from "node:fs/promises";
+import { copyFile, readFile, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 
@@ -164,6 +164,36 @@ test("a linked phone shows the same history, unread counts and read markers", as
   await waitForHistory(laptop, history);
 });
 
+test("files are sent, downloaded on another device, cancelled, and reported as expired", async () => {
+  const attachFile = async (name: string, mimeType: string, buffer: Buffer) => {
+    const [chooser] = await Promise.all([laptop.waitForEvent("filechooser"), pressButton(laptop, "Attach")]);
+    await chooser.setFiles({ name, mimeType, buffer });
+  };
+  const picture = await laptop.screenshot();
+  await laptop.getByLabel("Message", { exact: true }).fill("My screen");
+  await attachFile("<b>screen.png", "image/png", picture);
+  await phone.locator(".attachment img").waitFor();
+  const [download] = await Promise.all([phone.waitForEvent("download"), pressButton(phone, "Download <b>screen.png")]);
+  assert.deepEqual(await readFile(await download.path()), picture);
+
+  await attachFile("report.pdf", "application/pdf", Buffer.alloc(3_000_000));
+  history.push("My screen", "");
+  await waitForHistory(phone, history);
+  // The store loses its chunks, and accepts none while a file has the name of its directory.
+  const objectDirectory = join(cluster.directory, "objects");
+  await rm(objectDirectory, { recursive: true });
+  await pressButton(phone, "Download report.pdf");
+  await waitForText(phone, "This file has expired");
+  await checkScreen(phone, "10-files");
+  await copyFile(cluster.configPath, objectDirectory);
+  await attachFile("video.mp4", "video/mp4", Buffer.alloc(5_000_000));
+  await waitForText(laptop, "The object store is unavailable");
+  await checkScreen(laptop, "10-stuck-upload");
+  await pressButton(laptop, "Cancel");
+  await waitForHistory(laptop, history);
+  await rm(objectDirectory);
+});
+
 test("the chat loads and writes offline, and sends later", async () => {
   await cluster.runCommand("stop");
   await phone.context().setOffline(true);
@@ -200,6 +230,24 @@ test("a revoked phone is erased, and recovers the account with a gap until the l
   await pressButton(phone, /^Vodník/);
   await waitForHistory(phone, history);
   await phone.getByText("Some history may be missing").waitFor({ state: "detached" });
+});
+
+test("revoking the device that has the only copy of the history needs a second confirmation", async () => {
+  await laptop.goto(`${url}?device=new`);
+  await pressButton(laptop, "Link this device");
+  const code = await laptop.getByLabel("Link code", { exact: true }).innerText();
+  const { client: oldPhone } = await createAccount(cluster.createDirectory(), cluster.config);
+  await oldPhone.createGroup([]);
+  await oldPhone.approveLink(code).finally(() => oldPhone.close());
+  await waitForText(laptop, "Some history may be missing");
+  await pressButton(laptop, "Devices");
+  await pressButton(laptop, "Revoke device 1");
+  await waitForText(laptop, "It may have the only copy");
+  await checkScreen(laptop, "15-only-copy");
+  await pressButton(laptop, "Keep the device");
+  await pressButton(laptop, "Revoke device 1");
+  await pressButton(laptop, "Revoke anyway");
+  await laptop.getByText("Revoked", { exact: true }).waitFor();
 });
 
 test("a backlog shows its progress, and the user can erase the device", async () => {

@@ -1,7 +1,8 @@
 import { Fragment } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
-import type { AccountId, Message } from "ruvo-web";
+import type { AccountId, Message, Upload } from "ruvo-web";
 
+import { AttachmentView, sendFile } from "./attachment.js";
 import { getErrorCode } from "./device.js";
 import { DetailsDialog } from "./members.js";
 import { concernsConversation, type TitledConversation, useModel, useQuery } from "./model.js";
@@ -32,7 +33,14 @@ export function ConversationView(props: {
   const [limit, setLimit] = useState(PAGE_LENGTH);
   const page = useQuery((client) => client.readMessages(id, "backward", { limit }), concernsConversation(id), [limit]);
   const members = useQuery((client) => client.listMembers(id), concernsConversation(id));
-  const failures = useQuery((client) => client.listFailedOperations(id), concernsConversation(id));
+  const failures = useQuery((client) => client.listFailedOperations(id), concernsConversation(id))?.filter(
+    ({ reason }) => reason.code !== "operation_cancelled",
+  );
+  // A chunk that arrives ends the upload's failure.
+  const uploads = useQuery(
+    (client) => client.listUploads(id),
+    (event) => "conversationId" in event && event.conversationId === id,
+  );
   const messages = page?.filter((message) => !message.isSilent).toReversed();
   const firstUnreadKey = useReadMarker(id, messages);
   const [editedMessage, setEditedMessage] = useState<Message>();
@@ -85,7 +93,12 @@ export function ConversationView(props: {
           {messages?.map((message) => (
             <Fragment key={getKey(message)}>
               {getKey(message) === firstUnreadKey && <li class="read-marker">New messages</li>}
-              <MessageView conversation={conversation} message={message} onEdit={() => setEditedMessage(message)} />
+              <MessageView
+                conversation={conversation}
+                message={message}
+                upload={uploads?.find(({ messageId }) => messageId === message.id)}
+                onEdit={() => setEditedMessage(message)}
+              />
             </Fragment>
           ))}
         </ol>
@@ -127,26 +140,31 @@ function useReadMarker(conversationId: string, messages: Message[] | undefined):
 function MessageView({
   conversation,
   message,
+  upload,
   onEdit,
 }: {
   conversation: TitledConversation;
   message: Message;
+  upload: Upload | undefined;
   onEdit: () => void;
 }) {
   const model = useModel();
-  const { author, time, failureReason, holdReason, isDeleted } = message;
+  const { author, time, failureReason, holdReason, isDeleted, attachment } = message;
   const isOwn = author === model.client.accountId;
   const state = failureReason
     ? `Not delivered: ${failureReason.description}`
     : holdReason
       ? "Held"
-      : STATE_LABELS[message.state];
+      : upload
+        ? "Waiting for the upload"
+        : STATE_LABELS[message.state];
   const details = [time && TIME_FORMAT.format(time), message.isEdited && "Edited", isOwn && !isDeleted && state];
   return (
     <li class={["message", isOwn ? "own" : "", message.state, failureReason ? "failed" : ""].join(" ")}>
       {conversation.isGroup && !isOwn && <b dir="auto">{model.getName(author)}</b>}
+      {attachment && <AttachmentView conversationId={conversation.id} {...{ message, attachment, upload }} />}
       <p dir="auto" class={message.text === null ? "placeholder" : ""}>
-        {describeContent(message)}
+        {attachment?.caption ?? describeContent(message)}
       </p>
       <footer>
         <small>{details.filter(Boolean).join(" · ")}</small>
@@ -155,9 +173,9 @@ function MessageView({
           {isOwn && !isDeleted && (
             <ActionButton
               action={() => model.client.deleteMessage(conversation.id, message.id)}
-              question="Delete this message for everyone?"
+              question={upload ? "Stop sending this file?" : "Delete this message for everyone?"}
             >
-              Delete
+              {upload ? "Cancel" : "Delete"}
             </ActionButton>
           )}
         </span>
@@ -180,16 +198,19 @@ function Composer({
 }) {
   const { client } = useModel();
   const input = useRef<HTMLTextAreaElement>(null);
+  const fileInput = useRef<HTMLInputElement>(null);
   const [error, setError] = useState<string>();
   useLayoutEffect(() => {
-    if (input.current) input.current.value = editedMessage?.text ?? drafts.get(conversationId) ?? "";
+    if (input.current)
+      input.current.value =
+        editedMessage?.attachment?.caption ?? editedMessage?.text ?? drafts.get(conversationId) ?? "";
     input.current?.focus();
   }, [editedMessage]);
 
   const submitText = () => {
     const element = input.current;
     const text = element?.value ?? "";
-    if (!element || !text.trim()) return;
+    if (!element || !(text.trim() || editedMessage?.attachment)) return;
     element.value = "";
     setError(undefined);
     if (!editedMessage) drafts.delete(conversationId);
@@ -202,6 +223,24 @@ function Composer({
       const isTooLong = getErrorCode(error) === "limit_exceeded";
       setError(isTooLong ? "This message is too long. The limit is 96 KiB." : describeError(error));
     });
+  };
+  /** The typed text becomes the caption of the first file. */
+  const submitFiles = async (files: File[]) => {
+    const element = input.current;
+    if (!element || files.length === 0) return;
+    let caption = element.value;
+    element.value = "";
+    drafts.delete(conversationId);
+    setError(undefined);
+    for (const file of files) {
+      try {
+        await sendFile(client, conversationId, file, caption);
+        caption = "";
+      } catch (error) {
+        setError(describeError(error));
+      }
+    }
+    element.value = [caption, element.value].filter(Boolean).join("\n");
   };
   const handleKey = (event: KeyboardEvent) => {
     if (event.key === "Escape") onEditEnd();
@@ -223,12 +262,31 @@ function Composer({
         aria-label={editedMessage ? "Edited message" : "Message"}
         placeholder="Write a message"
         onKeyDown={handleKey}
+        onPaste={(event) => {
+          // A word processor offers a picture of its text too.
+          if (editedMessage || event.clipboardData?.types.includes("text/plain")) return;
+          void submitFiles([...(event.clipboardData?.files ?? [])]);
+        }}
         onInput={(event) => {
           setError(undefined);
           if (!editedMessage) drafts.set(conversationId, event.currentTarget.value);
         }}
       />
-      {editedMessage && <button onClick={onEditEnd}>Cancel</button>}
+      <input
+        ref={fileInput}
+        type="file"
+        multiple
+        hidden
+        onChange={({ currentTarget }) => {
+          void submitFiles([...(currentTarget.files ?? [])]);
+          currentTarget.value = "";
+        }}
+      />
+      {editedMessage ? (
+        <button onClick={onEditEnd}>Cancel</button>
+      ) : (
+        <button onClick={() => fileInput.current?.click()}>Attach</button>
+      )}
       <button class="primary" onClick={submitText}>
         {editedMessage ? "Save" : "Send"}
       </button>

@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
+import type { DeviceId } from "ruvo-web";
 
-import { eraseDevice, setUnsavedKey } from "./device.js";
+import { eraseDevice, getErrorCode, setUnsavedKey } from "./device.js";
 import { RecoveryKey } from "./enrollment.js";
 import { useModel, useQuery } from "./model.js";
 import { ActionButton, Dialog, Field, Form } from "./widgets.js";
@@ -23,6 +24,16 @@ export function DevicesDialog({ scannedCode, onClose }: { scannedCode: string | 
     setUnsavedKey(true);
     setRecoveryKey(await client.replaceRecoveryKey());
   };
+  const [onlyCopy, setOnlyCopy] = useState<{ id: DeviceId; name: string }>();
+  const revokeDevice = async (id: DeviceId, name: string) => {
+    try {
+      await client.revokeDevice(id);
+    } catch (error) {
+      if (getErrorCode(error) !== "only_copy") throw error;
+      setOnlyCopy({ id, name });
+    }
+  };
+  if (onlyCopy) return <ForcedRevocationDialog {...onlyCopy} onClose={() => setOnlyCopy(undefined)} />;
   if (recoveryKey) {
     return (
       <Dialog title="Save your recovery key" onClose={onClose}>
@@ -53,7 +64,7 @@ export function DevicesDialog({ scannedCode, onClose }: { scannedCode: string | 
             {!isCurrent && !isRevoked && (
               <ActionButton
                 label={`Revoke device ${index + 1}`}
-                action={() => client.revokeDevice(id)}
+                action={() => revokeDevice(id, `Device ${index + 1}`)}
                 question={`Revoke device ${index + 1}? It will get no further messages.`}
               >
                 Revoke
@@ -73,6 +84,25 @@ export function DevicesDialog({ scannedCode, onClose }: { scannedCode: string | 
       >
         Erase this device
       </ActionButton>
+    </Dialog>
+  );
+}
+
+function ForcedRevocationDialog({ id, name, onClose }: { id: DeviceId; name: string; onClose: () => void }) {
+  const { client } = useModel();
+  return (
+    <Dialog title={`${name} is not revoked yet`} onClose={onClose}>
+      <p>
+        It may have the only copy of some of your history. If you still have it, open the chat on it, keep this page
+        open until no history is missing, and then revoke it.
+      </p>
+      <p>If it is lost or stolen, revoke it now. What only it has is then gone for good.</p>
+      <div class="buttons">
+        <button class="primary" onClick={onClose}>
+          Keep the device
+        </button>
+        <ActionButton action={() => client.revokeDevice(id, { force: true }).then(onClose)}>Revoke anyway</ActionButton>
+      </div>
     </Dialog>
   );
 }

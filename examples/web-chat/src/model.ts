@@ -8,6 +8,8 @@ import { getErrorCode } from "./device.js";
 
 /** A busy device reloads a view at most this often. */
 const RELOAD_INTERVAL_MS = 100;
+/** The files that can be opened again offline. */
+const ATTACHMENT_CACHE_BYTES = 256 << 20;
 
 export class Model {
   readonly client: Client;
@@ -31,6 +33,7 @@ export class Model {
     // Eviction would lose the device. The browser may refuse.
     void navigator.storage.persist();
     this.client.setDeliveryReceipts(true).catch((error: unknown) => this.reportFailure(error));
+    this.client.setAttachmentCacheLimit(ATTACHMENT_CACHE_BYTES).catch((error: unknown) => this.reportFailure(error));
     for await (const event of events) this.#publishEvent(event);
   }
 
@@ -138,5 +141,6 @@ export function useQuery<T>(
 /** Selects the events that can change what a conversation shows. */
 export function concernsConversation(id?: ConversationId) {
   return (event: RuvoEvent) =>
-    event.type === "gapsChanged" || ("conversationId" in event && (!id || event.conversationId === id));
+    event.type === "gapsChanged" ||
+    (event.type !== "transferProgress" && "conversationId" in event && (!id || event.conversationId === id));
 }
