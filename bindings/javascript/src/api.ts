@@ -7,6 +7,7 @@ import type { AccountId, DeviceId } from "./records.js";
 export type { WaitOptions } from "./caller.js";
 export * from "./client.js";
 export * from "./error.js";
+export type { SendFileOptions } from "./files.js";
 export type * from "./records.js";
 export * from "./subscription.js";
 

@@ -1,10 +1,12 @@
 import { decodeResponse, encodeRequest } from "./codec.js";
 import { RuvoError } from "./error.js";
 
+export type HostResponse = string | Uint8Array;
+
 /** What a platform supplies: the way to one `Host` of `crates/ruvo-js`. Calls start in the order in which they are made. */
 export interface Host {
-  /** Returns the JSON of the response. */
-  executeCall(callId: number, request: string): Promise<string>;
+  /** Returns the JSON of the response, or a part of a file. */
+  executeCall(callId: number, request: string, part?: Uint8Array): Promise<HostResponse>;
   cancelCall(callId: number): void;
   /** Releases the host's thread or worker, after the call `close`. */
   stop(): void;
@@ -44,7 +46,12 @@ export class Caller {
     return this.callUntilAborted(options?.signal, name, [...parameters, roundTimeout(options)]);
   }
 
-  async callUntilAborted<T>(signal: AbortSignal | undefined, name: string, parameters: unknown[]): Promise<T> {
+  async callUntilAborted<T>(
+    signal: AbortSignal | undefined,
+    name: string,
+    parameters: unknown[],
+    part?: Uint8Array,
+  ): Promise<T> {
     if (this.#closing) throw new RuvoError("closed", "the client is closed");
     signal?.throwIfAborted();
     const callId = ++this.#lastCallId;
@@ -53,7 +60,8 @@ export class Caller {
     };
     signal?.addEventListener("abort", cancelCall);
     try {
-      return decodeResponse(await this.#host.executeCall(callId, encodeRequest(name, parameters))) as T;
+      const response = await this.#host.executeCall(callId, encodeRequest(name, parameters), part);
+      return (typeof response === "string" ? decodeResponse(response) : response) as T;
     } catch (error) {
       throw error instanceof RuvoError && error.code === "cancelled" && signal?.aborted ? signal.reason : error;
     } finally {

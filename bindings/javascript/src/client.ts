@@ -1,6 +1,7 @@
 // `crates/ruvo-js/src/calls.rs` maps each call to the SDK, and takes the arguments in the same order.
 
 import type { Caller, WaitOptions } from "./caller.js";
+import { downloadBlob, sendBlob, type SendFileOptions } from "./files.js";
 import type {
   AccountId,
   Content,
@@ -21,6 +22,7 @@ import type {
   SyncProgress,
   SyncReport,
   UndeliveredOperation,
+  Upload,
 } from "./records.js";
 import { type SubscribeOptions, Subscription } from "./subscription.js";
 
@@ -218,7 +220,42 @@ export class Client {
     return this.#caller.call("sendBatch", conversationId, contents);
   }
 
-  /** Replaces one of the account's messages by a text. */
+  /**
+   * Sends a `Blob` or, in Node.js, the file at a path: at most 100 MiB. It works offline, and resolves once the device has an
+   * encrypted copy. The message is pending until a connection has uploaded the file, and `deleteMessage` cancels it.
+   */
+  sendFile(conversationId: ConversationId, file: Blob | string, options: SendFileOptions = {}): Promise<Receipt> {
+    return typeof file === "string"
+      ? this.#caller.call("sendFile", conversationId, file, options)
+      : sendBlob(this.#caller, conversationId, file, options);
+  }
+
+  /** Downloads and verifies the file of a message. After an error, the next call resumes. The type is always `application/octet-stream`. */
+  readFile(conversationId: ConversationId, reference: MessageReference, options?: WaitOptions): Promise<Blob> {
+    return downloadBlob(this.#caller, conversationId, reference, options);
+  }
+
+  /** Like `readFile`, in Node.js only. It creates or replaces `path` once it has the whole file, which is never in memory. */
+  downloadFile(
+    conversationId: ConversationId,
+    reference: MessageReference,
+    path: string,
+    options?: WaitOptions,
+  ): Promise<void> {
+    return this.#caller.wait("downloadFile", options, conversationId, reference, path);
+  }
+
+  /** Returns the own messages whose files are not uploaded yet, in one conversation or in all, oldest first. */
+  listUploads(conversationId?: ConversationId): Promise<Upload[]> {
+    return this.#caller.call("listUploads", conversationId);
+  }
+
+  /** Sets how many bytes of sent and downloaded files this device keeps, to read them offline and after their expiry. It is stored, and is 0 at first. */
+  setAttachmentCacheLimit(maxBytes: number): Promise<void> {
+    return this.#caller.call("setAttachmentCacheLimit", maxBytes);
+  }
+
+  /** Replaces one of the account's messages by a text, or the caption of its file. */
   editText(
     conversationId: ConversationId,
     messageId: MessageId,

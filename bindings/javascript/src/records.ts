@@ -29,6 +29,33 @@ export interface Content {
   body: Uint8Array;
 }
 
+/** A file that a message carries. It is the same on every device, whether or not that has downloaded the file. */
+export interface Attachment {
+  /** The author's name for the file. It is one component of a path. */
+  name: string;
+  /** The author's claim, such as `image/jpeg`. */
+  mediaType: string;
+  sizeBytes: number;
+  /** The author's text, which may be empty. */
+  caption: string;
+  /** A preview in a format that the author's app has chosen. */
+  thumbnail: Uint8Array<ArrayBuffer> | null;
+}
+
+/** How far the upload or the download of a file has come. */
+export interface TransferProgress {
+  transferredBytes: number;
+  sizeBytes: number;
+}
+
+/** An own message whose file the object store does not have yet. */
+export interface Upload extends TransferProgress {
+  conversationId: ConversationId;
+  messageId: MessageId;
+  /** Why the connection's last attempt has failed. It tries again by itself. */
+  reason: Reason | null;
+}
+
 /** Why an operation is held or has failed. */
 export interface Reason {
   /** A stable identifier, such as `not_member`. */
@@ -46,6 +73,8 @@ export interface Message extends MessageReference {
   text: string | null;
   /** The latest revision, if it is not a text. */
   content: Content | null;
+  /** The file that the message carries. `text` is then `[file: NAME]`, followed by any caption. */
+  attachment: Attachment | null;
   /** The message that this one answers or reacts to. */
   relatesTo: MessageReference | null;
   /** A deleted message has no text and no content. */
@@ -190,6 +219,10 @@ export type RuvoEvent =
   | ({ type: "operationFailed" } & UndeliveredOperation)
   /** A group's unsent operations are held for `reason`, or without one no longer are. */
   | { type: "holdChanged"; conversationId: ConversationId; reason: Reason | null }
+  /** This device has uploaded or downloaded another chunk of the file of `message`. */
+  | ({ type: "transferProgress"; conversationId: ConversationId; message: MessageReference } & TransferProgress)
+  /** The upload of a file has failed for a new reason. Its message stays pending, and the client tries again. */
+  | ({ type: "uploadDeferred" } & UndeliveredOperation)
   /** An envelope was malformed or forged, and was discarded. */
   | { type: "invalidEnvelope"; sender: AccountId; reason: string }
   /** An account created two different operations where there can be only one. Every device chooses the same. */

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { readFile, writeFile } from "node:fs/promises";
 import { test } from "node:test";
 import { promisify } from "node:util";
 
@@ -21,6 +22,22 @@ test("a second client waits for the directory", async () => {
   const [second] = await Promise.all([sdk.openDevice(directory), client.close()]);
   assert.equal(second.deviceId, client.deviceId);
   await second.close();
+});
+
+test("a file is sent from a path and downloaded to one", async () => {
+  const [{ client }, path, copyPath] = [
+    await sdk.createAccount(createDirectory(), config),
+    `${createDirectory()}.pdf`,
+    createDirectory(),
+  ];
+  await writeFile(path, "Hello");
+  const { conversationId } = await client.createGroup([]);
+  await client.waitForAcknowledgement(await client.sendFile(conversationId, path));
+  const { lastMessage } = await client.getConversation(conversationId);
+  assert.equal(lastMessage?.attachment?.mediaType, "application/pdf");
+  await client.downloadFile(conversationId, lastMessage, copyPath);
+  assert.equal(await readFile(copyPath, "utf8"), "Hello");
+  await client.close();
 });
 
 test("only a running call keeps the process alive, and exiting loses no send", async () => {

@@ -67,7 +67,60 @@ async function createPair({ sdk, config, createDirectory }: Environment) {
   return { rusalka, vodnik, conversationId, directory, recoveryKey };
 }
 
+export function generateFile(sizeBytes: number): File {
+  const bytes = new Uint8Array(sizeBytes).map((_, index) => index % 251);
+  return new File([bytes], "../photo.jpg", { type: "image/jpeg" });
+}
+
+export async function hashBlob(blob: Blob): Promise<string> {
+  return new Uint8Array(await crypto.subtle.digest("SHA-256", await blob.arrayBuffer())).join();
+}
+
 export const SCENARIOS: Record<string, (environment: Environment) => Promise<void>> = {
+  async "a file is sent offline, downloaded with progress, and deleted"(environment) {
+    const { rusalka, vodnik, conversationId: id } = await createPair(environment);
+    await rusalka.disconnect();
+    const [file, thumbnail] = [generateFile(2_500_000), new Uint8Array([1, 2])];
+    const receipt = await rusalka.sendFile(id, file, { caption: "Look", thumbnail });
+    const { messageId } = receipt;
+    const upload = { conversationId: id, messageId, reason: null, sizeBytes: file.size, transferredBytes: 0 };
+    assertEqual(await rusalka.listUploads(), [upload]);
+    await rusalka.waitForAcknowledgement(receipt);
+    await rusalka.waitForAcknowledgement(await rusalka.sendFile(id, new Blob()));
+
+    await vodnik.sync();
+    const [message, emptyMessage] = await vodnik.readMessages(id, "forward");
+    if (!message || !emptyMessage) throw new Error("a message is missing");
+    const attachment = {
+      caption: "Look",
+      mediaType: "image/jpeg",
+      name: ".._photo.jpg",
+      sizeBytes: file.size,
+      thumbnail,
+    };
+    assertEqual([message.text, message.attachment], ["[file: .._photo.jpg]\nLook", attachment]);
+    const events = vodnik.subscribe();
+    const [copy, secondCopy] = await Promise.all([vodnik.readFile(id, message), vodnik.readFile(id, message)]);
+    assertEqual([await hashBlob(copy), await hashBlob(secondCopy)], Array(2).fill(await hashBlob(file)));
+    await readEventsUntil(events, (event) => event.type === "transferProgress" && event.transferredBytes === file.size);
+    assertEqual([copy.type, (await vodnik.readFile(id, emptyMessage)).size], ["application/octet-stream", 0]);
+
+    // A download alone does not make the client receive.
+    await vodnik.disconnect();
+    await rusalka.deleteMessage(id, messageId);
+    await rusalka.flush();
+    assertEqual(await getErrorCode(vodnik.readFile(id, message)), "attachment_expired");
+    await vodnik.sync();
+    const errorCodes = [
+      await getErrorCode(vodnik.readFile(id, message)),
+      await getErrorCode(vodnik.readFile("no ID", message)),
+      await getErrorCode(rusalka.sendFile(id, file, { name: "a".repeat(256) })),
+      await getErrorCode(rusalka.sendFile(id, thumbnail as unknown as Blob)),
+    ];
+    assertEqual(errorCodes, ["message_deleted", "invalid_argument", "limit_exceeded", "invalid_argument"]);
+    await Promise.all([rusalka.close(), vodnik.close()]);
+  },
+
   async "messages are sent, edited, deleted and read"(environment) {
     const { rusalka, vodnik, conversationId: id } = await createPair(environment);
     await vodnik.setDeliveryReceipts(true);

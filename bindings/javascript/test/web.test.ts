@@ -10,7 +10,7 @@ import * as native from "ruvo";
 
 import { killBrowser, launchBrowser, serveProject } from "./browser.js";
 import { runRuvo, startCluster, waitUntil } from "./cluster.js";
-import { type Environment, generateTexts, readTexts, SCENARIOS } from "./scenarios.js";
+import { type Environment, generateFile, generateTexts, hashBlob, readTexts, SCENARIOS } from "./scenarios.js";
 import { startSlowProxy } from "./slow-proxy.js";
 
 const PAGE_DIRECTORY = join(import.meta.dirname, "../page");
@@ -157,6 +157,48 @@ test("the outbox survives killed browsers, and is encrypted on disk", async (con
   );
   assert.ok(files.some((file) => file.length > 100_000));
   assert.ok(!files.some((file) => file.includes("rusalka's") || file.includes("CREATE TABLE")));
+});
+
+test("a file survives a killed browser, is read offline from the cache, and is erased by its delete", async (context) => {
+  const { profile, browser, page, friend, conversationId } = await createPair(context);
+  const receipt = await page.evaluate(async (id) => {
+    await client.setAttachmentCacheLimit(10_000_000);
+    return client.sendFile(id, shared.generateFile(5_000_000));
+  }, conversationId);
+  await killBrowser(browser);
+  const nextBrowser = await launchBrowser(profile);
+  context.after(() => nextBrowser.close());
+  const nextPage = await openDevice(nextBrowser);
+  await nextPage.evaluate((receipt) => client.waitForAcknowledgement(receipt), receipt);
+  await friend.sync();
+  const { lastMessage } = await friend.getConversation(conversationId);
+  assert.ok(lastMessage);
+  const expectedHash = await hashBlob(generateFile(5_000_000));
+  assert.equal(await hashBlob(await friend.readFile(conversationId, lastMessage)), expectedHash);
+
+  const secondTab = await openDevice(nextBrowser);
+  const results = await secondTab.evaluate(async ({ conversationId, messageId }) => {
+    await client.disconnect();
+    const reference = { author: client.accountId, id: messageId };
+    const hash = await shared.hashBlob(await client.readFile(conversationId, reference));
+    return [
+      hash,
+      await client.isConnected(),
+      await shared.getErrorCode(client.downloadFile(conversationId, reference, "a")),
+    ];
+  }, receipt);
+  assert.deepEqual(results, [expectedHash, false, "unsupported_context"]);
+  const countCopies = () =>
+    nextPage.evaluate(async () => {
+      const stores = await (await navigator.storage.getDirectory()).getDirectoryHandle("ruvo");
+      let count = 0;
+      for await (const name of (await stores.getDirectoryHandle("device.store")).keys())
+        if (name.startsWith("attachment-")) count++;
+      return count;
+    });
+  assert.equal(await countCopies(), 1);
+  await nextPage.evaluate(({ conversationId, messageId }) => client.deleteMessage(conversationId, messageId), receipt);
+  await waitUntil("the removal of the copy", async () => (await countCopies()) === 0);
 });
 
 test("tabs share one device, and the second takes over without missing a message", async (context) => {

@@ -59,6 +59,19 @@ class ClientTest {
         return results.single()
     }
 
+    @Test
+    fun fileIsSentAndDownloaded() =
+        runWithClients { laptop, friend, conversationId ->
+            val bytes = ByteArray(2_500_000) { it.toByte() }
+            getPath("photo.jpg").writeBytes(bytes)
+            laptop.waitForAcknowledgement(laptop.sendFile(conversationId, getPath("photo.jpg"), caption = "Look"))
+            friend.sync()
+            val message = assertNotNull(friend.getConversation(conversationId).lastMessage)
+            assertEquals(Attachment("photo.jpg", "image/jpeg", 2_500_000u, "Look", null), message.attachment)
+            friend.downloadFile(conversationId, MessageReference(message.author, message.id), getPath("copy"))
+            assertContentEquals(bytes, getPath("copy").readBytes())
+        }
+
     /** The references delay the collections. */
     @Test
     fun repeatedCallClosesADiscardedClient() =

@@ -1,6 +1,6 @@
 // A client's side of `protocol.ts`.
 
-import type { Host } from "../../javascript/src/caller.js";
+import type { Host, HostResponse } from "../../javascript/src/caller.js";
 import { RuvoError } from "../../javascript/src/error.js";
 import {
   type Announcement,
@@ -20,8 +20,9 @@ const RECONNECTING_CALL_ID = 0xffff_fffe;
 
 interface PendingCall {
   request: string;
+  part: Uint8Array | undefined;
   isSent: boolean;
-  resolve: (response: string) => void;
+  resolve: (response: HostResponse) => void;
 }
 
 export function createHost(directory: string): Host {
@@ -90,12 +91,12 @@ class TabHost implements Host {
     });
   }
 
-  executeCall(callId: number, request: string): Promise<string> {
+  executeCall(callId: number, request: string, part?: Uint8Array): Promise<HostResponse> {
     if (this.#failure) return Promise.resolve(request.startsWith('["close"') ? "{}" : this.#failure);
     if (/^\["(connect|disconnect)"/.test(request)) this.#mustReconnect = request.startsWith('["connect"');
     return new Promise((resolve) => {
-      this.#calls.set(callId, { request, isSent: this.#isReady, resolve });
-      if (this.#isReady) this.#sendCall(callId, request);
+      this.#calls.set(callId, { request, part, isSent: this.#isReady, resolve });
+      if (this.#isReady) this.#sendCall(callId, request, part);
     });
   }
 
@@ -116,9 +117,16 @@ class TabHost implements Host {
     this.#failAllCalls(buildErrorResponse("closed", "the client is closed"));
   }
 
-  #sendCall(callId: number, request: string): void {
+  #sendCall(callId: number, request: string, part?: Uint8Array): void {
     const leaderId = this.#leaderId ?? "";
-    this.#requests.postMessage({ type: "call", leaderId, clientId: this.#clientId, callId, request } satisfies Request);
+    this.#requests.postMessage({
+      type: "call",
+      leaderId,
+      clientId: this.#clientId,
+      callId,
+      request,
+      part,
+    } satisfies Request);
   }
 
   #handleNewLeader(leaderId: string): void {
@@ -141,12 +149,16 @@ class TabHost implements Host {
     if (this.#mustReconnect) this.#sendCall(RECONNECTING_CALL_ID, JSON.stringify(["connect", []]));
     for (const [callId, call] of this.#calls) {
       call.isSent = true;
-      this.#sendCall(callId, call.request);
+      this.#sendCall(callId, call.request, call.part);
     }
   }
 
   #handleResponse({ leaderId, callId, response }: Response): void {
     if (leaderId !== this.#leaderId) return;
+    if (typeof response !== "string") {
+      this.#completeCall(callId, response);
+      return;
+    }
     if (callId === REOPENING_CALL_ID) {
       if (response.startsWith('{"result"')) this.#sendQueuedCalls();
       else this.#failAllCalls(response);
@@ -161,7 +173,7 @@ class TabHost implements Host {
     this.#completeCall(callId, response);
   }
 
-  #completeCall(callId: number, response: string): void {
+  #completeCall(callId: number, response: HostResponse): void {
     this.#calls.get(callId)?.resolve(response);
     this.#calls.delete(callId);
   }

@@ -4,6 +4,8 @@
 // SDK and opens the store. All clients send their calls to it over a BroadcastChannel. When its tab ends, the next worker
 // gets the lock and announces itself, and the clients open the device again.
 
+import type { HostResponse } from "../../javascript/src/caller.js";
+
 export function buildNames(directory: string) {
   // OPFS refuses the names "", "." and "..", and those with a slash.
   const store = `${encodeURIComponent(directory)}.store`;
@@ -25,13 +27,13 @@ export interface Announcement {
 
 export type Request =
   | { type: "findLeader" }
-  | { type: "call"; leaderId: string; clientId: string; callId: number; request: string }
+  | { type: "call"; leaderId: string; clientId: string; callId: number; request: string; part?: Uint8Array | undefined }
   | { type: "cancel"; leaderId: string; clientId: string; callId: number };
 
 export interface Response {
   leaderId: string;
   callId: number;
-  response: string;
+  response: HostResponse;
 }
 
 /** From a client to its own worker. After `stop`, a leader still serves other clients until they or its tab end. */

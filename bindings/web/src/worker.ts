@@ -2,6 +2,7 @@
 
 import loadModule, { getModule, Host, mountStore, setDecryptionPool } from "#wasm";
 
+import { AttachmentDirectory } from "./attachment-directory.js";
 import { DecryptionPool } from "./decryption-pool.js";
 import { getStoreDirectory, retryWhileInUse, STORES_DIRECTORY } from "./files.js";
 import {
@@ -21,7 +22,7 @@ const CLOSING_CALL_ID = 0xffff_ffff;
 /** The time for the clients of an evicted store to stop their workers, which would otherwise take over. */
 const EVICTION_DELAY_MS = 500;
 /** The requests whose responses promise nothing about the store's future. */
-const QUERY_REQUEST = /^\["(get|list|is|readMessages|readPage|close)/;
+const QUERY_REQUEST = /^\["(get|list|is|readMessages|readPage|readStream|writeStream|close)/;
 
 const leaderId = crypto.randomUUID();
 const clients = new Map<string, { host: Host; responses: BroadcastChannel }>();
@@ -87,7 +88,8 @@ async function loadStore({ store }: Names): Promise<void> {
   ]);
   const pool = new DecryptionPool(getModule());
   setDecryptionPool((request) => pool.decrypt(request));
-  await retryWhileInUse(() => mountStore(`${STORES_DIRECTORY}/${store}/database`, headers, contents));
+  const attachments = new AttachmentDirectory(storeDirectory);
+  await retryWhileInUse(() => mountStore(`${STORES_DIRECTORY}/${store}/database`, headers, contents, attachments));
 }
 
 /** A store has one file with a random name, which tells it from a later store at the same path. */
@@ -124,7 +126,7 @@ function handleRequest(names: Names, request: Request): void {
   if (request.type === "cancel") {
     host.cancelCall(callId);
   } else {
-    void host.executeCall(callId, request.request).then(async (response) => {
+    void host.executeCall(callId, request.request, request.part).then(async (response) => {
       if (!QUERY_REQUEST.test(request.request) && !(await hasStore(names))) return;
       if (clients.has(clientId)) responses.postMessage({ leaderId, callId, response } satisfies Response);
     });

@@ -222,7 +222,7 @@ impl Client {
         run_on_thread(timeout, move |deadline| call(&client, deadline)).await
     }
 
-    fn get_sdk_client(&self) -> Result<Arc<sdk::Client>> {
+    pub fn get_sdk_client(&self) -> Result<Arc<sdk::Client>> {
         self.process_id.require_current()?;
         let client = self.sdk_client.lock().clone().ok_or(RuvoError::Closed)?;
         if self.is_unconfirmed.swap(false, Ordering::Relaxed) {

@@ -125,6 +125,22 @@ define_errors! {
     NotCancellable = "not_cancellable",
     /// A size or a count is above its limit.
     LimitExceeded = "limit_exceeded",
+    /// The message has no file.
+    NoAttachment = "no_attachment",
+    /// The object store no longer has the file.
+    AttachmentExpired = "attachment_expired",
+    /// The object store returned other bytes than the author has signed.
+    AttachmentDamaged = "attachment_damaged",
+    /// The account has used its quota in the object store. A file stays pending.
+    QuotaExceeded = "quota_exceeded",
+    /// The relay has no object store. A file stays pending.
+    NoObjectStore = "no_object_store",
+    /// The object store's disk is full. A file stays pending.
+    ObjectStoreFull = "object_store_full",
+    /// The object store is unreachable, or answers with errors.
+    ObjectStoreUnavailable = "object_store_unavailable",
+    /// This device is a restored copy, and the original may have sent the group's file already.
+    RestoredUpload = "restored_upload",
 }
 
 /// Returns the error's message, followed by those of its sources.

@@ -54,6 +54,15 @@ pub enum Event {
     DigestMismatch { conversation_id: ConversationId },
     /// The subscription fell behind and lost events. Read everything that the app shows again.
     Lagged,
+    /// This device has uploaded or downloaded another chunk of the file of `message`.
+    TransferProgress {
+        conversation_id: ConversationId,
+        message: MessageReference,
+        transferred_bytes: u64,
+        size_bytes: u64,
+    },
+    /// The upload of a file has failed for a new reason. Its message stays pending, and the client tries again.
+    UploadDeferred { conversation_id: ConversationId, message_id: MessageId, reason: Reason },
 }
 
 /// Sends `event` to all subscriptions, unless it has no counterpart here.
@@ -89,6 +98,12 @@ pub fn publish_event(sender: &Sender<Event>, event: sdk::Event) {
             Event::Conflict { conversation_id }
         }
         sdk::Event::DigestMismatch(conversation_id) => Event::DigestMismatch { conversation_id },
+        sdk::Event::TransferProgress { conversation_id, message, transferred_bytes, size_bytes } => {
+            Event::TransferProgress { conversation_id, message, transferred_bytes, size_bytes }
+        }
+        sdk::Event::UploadDeferred { conversation_id, message_id, error } => {
+            Event::UploadDeferred { conversation_id, message_id, reason: error.into() }
+        }
         _ => return,
     };
     // It fails only if there is no subscription.

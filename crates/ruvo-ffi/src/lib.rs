@@ -4,6 +4,7 @@
 //! wait for the relay become asynchronous. `docs/bindings.md` is the manual.
 
 mod account;
+mod attachments;
 mod blocking_call;
 mod client;
 mod conversations;

@@ -3,7 +3,7 @@
 use ruvo_client::{self as sdk, ConversationId};
 
 use crate::client::{Client, convert_items};
-use crate::error::Result;
+use crate::error::{Result, format_error_chain};
 use crate::records::Receipt;
 use crate::scalars::MessageId;
 
@@ -25,6 +25,12 @@ impl From<sdk::HoldReason> for Reason {
 impl From<sdk::FailureReason> for Reason {
     fn from(reason: sdk::FailureReason) -> Self {
         Self { code: reason.code().to_owned(), description: reason.to_string() }
+    }
+}
+
+impl From<sdk::Error> for Reason {
+    fn from(error: sdk::Error) -> Self {
+        Self { code: error.code().to_owned(), description: format_error_chain(error) }
     }
 }
 

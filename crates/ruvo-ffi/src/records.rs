@@ -6,6 +6,7 @@ use ruvo_client::{
     self as sdk, AccountId, ConversationId, DeviceId, Direction, Member, MessageState, Position, StateScope,
 };
 
+use crate::attachments::Attachment;
 use crate::outbox::Reason;
 use crate::scalars::{MessageId, OutboxHandle};
 
@@ -83,6 +84,9 @@ pub struct Message {
     /// Whether it was sent with `is_silent`, as a reaction or a receipt usually is.
     #[uniffi(default = false)]
     pub is_silent: bool,
+    /// The file that the message carries. `text` is then `[file: NAME]`, followed by any caption.
+    #[uniffi(default = None)]
+    pub attachment: Option<Attachment>,
 }
 
 impl From<sdk::Message> for Message {
@@ -103,6 +107,7 @@ impl From<sdk::Message> for Message {
             is_edited,
             is_unread,
             is_silent: message.is_silent,
+            attachment: message.attachment.map(Into::into),
             state,
             hold_reason: message.hold_reason.map(Into::into),
             failure_reason: message.failure_reason.map(Into::into),

@@ -87,6 +87,15 @@ impl Directory {
     }
 }
 
+pub struct FilePath(pub PathBuf);
+
+uniffi::custom_type!(
+    /// A file to send, or to create.
+    FilePath, String, {
+    try_lift: |path| Ok(FilePath(path.into())),
+    lower: |path| path.0.display().to_string(),
+});
+
 #[derive(Clone, Copy)]
 pub struct Timeout(Duration);
 

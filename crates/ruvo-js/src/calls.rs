@@ -9,16 +9,20 @@ use crate::values::{Bytes, Date, Position, Timeout, parse_argument, parse_config
 
 /// Defines `execute_client_call`. The parameters have their names in TypeScript, which an error quotes.
 macro_rules! define_calls {
-    ($client:ident; $($name:ident($($parameter:ident: $type:ty),*) => $result:expr;)*) => {
+    ($client:ident; $($(#[$attribute:meta])* $name:ident($($parameter:ident: $type:ty),*) => $result:expr;)*) => {
         #[allow(non_snake_case)]
         pub async fn execute_client_call($client: &Client, name: &str, arguments: Vec<Value>) -> Result<Value> {
             let mut arguments = arguments.into_iter();
             match name {
-                $(stringify!($name) => {
+                $($(#[$attribute])* stringify!($name) => {
                     $(let $parameter: $type = parse_argument(stringify!($parameter), arguments.next())?;)*
                     Ok($result.to_json())
                 })*
-                _ => Err(CallError::build_invalid_argument(format_args!("{name:?} is not the name of a call"))),
+                #[cfg(target_family = "wasm")]
+                "sendFile" | "downloadFile" => {
+                    Err(CallError::new("unsupported_context", "a browser has no paths; pass a Blob to sendFile, and use readFile"))
+                }
+                _ => Err(CallError::build_unknown_call(name)),
             }
         }
     };
@@ -88,6 +92,15 @@ define_calls! {
         client.submit(conversationId, Change::SetState { scope: scope.into(), key, value: value.bytes.into() })?;
     pruneHistory(conversationId: Option<ConversationId>, before: Date) =>
         client.prune_history(conversationId, before.unix_ms)?;
+
+    #[cfg(not(target_family = "wasm"))]
+    sendFile(conversationId: ConversationId, path: String, options: crate::files::SendFileOptions) =>
+        client.send_file_async(conversationId, path, options.into()).await?;
+    #[cfg(not(target_family = "wasm"))]
+    downloadFile(conversationId: ConversationId, reference: Identity, path: String, timeoutMs: Timeout) =>
+        client.download_file_async(conversationId, reference, path, timeoutMs).await?;
+    listUploads(conversationId: Option<ConversationId>) => client.list_uploads(conversationId)?;
+    setAttachmentCacheLimit(maxBytes: u64) => client.set_attachment_cache_limit(maxBytes)?;
 
     getState(conversationId: ConversationId, scope: StateScope, key: String) =>
         client.get_state(conversationId, scope.into(), &key)?.map(|value| Bytes { bytes: value.into() });

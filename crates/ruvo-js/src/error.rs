@@ -20,6 +20,10 @@ impl CallError {
         Self::new("invalid_argument", message)
     }
 
+    pub fn build_unknown_call(name: &str) -> Self {
+        Self::build_invalid_argument(format_args!("{name:?} is not the name of a call"))
+    }
+
     pub fn build_closed() -> Self {
         Self::new("closed", "the client is closed")
     }

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::{AbortHandle, Abortable};
 use ruvo_client::Error;
@@ -13,9 +14,16 @@ use serde_json::{Value, json};
 use crate::calls::execute_client_call;
 use crate::enrollment::{SharedClient, execute_enrollment_call};
 use crate::error::{CallError, Result};
+use crate::files::Streams;
 use crate::records::ToJson;
 use crate::subscription::{Cursor, Subscription};
 use crate::values::{Opaque, parse_argument};
+
+/// The result of a call, as a [`Value`] or as the text of its whole response, or else a part of a file.
+pub enum Response<Json = Value> {
+    Json(Json),
+    Part(Bytes),
+}
 
 /// Its first call creates or opens a device, and the others use that.
 #[derive(Default)]
@@ -24,24 +32,34 @@ pub struct Host {
     calls: RefCell<HashMap<u32, AbortHandle>>,
     /// By the ID that JavaScript chose. A running `readEvents` leaves `None`.
     subscriptions: RefCell<HashMap<u32, Option<Subscription>>>,
+    streams: Streams,
 }
 
 impl Host {
     /// Runs `request`, which is the JSON `[name, arguments]`, and returns `{"result"}` or `{"error"}`. A local call completes
     /// at its first poll, so calls take effect in the order in which their futures start.
-    pub fn execute_call(self: &Rc<Self>, call_id: u32, request: String) -> impl Future<Output = String> + use<> {
+    pub fn execute_call(
+        self: &Rc<Self>,
+        call_id: u32,
+        request: String,
+        part: Bytes,
+    ) -> impl Future<Output = Response<String>> + use<> {
         let (host, (abort_handle, registration)) = (Rc::clone(self), AbortHandle::new_pair());
         self.calls.borrow_mut().insert(call_id, abort_handle);
         async move {
-            let call = AssertUnwindSafe(host.dispatch_request(call_id, request)).catch_unwind();
+            let call = AssertUnwindSafe(host.dispatch_request(call_id, request, part)).catch_unwind();
             let result = match Abortable::new(call, registration).await {
                 Ok(result) => result.unwrap_or_else(|_| Err(Error::Panicked.into())),
                 Err(_) if host.calls.borrow().contains_key(&call_id) => Err(Error::Cancelled.into()),
                 Err(_) => Err(CallError::build_closed()),
             };
             host.calls.borrow_mut().remove(&call_id);
-            Value::from_iter([result.map_or_else(|error| ("error", json!(error)), |value| ("result", value))])
-                .to_string()
+            let field = match result {
+                Ok(Response::Part(part)) => return Response::Part(part),
+                Ok(Response::Json(value)) => ("result", value),
+                Err(error) => ("error", json!(error)),
+            };
+            Response::Json(Value::from_iter([field]).to_string())
         }
     }
 
@@ -50,20 +68,20 @@ impl Host {
         self.calls.borrow().get(&call_id).inspect(|abort_handle| abort_handle.abort());
     }
 
-    async fn dispatch_request(&self, call_id: u32, request: String) -> Result<Value> {
+    async fn dispatch_request(&self, call_id: u32, request: String, part: Bytes) -> Result<Response> {
         let (name, mut arguments): (String, Vec<Value>) = serde_json::from_str(&request)
             .map_err(|error| CallError::build_invalid_argument(format_args!("an argument is invalid: {error}")))?;
         if name == "close" {
             self.close(call_id).await;
-            return Ok(Value::Null);
+            return Ok(Response::Json(Value::Null));
         }
         let Some(shared) = self.shared.borrow().clone() else {
             let (result, shared) = execute_enrollment_call(&name, arguments).await?;
             self.shared.replace(shared);
-            return Ok(result);
+            return Ok(Response::Json(result));
         };
         let mut take_subscription_id = || parse_argument("subscriptionId", arguments.pop());
-        match name.as_str() {
+        let result = match name.as_str() {
             "subscribe" => {
                 let subscription_id = take_subscription_id()?;
                 let cursor: Option<Opaque<Cursor>> = parse_argument("cursor", arguments.pop())?;
@@ -77,8 +95,12 @@ impl Host {
                 self.subscriptions.borrow_mut().remove(&take_subscription_id()?);
                 Ok(Value::Null)
             }
+            _ if name.ends_with("Stream") => {
+                return self.streams.execute_call(&shared.client, &name, arguments, part).await;
+            }
             _ => execute_client_call(&shared.client, &name, arguments).await,
-        }
+        };
+        result.map(Response::Json)
     }
 
     async fn read_events(&self, shared: &SharedClient, subscription_id: u32) -> Result<Value> {

@@ -2,15 +2,16 @@
 
 use std::rc::Rc;
 
-use napi::Env;
-use napi::bindgen_prelude::Object;
+use bytes::Bytes;
+use napi::bindgen_prelude::{Buffer, Object};
+use napi::{Either, Env};
 use napi_derive::napi;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use crate::host::Host;
+use crate::host::{Host, Response};
 
 enum Command {
-    Call { call_id: u32, request: String, reply: Box<dyn FnOnce(String) + Send> },
+    Call { call_id: u32, request: String, part: Bytes, reply: Box<dyn FnOnce(Response<String>) + Send> },
     Cancel { call_id: u32 },
 }
 
@@ -34,10 +35,26 @@ impl HostThread {
 
     /// Returns a promise of the result of [`Host::execute_call`], which keeps the process alive.
     #[napi]
-    pub fn execute_call<'env>(&self, env: &'env Env, call_id: u32, request: String) -> napi::Result<Object<'env>> {
+    pub fn execute_call<'env>(
+        &self,
+        env: &'env Env,
+        call_id: u32,
+        request: String,
+        part: Option<&[u8]>,
+    ) -> napi::Result<Object<'env>> {
         let (deferred, promise) = env.create_deferred()?;
-        let reply = Box::new(move |response: String| deferred.resolve(move |_| Ok(response)));
-        self.send_command(Command::Call { call_id, request, reply });
+        let reply = Box::new(move |response| {
+            deferred.resolve(move |_| match response {
+                Response::Json(json) => Ok(Either::<String, Buffer>::A(json)),
+                Response::Part(part) => Ok(Either::B(Vec::from(part).into())),
+            })
+        });
+        self.send_command(Command::Call {
+            call_id,
+            request,
+            part: Bytes::copy_from_slice(part.unwrap_or_default()),
+            reply,
+        });
         Ok(promise)
     }
 
@@ -61,8 +78,8 @@ async fn serve_commands(mut commands: UnboundedReceiver<Command>) {
     let (host, mut calls) = (Rc::<Host>::default(), tokio::task::JoinSet::new());
     while let Some(command) = commands.recv().await {
         match command {
-            Command::Call { call_id, request, reply } => {
-                let call = host.execute_call(call_id, request);
+            Command::Call { call_id, request, part, reply } => {
+                let call = host.execute_call(call_id, request, part);
                 calls.spawn_local(async move { reply(call.await) });
             }
             Command::Cancel { call_id } => host.cancel_call(call_id),

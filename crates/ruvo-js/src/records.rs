@@ -79,6 +79,7 @@ define_records! {
             "contentType": content.content_type,
             "body": Bytes { bytes: content.body.to_vec() },
         })),
+        "attachment": message.attachment.clone().to_json(),
         "relatesTo": message.content.as_ref().and_then(|content| content.relates_to),
         "isDeleted": message.content.is_none(),
         "isEdited": message.is_edited,
@@ -92,6 +93,21 @@ define_records! {
         "holdReason": message.hold_reason.to_json(),
         "failureReason": message.failure_reason.to_json(),
     }),
+    sdk::Attachment => |attachment| json!({
+        "name": attachment.name,
+        "mediaType": attachment.media_type,
+        "sizeBytes": attachment.size_bytes,
+        "caption": attachment.caption,
+        "thumbnail": (!attachment.thumbnail.is_empty()).then(|| Bytes { bytes: attachment.thumbnail.into() }),
+    }),
+    sdk::Upload => |upload| json!({
+        "conversationId": upload.conversation_id,
+        "messageId": upload.message_id,
+        "transferredBytes": upload.transferred_bytes,
+        "sizeBytes": upload.size_bytes,
+        "reason": upload.error.to_json(),
+    }),
+    sdk::Error => |error| json!({ "code": error.code(), "description": format!("{:#}", anyhow::Error::new(error)) }),
     sdk::Member => |member| json!({ "accountId": member.account_id, "isAdmin": member.is_admin }),
     sdk::DeviceInfo => |device| json!({ "id": device.id, "isCurrent": device.is_current, "isRevoked": device.is_revoked }),
     sdk::Delivery => |delivery| json!({
@@ -161,6 +177,18 @@ pub fn convert_event(event: sdk::Event) -> Option<Value> {
             json!({ "type": "conflict", "conversationId": id })
         }
         Event::DigestMismatch(id) => json!({ "type": "digestMismatch", "conversationId": id }),
+        Event::TransferProgress { conversation_id, message, transferred_bytes, size_bytes } => json!({
+            "type": "transferProgress",
+            "conversationId": conversation_id,
+            "message": message,
+            "transferredBytes": transferred_bytes,
+            "sizeBytes": size_bytes,
+        }),
+        Event::UploadDeferred { conversation_id, message_id, error } => {
+            let mut event = build_undelivered_operation(conversation_id, message_id, error);
+            event["type"] = "uploadDeferred".into();
+            event
+        }
         _ => return None,
     })
 }

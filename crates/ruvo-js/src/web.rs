@@ -7,7 +7,7 @@ use sqlite_wasm_vfs::sahpool::{OpfsSAHPoolCfgBuilder, install};
 use wasm_bindgen::prelude::*;
 use web_sys::FileSystemSyncAccessHandle;
 
-use crate::host::Host;
+use crate::host::{Host, Response};
 
 #[wasm_bindgen(start)]
 fn initialize_module() {
@@ -40,8 +40,10 @@ pub async fn mount_store(
     pool_path: String,
     headers: FileSystemSyncAccessHandle,
     contents: FileSystemSyncAccessHandle,
+    attachments: ruvo_client::store::AttachmentDirectory,
 ) -> Result<(), JsError> {
     ruvo_client::store::set_payload_handles(headers, contents);
+    ruvo_client::store::set_attachment_directory(attachments);
     install::<sqlite_wasm_rs::WasmOsCallback>(&OpfsSAHPoolCfgBuilder::new().directory(&pool_path).build(), true)
         .await?;
     Ok(())
@@ -59,10 +61,15 @@ impl WorkerHost {
     }
 
     /// See [`Host::execute_call`].
-    #[wasm_bindgen(js_name = executeCall, unchecked_return_type = "Promise<string>")]
-    pub fn execute_call(&self, call_id: u32, request: String) -> js_sys::Promise {
-        let call = self.0.execute_call(call_id, request);
-        wasm_bindgen_futures::future_to_promise(async move { Ok(call.await.into()) })
+    #[wasm_bindgen(js_name = executeCall, unchecked_return_type = "Promise<string | Uint8Array<ArrayBuffer>>")]
+    pub fn execute_call(&self, call_id: u32, request: String, part: Option<Vec<u8>>) -> js_sys::Promise {
+        let call = self.0.execute_call(call_id, request, part.unwrap_or_default().into());
+        wasm_bindgen_futures::future_to_promise(async move {
+            Ok(match call.await {
+                Response::Json(json) => json.into(),
+                Response::Part(part) => js_sys::Uint8Array::from(&part[..]).into(),
+            })
+        })
     }
 
     /// See [`Host::cancel_call`].
