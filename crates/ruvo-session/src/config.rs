@@ -32,7 +32,8 @@ pub struct SessionOptions {
     /// If present, a subscription starts with this credit, which grows to `credit_bytes` while the link delivers it
     /// quickly. On a slow link, frames then stay small, and responses do not wait behind minutes of envelopes.
     pub initial_credit_bytes: Option<u64>,
-    /// How long an acknowledgement waits for other envelopes, or for a frame that it can share.
+    /// How long an acknowledgement waits for other envelopes, or for a frame that it can share. It also waits until the
+    /// relay's `ack_interval_ms` has passed since the previous one.
     pub ack_delay: Duration,
     /// The silence after which a session that waits for an answer sends a ping.
     pub ping_delay: Duration,

@@ -30,6 +30,10 @@ pub(crate) struct Inbox {
     subscription: Option<Subscription>,
     /// The time from the start of the last connection to its `Challenge`.
     pub handshake_ms: u16,
+    /// From the last `Welcome`.
+    pub ack_interval_ms: u16,
+    /// Whether this session has requested a push token, which a `Welcome` may not reflect yet.
+    pub has_set_push_token: bool,
 }
 
 struct Batch {
@@ -45,6 +49,8 @@ struct Subscription {
     is_caught_up: bool,
     /// The credit of released envelopes that the next `Ack` returns.
     freed_credit_bytes: u64,
+    has_pending_ack: bool,
+    /// When the pending `Ack` is due, or else when the last one was sent.
     ack_at: Option<Instant>,
     /// Present if the subscription has started with less than `credit_bytes`.
     window: Option<Box<CreditWindow>>,
@@ -86,6 +92,8 @@ impl Inbox {
             answered_check_id: 0,
             subscription: None,
             handshake_ms: 0,
+            ack_interval_ms: 0,
+            has_set_push_token: false,
         }
     }
 
@@ -94,7 +102,7 @@ impl Inbox {
     }
 
     pub fn ack_at(&self) -> Option<Instant> {
-        self.subscription.as_ref()?.ack_at
+        self.subscription.as_ref().filter(|subscription| subscription.has_pending_ack)?.ack_at
     }
 
     /// Whether a `CaughtUp` is outstanding and the caller withholds no credit.
@@ -126,6 +134,7 @@ impl Inbox {
             transmitted_check_id: self.last_check_id,
             is_caught_up: false,
             freed_credit_bytes: 0,
+            has_pending_ack: false,
             ack_at: None,
             window: (credit_bytes < options.credit_bytes).then(|| {
                 Box::new(CreditWindow { size_bytes: credit_bytes, released_bytes: 0, started_at: now, max_fast_time })
@@ -216,7 +225,11 @@ impl Inbox {
                 window_bytes = window.size_bytes;
             }
             subscription.freed_credit_bytes += credit_bytes;
-            subscription.ack_at.get_or_insert(now + options.ack_delay);
+            if !std::mem::replace(&mut subscription.has_pending_ack, true) {
+                let interval = Duration::from_millis(self.ack_interval_ms.into());
+                let interval_end = subscription.ack_at.filter(|_| !self.has_set_push_token).map(|it| it + interval);
+                subscription.ack_at = interval_end.max(Some(now + options.ack_delay));
+            }
             if subscription.freed_credit_bytes >= window_bytes / 4 {
                 subscription.ack_at = Some(now);
             }
@@ -224,8 +237,8 @@ impl Inbox {
     }
 
     pub fn flush_ack(&mut self, now: Instant) {
-        if let Some(subscription) = &mut self.subscription {
-            subscription.ack_at = subscription.ack_at.map(|_| now);
+        if let Some(subscription) = self.subscription.as_mut().filter(|subscription| subscription.has_pending_ack) {
+            subscription.ack_at = Some(now);
         }
     }
 
@@ -240,7 +253,8 @@ impl Inbox {
             subscription.is_caught_up = false;
             frame.push(Kind::CheckMailbox(CheckMailbox { check_id: self.last_check_id }));
         }
-        if subscription.ack_at.take_if(|ack_at| *ack_at <= now || !frame.is_empty()).is_some() {
+        if subscription.has_pending_ack && (subscription.ack_at <= Some(now) || !frame.is_empty()) {
+            (subscription.has_pending_ack, subscription.ack_at) = (false, Some(now));
             let credit_bytes = std::mem::take(&mut subscription.freed_credit_bytes);
             frame.push(Kind::Ack(Ack { sequence: self.stored_sequence, credit_bytes }));
         }

@@ -290,6 +290,7 @@ impl Session {
 
     /// Queues a request and returns the ID of its [`Event::Response`]. The caller bounds their number and size.
     pub fn send_request(&mut self, kind: request::Kind) -> u64 {
+        self.inbox.has_set_push_token |= matches!(kind, request::Kind::SetPushToken(_));
         self.requests.push(kind)
     }
 

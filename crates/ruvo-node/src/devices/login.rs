@@ -305,6 +305,7 @@ impl DevicesView<'_> {
                 });
             }
             welcome.replaced_incarnations = pending.replaced_incarnations.clone();
+            welcome.ack_interval_ms = if listed_device.push_token.is_some() { 0 } else { super::push::ACK_INTERVAL_MS };
             welcome.mailbox_sequence = listed_device.mailbox.last_sequence();
             accepted_sequence = if is_peek_only { 0 } else { sends.accepted_sequence };
             let keys = shard.read_login_keys(device, incarnation)?;

@@ -16,6 +16,9 @@ use crate::effect::Effect;
 /// A connected device is woken if it has not acknowledged the envelope by then: its app may be suspended, or its network
 /// gone. The SDK acknowledges within 1 s.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The least time between two `Ack`s of a device without a push token. Each costs two packets and a trim on every replica, but an
+/// envelope whose trim misses `checkpoint_delay` is stored. See `journal/cost-per-operation.md`.
+pub const ACK_INTERVAL_MS: u32 = 3_000;
 /// Beyond it, connected devices are presumed to be online.
 const MAX_DEFERRED_COUNT: usize = 1 << 17;
 

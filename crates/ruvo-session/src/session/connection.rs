@@ -507,6 +507,7 @@ impl Session {
             return Err(StopReason::RolledBack { current_incarnation }.into());
         }
         self.outbox.set_send_window(welcome.send_window);
+        self.inbox.ack_interval_ms = welcome.ack_interval_ms.try_into().unwrap_or(u16::MAX);
         // A clone never sees `LoggedIn`, which nevertheless precedes the completions.
         let event_index = self.events.len();
         self.outbox.handle_send_ack(send_state, &mut self.events)?;

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use ruvo_protocol::wire::client_message::Kind as Client;
 use ruvo_protocol::wire::server_message::Kind as Server;
-use ruvo_protocol::wire::{Ack, CaughtUp, CheckMailbox, Cursor, Deliver, Envelope, ResyncRequired, SendAck, Subscribe};
+use ruvo_protocol::wire::{
+    Ack, CaughtUp, CheckMailbox, Cursor, Deliver, Envelope, ResyncRequired, SendAck, SetPushToken, Subscribe, Welcome,
+    request,
+};
 use ruvo_session::{DisconnectReason, Event, ProtocolViolation};
 
-use crate::fixture::{CLUSTER_ID, CREDIT_BYTES, EPOCH, Fixture};
+use crate::fixture::{CLUSTER_ID, CREDIT_BYTES, EPOCH, Fixture, build_welcome};
 
 /// Each envelope costs 32 bytes of credit.
 fn deliver(first_sequence: u64, count: usize) -> Server {
@@ -44,6 +47,30 @@ fn ack_waits_for_its_delay_another_frame_low_credit_or_a_flush() {
     store(&mut fixture, 14, 1);
     fixture.send_operation();
     assert_eq!(fixture.take_messages()[1..], [ack(14, 1)]);
+}
+
+#[test]
+fn ack_waits_for_the_relays_interval_unless_a_push_token_is_set() {
+    let mut fixture = Fixture::new(|credentials| credentials.subscribe = true);
+    fixture.wait_for_connect();
+    fixture.answer_challenge();
+    let Server::Welcome(welcome) = build_welcome(SendAck::default()) else { unreachable!() };
+    fixture.receive(Server::Welcome(Welcome { ack_interval_ms: 3_000, ..welcome }));
+    fixture.receive(Server::CaughtUp(CaughtUp::default()));
+    let measure_ack_delay_s = |fixture: &mut Fixture, sequence| {
+        fixture.receive(deliver(sequence, 1));
+        fixture.session.mark_stored(sequence, fixture.now);
+        let (messages, delay) = fixture.wait_for_frame();
+        assert_eq!(messages, [Client::Ack(Ack { sequence, credit_bytes: 32 })]);
+        delay.as_secs()
+    };
+    assert_eq!([1, 2].map(|sequence| measure_ack_delay_s(&mut fixture, sequence)), [1, 3]);
+    fixture.now += Duration::from_secs(3);
+    assert_eq!(measure_ack_delay_s(&mut fixture, 3), 1);
+
+    let request_id = fixture.session.send_request(request::Kind::SetPushToken(SetPushToken { token: "token".into() }));
+    fixture.session.cancel_request(request_id);
+    assert_eq!(measure_ack_delay_s(&mut fixture, 4), 1);
 }
 
 #[test]
