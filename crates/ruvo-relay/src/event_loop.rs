@@ -70,6 +70,7 @@ impl EventLoop {
                 true => self.node.run_round(&mut self.runtime, now)?,
                 false => self.node.run_replication_round(&mut self.runtime, now)?,
             }
+            self.runtime.transport.set_input_deadline(self.node.find_input_deadline());
             self.runtime.transport.flush();
             if self.is_load_required {
                 return Err(RelayError::LoadRequired);
@@ -91,7 +92,7 @@ impl EventLoop {
             }
             let node_deadline = self.node.poll_timeout();
             let deadline = handover_deadline.map_or(node_deadline, |deadline| deadline.min(node_deadline));
-            self.runtime.transport.poller.input_deadline = self.node.find_input_deadline();
+            self.runtime.transport.poller.pause_end = self.node.find_pause_end();
             let pause_end = self.runtime.transport.end_round(Some(deadline));
             while let Some(result) = self.runtime.jobs.wait_for_result(pause_end) {
                 self.node.acknowledge_job(result, &mut self.runtime, now)?;

@@ -13,6 +13,8 @@ use crate::incarnations::Incarnations;
 use crate::wal_record::{EntryCursor, RecordHeader, ReplicaUpdate};
 
 pub(crate) struct WalWriter {
+    /// Whether the changes of replicas wait for others to share their append.
+    pub is_held: bool,
     wal: Arc<Wal>,
     /// The replicas that have changed since the last append started.
     dirty_shards: Vec<ShardId>,
@@ -35,6 +37,7 @@ struct RunningAppend {
 impl WalWriter {
     pub fn new(wal: Arc<Wal>) -> Self {
         Self {
+            is_held: false,
             wal,
             dirty_shards: Vec::new(),
             dirty_bytes: 0,
@@ -57,6 +60,10 @@ impl WalWriter {
 
     pub fn is_appending(&self) -> bool {
         self.running_append.is_some()
+    }
+
+    pub fn has_held_changes(&self) -> bool {
+        self.is_held && !self.dirty_shards.is_empty()
     }
 
     pub fn unwritten_bytes(&self) -> u64 {
@@ -95,7 +102,7 @@ impl WalWriter {
             return None;
         }
         let incarnations = incarnations.take_dirty_table();
-        if incarnations.is_none() && self.dirty_shards.is_empty() {
+        if incarnations.is_none() && (self.dirty_shards.is_empty() || self.is_held) {
             return None;
         }
         let mut parts = vec![Bytes::new()];

@@ -34,6 +34,16 @@ impl Shard {
         answer: DestinationPosition,
         former_epochs: &[u64],
     ) {
+        // Nearly every answer is for the same range as its destination's previous one.
+        if header.backlog_cost.is_none()
+            && let Some(stored) = self.destination_positions.get_mut(&range.first)
+            && stored.last_hash == Some(range.last)
+        {
+            if self.outbox.has_pending_through(range, header.last_position) {
+                stored.replace_answer(answer, former_epochs, range.last);
+            }
+            return;
+        }
         [Some(range.first), range.last.checked_add(1)]
             .into_iter()
             .flatten()

@@ -305,6 +305,9 @@ impl Outbox {
 
     /// Whether an operation at or below `position` is pending for a recipient in `range`.
     pub(crate) fn has_pending_through(&mut self, range: HashRange, position: u64) -> bool {
+        if let Some(queue) = self.queues.get(&range.first).filter(|queue| queue.last_hash == range.last) {
+            return queue.get_progress() < position;
+        }
         self.align_queues(range);
         self.queues.range(range.first..=range.last).any(|(_, queue)| queue.get_progress() < position)
     }
@@ -484,6 +487,9 @@ impl Outbox {
 
     /// Divides the queues that are partly in `range`.
     fn align_queues(&mut self, range: HashRange) {
+        if self.queues.get(&range.first).is_some_and(|queue| queue.last_hash == range.last) {
+            return;
+        }
         [Some(range.first), range.last.checked_add(1)].into_iter().flatten().for_each(|hash| self.divide_queue(hash));
     }
 

@@ -55,6 +55,10 @@ impl<T: Clone + Default> Partition<T> {
     }
 
     fn divide_ranges(&mut self, range: HashRange) -> RangeInclusive<usize> {
+        let index = self.find_index(range.first);
+        if get_range(&self.first_hashes, index) == range {
+            return index..=index;
+        }
         for boundary in [Some(range.first), range.last.checked_add(1)].into_iter().flatten() {
             let index = self.find_index(boundary);
             if self.first_hashes[index] != boundary {

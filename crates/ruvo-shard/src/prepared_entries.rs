@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use prost::Message;
+use prost::encoding::{DecodeContext, decode_key, skip_field};
 use ruvo_storage::{StorageError, prefetch};
 
 use crate::format::LogEntry;
@@ -27,7 +28,10 @@ impl Shard {
     /// Queues the loads of the records that the entry at `index` reads, which need not be committed. Returns whether all
     /// of them are cached. They stay cached until it is applied, so call it again when a load has completed.
     pub fn prepare_entry(&mut self, index: u64, data: &Bytes) -> Result<bool, StorageError> {
+        // The entry arrived rounds ago, and reading it would miss the CPU's cache at each field.
+        prefetch(&data[..data.len().min(MAX_PREFETCHED_ENTRY_BYTES)]);
         let mut prepared = self.take_prepared_entry(index, data);
+        prefetch(&prepared.entry.commands[..]);
         let mut is_ready = self.are_records_loaded(&prepared.pins);
         if is_ready {
             // What a command reads depends on the state, which may have changed since the last call.
@@ -55,9 +59,6 @@ impl Shard {
         while let Some(replaced) = self.prepared_entries.first_entry().filter(|first| *first.key() < index) {
             replaced.remove();
         }
-        // The entry arrived rounds ago, and reading it would miss the CPU's cache at each field.
-        prefetch(&prepared.entry.commands[..]);
-        prefetch(&data[..data.len().min(MAX_PREFETCHED_ENTRY_BYTES)]);
         self.apply_decoded_entry(prepared.entry)
     }
 
@@ -78,8 +79,20 @@ impl Shard {
 
 /// Every replica ignores a malformed entry alike.
 fn decode_entry(data: Bytes) -> LogEntry {
-    LogEntry::decode(data).unwrap_or_else(|error| {
+    // A decoded command has hundreds of bytes, so growing their list would copy more than the entry's size.
+    let mut entry = LogEntry { commands: Vec::with_capacity(count_fields(&data)), ..LogEntry::default() };
+    if let Err(error) = entry.merge(data) {
         tracing::error!(%error, "ignoring a malformed log entry");
-        LogEntry::default()
-    })
+        return LogEntry::default();
+    }
+    entry
+}
+
+/// Counts the fields of an encoded message, up to the first malformed one.
+fn count_fields(mut encoded: &[u8]) -> usize {
+    let skip_next_field = || {
+        let (tag, wire_type) = Some(&mut encoded).filter(|it| !it.is_empty()).and_then(|it| decode_key(it).ok())?;
+        skip_field(wire_type, tag, &mut encoded, DecodeContext::default()).ok()
+    };
+    std::iter::from_fn(skip_next_field).count()
 }

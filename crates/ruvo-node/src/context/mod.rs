@@ -4,6 +4,7 @@ mod cluster_clock;
 mod counters;
 mod output;
 mod recovery_header;
+mod shared_clock;
 mod stages;
 
 use rand_chacha::ChaCha12Rng;

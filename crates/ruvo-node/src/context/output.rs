@@ -11,6 +11,7 @@ use ruvo_protocol::wire::{HistoryPosition, ServerMessage, server_message};
 use ruvo_shard::EnvelopeView;
 
 use super::recovery_header::RecoveryHeader;
+use super::shared_clock::SharedClock;
 use crate::effect::{ConnectionId, Effect};
 use crate::peer_wire::{PeerFrame, PeerMessage, peer_message};
 
@@ -38,6 +39,7 @@ pub struct Output {
     /// Whether version 0.1.0 has run on the disk since it got that ID. Every peer frame has it.
     pub was_downgraded: bool,
     pub recovery_header: RecoveryHeader,
+    pub shared_clock: SharedClock,
     /// Whether another process runs as this node. This one then sends nothing, since each new link would close the other's.
     pub is_replaced: bool,
     pub effects: VecDeque<Effect>,
@@ -64,7 +66,7 @@ struct PeerFrameBuffer {
 }
 
 impl Output {
-    pub fn new(node_id: NodeId) -> Self {
+    pub fn new(node_id: NodeId, now: Instant) -> Self {
         let (effects, local_messages, peer_frames, batch_deadline, device_frame, envelopes) = Default::default();
         Self {
             node_id,
@@ -72,6 +74,7 @@ impl Output {
             was_downgraded: false,
             is_replaced: false,
             recovery_header: RecoveryHeader::default(),
+            shared_clock: SharedClock::new(now),
             effects,
             local_messages,
             peer_frames,
@@ -119,7 +122,8 @@ impl Output {
     /// Sends the peers' frames that are due, ahead of the device frames of this round, since other nodes wait for them.
     pub fn finish_peer_frames(&mut self, now: Instant) {
         let is_batch_due = self.batch_deadline.take_if(|deadline| *deadline <= now).is_some();
-        for (node_id, buffer) in self.peer_frames.extract_if(.., |_, buffer| is_batch_due || buffer.is_urgent) {
+        for (node_id, mut buffer) in self.peer_frames.extract_if(.., |_, buffer| is_batch_due || buffer.is_urgent) {
+            buffer.frame.shared_time_us = self.shared_clock.read_time(now).as_micros() as u64;
             self.effects.push_back(Effect::SendToPeer { node_id, frame: buffer.frame.encode_to_vec().into() });
         }
     }
@@ -189,7 +193,7 @@ mod tests {
             header: "header".into(),
             ..Envelope::default()
         };
-        let mut output = Output::new(NodeId(0));
+        let mut output = Output::new(NodeId(0), Instant::now());
         output.write_envelope((&envelope).into());
         output.write_envelope((&envelope).into());
         let position = Some(HistoryPosition { branch_id: 7, index: 300 });

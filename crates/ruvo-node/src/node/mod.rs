@@ -42,6 +42,10 @@ pub struct Node {
     failure: Option<StorageError>,
     /// Whether a peer's message, a job's result or an event since the last full round has concerned more than replication.
     needs_full_round: bool,
+    /// The end of the last round's pause. See [`Self::find_pause_end`].
+    pause_end: Instant,
+    /// Whether the last round has left changes for a WAL append at `pause_end`.
+    has_held_append: bool,
     next_tick_at: Instant,
     /// When timers last ran.
     last_timeout_at: Instant,
@@ -78,7 +82,8 @@ impl Node {
         let mut replication =
             Replication::open(cluster_id, node_id, storage.clone(), replication_options, now, rng.random())?;
         replication.set_state_loader(preload_state);
-        let (cluster_clock, output, counters) = (ClusterClock::new(now), Output::new(node_id), Counters::default());
+        let (cluster_clock, output, counters) =
+            (ClusterClock::new(now), Output::new(node_id, now.instant), Counters::default());
         let stages = Default::default();
         let mut context =
             Context { node_id, options, now, cluster_map, cluster_clock, replication, rng, output, counters, stages };
@@ -93,6 +98,8 @@ impl Node {
             context,
             failure: None,
             needs_full_round: true,
+            pause_end: now.instant,
+            has_held_append: false,
             next_tick_at: now.instant,
             last_timeout_at: now.instant,
             shard_events: Vec::new(),

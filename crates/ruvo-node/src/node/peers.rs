@@ -66,6 +66,7 @@ impl Node {
             Ok(_) => return,
             Err(error) => return tracing::warn!(%node_id, %error, "ignoring a malformed peer frame"),
         };
+        self.context.output.shared_clock.observe_reading(frame.shared_time_us, now.instant);
         for kind in frame.messages.into_iter().filter_map(|message| message.kind) {
             match kind {
                 // The sender joined after this node's map, so it has a newer one.

@@ -15,6 +15,7 @@ impl Node {
     /// Completes the round whose inputs the node has just handled, and passes its effects to `runtime`. After an error the
     /// process must exit.
     pub fn run_round(&mut self, runtime: &mut impl Runtime, now: Now) -> Result<(), NodeError> {
+        self.begin_round(now);
         // After the inputs, so that a stall of this process is not taken for the silence of a peer.
         if self.poll_timeout() <= now.instant {
             self.record_timer_delay(now);
@@ -27,7 +28,21 @@ impl Node {
         self.finish_round(runtime, now)
     }
 
+    fn begin_round(&mut self, now: Now) {
+        let interval = self.shards.commit_interval_mut();
+        interval.begin_round(self.context.output.shared_clock.read_time(now.instant), now.instant);
+        self.context.replication.set_append_held(interval.find_append_time().is_some_and(|time| now.instant < time));
+    }
+
     fn finish_round(&mut self, runtime: &mut impl Runtime, now: Now) -> Result<(), NodeError> {
+        let interval = self.shards.commit_interval_mut();
+        interval.end_round();
+        let had_held_append = std::mem::replace(&mut self.has_held_append, self.context.replication.has_held_append());
+        self.pause_end = match interval.find_append_time() {
+            Some(append_time) if self.has_held_append => append_time,
+            _ if had_held_append => now.instant + interval.compute_answer_wait(),
+            _ => now.instant,
+        };
         self.execute_effects(runtime);
         // These writes are half of a round, and the WAL append usually completes during them.
         while runtime.write_to_devices() {
@@ -41,6 +56,7 @@ impl Node {
     /// Replaces [`Self::run_round`] if the only inputs were peers' frames and jobs' results. Most such rounds only store or
     /// acknowledge a leader's entries, so it skips the other steps unless an input or an event needs them.
     pub fn run_replication_round(&mut self, runtime: &mut impl Runtime, now: Now) -> Result<(), NodeError> {
+        self.begin_round(now);
         if !self.needs_full_round && self.poll_timeout() > now.instant {
             self.begin_flush(now)?;
             self.handle_replication_events()?;
@@ -140,7 +156,19 @@ impl Node {
             || self.control.is_reconciliation_due(&self.context.cluster_map)
             || self.shards.can_start_read_check()
             || !self.context.output.local_messages.is_empty();
-        if has_work { self.context.now.instant } else { self.find_timer_deadline() }
+        if has_work {
+            self.context.now.instant
+        } else if self.context.replication.has_held_append() && self.has_held_append {
+            self.find_timer_deadline().min(self.pause_end)
+        } else {
+            self.find_timer_deadline()
+        }
+    }
+
+    /// Returns until when no input needs a round, since the frames of several replication peers are about to arrive. Results of
+    /// jobs go to [`Self::acknowledge_job`] meanwhile, and [`Self::poll_timeout`] still applies.
+    pub fn find_pause_end(&self) -> Instant {
+        if self.context.output.has_recent_bulk_frame() { self.context.now.instant } else { self.pause_end }
     }
 
     /// Returns until when only a job's result or a replication peer's frame needs a round. Other input mostly waits for the

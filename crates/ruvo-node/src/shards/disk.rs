@@ -143,11 +143,11 @@ impl ShardsView<'_> {
 
     /// Returns what remains of an entry if the shard's disks are full. A request is refused, and the senders of the other
     /// removed commands repeat them.
-    pub(super) fn remove_unstorable_commands(&mut self, shard_id: ShardId, commands: Bytes) -> Option<Bytes> {
+    pub(super) fn remove_unstorable_commands(&mut self, shard_id: ShardId, commands: Vec<u8>) -> Option<Vec<u8>> {
         if self.state.get_shard_disk_level(shard_id, self.context) != DiskLevel::Full {
             return Some(commands);
         }
-        let mut entry = LogEntry::decode(commands).ok()?;
+        let mut entry = LogEntry::decode(Bytes::from(commands)).ok()?;
         entry.commands.retain(|command| match &command.kind {
             Some(command::Kind::AcceptSend(_) | command::Kind::ApplyForward(_)) => false,
             &Some(command::Kind::Request(ShardRequest {
@@ -168,7 +168,7 @@ impl ShardsView<'_> {
             _ => true,
         });
         let has_effect = |command: &Command| !matches!(command.kind, Some(command::Kind::RequireFeatureVersion(_)));
-        entry.commands.iter().any(has_effect).then(|| entry.encode_to_vec().into())
+        entry.commands.iter().any(has_effect).then(|| entry.encode_to_vec())
     }
 }
 

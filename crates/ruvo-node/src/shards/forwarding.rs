@@ -237,7 +237,8 @@ impl ShardsView<'_> {
         {
             let header = batch.header.unwrap_or_default();
             stream.sent_position = header.last_position;
-            if header.branch_id != 0 {
+            // A later feature version proves that every node knows branches.
+            if header.branch_id != 0 && self.context.cluster_map.feature_version <= BRANCH_FEATURE_VERSION {
                 self.state.submissions.submit(
                     destination,
                     command::Kind::RequireFeatureVersion(BRANCH_FEATURE_VERSION),

@@ -64,8 +64,8 @@ impl LogWriter {
 }
 
 impl ShardsView<'_> {
-    /// Proposes `commands` to a shard that this node leads, after the branch of its term.
-    pub(super) fn propose_commands(&mut self, shard_id: ShardId, commands: Bytes) -> Result<(), ProposeError> {
+    /// Proposes a copy of `commands` to a shard that this node leads, after the branch of its term.
+    pub(super) fn propose_commands(&mut self, shard_id: ShardId, commands: &[u8]) -> Result<(), ProposeError> {
         self.start_branch(shard_id)?;
         let branch_ids = Vec::from_iter(self.state.replicas[&shard_id].log_writer.own_branch.map(|(_, id)| id));
         self.context.replication.propose(shard_id, append_branch_ids(commands, branch_ids))?;
@@ -141,7 +141,7 @@ impl ShardsView<'_> {
         // younger than the reading, and they would expire early.
         let entry = encode_entry(requirement.into_iter().chain([command::Kind::AdvanceClock(reading)]));
         let branch_ids = shard.list_branch_ids().take(COMPARED_BRANCH_COUNT).collect();
-        self.context.replication.propose(shard_id, append_branch_ids(entry, branch_ids))?;
+        self.context.replication.propose(shard_id, append_branch_ids(&entry, branch_ids))?;
         writer.logged_retention = Some((retention, is_ignored));
         writer.next_period_end_at = now + MIN_TIME_ENTRY_INTERVAL;
         writer.next_time_entry_at =
@@ -156,9 +156,10 @@ pub fn encode_entry(kinds: impl IntoIterator<Item = command::Kind>) -> Bytes {
 }
 
 /// Adds `branch_ids` to the encoded `entry`, unless it would then exceed [`MAX_ENTRY_BYTES`].
-fn append_branch_ids(entry: Bytes, branch_ids: Vec<u64>) -> Bytes {
+fn append_branch_ids(entry: &[u8], branch_ids: Vec<u64>) -> Bytes {
     let suffix = LogEntry { commands: Vec::new(), branch_ids }.encode_to_vec();
-    if entry.len() + suffix.len() > MAX_ENTRY_BYTES { entry } else { [&entry[..], &suffix].concat().into() }
+    let suffix = if entry.len() + suffix.len() > MAX_ENTRY_BYTES { &[][..] } else { &suffix };
+    [entry, suffix].concat().into()
 }
 
 #[cfg(test)]

@@ -184,7 +184,7 @@ mod tests {
         let follower = nodes.iter_mut().map(Node::shards).find(|it| !it.state.replicas[&shard_id].is_leader).unwrap();
         follower.state.get_shard_mut(shard_id).apply_entry(encode_entry([command::Kind::StartBranch(7)])).unwrap();
         let mut leader = nodes.iter_mut().map(Node::shards).find(|it| it.state.replicas[&shard_id].is_leader).unwrap();
-        leader.propose_commands(shard_id, encode_entry([command::Kind::RequireFeatureVersion(1)])).unwrap();
+        leader.propose_commands(shard_id, &encode_entry([command::Kind::RequireFeatureVersion(1)])).unwrap();
         run_nodes(&mut nodes, &mut now);
 
         let expected_position = nodes[0].shards().state.replicas[&shard_id].shard.history_position();

@@ -23,6 +23,8 @@ const ENTRY_BYTES: usize = 512 << 10;
 const MAX_QUEUE_BYTES: usize = 32 << 20;
 /// The buffers that are kept for later batches.
 const MAX_SPARE_BUFFER_COUNT: usize = 8;
+/// A batch moves to such a buffer above this size. Most batches for other nodes are one forward, and stay below it.
+const SMALL_BATCH_BYTES: usize = 2 << 10;
 /// The time after which a batch that Raft refused is proposed again.
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(2);
 
@@ -35,8 +37,6 @@ pub struct Submissions {
 }
 
 struct Queue {
-    /// Batches that Raft refused, which precede `batches`.
-    refused_batches: VecDeque<Bytes>,
     /// Encoded log entries.
     batches: VecDeque<Vec<u8>>,
     total_bytes: usize,
@@ -79,39 +79,35 @@ impl Submissions {
     }
 
     fn reserve(&mut self, key: RouteKey, size: usize, deadline: Instant) -> Option<&mut Vec<u8>> {
-        let queue = self.queues.entry(key).or_insert_with(|| Queue {
-            refused_batches: VecDeque::new(),
-            batches: VecDeque::new(),
-            total_bytes: 0,
-            deadline,
-        });
+        let queue =
+            self.queues.entry(key).or_insert_with(|| Queue { batches: VecDeque::new(), total_bytes: 0, deadline });
         if size == 0 || queue.total_bytes >= MAX_QUEUE_BYTES {
             return None;
         }
         queue.deadline = queue.deadline.min(deadline);
         queue.total_bytes += size;
         if queue.batches.back().is_none_or(|batch| batch.len() + size > ENTRY_BYTES) {
-            queue.batches.push_back(self.spare_buffers.pop().unwrap_or_default());
+            queue.batches.push_back(Vec::new());
         }
         let batch = queue.batches.back_mut()?;
+        if batch.capacity() <= SMALL_BATCH_BYTES
+            && batch.len() + size > SMALL_BATCH_BYTES
+            && let Some(mut buffer) = self.spare_buffers.pop()
+        {
+            buffer.extend_from_slice(batch);
+            *batch = buffer;
+        }
         batch.reserve(size);
         Some(batch)
     }
-}
 
-impl Queue {
-    fn pop_batch(&mut self, spare_buffers: &mut Vec<Vec<u8>>) -> Option<Bytes> {
-        let batch = self.refused_batches.pop_front().or_else(|| {
-            let mut buffer = self.batches.pop_front()?;
-            let batch = Bytes::copy_from_slice(&buffer);
-            if spare_buffers.len() < MAX_SPARE_BUFFER_COUNT && buffer.capacity() <= ENTRY_BYTES {
-                buffer.clear();
-                spare_buffers.push(buffer);
-            }
-            Some(batch)
-        })?;
-        self.total_bytes -= batch.len();
-        Some(batch)
+    fn recycle_buffer(&mut self, mut buffer: Vec<u8>) {
+        if self.spare_buffers.len() < MAX_SPARE_BUFFER_COUNT
+            && (SMALL_BATCH_BYTES + 1..=ENTRY_BYTES).contains(&buffer.capacity())
+        {
+            buffer.clear();
+            self.spare_buffers.push(buffer);
+        }
     }
 }
 
@@ -128,6 +124,10 @@ impl Shards {
     /// Returns the time before which no command is proposed, unless a queue exceeds one entry.
     pub fn find_next_commit_time(&self) -> Instant {
         self.submissions.commit_interval.find_next_commit_time()
+    }
+
+    pub fn commit_interval_mut(&mut self) -> &mut CommitInterval {
+        &mut self.submissions.commit_interval
     }
 
     /// Counts a send that a led shard has accepted.
@@ -181,19 +181,22 @@ impl ShardsView<'_> {
 
     /// Returns whether the queue is now empty.
     fn flush_queue(&mut self, key: RouteKey, led_shard: Option<ShardId>, queue: &mut Queue) -> bool {
-        while let Some(commands) = queue.pop_batch(&mut self.state.submissions.spare_buffers) {
+        while let Some(commands) = queue.batches.pop_front() {
+            queue.total_bytes -= commands.len();
             let Some(shard_id) = led_shard else {
-                let submit = peer_message::Kind::Submit(Submit { first_hash: key.0, commands });
-                self.send_to_leader(key, submit);
+                let submit = Submit { first_hash: key.0, commands: Bytes::copy_from_slice(&commands) };
+                self.state.submissions.recycle_buffer(commands);
+                self.send_to_leader(key, peer_message::Kind::Submit(submit));
                 continue;
             };
             let Some(commands) = self.remove_unstorable_commands(shard_id, commands) else { continue };
-            if let Err(ProposeError::Overloaded) = self.propose_commands(shard_id, commands.clone()) {
+            if let Err(ProposeError::Overloaded) = self.propose_commands(shard_id, &commands) {
                 queue.total_bytes += commands.len();
-                queue.refused_batches.push_front(commands);
+                queue.batches.push_front(commands);
                 queue.deadline = self.context.now.instant + PROPOSAL_RETRY_DELAY;
                 return false;
             }
+            self.state.submissions.recycle_buffer(commands);
         }
         true
     }

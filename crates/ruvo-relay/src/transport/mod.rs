@@ -67,6 +67,12 @@ impl Transport {
         self.counters.load()
     }
 
+    /// Lets input wait until `deadline`, unless it is from a persistent peer. Call it before [`Self::flush`].
+    pub fn set_input_deadline(&mut self, deadline: Instant) {
+        self.poller.input_deadline = deadline;
+        self.devices.set_input_deadline(deadline);
+    }
+
     /// Returns the time until which [`Self::receive`] with `deadline` lets input accumulate.
     pub fn end_round(&mut self, deadline: Option<Instant>) -> Instant {
         self.poller.end_round(self.find_deadline(deadline), Instant::now())

@@ -30,6 +30,8 @@ pub struct Poller {
     pacer: RoundPacer,
     /// Until this time, only urgent sockets and channels end [`Self::wait`].
     pub input_deadline: Instant,
+    /// Until this time, only its `deadline` ends [`Self::wait`].
+    pub pause_end: Instant,
 }
 
 /// Wakes a [`Poller`], with a system call only if it is waiting.
@@ -61,6 +63,7 @@ impl Poller {
             notifier,
             pacer: RoundPacer::new(max_flush_interval, Instant::now()),
             input_deadline: Instant::now(),
+            pause_end: Instant::now(),
         })
     }
 
@@ -87,7 +90,7 @@ impl Poller {
 
     /// Returns the end of the pause with which [`Self::wait`] begins. The time after the first call counts as idle.
     pub fn end_round(&mut self, deadline: Option<Instant>, now: Instant) -> Instant {
-        deadline.into_iter().fold(self.pacer.end_round(now), Instant::min)
+        deadline.into_iter().fold(self.pacer.end_round(now).max(self.pause_end), Instant::min)
     }
 
     /// Waits for an event, a message or `deadline`, and returns the start time of the new round. Under load, the

@@ -433,6 +433,16 @@ impl Replication {
         context.run_job(append);
     }
 
+    /// While `is_held`, changes start no WAL append, so that those of later rounds share it.
+    pub fn set_append_held(&mut self, is_held: bool) {
+        self.context.wal_writer.is_held = is_held;
+    }
+
+    /// Whether changes wait because of [`Self::set_append_held`].
+    pub fn has_held_append(&self) -> bool {
+        self.context.wal_writer.has_held_changes()
+    }
+
     /// Sends one message to each peer that has any. [`Self::flush`] includes this.
     pub fn send_messages(&mut self, now: Now) {
         let Self { replicas, context, .. } = self;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use ruvo_node::ConnectionId;
@@ -22,6 +22,8 @@ const MAX_QUEUED_COMMAND_BYTES: usize = 16 << 20;
 const QUEUE_ITEM_BYTES: usize = 64;
 /// How often a thread checks a full queue again.
 const FULL_QUEUE_RETRY_DELAY: Duration = Duration::from_millis(1);
+/// An I/O thread resumes reading this long before the node's thread does, so that its input is part of the next commit.
+const INPUT_LEAD_TIME: Duration = Duration::from_micros(1_500);
 
 /// The node thread's handle to an I/O thread.
 pub struct IoThread {
@@ -30,6 +32,7 @@ pub struct IoThread {
     flush_times: VecDeque<Instant>,
     command_sender: WakingSender<CommandBatch>,
     event_receiver: mpsc::Receiver<EventBatch>,
+    input_deadline: Arc<Mutex<Instant>>,
     queue_sizes: Arc<QueueSizes>,
 }
 
@@ -58,6 +61,7 @@ struct IoLoop {
     server: DeviceServer,
     command_receiver: mpsc::Receiver<CommandBatch>,
     event_sender: WakingSender<EventBatch>,
+    input_deadline: Arc<Mutex<Instant>>,
     queue_sizes: Arc<QueueSizes>,
 }
 
@@ -73,15 +77,29 @@ impl IoThread {
         let (command_sender, command_receiver) = poller.create_channel();
         let (event_sender, event_receiver) = node_poller.create_input_channel();
         let queue_sizes = Arc::<QueueSizes>::default();
-        let mut io_loop = IoLoop { poller, server, command_receiver, event_sender, queue_sizes: queue_sizes.clone() };
+        let input_deadline = Arc::new(Mutex::new(Instant::now()));
+        let mut io_loop = IoLoop {
+            poller,
+            server,
+            command_receiver,
+            event_sender,
+            input_deadline: input_deadline.clone(),
+            queue_sizes: queue_sizes.clone(),
+        };
         spawn_thread(&format!("io-{server_index}"), move || while io_loop.run_round() {})?;
         Ok(Self {
             batch: CommandBatch::default(),
             flush_times: VecDeque::new(),
             command_sender,
             event_receiver,
+            input_deadline,
             queue_sizes,
         })
+    }
+
+    /// Until shortly before the node's `deadline` for input, only commands wake the thread. It then reads its sockets too.
+    pub fn set_input_deadline(&self, deadline: Instant) {
+        *self.input_deadline.lock().expect("no holder of the lock panics") = deadline - INPUT_LEAD_TIME;
     }
 
     pub fn add_socket(&mut self, accepted: AcceptedSocket) {
@@ -136,6 +154,7 @@ impl IoThread {
 impl IoLoop {
     /// Returns false once the node's thread has dropped its handle.
     fn run_round(&mut self) -> bool {
+        self.poller.input_deadline = *self.input_deadline.lock().expect("no holder of the lock panics");
         let now = self.poller.wait(self.server.deadline()).expect("epoll_wait succeeds on a valid instance");
         self.poller.events().for_each(|event| self.server.prefetch_connection(event.token()));
         self.poller.events().for_each(|event| self.server.record_event(event));
@@ -180,8 +199,8 @@ mod tests {
     fn oldest_flush_time_follows_the_completed_batches() {
         let (command_sender, _command_receiver) = Poller::new(Duration::ZERO).unwrap().create_channel();
         let (batch, flush_times, queue_sizes) = Default::default();
-        let mut thread =
-            IoThread { batch, flush_times, command_sender, event_receiver: mpsc::channel().1, queue_sizes };
+        let (event_receiver, input_deadline) = (mpsc::channel().1, Arc::new(Mutex::new(Instant::now())));
+        let mut thread = IoThread { batch, flush_times, command_sender, event_receiver, input_deadline, queue_sizes };
         for _ in 0..2 {
             let flush_intervals = [0, 1, 2].map(|number| {
                 let started_at = Instant::now();

@@ -209,6 +209,13 @@ impl Devices {
         }
     }
 
+    /// Passes [`Poller::input_deadline`] on to the I/O threads.
+    pub fn set_input_deadline(&self, deadline: Instant) {
+        if let Servers::Threads { threads, .. } = &self.servers {
+            threads.iter().for_each(|thread| thread.set_input_deadline(deadline));
+        }
+    }
+
     /// Returns for how long the oldest unwritten output of a [`Self::flush`] has waited for its I/O thread.
     pub fn measure_write_lag(&self) -> Duration {
         let Servers::Threads { threads, .. } = &self.servers else { return Duration::ZERO };

@@ -40,6 +40,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const SUSPENSION_TIMEOUT_FACTOR: u32 = 15;
 /// The least time between two scans of the links for expired deadlines.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(10);
+/// How long the TCP acknowledgement of an answer waits for the next request to carry it. Linux waits for at least 40 ms.
+const TCP_ACK_DELAY: Duration = Duration::from_millis(25);
 
 /// What happened with a peer.
 #[derive(Debug, PartialEq, Eq)]
@@ -90,6 +92,8 @@ pub struct Peers {
     unidentified_links: VecDeque<usize>,
     /// The links that may have something to read or write, each with `is_active` set.
     active_links: Vec<usize>,
+    /// The links that were opened on demand and have received an answer, each with its time, oldest first.
+    answered_links: VecDeque<(Instant, usize)>,
     /// No deadline of a link or a peer precedes it.
     scan_time: Option<Instant>,
     now: Instant,
@@ -128,6 +132,7 @@ impl Peers {
             links: Slab::new(),
             unidentified_links: VecDeque::new(),
             active_links: Vec::new(),
+            answered_links: VecDeque::new(),
             scan_time: None,
             now: Instant::now(),
             buffers: ReadBuffers::default(),
@@ -188,10 +193,23 @@ impl Peers {
             }
         }
         self.open_links();
+        self.prepare_idle_links();
         if self.scan_time.take_if(|scan_time| *scan_time <= now).is_some() {
             self.scan_deadlines();
         }
         events.append(&mut self.events);
+    }
+
+    /// It needs no timer: if no round comes in time, the kernel sends the acknowledgement, and a tick follows.
+    fn prepare_idle_links(&mut self) {
+        while let Some((answered_at, link_index)) =
+            self.answered_links.pop_front_if(|&mut (answered_at, _)| answered_at + TCP_ACK_DELAY <= self.now)
+        {
+            if let Some(link) = self.links.get(link_index).filter(|link| link.last_use_time <= answered_at) {
+                // A socket that cannot take the options has failed, which its next event reports.
+                _ = link.prepare_next_request();
+            }
+        }
     }
 
     /// Returns the peers from which a large frame is arriving slowly, and has made progress since the last call.
@@ -285,6 +303,7 @@ impl Peers {
             let is_urgent = peer.is_some() && !is_on_demand;
             let mut empty_queue = FrameQueue::default();
             let queue = peer.map_or(&mut empty_queue, |peer| &mut peer.queue);
+            let has_only_read = queue.is_empty();
             let result = link.flush(queue, &mut self.write_buffers, &self.settings.counters.peer_write_count);
             // A socket that is writable would be reported again for input that the other epoll instance has reported.
             let interest = match link.stream.is_writable() {
@@ -300,8 +319,9 @@ impl Peers {
             self.scan_time = find_earliest([self.scan_time, link.deadline()]);
             match result {
                 Ok(has_more_output) if has_more_output || link.stream.is_readable() => self.activate_link(link_index),
-                // A socket that cannot take the options has failed, which its next event reports.
-                Ok(_) if is_on_demand => drop(link.prepare_next_request()),
+                Ok(_) if is_on_demand && has_only_read && link.deadline().is_none() => {
+                    self.answered_links.push_back((self.now, link_index));
+                }
                 Ok(_) => {}
                 Err(error) => self.close_link(link_index, &error.into()),
             }
