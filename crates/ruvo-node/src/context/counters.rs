@@ -48,6 +48,12 @@ pub struct Counters {
     /// Records that the event loop read from the store itself, because nothing had named them in advance.
     #[serde(default)]
     pub blocking_read_count: u64,
+    /// Requests of devices. A batch counts once.
+    #[serde(default)]
+    pub request_count: u64,
+    /// The size of all frames from devices.
+    #[serde(default)]
+    pub received_device_bytes: u64,
     /// Sends and requests that were refused for a rate limit.
     pub rate_limited_count: u64,
     /// Envelopes written to devices.

@@ -310,6 +310,7 @@ impl DevicesView<'_> {
     fn dispatch_frame(&mut self, connection_id: ConnectionId, frame: Bytes) -> Result<(), MessageError> {
         let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
         connection.last_frame_at = self.context.now.instant;
+        self.context.counters.received_device_bytes += frame.len() as u64;
         let frame = ruvo_protocol::decode_client_frame(frame)?;
         for message in frame.messages {
             let Some(connection) = self.state.connections.by_id.get(&connection_id) else { break };
@@ -329,7 +330,10 @@ impl DevicesView<'_> {
                 (Some(Kind::Standby(standby)), _) => {
                     self.set_primary_node(connection_id, NodeId(standby.primary_node_id))?
                 }
-                (Some(Kind::Request(request)), _) => self.handle_request(connection_id, request)?,
+                (Some(Kind::Request(request)), _) => {
+                    self.context.counters.request_count += 1;
+                    self.handle_request(connection_id, request)?
+                }
                 (_, None) => return Err(Error::new(ErrorCode::Unauthenticated, "the message needs a login").into()),
                 (_, Some(true)) => {
                     return Err(Error::new(ErrorCode::PermissionDenied, "this login only makes requests").into());

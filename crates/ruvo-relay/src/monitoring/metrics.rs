@@ -142,6 +142,8 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
         ("blocking_reads", "Records that the event loop had to read from the store itself", node.blocking_read_count),
         ("merges", "Merges of runs, and steps of the migration from chunks", node.merge_count),
         ("apply_pauses", "Times that applying paused because the store was behind", node.apply_pause_count),
+        ("requests", "Requests of devices, with a batch as one", node.request_count),
+        ("received_device_bytes", "Bytes in the frames from devices", node.received_device_bytes),
         ("rate_limited", "Sends and requests that were refused for a rate limit", node.rate_limited_count),
         ("delivered_envelopes", "Envelopes written to devices", node.delivered_envelope_count),
         ("resyncs_required", "ResyncRequired messages", node.resync_required_count),
