@@ -21,7 +21,7 @@ an old device with expired envelopes or a restored store.
 Every operation that reaches one device of an account reaches the others, or leaves them a gap or a hole. So the call now fails exactly while the
 caller has one that the device has not answered since it opened. One peek finds an expiry that the caller has not noticed. Only then, or with a gap, does
 the call read the mailbox, and it answers no request of the account meanwhile, since the device may be a thief's. The cost: a device with a gap needs
-`--force` to revoke a lost phone.
+`--force` to revoke a lost phone. Eight tests and the reproduction `expired-own-conversation-has-no-gap` did that, and now force it.
 
 Both checks run inside the device list's compare-and-set loop. Two copies that revoked themselves at once had each counted on the other.
 

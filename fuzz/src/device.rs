@@ -11,9 +11,10 @@ use ruvo_client::{LinkCode, RecoveryKey};
 use ruvo_history::testing::TestDevice;
 use ruvo_history::{Attachment, Content, Operation, SyncCursor, SyncFilter, SyncRequest, VersionVector};
 use ruvo_protocol::wire::{
-    DeviceHeader, DeviceListChange, DeviceListEntry, GetDeviceList, Recipient, SignUpClaims, SignUpToken, request,
+    ClaimPrekeys, DeviceHeader, DeviceListChange, DeviceListEntry, GetDeviceList, Recipient, RecipientListName, Send,
+    SignUpClaims, SignUpToken, request,
 };
-use ruvo_protocol::{DeviceIndex, DeviceList};
+use ruvo_protocol::{DeviceIndex, DeviceList, RecipientList};
 use ruvo_session::test_identity::TestAccount;
 use ruvo_session::{Action, Credentials, Event, Session, SessionConfig, SessionOptions};
 
@@ -59,11 +60,25 @@ pub fn queue_traffic(session: &mut Session) {
         explicit_devices: false,
         ..Recipient::default()
     };
-    for body in ["first", "second"] {
-        let _ = session.send_operation(ACCOUNTS.iter().map(build_recipient).collect(), body.into());
+    // The first send stores its recipients, and the second names them.
+    let name = RecipientListName { slot: 1, list_id: 1 };
+    let mut recipients: Vec<_> = ACCOUNTS.iter().map(build_recipient).collect();
+    recipients.sort_by(|left, right| left.account_id.cmp(&right.account_id));
+    let first_send =
+        Send { stored_list: Some(Box::new(name)), ..session.build_send(recipients.clone(), "first".into()) };
+    let list = RecipientList::from_send(&first_send);
+    let _ = session.queue_send(first_send);
+    recipients[0].headers.clear();
+    let second_send = session.build_send(recipients, "second".into());
+    let _ = session.queue_send(list.compress_send(name, &second_send).0);
+    // These form a batch.
+    for account_id in ACCOUNTS.iter().map(|account| account.account_id().to_bytes()) {
+        session.send_request(request::Kind::GetDeviceList(GetDeviceList {
+            account_id: account_id.clone(),
+            known_version: 0,
+        }));
+        session.send_request(request::Kind::ClaimPrekeys(ClaimPrekeys { account_id, device_indexes: vec![1] }));
     }
-    let account_id = ACCOUNTS[2].account_id().to_bytes();
-    session.send_request(request::Kind::GetDeviceList(GetDeviceList { account_id, known_version: 0 }));
 }
 
 /// Handles the session's timers and events as a caller must, and returns the frames that it transmits.

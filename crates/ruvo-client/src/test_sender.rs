@@ -9,7 +9,7 @@ use ruvo_protocol::wire::{DeviceListChange, DeviceListEntry, Envelope};
 use vodozemac::megolm::{GroupSession, SessionConfig};
 
 use crate::crypto::identity::Identity;
-use crate::crypto::olm::OlmChannel;
+use crate::crypto::olm::{OlmChannel, start_session};
 use crate::device::tests::ScriptedDevice;
 use crate::store::Store;
 use crate::store::tests::create_store;
@@ -50,7 +50,9 @@ impl TestSender {
             device.store_device_list(sender.history.account_id(), 0, &sender.list_entries).unwrap();
         }
         let (peer_keys, prekey) = (device.identity().public_keys(), device.identity().sign_fallback_key());
-        assert!(sender.open_channel().create_session(&sender.keys, &peer_keys, &prekey).unwrap());
+        assert!(
+            sender.open_channel().add_session(&sender.keys, start_session(&sender.keys, &peer_keys, &prekey)).unwrap()
+        );
         sender.rotate_key();
         sender
     }

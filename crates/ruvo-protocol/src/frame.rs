@@ -8,8 +8,10 @@ use crate::limits::MAX_FRAME_MESSAGE_COUNT;
 use crate::wire::{ClientFrame, Error, ErrorCode};
 
 /// The nested messages of a `ClientFrame` that can repeat.
-const CLIENT_FRAME: Schema = Schema(&[(1, Schema(&[(1, SEND), (3, LOGIN), (6, REQUEST)]))]);
-const SEND: Schema = Schema(&[(4, Schema(&[(3, Schema::LEAF)]))]);
+const CLIENT_FRAME: Schema =
+    Schema(&[(1, Schema(&[(1, SEND), (3, LOGIN), (6, REQUEST), (9, Schema(&[(1, REQUEST)]))]))]);
+const SEND: Schema = Schema(&[(4, RECIPIENT), (10, Schema(&[(4, RECIPIENT)]))]);
+const RECIPIENT: Schema = Schema(&[(3, Schema::LEAF)]);
 const LOGIN: Schema = Schema(&[(8, Schema(&[(4, Schema::LEAF)]))]);
 const REQUEST: Schema = Schema(&[(4, Schema(&[(2, Schema::LEAF)]))]);
 

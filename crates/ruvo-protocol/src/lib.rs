@@ -11,6 +11,7 @@ mod group;
 mod ids;
 pub mod limits;
 mod object;
+mod recipient_list;
 mod schema;
 mod signatures;
 mod time;
@@ -32,6 +33,7 @@ pub use ids::{
     AccountId, ClusterId, DeviceAddress, DeviceId, DeviceIndex, HashRange, IdError, NodeId, ShardId, derive_trace_id,
 };
 pub use object::{ChunkName, OBJECT_FEATURE_VERSION, ObjectId, list_chunk_sizes};
+pub use recipient_list::{RECIPIENT_LIST_FEATURE_VERSION, RecipientList};
 pub use schema::Schema;
 pub use signatures::{TokenError, build_login_text, format_time, verify_signature};
 pub use time::Now;
@@ -54,6 +56,9 @@ pub const FEATURE_VERSION: u32 = 4;
 
 /// The feature version from which shards have branches and a monotonic clock, and the cluster map has the retention.
 pub const BRANCH_FEATURE_VERSION: u32 = 2;
+
+/// The feature version from which a shard answers a `RequestBatch`, and a claim leaves the stored one-time keys unchanged.
+pub const BATCH_FEATURE_VERSION: u32 = 4;
 
 /// The path of the relay's WebSocket endpoint.
 pub const WEBSOCKET_PATH: &str = "/v1";

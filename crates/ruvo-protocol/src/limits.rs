@@ -22,6 +22,10 @@ pub const SEND_WINDOW: u64 = 1_024;
 pub const EXTENDED_SEND_WINDOW: u64 = 1 << 19;
 /// The unanswered requests of one connection.
 pub const MAX_PENDING_REQUEST_COUNT: usize = 256;
+/// The same for those in a `RequestBatch`.
+pub const MAX_BATCHED_REQUEST_COUNT: usize = 8_192;
+/// The recipient lists that one device stores on its home shard.
+pub const RECIPIENT_LIST_SLOT_COUNT: u32 = 32;
 /// The active devices of one account.
 pub const MAX_DEVICE_COUNT: usize = 16;
 /// The entries of one answer to `GetDeviceList`. Before feature version 4, also those of a whole list.

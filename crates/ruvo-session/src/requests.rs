@@ -1,10 +1,10 @@
 //! Requests, which are repeated until they have a final answer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use prost::Message;
-use ruvo_protocol::limits::MAX_PENDING_REQUEST_COUNT;
-use ruvo_protocol::wire::{Error, ErrorCode, Request, Response, client_message, request, response};
+use ruvo_protocol::limits::{MAX_BATCHED_REQUEST_COUNT, MAX_PENDING_REQUEST_COUNT};
+use ruvo_protocol::wire::{Error, ErrorCode, Request, RequestBatch, Response, client_message, request, response};
 use web_time::Instant;
 
 use crate::event::Event;
@@ -18,6 +18,10 @@ const MAX_UNAVAILABLE_COUNT: usize = MAX_PENDING_REQUEST_COUNT / 4;
 pub(crate) struct Requests {
     /// The first is in order of creation. Each `UNAVAILABLE` moves a request to the end of the second.
     queues: [VecDeque<Entry>; 2],
+    /// The transmitted requests of batches, by ID. They have their own window, and return to a queue for a retry.
+    batched_entries: BTreeMap<u64, Entry>,
+    /// Whether the current connection takes a `RequestBatch`.
+    pub accepts_batches: bool,
     last_request_id: u64,
 }
 
@@ -29,6 +33,15 @@ struct Entry {
     retry_at: Option<Instant>,
     retry_count: u32,
     refusal: Option<Error>,
+}
+
+impl Entry {
+    /// Whether it is due, and may be part of a batch.
+    fn is_batchable(&self, now: Instant) -> bool {
+        matches!(self.request.kind, Some(request::Kind::GetDeviceList(_) | request::Kind::ClaimPrekeys(_)))
+            && !self.is_transmitted
+            && self.retry_at.is_none_or(|retry_at| retry_at <= now)
+    }
 }
 
 impl Requests {
@@ -47,6 +60,7 @@ impl Requests {
     }
 
     pub fn cancel(&mut self, request_id: u64) {
+        self.batched_entries.entry(request_id).and_modify(|entry| entry.is_cancelled = true);
         for queue in &mut self.queues {
             queue.retain_mut(|entry| {
                 entry.is_cancelled |= entry.request.request_id == request_id;
@@ -56,7 +70,7 @@ impl Requests {
     }
 
     pub fn count(&self) -> usize {
-        self.queues.iter().flatten().filter(|entry| !entry.is_cancelled).count()
+        self.queues.iter().flatten().chain(self.batched_entries.values()).filter(|entry| !entry.is_cancelled).count()
     }
 
     pub fn count_unavailable(&self) -> usize {
@@ -65,10 +79,12 @@ impl Requests {
     }
 
     pub fn find_refusal(&self) -> Option<&Error> {
-        self.iterate_window().find_map(|entry| entry.refusal.as_ref())
+        self.iterate_window().chain(self.batched_entries.values()).find_map(|entry| entry.refusal.as_ref())
     }
 
     pub fn reset_connection(&mut self) {
+        self.accepts_batches = false;
+        self.queues[0].extend(std::mem::take(&mut self.batched_entries).into_values());
         for queue in &mut self.queues {
             queue.retain(|entry| !entry.is_cancelled);
             queue.iter_mut().for_each(|entry| entry.is_transmitted = false);
@@ -76,39 +92,70 @@ impl Requests {
     }
 
     pub fn is_owed_answer(&self) -> bool {
-        self.iterate_window().any(|entry| entry.is_transmitted)
+        !self.batched_entries.is_empty() || self.iterate_window().any(|entry| entry.is_transmitted)
     }
 
     pub fn find_retry_time(&self) -> Option<Instant> {
         self.iterate_window().filter_map(|entry| entry.retry_at).min()
     }
 
-    pub fn handle_response(&mut self, response: Response, backoff: &mut Backoff, now: Instant) -> Option<Event> {
-        let Response { request_id, kind } = response;
-        let find_index = |queue: &VecDeque<Entry>| queue.iter().position(|it| it.request.request_id == request_id);
-        let (queue_index, index) =
-            self.queues.iter().enumerate().find_map(|(queue_index, queue)| Some((queue_index, find_index(queue)?)))?;
-        let entry = &mut self.queues[queue_index][index];
+    pub fn handle_response(
+        &mut self,
+        response: Response,
+        backoff: &mut Backoff,
+        now: Instant,
+        events: &mut VecDeque<Event>,
+    ) {
+        // The refused requests of a batch share one delay, so that they form a batch again.
+        let mut retry_time = None;
+        let mut draw_retry_time = |retry_count, error: &Error| {
+            *retry_time.get_or_insert_with(|| now + backoff.draw_delay(retry_count, error.retry_after_ms))
+        };
+        match response.kind {
+            Some(response::Kind::Batch(batch)) => events
+                .extend(batch.responses.into_iter().filter_map(|it| self.complete_entry(it, &mut draw_retry_time))),
+            _ => events.extend(self.complete_entry(response, draw_retry_time)),
+        }
+    }
+
+    /// Returns the event for `response`, unless its request is cancelled or must be repeated.
+    fn complete_entry(
+        &mut self,
+        Response { request_id, kind }: Response,
+        draw_retry_time: impl FnOnce(u32, &Error) -> Instant,
+    ) -> Option<Event> {
+        let (mut entry, queue_index, index) = match self.batched_entries.remove(&request_id) {
+            Some(entry) => (entry, 0, self.queues[0].len()),
+            None => {
+                let find_index =
+                    |queue: &VecDeque<Entry>| queue.iter().position(|it| it.request.request_id == request_id);
+                let (queue_index, index) = (0..2).find_map(|it| Some((it, find_index(&self.queues[it])?)))?;
+                (self.remove_entry(queue_index, index)?, queue_index, index)
+            }
+        };
         let result = match kind {
-            Some(response::Kind::Error(error)) if error.code().is_retryable() && !entry.is_cancelled => {
+            _ if entry.is_cancelled => return None,
+            Some(response::Kind::Error(error)) if error.code().is_retryable() => {
                 let is_unavailable = error.code() == ErrorCode::Unavailable;
                 entry.is_transmitted = false;
-                entry.retry_at = Some(now + backoff.draw_delay(entry.retry_count, error.retry_after_ms));
+                entry.retry_at = Some(draw_retry_time(entry.retry_count, &error));
                 entry.retry_count += 1;
                 entry.refusal = Some(error);
                 if is_unavailable {
-                    let entry = self.remove_entry(queue_index, index)?;
-                    self.queues[1].push_back(entry);
+                    self.queues[1].push_back(entry)
+                } else {
+                    self.queues[queue_index].insert(index, entry)
                 }
                 return None;
             }
             Some(response::Kind::Error(error)) => Err(error),
             kind => Ok(kind),
         };
-        (!self.remove_entry(queue_index, index)?.is_cancelled).then_some(Event::Response { request_id, result })
+        Some(Event::Response { request_id, result })
     }
 
     pub fn write_requests(&mut self, frame: &mut FrameBuilder, now: Instant) {
+        self.write_batch(frame, now);
         let window_sizes = self.compute_window_sizes();
         for entry in self.queues.iter_mut().zip(window_sizes).flat_map(|(queue, size)| queue.iter_mut().take(size)) {
             entry.retry_at = entry.retry_at.filter(|&retry_at| retry_at > now);
@@ -120,6 +167,28 @@ impl Requests {
                 entry.is_transmitted = true;
             }
         }
+    }
+
+    /// Transmits the due device lists and claims of the first queue together, if there are several. `frame` has no payload yet.
+    fn write_batch(&mut self, frame: &mut FrameBuilder, now: Instant) {
+        let free_count = MAX_BATCHED_REQUEST_COUNT - self.batched_entries.len();
+        if !self.accepts_batches
+            || self.queues[0].iter().filter(|it| it.is_batchable(now)).take(free_count).nth(1).is_none()
+        {
+            return;
+        }
+        let mut batch = RequestBatch::default();
+        for entry in std::mem::take(&mut self.queues[0]) {
+            if batch.requests.len() < free_count && entry.is_batchable(now) {
+                batch.requests.push(entry.request.clone());
+                self.batched_entries
+                    .insert(entry.request.request_id, Entry { is_transmitted: true, retry_at: None, ..entry });
+            } else {
+                self.queues[0].push_back(entry);
+            }
+        }
+        assert!(frame.try_reserve(batch.encoded_len()), "a batch is the first payload of its frame");
+        frame.push(client_message::Kind::RequestBatch(batch));
     }
 
     /// Returns how many entries at the front of each queue may be transmitted.

@@ -64,7 +64,7 @@ pub struct Session {
     challenge_time_ms: u64,
     outbox: Outbox,
     inbox: Inbox,
-    requests: Requests,
+    requests: Box<Requests>,
     events: VecDeque<Event>,
 }
 
@@ -171,7 +171,7 @@ impl Session {
             challenge_time_ms: 0,
             outbox: Outbox::new(0, 0),
             inbox: Inbox::new(None, false),
-            requests: Requests::default(),
+            requests: Box::default(),
             events: VecDeque::new(),
             config,
         }

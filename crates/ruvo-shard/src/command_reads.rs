@@ -3,7 +3,7 @@
 //! The shard may not have applied the preceding commands yet. Their records are pinned too, so it is enough to name what
 //! the command reads in the present state, and what it lets a later command read.
 
-use ruvo_protocol::wire::AppendDeviceList;
+use ruvo_protocol::wire::{AppendDeviceList, ClaimPrekeys, request};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 use ruvo_storage::StorageError;
 
@@ -71,6 +71,12 @@ impl Shard {
             self.records.prefetch(&Table::Keys.build_device_key(device));
             self.records.prefetch(&Table::OneTimeKeys.build_device_key(device));
         };
+        let prefetch_claim = |claim: &ClaimPrekeys| {
+            let Ok(account_id) = AccountId::try_from(&claim.account_id[..]) else { return };
+            for &index in &claim.device_indexes {
+                prefetch_keys(DeviceAddress { account_id, device_index: DeviceIndex(index) });
+            }
+        };
         // The device list has the key that authorizes a recovery login.
         if origin.is_some_and(|origin| origin.device_index.0 == 0) {
             prefetch_account_record(Table::DeviceList);
@@ -92,10 +98,12 @@ impl Shard {
                 store.put.iter().for_each(|put| self.records.prefetch(&Table::Link.build_key(&[&put.link_id])));
             }
             Kind::PublishPrekeys(_) => origin.into_iter().for_each(prefetch_keys),
-            Kind::ClaimPrekeys(claim) => {
-                let Ok(account_id) = AccountId::try_from(&claim.account_id[..]) else { return Ok(()) };
-                for &index in &claim.device_indexes {
-                    prefetch_keys(DeviceAddress { account_id, device_index: DeviceIndex(index) });
+            Kind::ClaimPrekeys(claim) => prefetch_claim(claim),
+            Kind::Batch(batch) => {
+                for request in batch.requests.iter().filter(|request| self.find_own_account(request).is_some()) {
+                    if let Some(request::Kind::ClaimPrekeys(claim)) = &request.kind {
+                        prefetch_claim(claim);
+                    }
                 }
             }
             Kind::Group(request) => self.prefetch_group_request(request)?,

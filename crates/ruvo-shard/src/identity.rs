@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ruvo_protocol::limits::MAX_ONE_TIME_KEY_COUNT;
 use ruvo_protocol::wire::{self, Error, ErrorCode, Prekey, Response, response};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+use ruvo_protocol::{AccountId, BATCH_FEATURE_VERSION, DeviceAddress, DeviceIndex};
 use ruvo_storage::StorageError;
 
 use crate::account::Device;
@@ -17,6 +17,7 @@ use crate::format::{
 };
 use crate::keys::{Table, build_record_expiry_key};
 use crate::partition::parse_shard_hash;
+use crate::request_batches::{find_batched_account_id, has_claims};
 use crate::shard::{Shard, ShardEvent};
 
 /// The feature version that has `ShardRequest.limits_claims`.
@@ -40,6 +41,15 @@ use RequestError::Storage;
 
 pub type RequestResult<T = Option<response::Kind>> = Result<T, RequestError>;
 
+/// What the feature version of a claim's request decides.
+#[derive(Clone, Copy)]
+pub struct ClaimRules<'a> {
+    /// This account cannot use up the one-time keys of another account's device.
+    claimant_id: Option<&'a Bytes>,
+    /// A claim lowers only the count. An earlier version would offer the claimed keys again.
+    keeps_key_record: bool,
+}
+
 /// What a device's login needs from the store.
 pub struct LoginKeys {
     /// Verifies the login's signature.
@@ -57,6 +67,9 @@ impl ShardRequest {
     pub fn is_query(&self) -> bool {
         if let Some(Kind::Group(request)) = &self.kind {
             return request.is_query();
+        }
+        if let Some(Kind::Batch(batch)) = &self.kind {
+            return !has_claims(batch);
         }
         if let Some(Kind::Object(request)) = &self.kind {
             return request.is_query();
@@ -90,6 +103,7 @@ impl ShardRequest {
             Some(Kind::GetLinkRecord(request)) => &request.link_id,
             Some(Kind::StoreLinkRecord(StoreLinkRecord { put: Some(put), .. })) => &put.link_id,
             Some(Kind::Group(request)) => return request.find_foreign_id(),
+            Some(Kind::Batch(batch)) => batch.requests.first().and_then(find_batched_account_id).unwrap_or_default(),
             Some(Kind::Object(request)) => return request.find_foreign_id(),
             _ => return None,
         })
@@ -140,6 +154,10 @@ impl Shard {
         let has_account_log = request.feature_version >= ACCOUNT_LOG_FEATURE_VERSION;
         let has_block_times = request.feature_version >= BLOCK_TIME_FEATURE_VERSION;
         let origin = request.origin.unwrap_or_default();
+        let claim_rules = ClaimRules {
+            claimant_id: request.limits_claims.then_some(&origin.account_id),
+            keeps_key_record: request.feature_version >= BATCH_FEATURE_VERSION,
+        };
         let device = origin.parse_device().ok_or_else(malformed);
         if is_about_origin {
             self.refuse_inactive_account(device.clone()?.account_id)?;
@@ -161,10 +179,8 @@ impl Shard {
             }
             Kind::RedeemToken(redeem) => self.redeem_token(device?.account_id, &redeem)?,
             Kind::PublishPrekeys(publish) => self.publish_prekeys(device?, origin.incarnation, publish)?,
-            Kind::ClaimPrekeys(claim) => {
-                let is_limited = request.limits_claims && origin.account_id != claim.account_id;
-                return self.claim_prekeys(&claim, is_limited.then_some(&origin.account_id));
-            }
+            Kind::ClaimPrekeys(claim) => return self.claim_prekeys(&claim, claim_rules),
+            Kind::Batch(batch) => return self.execute_batch(batch, claim_rules),
             Kind::StoreLinkRecord(StoreLinkRecord { put, node_time_ms, lifetime_ms }) => {
                 let Some(expires_at_ms) = self.retention.compute_expiry_ms(node_time_ms, lifetime_ms) else {
                     return Err(Error::new(ErrorCode::Unavailable, "the shard has no time entry yet").into());
@@ -225,6 +241,7 @@ impl Shard {
             let device = DeviceAddress { account_id, device_index: index };
             self.records.delete(Table::Keys.build_device_key(device));
             self.records.delete(Table::OneTimeKeys.build_device_key(device));
+            self.delete_recipient_lists(device);
             self.revoked_mailboxes.push((device, mailbox));
             self.events.extend(push_token.map(|_| ShardEvent::PushTokenChanged { device, token: None }));
         }
@@ -278,7 +295,10 @@ impl Shard {
         if record.one_time_key_count == 0 {
             return Ok(Vec::new());
         }
-        Ok(self.records.get::<OneTimeKeyRecord>(&Table::OneTimeKeys.build_device_key(device))?.unwrap_or_default().keys)
+        let OneTimeKeyRecord { mut keys } =
+            self.records.get(&Table::OneTimeKeys.build_device_key(device))?.unwrap_or_default();
+        keys.drain(..keys.len().saturating_sub(record.one_time_key_count as usize));
+        Ok(keys)
     }
 
     fn write_keys(&mut self, device: DeviceAddress, record: KeyRecord, one_time_keys: Vec<Prekey>) {
@@ -324,8 +344,8 @@ impl Shard {
         Ok(())
     }
 
-    /// With a `claimant_id`, that account cannot use up the one-time keys of a device.
-    fn claim_prekeys(&mut self, request: &wire::ClaimPrekeys, claimant_id: Option<&Bytes>) -> RequestResult {
+    pub(crate) fn claim_prekeys(&mut self, request: &wire::ClaimPrekeys, rules: ClaimRules<'_>) -> RequestResult {
+        let claimant_id = rules.claimant_id.filter(|&id| *id != request.account_id);
         let account_id = AccountId::try_from(&request.account_id[..])?;
         self.accounts.get(account_id).map_err(Storage)?.ok_or_else(|| build_unknown_account_error(account_id))?;
         let mut prekeys = Vec::new();
@@ -340,7 +360,12 @@ impl Shard {
             let prekey = if is_fallback { record.fallback_key.clone() } else { Some(one_time_keys.remove(0)) };
             if !is_fallback {
                 record.claimant_ids.extend(claimant_id.cloned());
-                self.write_keys(device, record, one_time_keys);
+                if rules.keeps_key_record && !one_time_keys.is_empty() {
+                    record.one_time_key_count = one_time_keys.len() as u32;
+                    self.records.put(Table::Keys.build_device_key(device), &record);
+                } else {
+                    self.write_keys(device, record, one_time_keys);
+                }
             }
             prekeys.push(wire::ClaimedPrekey { device_index, prekey, is_fallback });
         }

@@ -73,6 +73,8 @@ pub enum Table {
     Uploads = 34,
     /// Account: `BackupRecord`.
     Backup = 35,
+    /// Account, device index, slot: `RecipientListRecord`.
+    RecipientList = 32,
 }
 
 impl Table {

@@ -39,12 +39,14 @@ mod page;
 mod partition;
 mod peek;
 mod prepared_entries;
+mod recipient_lists;
 mod recipients;
 mod reclamation;
 mod record_cache;
 mod record_expiry;
 mod record_overlay;
 mod repair;
+mod request_batches;
 mod retention;
 mod runs;
 mod sender_set;
@@ -82,6 +84,7 @@ pub use recipients::{RecipientView, Recipients};
 pub use reclamation::ReclamationWrite;
 pub use record_cache::{LoadPriority, LoadedRecords, RecordLoad, RecordPins};
 pub use repair::repair_state;
+pub use request_batches::find_batched_account_id;
 pub use retention::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION, SHORT_PERIOD_FEATURE_VERSION};
 pub use runs::{
     MAX_COPIED_BODY_BYTES, MergeCommit, MergeJob, MergeLimits, MergeOutcome, RUN_ENVELOPE_OVERHEAD_BYTES,

@@ -24,7 +24,7 @@ use crate::runs::{FIRST_CHECKPOINT_RUN_NUMBER, RunRepair};
 use crate::stored_accounts::list_account_files;
 
 /// The tables whose keys start with an account ID, other than that of the chunks.
-const ACCOUNT_TABLES: [Table; 12] = [
+const ACCOUNT_TABLES: [Table; 13] = [
     Table::Account,
     Table::DeviceList,
     Table::Keys,
@@ -35,6 +35,7 @@ const ACCOUNT_TABLES: [Table; 12] = [
     Table::ArchivedDeviceKey,
     Table::GroupHeads,
     Table::GroupHeadIndex,
+    Table::RecipientList,
     Table::Uploads,
     Table::Backup,
 ];

@@ -5,7 +5,8 @@ use std::ops::Range;
 use bytes::{Buf, Bytes};
 use prost::Message;
 use ruvo_protocol::limits::{
-    MAX_BODY_BYTES, MAX_DEVICE_COUNT, MAX_HEADER_BYTES, MAX_RECIPIENT_COUNT, MAX_SEND_BYTES, SEND_WINDOW,
+    MAX_BODY_BYTES, MAX_DEVICE_COUNT, MAX_HEADER_BYTES, MAX_RECIPIENT_COUNT, MAX_SEND_BYTES, RECIPIENT_LIST_SLOT_COUNT,
+    SEND_WINDOW,
 };
 use ruvo_protocol::wire::{Error, ErrorCode, GroupRight, PushPriority, RecipientResult, Send};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, GroupAuthorization};
@@ -35,6 +36,7 @@ const MIN_BULK_RECIPIENT_COUNT: usize = 48;
 /// Builds the command for `send`. A send that breaks a limit becomes a permanent refusal without content.
 pub fn prepare_send(origin: Origin, mut send: Send) -> AcceptSend {
     let result = normalize_send(&mut send).and_then(|()| encode_group_authorization(&send));
+    let stored_list = send.stored_list.take();
     let Send { send_sequence, send_id, previous_send_id, confirmed_sequence, recipients, body, trace_id, .. } = send;
     let ((recipients, body, group_authorization), refusal) = match result {
         Ok(authorization) => ((encode_recipients(&recipients), body, authorization), None),
@@ -52,6 +54,7 @@ pub fn prepare_send(origin: Origin, mut send: Send) -> AcceptSend {
         recipients,
         refusal,
         group_authorization,
+        stored_list,
     }
 }
 
@@ -68,6 +71,9 @@ fn normalize_send(send: &mut Send) -> Result<(), Error> {
     check_limit("body size", send.body.len(), MAX_BODY_BYTES)?;
     check_limit("recipient count", send.recipients.len(), MAX_RECIPIENT_COUNT)?;
     check_limit("send size", send.encoded_len(), MAX_SEND_BYTES)?;
+    if let Some(name) = &send.stored_list {
+        check_limit("slot of stored_list", name.slot as usize, RECIPIENT_LIST_SLOT_COUNT as usize - 1)?;
+    }
     for recipient in &mut send.recipients {
         let account_id = AccountId::try_from(&recipient.account_id[..])?;
         check_limit("header count of a recipient", recipient.headers.len(), MAX_DEVICE_COUNT)?;
@@ -141,6 +147,9 @@ impl Shard {
             return Ok(());
         }
         (sends.accepted_sequence, sends.accepted_send_id) = (send.send_sequence, send.send_id);
+        if let Some(name) = send.stored_list.as_deref().filter(|_| send.refusal.is_none()) {
+            self.store_recipient_list(device, *name, &send.recipients);
+        }
         if send.trace_id != 0 {
             let step = TraceStep::Accepted {
                 device,

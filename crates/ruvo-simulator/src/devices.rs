@@ -4,6 +4,7 @@ mod clock_probe;
 mod device;
 mod groups;
 mod ledger;
+mod recipient_lists;
 mod requests;
 mod workload;
 

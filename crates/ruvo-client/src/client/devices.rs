@@ -1,10 +1,9 @@
 //! Lists, adds and revokes the account's devices, and replaces its recovery key.
 
-use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::try_join_all;
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{
     self, AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, GetLinkRecord,
@@ -23,8 +22,8 @@ use crate::profile::Membership;
 use crate::recovery::RecoverySecret;
 use crate::{DeviceInfo, Error, LinkCode, RecoveryKey, Result, SafetyNumber};
 
-/// The requests that [`Client::verify_accounts`] has in flight.
-const CONCURRENT_REQUEST_COUNT: usize = 32;
+/// The requests that [`Client::verify_accounts`] has in flight. The session batches them.
+const CONCURRENT_REQUEST_COUNT: usize = 1_024;
 /// How long a call that retires a key waits for its cutoffs. A correspondent's shard may be unavailable.
 const MAX_CUTOFF_WAIT: Duration = Duration::from_secs(5);
 
@@ -221,9 +220,14 @@ impl Client {
     /// accounts that a user typed, because operations for an account that never existed are acknowledged as usual.
     pub async fn verify_accounts_async(&self, account_ids: &[AccountId], timeout: impl Into<Deadline>) -> Result<()> {
         let deadline = &timeout.into();
-        let accounts = stream::iter(account_ids.iter().copied());
-        let lists = accounts.map(|account_id| self.fetch_device_list(account_id, deadline));
-        lists.buffered(CONCURRENT_REQUEST_COUNT).try_for_each(|_| ready(Ok(()))).await
+        for account_ids in account_ids.chunks(CONCURRENT_REQUEST_COUNT) {
+            let fetches =
+                try_join_all(account_ids.iter().map(|&account_id| self.fetch_new_entries(account_id, deadline)))
+                    .await?;
+            let lists = Vec::from_iter(fetches.into_iter().map(|it| (it.account_id, it.known_version, it.entries)));
+            self.change_device(|device| device.store_device_lists(&lists))?;
+        }
+        Ok(())
     }
 
     fn edit_own_list<'a>(&'a self, deadline: &'a Deadline) -> Result<ListEditor<OwnList<'a>>> {
@@ -235,16 +239,21 @@ impl Client {
         })
     }
 
-    /// Stores the relay's list and returns it. It is fetched whole only if it lacks the last stored entry.
+    /// Stores the relay's list and returns it.
     async fn fetch_device_list(&self, account_id: AccountId, deadline: &Deadline) -> Result<Arc<DeviceList>> {
+        let fetch = self.fetch_new_entries(account_id, deadline).await?;
+        self.change_device(|device| device.store_device_list(account_id, fetch.known_version, &fetch.entries))
+    }
+
+    /// Fetches the relay's list from the last stored entry on, or whole if it lacks that entry.
+    async fn fetch_new_entries(&self, account_id: AccountId, deadline: &Deadline) -> Result<ListFetch> {
         let stored_list = self.shared.lock_device()?.load_device_list(account_id)?;
         let mut fetch = ListFetch::new(account_id, stored_list.version().saturating_sub(1));
         loop {
             while !fetch.add_page(self.send_request(fetch.build_request(), deadline).await)? {}
             let first_hash = fetch.entries.first().map(DeviceListEntry::compute_hash);
             if fetch.known_version == 0 || first_hash.as_ref() == Some(stored_list.head_hash()) {
-                return self
-                    .change_device(|device| device.store_device_list(account_id, fetch.known_version, &fetch.entries));
+                return Ok(fetch);
             }
             fetch = ListFetch::new(account_id, 0);
         }

@@ -27,6 +27,31 @@ pub struct OlmChannel<'a> {
     pub peer: DeviceAddress,
 }
 
+/// One encryption, apart from the store.
+pub struct EncryptionJob {
+    id: i64,
+    state: SecretBytes,
+    plaintext: DeviceMessage,
+}
+
+/// A ciphertext, with the advanced state of the session in the row `id`.
+pub struct Encrypted {
+    id: i64,
+    state: SecretBytes,
+    ciphertext: OlmCiphertext,
+}
+
+impl EncryptionJob {
+    /// Returns `None` if the peer has sent a weak ratchet key.
+    pub fn run(&self) -> Result<Option<Encrypted>> {
+        let mut session = decode_session(&self.state)?;
+        let Ok(message) = session.encrypt(Zeroizing::new(self.plaintext.encode_to_vec())) else { return Ok(None) };
+        let (message_type, ciphertext) = message.to_parts();
+        let ciphertext = OlmCiphertext { message_type: message_type as u32, ciphertext: ciphertext.into() };
+        Ok(Some(Encrypted { id: self.id, state: encode_session(&session), ciphertext }))
+    }
+}
+
 impl OlmChannel<'_> {
     pub fn can_encrypt(&self) -> Result<bool> {
         self.store.query_value(
@@ -35,13 +60,9 @@ impl OlmChannel<'_> {
         )
     }
 
-    /// Starts a session with a claimed prekey. Returns false if the peer did not sign it or it is a weak key.
-    pub fn create_session(&self, identity: &Identity, peer_keys: &PublicKeys, prekey: &Prekey) -> Result<bool> {
-        let identity_key = Curve25519PublicKey::from_bytes(peer_keys.identity_key);
-        let session = verify_prekey(peer_keys, prekey).and_then(|prekey| {
-            identity.account.create_outbound_session(SessionConfig::version_1(), identity_key, prekey).ok()
-        });
-        session.map_or(Ok(false), |session| self.insert_session(identity, &session).map(|()| true))
+    /// Stores the result of [`start_session`], and returns whether there is one.
+    pub fn add_session(&self, identity: &Identity, state: Option<SecretBytes>) -> Result<bool> {
+        state.map_or(Ok(false), |state| self.insert_session(identity, state).map(|()| true))
     }
 
     /// Makes the existing sessions decrypt only, so that the next message to the peer starts a new one.
@@ -56,22 +77,25 @@ impl OlmChannel<'_> {
 
     /// Encrypts with the most recently used session. Returns `None` if there is no usable one.
     pub fn encrypt(&self, kind: impl Into<Option<device_message::Kind>>) -> Result<Option<OlmCiphertext>> {
-        let row: Option<(i64, SecretBytes)> = self.store.query_optional(
+        let Some(job) = self.prepare_encryption(kind)? else { return Ok(None) };
+        self.complete_encryption(job.run()?)
+    }
+
+    /// The first of the three steps of [`Self::encrypt`].
+    pub fn prepare_encryption(&self, kind: impl Into<Option<device_message::Kind>>) -> Result<Option<EncryptionJob>> {
+        let row = self.store.query_optional(
             "SELECT id, state FROM olm_sessions WHERE account_id = ? AND device_index = ? AND NOT is_retired
              ORDER BY use_order DESC LIMIT 1",
             bind_address(self.peer),
             |row| row.try_into(),
         )?;
-        let Some((id, state)) = row else { return Ok(None) };
-        let mut session = decode_session(&state)?;
         let plaintext = DeviceMessage { route: encode_route(self.own_address, self.peer).into(), kind: kind.into() };
-        let Ok(message) = session.encrypt(Zeroizing::new(plaintext.encode_to_vec())) else {
-            // The peer sent a weak ratchet key.
-            return self.retire_sessions().map(|()| None);
-        };
-        self.update_session(id, &session)?;
-        let (message_type, ciphertext) = message.to_parts();
-        Ok(Some(OlmCiphertext { message_type: message_type as u32, ciphertext: ciphertext.into() }))
+        Ok(row.map(|(id, state)| EncryptionJob { id, state, plaintext }))
+    }
+
+    pub fn complete_encryption(&self, encrypted: Option<Encrypted>) -> Result<Option<OlmCiphertext>> {
+        let Some(Encrypted { id, state, ciphertext }) = encrypted else { return self.retire_sessions().map(|()| None) };
+        self.update_session(id, state).map(|()| Some(ciphertext))
     }
 
     /// Returns the message if the peer encrypted it for this device and it was not decrypted before. A message that
@@ -86,8 +110,8 @@ impl OlmChannel<'_> {
             return Ok(None);
         };
         match id {
-            Some(id) => self.update_session(id, &session)?,
-            None => identity.save(self.store).and_then(|()| self.insert_session(identity, &session))?,
+            Some(id) => self.update_session(id, encode_session(&session))?,
+            None => identity.save(self.store).and_then(|()| self.insert_session(identity, encode_session(&session)))?,
         }
         Ok(self.parse_plaintext(plaintext))
     }
@@ -104,7 +128,7 @@ impl OlmChannel<'_> {
             && let Some(device_message::Kind::DeliveryReceipt(receipt)) =
                 self.parse_plaintext(plaintext).and_then(|message| message.kind)
         {
-            return self.update_session(id, &session).map(|()| Some(receipt));
+            return self.update_session(id, encode_session(&session)).map(|()| Some(receipt));
         }
         Ok(None)
     }
@@ -161,13 +185,14 @@ impl OlmChannel<'_> {
         )
     }
 
-    fn insert_session(&self, identity: &Identity, session: &Session) -> Result<()> {
-        let (account_id, device_index) = bind_address(self.peer);
+    fn insert_session(&self, identity: &Identity, state: SecretBytes) -> Result<()> {
+        let ((account_id, device_index), use_order) = (bind_address(self.peer), self.find_next_use_order()?);
         self.store.execute(
             "INSERT INTO olm_sessions (account_id, device_index, use_order, state) VALUES (?, ?, ?, ?)",
-            (account_id, device_index, self.find_next_use_order()?, encode_json(&session.pickle())),
+            (account_id, device_index, use_order, state),
         )?;
-        self.evict_sessions(identity).map(drop)
+        // Each session has its own order, so a lower one rules out an excess.
+        if use_order > MAX_EVICTABLE_SESSION_COUNT as i64 { self.evict_sessions(identity).map(drop) } else { Ok(()) }
     }
 
     /// Deletes sessions in which the peer can no longer send, and returns the number of the others.
@@ -192,8 +217,8 @@ impl OlmChannel<'_> {
         Ok(session_count)
     }
 
-    fn update_session(&self, id: i64, session: &Session) -> Result<()> {
-        let parameters = (encode_json(&session.pickle()), self.find_next_use_order()?, id);
+    fn update_session(&self, id: i64, state: SecretBytes) -> Result<()> {
+        let parameters = (state, self.find_next_use_order()?, id);
         self.store.execute("UPDATE olm_sessions SET state = ?, use_order = ? WHERE id = ?", parameters).map(drop)
     }
 
@@ -203,6 +228,14 @@ impl OlmChannel<'_> {
             bind_address(self.peer),
         )
     }
+}
+
+/// Returns the state of a new session with a claimed prekey, or `None` if the peer did not sign it or it is a weak key.
+pub fn start_session(identity: &Identity, peer_keys: &PublicKeys, prekey: &Prekey) -> Option<SecretBytes> {
+    let (identity_key, prekey) =
+        (Curve25519PublicKey::from_bytes(peer_keys.identity_key), verify_prekey(peer_keys, prekey)?);
+    let session = identity.account.create_outbound_session(SessionConfig::version_1(), identity_key, prekey).ok()?;
+    Some(encode_session(&session))
 }
 
 /// Makes the sessions with `peer` decrypt only.
@@ -221,6 +254,10 @@ pub fn read_identity_key(ciphertext: &OlmCiphertext) -> Option<[u8; 32]> {
 /// Makes every session decrypt only. A restored store would otherwise reuse message keys.
 pub fn retire_all_sessions(store: &Store) -> Result<()> {
     store.execute("UPDATE olm_sessions SET is_retired = 1", ()).map(drop)
+}
+
+fn encode_session(session: &Session) -> SecretBytes {
+    encode_json(&session.pickle())
 }
 
 fn decode_session(state: &[u8]) -> Result<Session> {
@@ -252,8 +289,16 @@ mod tests {
         let (sender, mut recipient) = (Identity::generate(0), Identity::generate(0));
         let outbound = OlmChannel { store: &sender_store, own_address: build_address(1), peer: build_address(2) };
         let inbound = OlmChannel { store: &recipient_store, own_address: build_address(2), peer: build_address(1) };
-        assert!(!outbound.create_session(&sender, &recipient.public_keys(), &sender.sign_fallback_key()).unwrap());
-        assert!(outbound.create_session(&sender, &recipient.public_keys(), &recipient.sign_fallback_key()).unwrap());
+        assert!(
+            !outbound
+                .add_session(&sender, start_session(&sender, &recipient.public_keys(), &sender.sign_fallback_key()))
+                .unwrap()
+        );
+        assert!(
+            outbound
+                .add_session(&sender, start_session(&sender, &recipient.public_keys(), &recipient.sign_fallback_key()))
+                .unwrap()
+        );
         let encrypt_key = || outbound.encrypt(device_message::Kind::MegolmKey(MegolmKey::default())).unwrap();
 
         let ciphertext = encrypt_key().unwrap();
@@ -293,7 +338,12 @@ mod tests {
             let (channel, peer_keys) = (self.open_channel(), peer.identity.public_keys());
             if !channel.can_encrypt().unwrap() {
                 assert!(
-                    channel.create_session(&self.identity, &peer_keys, &peer.identity.sign_fallback_key()).unwrap()
+                    channel
+                        .add_session(
+                            &self.identity,
+                            start_session(&self.identity, &peer_keys, &peer.identity.sign_fallback_key())
+                        )
+                        .unwrap()
                 );
             }
             channel.encrypt(device_message::Kind::MegolmKey(MegolmKey::default())).unwrap().unwrap()

@@ -10,6 +10,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use prost::Message;
 use rayon::ThreadPool;
+use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use ruvo_history::{Operation, OperationError};
 use ruvo_protocol::GroupAuthorization;
 use vodozemac::megolm::{ExportedSessionKey, InboundGroupSession, MegolmMessage, SessionConfig};
@@ -20,6 +21,8 @@ use crate::wire::OperationBatch;
 
 /// More would only cost memory, because storing their results on one thread is slower.
 const MAX_THREAD_COUNT: usize = 7;
+/// Fewer signatures or key exchanges take a few milliseconds, and would wait longer behind a catch-up's decryption.
+const MIN_PARALLEL_COUNT: usize = 64;
 
 /// Returns the threads that decrypt and verify for all of the process's devices. They leave a core to the connection
 /// thread. The child of a `fork` gets its own.
@@ -35,6 +38,14 @@ pub fn get_thread_pool() -> &'static ThreadPool {
         builder.thread_name(|index| format!("ruvo-decrypt-{index}")).build().expect("the process can start threads")
     };
     pool.get_or_insert_with(|| (ProcessId::current(), Box::leak(Box::new(start_pool())))).1
+}
+
+/// Calls `function` for each of `items`, on those threads if they are many.
+pub(super) fn map_in_parallel<T: Sync, U: Send>(items: &[T], function: impl Fn(&T) -> U + Send + Sync) -> Vec<U> {
+    if items.len() < MIN_PARALLEL_COUNT {
+        return items.iter().map(function).collect();
+    }
+    get_thread_pool().install(|| items.par_iter().map(function).collect())
 }
 
 /// A message, and a key at or before its index.

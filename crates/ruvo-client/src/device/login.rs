@@ -97,6 +97,7 @@ impl Device {
         self.context.progress.replica_addresses = welcome.replica_addresses;
         self.context.progress.replica_addresses.sort();
         self.context.prekeys.handle_login(welcome.one_time_key_count as usize);
+        self.uplink_state.uses_recipient_lists = welcome.stores_recipient_lists;
         self.inbox.restart_catch_up();
         self.sync.handle_login();
         self.group_logs.handle_login(&self.context, welcome.group_sequence)?;
@@ -214,6 +215,7 @@ impl Device {
         self.context.identity.confirm_publication();
         self.context.identity.save(&self.context.store)?;
         self.context.store.sends().delete_all()?;
+        self.context.store.recipient_lists().delete_all()?;
         GroupLogs::invalidate_heads(&self.context)?;
         self.context.store.backfills().clear_queued_sequences()?;
         self.sync.restart_sync_exchanges(&mut self.context)?;

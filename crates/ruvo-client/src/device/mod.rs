@@ -35,6 +35,7 @@ mod prekeys;
 mod progress;
 mod prune;
 mod query;
+mod recipient_lists;
 mod recovery_record;
 mod registration;
 mod requests;
@@ -210,13 +211,25 @@ impl Device {
         entries: &[DeviceListEntry],
     ) -> Result<Arc<DeviceList>> {
         self.run_transaction(|Self { context: Context { directory, store, .. }, .. }| {
-            directory.append_entries(store, account_id, known_version, entries)?;
+            directory.append_entries(store, account_id, known_version, entries, None)?;
             let (list, version) =
                 (directory.load_relay_list(store, account_id)?, known_version as usize + entries.len());
             if list.version() as usize == version {
                 return Ok(list);
             }
             build_list(account_id, &store.device_lists().load_page(account_id, 0, version)?).map(Arc::new)
+        })
+    }
+
+    /// Like [`Self::store_device_list`], for many accounts, each with its known version and its entries.
+    pub fn store_device_lists(&mut self, lists: &[(AccountId, u32, Vec<DeviceListEntry>)]) -> Result<()> {
+        let verified_lists = decryption::map_in_parallel(lists, |(account_id, known_version, entries)| {
+            (*known_version == 0).then(|| crate::directory::verify_list(*account_id, entries).ok())?
+        });
+        self.run_transaction(|Self { context: Context { directory, store, .. }, .. }| {
+            lists.iter().zip(verified_lists).try_for_each(|((account_id, known_version, entries), verified_list)| {
+                directory.append_entries(store, *account_id, *known_version, entries, verified_list)
+            })
         })
     }
 

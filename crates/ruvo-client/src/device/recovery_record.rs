@@ -12,7 +12,7 @@ use ruvo_protocol::wire::{
 use super::Device;
 use super::context::Context;
 use super::parse_ids;
-use super::sync::HistorySync;
+use super::sync::{HistorySync, list_distant_members};
 use super::uplink::{Purpose, Uplink};
 use crate::Result;
 use crate::crypto::sealing::{seal_message, unseal_message};
@@ -79,7 +79,8 @@ impl RecordUpdate {
         // An account may have been added and have left between two updates of the record.
         account_ids.extend(context.history.run(&context.store, |history| history.list_former_authors())?);
         account_ids.extend(context.store.gaps().list_correspondents()?);
-        account_ids.retain(|&account_id| account_id != context.account_id());
+        let distant_ids = list_distant_members(context)?;
+        account_ids.retain(|account_id| *account_id != context.account_id() && !distant_ids.contains(account_id));
         match extend_record(&key, sealed_record, account_ids, context.progress.unknown_senders_at > 0) {
             Some(record) => uplink
                 .send_request(request::Kind::PutRecoveryRecord(PutRecoveryRecord { record }), Purpose::WriteRecord),

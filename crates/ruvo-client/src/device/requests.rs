@@ -1,15 +1,39 @@
 //! Routes the requests that the device makes by itself, and their responses.
 
+use ruvo_protocol::DeviceAddress;
 use ruvo_protocol::wire::{self, request, response};
 use ruvo_session::Session;
 use web_time::Instant;
 
 use super::Device;
+use super::decryption::map_in_parallel;
 use super::uplink::{Purpose, Uplink};
+use crate::directory::ListRequest;
 use crate::store::Durability;
 use crate::{Error, Result};
 
+/// The device lists and prekeys that one step has received. A large group has thousands, which are verified on several cores.
+#[derive(Default)]
+pub struct Lookups {
+    pages: Vec<(ListRequest, wire::DeviceListEntries)>,
+    claims: Vec<(DeviceAddress, Option<wire::Prekey>)>,
+}
+
 impl Device {
+    pub(super) fn complete_lookups(&mut self, session: &mut Session, Lookups { pages, claims }: Lookups) -> Result<()> {
+        let (context, mut uplink) = (&mut self.context, Uplink::new(session, &mut self.uplink_state));
+        let verified_lists = map_in_parallel(&pages, |(request, page)| request.verify_first_page(&page.entries));
+        for ((request, page), verified_list) in pages.into_iter().zip(verified_lists) {
+            self.sync.record_account_state(context, request.account_id, page.is_deleted)?;
+            if context.directory.complete_request(&context.store, request, &page, verified_list)? {
+                uplink.forget_unreachable_devices(request.account_id);
+            }
+            self.sync.schedule_review();
+            self.inbox.schedule_verification();
+        }
+        uplink.handle_claims(context, &claims)
+    }
+
     pub(super) fn send_requests(&mut self, session: &mut Session, now: Instant) -> Result<Durability> {
         let (context, mut uplink) = (&mut self.context, Uplink::new(session, &mut self.uplink_state));
         while let Some(request) = context.directory.poll_request(&context.store)? {
@@ -32,6 +56,7 @@ impl Device {
         session: &mut Session,
         request_id: u64,
         result: Result<Option<response::Kind>, wire::Error>,
+        lookups: &mut Lookups,
         now: Instant,
     ) -> Result<Durability> {
         let (context, mut uplink) = (&mut self.context, Uplink::new(session, &mut self.uplink_state));
@@ -61,22 +86,21 @@ impl Device {
             Err(error) => return Err(error.into()),
         };
         match (purpose, response) {
-            (Purpose::DeviceList(request), response) => {
-                let wire::DeviceListEntries { entries, version, is_deleted } = match response {
-                    Some(response::Kind::DeviceList(list)) => list,
-                    _ => Default::default(),
+            (Purpose::DeviceList(request), Some(response::Kind::DeviceList(page))) => {
+                lookups.pages.push((request, page))
+            }
+            (Purpose::DeviceList(request), _) => lookups.pages.push((request, Default::default())),
+            (Purpose::Claim(peers), response) => {
+                let prekeys = if let Some(response::Kind::ClaimedPrekeys(claimed)) = response {
+                    claimed.prekeys
+                } else {
+                    Vec::new()
                 };
-                self.sync.record_account_state(context, request.account_id, is_deleted)?;
-                if context.directory.complete_request(&context.store, request, &entries, version)? {
-                    uplink.forget_unreachable_devices(request.account_id);
-                }
-                self.sync.schedule_review();
-                self.inbox.schedule_verification();
+                let find_prekey = |peer: DeviceAddress| {
+                    prekeys.iter().find(|it| it.device_index == peer.device_index.0)?.prekey.clone()
+                };
+                lookups.claims.extend(peers.into_iter().map(|peer| (peer, find_prekey(peer))));
             }
-            (Purpose::Claim(peers), Some(response::Kind::ClaimedPrekeys(claimed))) => {
-                uplink.handle_claim(context, &peers, &claimed.prekeys)?;
-            }
-            (Purpose::Claim(peers), _) => uplink.handle_claim(context, &peers, &[])?,
             (Purpose::Publication, _) => context.prekeys.confirm_publication(&mut context.identity, &context.store)?,
             (Purpose::LostRevocation | Purpose::Group(_), _) => {}
             (Purpose::LostBlock, _) => self.sync.handle_restored_block(&mut uplink),

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ruvo_protocol::Now;
+use ruvo_protocol::wire::ErrorCode;
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 use web_time::{Duration, Instant};
 
 use super::delivery_receipts::upload_delivery_receipts;
+use super::requests::Lookups;
 use super::uplink::Uplink;
 use super::{DecryptedBatch, Device, outbox};
 use crate::store::Durability;
@@ -38,7 +40,7 @@ pub struct Counters {
 
 /// Why the current session ends.
 pub(super) enum SessionEnd {
-    /// The next session has a new incarnation, or offers device list entries.
+    /// The next session has a new incarnation, offers device list entries, or repeats sends without their recipient list.
     Restart,
     Failure(Error),
 }
@@ -184,12 +186,14 @@ impl Device {
     fn run_step(&mut self, session: &mut Session, input: StepInput, now: Instant) -> Result<StepOutcome> {
         let mut outcome = StepOutcome { durability: Durability::Deferred, end: None };
         self.sync.defers_own_answers = input.defers_own_answers;
+        let mut lookups = Lookups::default();
         for event in input.session_events {
-            self.handle_session_event(session, event, &mut outcome, now)?;
+            self.handle_session_event(session, event, &mut lookups, &mut outcome, now)?;
             if outcome.end.is_some() {
                 return Ok(outcome);
             }
         }
+        self.complete_lookups(session, lookups)?;
         outcome.require(self.confirm_sends(session)?);
         if self.context.directory.expire_refreshes(self.context.relay_time_ms) {
             self.inbox.schedule_verification();
@@ -248,6 +252,7 @@ impl Device {
         &mut self,
         session: &mut Session,
         event: SessionEvent,
+        lookups: &mut Lookups,
         outcome: &mut StepOutcome,
         now: Instant,
     ) -> Result<()> {
@@ -280,9 +285,13 @@ impl Device {
                 outbox::handle_send_completion(&mut self.context, &mut uplink, &mut self.sync, send_sequence, result)?;
                 outcome.require(uplink.finish());
             }
+            SessionEvent::SendDeferred(error) if error.code() == ErrorCode::UnknownRecipientList => {
+                self.context.store.recipient_lists().delete_all()?;
+                outcome.end = Some(SessionEnd::Restart);
+            }
             SessionEvent::SendDeferred(error) => tracing::debug!(%error, "the relay deferred a send"),
             SessionEvent::Response { request_id, result } => {
-                outcome.require(self.handle_response(session, request_id, result, now)?)
+                outcome.require(self.handle_response(session, request_id, result, lookups, now)?)
             }
             SessionEvent::GroupHeadChanged(change) => {
                 self.group_logs.handle_head_change(&mut self.context, *change, now)?

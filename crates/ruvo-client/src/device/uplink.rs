@@ -6,14 +6,18 @@ use std::ops::Range;
 
 use prost::Message;
 use ruvo_protocol::limits::SEND_WINDOW;
-use ruvo_protocol::wire::{ClaimPrekeys, ClaimedPrekey, DeviceHeader, ErrorCode, Recipient, Send, request};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, GroupAuthorization};
+use ruvo_protocol::wire::{ClaimPrekeys, DeviceHeader, ErrorCode, Prekey, Recipient, Send, request};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceList, GroupAuthorization};
 use ruvo_session::Session;
 use web_time::Instant;
 
 use super::context::Context;
+use super::decryption::map_in_parallel;
 use super::overdue_work::LatestWork;
+use super::recipient_lists::compress_send;
 use crate::Result;
+use crate::crypto::identity::PublicKeys;
+use crate::crypto::olm::start_session;
 use crate::directory::ListRequest;
 use crate::directory::forks::load_usable_lists;
 use crate::store::Durability;
@@ -30,10 +34,14 @@ const MAX_INCOMPLETE_BYTES: usize = 64 << 20;
 const SYNC_WINDOW_DIVISOR: usize = 4;
 /// The size of the incomplete sends for one account at which answers to it pause, so that an unavailable shard stops no others.
 const MAX_ACCOUNT_BYTES: usize = MAX_UNACCEPTED_BYTES / SYNC_WINDOW_DIVISOR;
+/// The new Olm sessions that are in memory together.
+const MAX_STARTED_SESSION_COUNT: usize = 1_024;
 
 /// What an [`Uplink`] keeps between the steps of one session.
 #[derive(Default)]
 pub struct UplinkState {
+    /// Whether the relay stores them, as of the last login.
+    pub uses_recipient_lists: bool,
     /// Each incomplete send's part of `queued_bytes`, by sequence.
     byte_ranges: BTreeMap<u64, Range<u64>>,
     total_bytes: usize,
@@ -56,6 +64,8 @@ pub struct SendOptions {
     pub trace_id: u64,
     /// What the relay must check.
     pub authorization: Option<GroupAuthorization>,
+    /// The conversation whose list of recipients the send may name or replace. The relay does not learn it.
+    pub conversation_id: Option<ConversationId>,
 }
 
 /// Why the device has made a request.
@@ -209,24 +219,28 @@ impl<'a> Uplink<'a> {
         recipients: Vec<Recipient>,
         kind: Option<body::Kind>,
         key: Option<&MegolmKey>,
-        SendOptions { trace_id, authorization }: SendOptions,
+        SendOptions { trace_id, authorization, conversation_id }: SendOptions,
     ) -> Result<u64> {
         let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind };
-        let send = Send {
+        let mut send = Send {
             send_id: context.progress.incarnation.generate_send_id(),
             trace_id,
             group_id: authorization.map(|it| it.group_id.to_bytes()).unwrap_or_default(),
             group_right: authorization.map_or(0, |it| it.right.into()),
             ..self.session.build_send(recipients, body.encode_to_vec().into())
         };
+        let compressed_send = match conversation_id.filter(|_| self.state.uses_recipient_lists) {
+            Some(id) => compress_send(&context.store, id, &mut send, self.accepted_sequence())?,
+            None => None,
+        };
         context.store.sends().insert(&send, key)?;
         self.durability = Durability::Immediate;
-        self.queue_stored_send(send)
+        self.queue_stored_send(send, compressed_send)
     }
 
     /// Gives a new session the sends of earlier ones.
     pub fn requeue_sends(&mut self, context: &Context) -> Result<()> {
-        context.store.sends().load_all()?.into_iter().try_for_each(|send| self.queue_stored_send(send).map(drop))
+        context.store.sends().load_all()?.into_iter().try_for_each(|send| self.queue_stored_send(send, None).map(drop))
     }
 
     /// Sends `message` to `peer`, unless it has no Olm session.
@@ -308,28 +322,26 @@ impl<'a> Uplink<'a> {
         Ok(false)
     }
 
-    pub fn handle_claim(
-        &mut self,
-        context: &mut Context,
-        peers: &[DeviceAddress],
-        prekeys: &[ClaimedPrekey],
-    ) -> Result<()> {
-        for &peer in peers {
-            self.state.claimed_devices.remove(&peer);
-            let list = context.directory.load_list(&context.store, peer.account_id)?;
-            let claimed = prekeys.iter().find(|claimed| DeviceIndex(claimed.device_index) == peer.device_index);
-            let is_created =
-                match (list.find_device(peer.device_index), claimed.and_then(|claimed| claimed.prekey.as_ref())) {
-                    (Some(device), Some(prekey)) => {
-                        context.open_channel(peer).create_session(&context.identity, &device.into(), prekey)?
-                    }
-                    _ => false,
-                };
-            if !is_created {
-                self.state.unreachable_devices.insert(peer);
-                // The usual cause is a revocation that this device has not seen. A fork of the list is another.
-                context.directory.compare_list(peer.account_id, context.relay_time_ms);
-                context.directory.resolve_list(&context.store, peer.account_id, list.version() + 1)?;
+    /// Starts a session with each claimed device and its prekey. One without a valid prekey is unreachable.
+    pub fn handle_claims(&mut self, context: &mut Context, claims: &[(DeviceAddress, Option<Prekey>)]) -> Result<()> {
+        for claims in claims.chunks(MAX_STARTED_SESSION_COUNT) {
+            let mut keys = Vec::with_capacity(claims.len());
+            for (peer, prekey) in claims {
+                let list = context.directory.load_list(&context.store, peer.account_id)?;
+                keys.push(list.find_device(peer.device_index).map(PublicKeys::from).zip(prekey.as_ref()));
+            }
+            let identity = &context.identity;
+            let states =
+                map_in_parallel(&keys, |keys| keys.and_then(|(keys, prekey)| start_session(identity, &keys, prekey)));
+            for (&(peer, _), state) in claims.iter().zip(states) {
+                self.state.claimed_devices.remove(&peer);
+                if !context.open_channel(peer).add_session(&context.identity, state)? {
+                    self.state.unreachable_devices.insert(peer);
+                    // The usual cause is a revocation that this device has not seen. A fork of the list is another.
+                    context.directory.compare_list(peer.account_id, context.relay_time_ms);
+                    let version = context.directory.load_list(&context.store, peer.account_id)?.version();
+                    context.directory.resolve_list(&context.store, peer.account_id, version + 1)?;
+                }
             }
         }
         Ok(())
@@ -380,7 +392,8 @@ impl<'a> Uplink<'a> {
         self.state.unreachable_devices.retain(|device| device.account_id != account_id);
     }
 
-    fn queue_stored_send(&mut self, send: Send) -> Result<u64> {
+    /// The session gets `compressed_send` if there is one. The limits count `send`, which a new session loads.
+    fn queue_stored_send(&mut self, send: Send, compressed_send: Option<Send>) -> Result<u64> {
         let (send_sequence, byte_count) = (send.send_sequence, send.encoded_len());
         let start = self.state.queued_bytes;
         self.state.queued_bytes += byte_count as u64;
@@ -392,7 +405,7 @@ impl<'a> Uplink<'a> {
             self.state.sole_recipients.insert(send_sequence, account_id);
             *self.state.account_bytes.entry(account_id).or_default() += byte_count;
         }
-        self.session.queue_send(send)?;
+        self.session.queue_send(compressed_send.unwrap_or(send))?;
         Ok(send_sequence)
     }
 }

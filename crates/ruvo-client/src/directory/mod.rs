@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use forks::LostRevocations;
 use retirements::RetiringEntry;
-use ruvo_protocol::wire::{DeviceListEntry, GetDeviceList};
+use ruvo_protocol::wire::{DeviceListEntries, DeviceListEntry, GetDeviceList};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, DeviceListError};
 
 use crate::crypto::{olm, outbound_megolm};
@@ -66,6 +66,11 @@ pub struct ListRequest {
 impl ListRequest {
     pub fn to_wire(self) -> GetDeviceList {
         GetDeviceList { account_id: self.account_id.to_bytes(), known_version: self.known_version }
+    }
+
+    /// Returns the list that the answer's `entries` make, if they are valid and begin it. This needs no store.
+    pub fn verify_first_page(self, entries: &[DeviceListEntry]) -> Option<DeviceList> {
+        (self.known_version == 0 && !self.is_continuation).then(|| verify_list(self.account_id, entries).ok())?
     }
 }
 
@@ -176,17 +181,18 @@ impl Directory {
     }
 
     /// Takes the answer to `request`: a page of the entries after its known version, or none if the account does not
-    /// exist, and the version of the relay's list. Returns whether the stored list has changed.
+    /// exist. `verified_list` is that of [`ListRequest::verify_first_page`]. Returns whether the stored list has changed.
     pub fn complete_request(
         &mut self,
         store: &Store,
         request: ListRequest,
-        entries: &[DeviceListEntry],
-        relay_version: u32,
+        page: &DeviceListEntries,
+        verified_list: Option<DeviceList>,
     ) -> Result<bool> {
+        let (entries, relay_version) = (&page.entries, page.version);
         let (account_id, old_list) = (request.account_id, self.load_list(store, request.account_id)?);
         let page_end = request.known_version.saturating_add(entries.len() as u32);
-        match self.append_entries(store, account_id, request.known_version, entries) {
+        match self.append_entries(store, account_id, request.known_version, entries, verified_list) {
             Ok(())
                 if !entries.is_empty()
                     && page_end < relay_version
@@ -218,13 +224,14 @@ impl Directory {
     }
 
     /// Verifies and stores the relay's `entries`, which follow `known_version`. If the stored list has others in their
-    /// position, they replace those and all later ones.
+    /// position, they replace those and all later ones. `verified_list` is the list of exactly `entries`, if the caller has it.
     pub fn append_entries(
         &mut self,
         store: &Store,
         account_id: AccountId,
         known_version: u32,
         entries: &[DeviceListEntry],
+        verified_list: Option<DeviceList>,
     ) -> Result<()> {
         let old_list = self.load_list(store, account_id)?;
         let stored_entries = store.device_lists().load_page(account_id, known_version, entries.len())?;
@@ -234,7 +241,10 @@ impl Directory {
         }
         let (kept_version, new_entries) = (known_version + common_count as u32, &entries[common_count..]);
         let list = if kept_version == old_list.version() {
-            let list = Arc::unwrap_or_clone(self.load_relay_list(store, account_id)?).extend(new_entries)?;
+            let list = match verified_list {
+                Some(list) => list,
+                None => Arc::unwrap_or_clone(self.load_relay_list(store, account_id)?).extend(new_entries)?,
+            };
             self.extend_retirements(account_id, new_entries);
             list
         } else {

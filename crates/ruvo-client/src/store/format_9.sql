@@ -75,3 +75,26 @@ CREATE TABLE backup_contents (
 
 -- The SHA-256 of each of the backup's batches without operations.
 CREATE TABLE backup_batches (hash BLOB PRIMARY KEY) WITHOUT ROWID;
+
+-- The RecipientList that the relay stores in each slot. send_sequence is the send that stores it, and used_sequence the last
+-- that has named it.
+CREATE TABLE recipient_lists (
+    slot INTEGER PRIMARY KEY,
+    conversation_id BLOB NOT NULL UNIQUE,
+    list_id INTEGER NOT NULL,
+    send_sequence INTEGER NOT NULL,
+    used_sequence INTEGER NOT NULL,
+    recipients BLOB NOT NULL
+);
+
+-- The groups that have used each outbound session, and the concatenated IDs of its audience.
+CREATE TABLE megolm_audiences (
+    conversation_id BLOB NOT NULL,
+    session_id INTEGER NOT NULL REFERENCES outbound_megolm_sessions ON DELETE CASCADE,
+    account_ids BLOB NOT NULL,
+    PRIMARY KEY (conversation_id, session_id)
+);
+CREATE INDEX megolm_audiences_by_session ON megolm_audiences (session_id);
+
+-- The relay or the recovery record has named the account, so it may have started a conversation that the device lacks.
+ALTER TABLE correspondents ADD COLUMN is_named INTEGER NOT NULL DEFAULT 0;

@@ -9,8 +9,8 @@ use rand::RngExt;
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, server_message};
 use ruvo_protocol::{DeviceAddress, NodeId, PROTOCOL_VERSION, ShardId, copy_message};
-use ruvo_shard::Device;
 use ruvo_shard::format::{Fence, Origin};
+use ruvo_shard::{Device, RecordPins};
 use ruvo_storage::{StorageError, prefetch};
 use smallvec::SmallVec;
 
@@ -74,6 +74,10 @@ pub struct Session {
     pub fence: Fence,
     pub sends: SendTracker,
     pub delivery: Delivery,
+    /// The unanswered requests from batches.
+    pub batched_request_count: u32,
+    /// Keeps the recipient list that a send has missed in the cache, until its retransmission.
+    pub list_pins: Option<Box<RecordPins>>,
 }
 
 /// Why a device's message was not handled.
@@ -339,6 +343,10 @@ impl DevicesView<'_> {
                     return Err(Error::new(ErrorCode::PermissionDenied, "this login only makes requests").into());
                 }
                 (Some(Kind::Send(send)), _) => self.handle_send(connection_id, send)?,
+                (Some(Kind::RequestBatch(batch)), _) => {
+                    self.context.counters.request_count += 1;
+                    self.handle_request_batch(connection_id, batch)?
+                }
                 (Some(Kind::Ack(ack)), _) => self.handle_ack(connection_id, ack)?,
                 (Some(Kind::Subscribe(subscribe)), _) => {
                     self.handle_subscribe(connection_id, copy_message(&subscribe))?

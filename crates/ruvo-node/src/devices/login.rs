@@ -344,12 +344,17 @@ impl DevicesView<'_> {
             fence,
             sends: SendTracker::new(accepted_sequence, uses_partial_acks),
             delivery: Delivery::new(position),
+            batched_request_count: 0,
+            list_pins: None,
         });
         let replicas = self.order_replicas(self.shards.get_replica(shard_id).get_route_key());
         welcome.replica_addresses = self.list_device_addresses(&replicas);
         let is_primary = device.device_index.0 != 0 && !is_peek_only;
         if is_primary {
             welcome.send_state = self.build_send_ack(connection_id)?;
+            let feature_version = self.context.cluster_map.feature_version;
+            welcome.accepts_request_batches = feature_version >= ruvo_protocol::BATCH_FEATURE_VERSION;
+            welcome.stores_recipient_lists = feature_version >= ruvo_protocol::RECIPIENT_LIST_FEATURE_VERSION;
         }
         welcome.standby_offer =
             is_primary.then(|| self.build_standby_offer(shard_id, &replicas, opens_standby, is_takeover));

@@ -10,7 +10,9 @@ use ruvo_protocol::limits::{
     MAX_PENDING_REQUEST_COUNT, MAX_PREKEY_BYTES, MAX_PUSH_TOKEN_BYTES, MAX_RECOVERY_RECORD_BYTES,
 };
 use ruvo_protocol::wire::{Error, ErrorCode, Prekey, Request, Response, request, response, server_message};
-use ruvo_protocol::{AccountId, GROUP_LOG_FEATURE_VERSION, OBJECT_FEATURE_VERSION, copy_message};
+use ruvo_protocol::{
+    AccountId, BATCH_FEATURE_VERSION, GROUP_LOG_FEATURE_VERSION, OBJECT_FEATURE_VERSION, copy_message,
+};
 use ruvo_shard::format::group_request::Kind as GroupKind;
 use ruvo_shard::format::shard_request::Kind;
 use ruvo_shard::format::{GroupRequest, Origin, ShardRequest, StoreLinkRecord, command};
@@ -78,10 +80,10 @@ impl PendingRequest {
 }
 
 /// Who waits for the response.
-#[derive(Clone, Copy)]
 pub enum Requester {
     Login,
     Device { request_id: u64 },
+    Batch { request_ids: Vec<u64> },
 }
 
 impl Requests {
@@ -234,8 +236,8 @@ impl DevicesView<'_> {
         let session = self.state.connections.get_session(connection_id);
         let fence = session.filter(|session| overwrites_value && !session.is_requests_only()).map(|it| it.fence);
         let (reply_node_id, feature_version) = (self.context.node_id.0, self.context.cluster_map.feature_version);
-        let limits_claims =
-            matches!(kind, Kind::ClaimPrekeys(_)) && feature_version >= ruvo_shard::CLAIM_LIMIT_FEATURE_VERSION;
+        let limits_claims = matches!(kind, Kind::ClaimPrekeys(_) | Kind::Batch(_))
+            && feature_version >= ruvo_shard::CLAIM_LIMIT_FEATURE_VERSION;
         let node_time_ms =
             if matches!(kind, Kind::SetBlocked(_)) { self.context.estimate_cluster_time_ms() } else { 0 };
         let kind = Some(kind);
@@ -250,7 +252,7 @@ impl DevicesView<'_> {
             node_time_ms,
         });
         let key = self.shards.find_route_key(request.shard_hash(), &self.context.cluster_map);
-        if matches!(requester, Requester::Device { .. })
+        if matches!(requester, Requester::Device { .. } | Requester::Batch { .. })
             && !self.state.requests.unresponsive_shards.admit_request(key, request_id)
         {
             let error = self.build_timeout_error(&request).with_retry_delay(UNRESPONSIVE_RETRY_DELAY);
@@ -349,6 +351,8 @@ impl DevicesView<'_> {
             let now = self.context.now.instant;
             let required_version = match request.kind {
                 Some(Kind::Group(_)) => Some(GROUP_LOG_FEATURE_VERSION),
+                Some(Kind::Batch(_)) => Some(BATCH_FEATURE_VERSION),
+                Some(Kind::ClaimPrekeys(_)) => Some(BATCH_FEATURE_VERSION).filter(|&it| request.feature_version >= it),
                 Some(Kind::Object(_)) => Some(OBJECT_FEATURE_VERSION),
                 _ => None,
             };
@@ -363,6 +367,7 @@ impl DevicesView<'_> {
         match (requester, kind) {
             (Requester::Login, Some(response::Kind::Error(error))) => self.resume_login(connection_id, Err(error)),
             (Requester::Login, _) => self.resume_login(connection_id, Ok(())),
+            (Requester::Batch { request_ids }, kind) => self.answer_batch(connection_id, &request_ids, kind),
             (Requester::Device { request_id }, kind) => {
                 if let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) {
                     connection.pending_request_count -= 1;

@@ -192,7 +192,7 @@ impl DevicesView<'_> {
         if !tracker.has_unaccepted_sends() && tracker.progressed_at.replace(now).is_none() {
             self.state.sending_connections.push(connection_id);
         }
-        let work = Work::new(send.recipients.len(), send.encoded_len(), send.body.len());
+        let work = Work::new(send.count_recipients(), send.encoded_len(), send.body.len());
         let (lane, queue) = (work.select_lane(shard_id), &mut self.state.send_queue);
         if tracker.waiting_count == 0 && !queue.has_waiting_sends(lane) && self.state.admission.has_capacity(lane) {
             return Ok(self.submit_send(connection_id, send, work)?);
@@ -231,7 +231,7 @@ impl DevicesView<'_> {
     fn submit_send(&mut self, connection_id: ConnectionId, mut send: Send, work: Work) -> Result<(), StorageError> {
         let session = self.state.connections.get_session(connection_id).expect("only a session sends");
         let (shard_id, device, origin) = (session.shard_id, session.device, session.build_origin());
-        let (tracker, recipient_count) = (&mut session.sends, send.recipients.len());
+        let recipient_count = send.count_recipients();
         if self.context.cluster_map.feature_version < ruvo_shard::ACCOUNT_LOG_FEATURE_VERSION {
             // A replica of version 0.1.0 would read the flags as an unknown push priority.
             send.recipients
@@ -242,7 +242,22 @@ impl DevicesView<'_> {
             // A replica of an earlier version could not decode the recipients.
             send.recipients.iter_mut().for_each(|recipient| recipient.change_tag = 0);
         }
-        let command = prepare_send(origin, send);
+        let listed_recipients = send.listed_recipients.take();
+        let mut command = prepare_send(origin, send);
+        let tracker = if listed_recipients.is_none() && command.stored_list.is_none() {
+            &mut session.sends
+        } else {
+            let result = self.prepare_recipient_list(connection_id, &mut command, listed_recipients.as_deref())?;
+            let tracker = &mut self.state.connections.get_session(connection_id).expect("it was found above").sends;
+            if let Err(refusal) = result {
+                tracker.waiting_count = 0;
+                self.state.send_queue.remove_connection(connection_id);
+                let message = tracker.request_retransmission(refusal);
+                self.state.connections.queue_message(connection_id, message);
+                return Ok(());
+            }
+            tracker
+        };
         let size = command.encoded_len();
         let budget_refusal = self.shards.find_backlog_refusal(
             shard_id,

@@ -41,14 +41,7 @@ impl QueryUsage {
     }
 
     fn record_response(&mut self, account_id: Option<AccountId>, response: &Response) {
-        let read_bytes = match &response.kind {
-            Some(response::Kind::DeviceList(list)) => {
-                (list.version as usize).min(MAX_DEVICE_LIST_PAGE_LENGTH) * DEVICE_LIST_ENTRY_BYTES
-            }
-            Some(response::Kind::GroupHeads(list)) => list.heads.len().min(256) * HEAD_BUCKET_BYTES,
-            _ => 0,
-        };
-        self.add_bytes(account_id, read_bytes.max(response.encoded_len()));
+        self.add_bytes(account_id, estimate_read_bytes(response).max(response.encoded_len()));
     }
 
     /// Counts work that the answer's size does not show. One query uses up at most its own account's budget.
@@ -59,6 +52,17 @@ impl QueryUsage {
     fn add_bytes(&mut self, account_id: Option<AccountId>, bytes: usize) {
         *self.account_bytes.entry(account_id).or_default() += bytes;
         self.total_bytes += bytes;
+    }
+}
+
+fn estimate_read_bytes(response: &Response) -> usize {
+    match &response.kind {
+        Some(response::Kind::DeviceList(list)) => {
+            (list.version as usize).min(MAX_DEVICE_LIST_PAGE_LENGTH) * DEVICE_LIST_ENTRY_BYTES
+        }
+        Some(response::Kind::GroupHeads(list)) => list.heads.len().min(256) * HEAD_BUCKET_BYTES,
+        Some(response::Kind::Batch(batch)) => batch.responses.iter().map(estimate_read_bytes).sum(),
+        _ => 0,
     }
 }
 

@@ -412,7 +412,10 @@ impl Session {
                 self.outbox.handle_retransmit(&retransmit, &mut self.backoff, now);
                 retransmit.refusal.map(Event::SendDeferred)
             }
-            Kind::Response(response) => self.requests.handle_response(response, &mut self.backoff, now),
+            Kind::Response(response) => {
+                self.requests.handle_response(response, &mut self.backoff, now, &mut self.events);
+                None
+            }
             Kind::DeviceListChanged(change) => Some(Event::DeviceListChanged { version: change.version }),
             Kind::GroupHeadChanged(change) => Some(Event::GroupHeadChanged(Box::new(change))),
             Kind::Pong(pong) => {
@@ -508,6 +511,7 @@ impl Session {
         }
         self.outbox.set_send_window(welcome.send_window);
         self.inbox.ack_interval_ms = welcome.ack_interval_ms.try_into().unwrap_or(u16::MAX);
+        self.requests.accepts_batches = welcome.accepts_request_batches;
         // A clone never sees `LoggedIn`, which nevertheless precedes the completions.
         let event_index = self.events.len();
         self.outbox.handle_send_ack(send_state, &mut self.events)?;

@@ -15,6 +15,7 @@ mod known_issues;
 mod mailboxes;
 mod objects;
 mod peeks;
+mod recipient_lists;
 mod reclamations;
 mod record_loads;
 mod repairs;

@@ -13,6 +13,7 @@ use ruvo_session::{
 
 use super::DeviceTask;
 use super::ledger::{Exclusion, Ledger, MailboxKey};
+use super::recipient_lists::RecipientLists;
 use super::requests::Expectation;
 use crate::cluster::read_correct_wall_time_ms;
 use crate::scheduler::{Alarm, Scheduler, Time};
@@ -64,6 +65,7 @@ pub struct DeviceProcess {
     pub expectations: BTreeMap<u64, Expectation>,
     /// The check after which the record is complete.
     pub final_check_id: Option<u64>,
+    pub recipient_lists: RecipientLists,
     unstored: Vec<Unstored>,
     /// What was known when the current connection began.
     connect_time: Time,
@@ -116,6 +118,7 @@ impl Device {
             session,
             expectations: BTreeMap::new(),
             final_check_id: None,
+            recipient_lists: RecipientLists::default(),
             unstored: Vec::new(),
             connect_time: Time::ZERO,
             min_sequence: 0,
@@ -159,6 +162,12 @@ impl Device {
         while let Some(event) = self.process.as_mut().and_then(|process| process.session.poll_event()) {
             if let Event::Stopped(reason) = event {
                 return self.handle_stop(&reason, context).map(|()| true);
+            }
+            // The stored sends have all of their recipients.
+            if matches!(&event, Event::SendDeferred(error) if error.code() == ErrorCode::UnknownRecipientList) {
+                context.scheduler.add_count("unknown_recipient_lists", 1);
+                self.restart(context);
+                return Ok(true);
             }
             self.handle_event(event, context)?;
         }
@@ -216,6 +225,7 @@ impl Device {
         match event {
             Event::LoggedIn(welcome) => {
                 process.group_sequence = welcome.group_sequence();
+                process.recipient_lists.is_enabled = welcome.stores_recipient_lists;
                 self.handle_welcome(&welcome, context)?
             }
             Event::GroupHeadChanged(change) => {

@@ -85,7 +85,12 @@ impl Devices {
                 );
             }
             Activity::CheckMailbox => drop(device.check_mailbox(&mut self.ledger)),
-            Activity::Request => request = Some(requests::build_request(&self.ledger, scheduler)),
+            // The session batches the device lists and claims among them.
+            Activity::Request => {
+                for _ in 0..scheduler.random.choose(&[1, 1, 8]) {
+                    device.send_request(requests::build_request(&self.ledger, scheduler));
+                }
+            }
             Activity::ChangeDeviceList if has_capacity => {
                 request = requests::build_device_list_change(device.mailbox, &mut self.ledger, scheduler);
             }
@@ -253,14 +258,20 @@ fn queue_operation_for_accounts(
     let body = stamp.build_body(random.draw_size(scenario.body_bytes.clone()) as usize);
     let group_id = group.map_or_else(Default::default, |it| ledger.groups[it.group_index].group_id().to_bytes());
     let group_right = group.map_or(0, |it| it.right.into());
-    let send = Send {
+    let mut send = Send {
         trace_id: operation_id.into(),
         group_id,
         group_right,
         ..process.session.build_send(recipients, body.into())
     };
     tracing::debug!(device = device.number, operation_id, send.send_sequence, "created");
-    process.session.queue_send(send.clone()).expect("the send is small and follows the last one");
+    let accepted_sequence = process.session.accepted_sequence();
+    let compressed_send = process.recipient_lists.compress_send(&mut send, accepted_sequence, random);
+    scheduler.add_count("sends_with_recipient_list", compressed_send.is_some().into());
+    process
+        .session
+        .queue_send(compressed_send.unwrap_or_else(|| send.clone()))
+        .expect("the send is small and follows the last one");
     device.store.sends.push_back(StoredSend { send, operation_id, is_complete: false });
 
     let outcome = if is_invalid || ledger.is_revoked(device.mailbox) { Outcome::Refused } else { Outcome::Unknown };

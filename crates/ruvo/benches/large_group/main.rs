@@ -60,9 +60,13 @@ fn main() -> Result<()> {
 impl Run<'_> {
     fn measure_group(&self, offline_ids: &[AccountId]) -> Result<()> {
         let [admin, member, newcomer] = ["admin", "member", "newcomer"].map(|name| self.create_account(name));
-        let (admin, member, newcomer) = (admin?, member?, newcomer?);
+        let (admin, member, newcomer_id) = (admin?, member?, newcomer?.account_id());
         admin.set_group_logs(true)?;
         let member_ids = [offline_ids, &[member.account_id()]].concat();
+        self.measure("verify_accounts on another device", || {
+            Ok(self.open_device("newcomer-0")?.verify_accounts(&member_ids, TIMEOUT)?)
+        })?;
+        let newcomer = self.open_device("newcomer-0")?;
         let id = self.measure_upload("creation", &admin, || admin.create_group(&member_ids))?;
         let send = |label, client: &Client| self.measure_upload(label, client, || client.send_text(id, TEXT));
         send("creator's first send", &admin)?;
@@ -74,12 +78,14 @@ impl Run<'_> {
         let member = self.open_device("member-0")?;
         send("the same, in a new process", &member)?;
 
-        let added_ids = vec![newcomer.account_id()];
+        member.disconnect();
+        let added_ids = vec![newcomer_id];
         self.measure_upload("add", &admin, || admin.submit(id, Change::AddMembers(added_ids)))?;
         send("creator's send after the add", &admin)?;
         send("member's send after the add", &member)?;
         self.measure("added member's first sync", || Ok(newcomer.sync(TIMEOUT)?))?;
         check_message_count(&newcomer, id, 2)?;
+        member.disconnect();
         let removed_ids = offline_ids[..1].to_vec();
         self.measure_upload("removal", &admin, || admin.submit(id, Change::RemoveMembers(removed_ids)))?;
         send("member's send after the removal", &member)?;
@@ -93,6 +99,7 @@ impl Run<'_> {
         self.measure("restored member's sync", || Ok(restored.sync(TIMEOUT)?))?;
         restored.disconnect();
         self.measure("its next sync", || Ok(restored.sync(TIMEOUT)?))?;
+        restored.disconnect();
         self.open_device("admin-0")?.sync(TIMEOUT)?;
         self.measure("its sync after the admin's answer", || Ok(restored.sync(TIMEOUT)?))?;
         check_message_count(&restored, id, 9)?;
@@ -112,6 +119,7 @@ impl Run<'_> {
         }
         for client in clients.iter().cycle().take(4 * clients.len()) {
             client.sync(TIMEOUT)?;
+            client.disconnect();
         }
         Ok(clients.swap_remove(0))
     }

@@ -35,6 +35,7 @@ mod hold_evidence;
 mod interrupted_handshakes;
 mod interruptions;
 mod known_issues;
+mod large_groups;
 mod linking;
 mod logged_groups;
 mod lost_blocks;

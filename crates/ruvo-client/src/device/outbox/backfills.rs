@@ -5,12 +5,13 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use ruvo_history::{ConversationId, MAX_OPERATION_BYTES, Operation, OperationHandle};
+use ruvo_history::{ConversationId, Header, Lane, MAX_OPERATION_BYTES, Operation, OperationHandle};
 use ruvo_protocol::wire::{Send, SendResult};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
-use super::key_distribution::encrypt_key;
+use super::key_distribution::encrypt_keys;
 use super::load_header;
 use crate::Result;
 use crate::crypto::outbound_megolm::delete_session;
@@ -61,7 +62,7 @@ pub fn upload_backfills(context: &mut Context, uplink: &mut Uplink<'_>) -> Resul
             // The key may be that of the control operations with which a new member starts.
             let authors = list_forked_authors(context, account_id)?;
             uplink.send_abandoned_lists(context, &peers, authors)?;
-            match key.map(|key| encrypt_key(context, &key, &peers)).transpose()? {
+            match key.map(|key| encrypt_keys(context, &[(&key, &peers)]).map(|it| it.concat())).transpose()? {
                 Some(headers) if headers.is_empty() => {}
                 Some(headers) => {
                     uplink.queue_send(
@@ -72,7 +73,7 @@ pub fn upload_backfills(context: &mut Context, uplink: &mut Uplink<'_>) -> Resul
                         Default::default(),
                     )?;
                 }
-                None => supply_operations(context, uplink, session_id, &peers)?,
+                None => supply_operations(context, uplink, session_id, account_id, &peers)?,
             }
             queued_sequence = Some(uplink.last_sequence()).filter(|&sequence| sequence > previous_sequence);
             if let Some(sequence) = queued_sequence {
@@ -116,16 +117,22 @@ fn find_awaited_account(
     Ok(account_ids.iter().copied().find(|id| readers.as_ref().is_none_or(|readers| readers.binary_search(id).is_ok())))
 }
 
-/// Sends `peers` the unacknowledged operations of a Megolm session whose keys were discarded, over Olm. An erased one
-/// has no content.
+/// Sends `peers` the unacknowledged operations for their `account_id` in a Megolm session whose keys were discarded, over Olm.
+/// An erased one has no content.
 fn supply_operations(
     context: &mut Context,
     uplink: &mut Uplink<'_>,
     session_id: i64,
+    account_id: AccountId,
     peers: &[DeviceAddress],
 ) -> Result<()> {
     let (mut pages, mut page_bytes) = (Vec::<Vec<Operation>>::new(), 0);
     for (_, handle) in context.store.outbox().list_sent_operations()?.into_iter().filter(|it| it.0 == session_id) {
+        // The account may have joined the session's audience later.
+        let readers = context.history.run(&context.store, |history| history.find_readers(handle))?;
+        if readers.is_none_or(|readers| readers.binary_search(&account_id).is_err()) {
+            continue;
+        }
         let operation = context.history.run(&context.store, |history| history.get_operation(handle))?;
         let operation_bytes = 1 + prost::length_delimiter_len(operation.encoded_size()) + operation.encoded_size();
         page_bytes += operation_bytes;
@@ -190,18 +197,27 @@ pub fn discard_keys_of_erased_operations(context: &mut Context, erased_handles: 
 }
 
 /// Whether the stored key of the operation `handle` may decrypt one of `other_handles`. The sends of one step have one
-/// time and share a key, which decrypts all later sends to the same accounts too.
+/// time and share a key, which decrypts all later sends to the same accounts too, and to a group's new members.
 fn may_share_key(
     context: &mut Context,
     handle: OperationHandle,
     other_handles: &BTreeSet<OperationHandle>,
 ) -> Result<bool> {
-    let time_ms = load_header(context, handle)?.time_ms();
+    let is_extensible =
+        |header: &Header| header.payload.conversation_id.is_group() && header.payload.lane != Lane::Private;
+    let header = load_header(context, handle)?;
     context.history.run(&context.store, |history| {
         let readers = history.find_readers(handle)?;
         for &other_handle in other_handles {
-            if history.get_operation(other_handle)?.header.time_ms() >= time_ms
-                && history.find_readers(other_handle)?.zip(readers.as_ref()).is_none_or(|(other, own)| other == *own)
+            let other_header = history.get_operation(other_handle)?.header;
+            let may_continue_session = |(other, own): (Arc<[AccountId]>, &Arc<[AccountId]>)| {
+                other == *own
+                    || is_extensible(&header)
+                        && is_extensible(&other_header)
+                        && own.iter().all(|id| other.binary_search(id).is_ok())
+            };
+            if other_header.time_ms() >= header.time_ms()
+                && history.find_readers(other_handle)?.zip(readers.as_ref()).is_none_or(may_continue_session)
             {
                 return Ok(true);
             }

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_history::{Action, ChangeTag, Header, Lane, Operation};
+use ruvo_history::{Action, ChangeTag, ConversationId, Header, Lane, Operation};
 use ruvo_protocol::wire::{DeviceHeader, PushPriority, Recipient};
 use ruvo_protocol::{AccountId, DeviceAddress, derive_trace_id};
 
 use super::key_waits::{AwaitedAccounts, KeyWaits};
 use crate::Result;
-use crate::crypto::outbound_megolm::{OutboundSession, delete_sessions_shared_with, record_key_share};
+use crate::crypto::outbound_megolm::{Audience, OutboundSession, delete_sessions_shared_with, record_key_share};
 use crate::device::context::Context;
+use crate::device::decryption::map_in_parallel;
 use crate::device::group_admission::find_needed_authorization;
 use crate::device::uplink::{SendOptions, Uplink, build_recipient};
 use crate::directory::list_active_addresses;
@@ -20,6 +21,8 @@ use crate::wire::{MegolmKey, OperationBatch, body, device_message};
 
 /// The key headers of one send. With a full body and 5,000 recipients, it stays far below `MAX_SEND_BYTES`.
 const MAX_HEADER_BYTES_PER_SEND: usize = 1 << 20;
+/// The accounts whose Olm sessions are in memory together.
+const MAX_LOADED_ACCOUNT_COUNT: usize = 256;
 /// While this many accepted sends are unconfirmed, a group's sends omit its deleted members. The relay keeps a result for
 /// each until the oldest send completes, and refuses all sends above 20,000 results.
 const MAX_UNCONFIRMED_SEND_COUNT: u64 = 8;
@@ -27,6 +30,8 @@ const MAX_UNCONFIRMED_SEND_COUNT: u64 = 8;
 /// A Megolm session, with what the device needs to send its key.
 pub struct PreparedAudience {
     account_ids: Arc<[AccountId]>,
+    /// As in [`Audience`].
+    group_id: Option<ConversationId>,
     megolm: OutboundSession,
     /// Decrypts everything encrypted since the session was loaded. Exporting one per send would cost a signature each.
     key: MegolmKey,
@@ -47,6 +52,7 @@ impl PreparedAudience {
         uplink: &mut Uplink<'_>,
         key_waits: &KeyWaits,
         account_ids: Arc<[AccountId]>,
+        group_id: Option<ConversationId>,
     ) -> Result<Self> {
         let (mut lists, mut awaited_accounts) = (Vec::with_capacity(account_ids.len()), AwaitedAccounts::new());
         for &account_id in account_ids.iter() {
@@ -62,7 +68,8 @@ impl PreparedAudience {
             lists.push(list);
         }
 
-        let megolm = OutboundSession::load_or_create(&context.store, &account_ids, context.relay_time_ms)?;
+        let audience = Audience { account_ids: &account_ids, group_id };
+        let megolm = OutboundSession::load_or_create(&context.store, audience, context.relay_time_ms)?;
         let mut keyless_devices = Vec::new();
         for (index, list) in lists.iter().enumerate() {
             if awaited_accounts.contains_key(&list.account_id()) {
@@ -78,11 +85,11 @@ impl PreparedAudience {
         }
         let recipients = lists.iter().map(|list| build_recipient(list, Vec::new(), false)).collect();
         let key = megolm.export_key();
-        Ok(Self { account_ids, megolm, key, recipients, keyless_devices, awaited_accounts, is_used: false })
+        Ok(Self { account_ids, group_id, megolm, key, recipients, keyless_devices, awaited_accounts, is_used: false })
     }
 
-    pub fn can_encrypt_for(&self, account_ids: &Arc<[AccountId]>) -> bool {
-        self.account_ids == *account_ids && !self.megolm.is_exhausted()
+    pub fn can_encrypt_for(&self, account_ids: &Arc<[AccountId]>, group_id: Option<ConversationId>) -> bool {
+        self.account_ids == *account_ids && self.group_id == group_id && !self.megolm.is_exhausted()
     }
 
     pub fn awaited_accounts(&self) -> &AwaitedAccounts {
@@ -91,7 +98,8 @@ impl PreparedAudience {
 
     /// Call it in the transaction that stores the sends.
     pub fn save(&self, store: &Store) -> Result<()> {
-        if self.is_used { self.megolm.save(store) } else { Ok(()) }
+        let audience = Audience { account_ids: &self.account_ids, group_id: self.group_id };
+        if self.is_used { self.megolm.save(store, audience) } else { Ok(()) }
     }
 
     /// Encrypts and queues `operations`, and returns the send's sequence.
@@ -142,7 +150,8 @@ impl PreparedAudience {
             recipient.writes_state = writes_state;
         }
         let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));
-        let options = SendOptions { trace_id, authorization: headers.clone().find_map(find_needed_authorization) };
+        let authorization = headers.clone().find_map(find_needed_authorization);
+        let options = SendOptions { trace_id, authorization, conversation_id: self.group_id };
         self.send_batch(context, uplink, recipients, &OperationBatch::from_operations(operations), options)
     }
 
@@ -179,33 +188,58 @@ impl PreparedAudience {
             return Ok(recipients);
         }
         // An incomplete send may have omitted one of the devices, which must be able to read it before this one.
-        let key = context.store.sends().find_earliest_key(self.megolm.id())?.unwrap_or_else(|| self.key.clone());
+        let account_ids = self.keyless_devices.iter().map(|&(index, _)| self.account_ids[index]).collect();
+        let earliest_keys = context.store.sends().find_earliest_keys(self.megolm.id(), account_ids)?;
+
+        let keyless_devices = std::mem::take(&mut self.keyless_devices);
+        let shares = keyless_devices
+            .iter()
+            .map(|(index, peers)| (earliest_keys.get(&self.account_ids[*index]).unwrap_or(&self.key), &peers[..]));
+        let headers = encrypt_keys(context, &Vec::from_iter(shares))?;
 
         let mut header_bytes = 0;
-        for (index, peers) in std::mem::take(&mut self.keyless_devices) {
+        for (&(index, _), headers) in keyless_devices.iter().zip(headers) {
             if header_bytes > MAX_HEADER_BYTES_PER_SEND {
                 let early_recipients =
                     recipients.iter_mut().filter(|recipient| !recipient.headers.is_empty()).map(|recipient| {
                         let headers = std::mem::take(&mut recipient.headers);
                         Recipient { headers, explicit_devices: true, ..recipient.clone() }
                     });
-                uplink.queue_send(context, early_recipients.collect(), None, Some(&key), SendOptions::default())?;
+                uplink.queue_send(
+                    context,
+                    early_recipients.collect(),
+                    None,
+                    Some(&self.key),
+                    SendOptions::default(),
+                )?;
                 header_bytes = 0;
             }
-            recipients[index].headers = encrypt_key(context, &key, &peers)?;
+            recipients[index].headers = headers;
             header_bytes += recipients[index].encoded_len();
         }
         Ok(recipients)
     }
 }
 
-/// Returns a header for each of `peers` that is reachable, and records that it has the key.
-pub fn encrypt_key(context: &Context, key: &MegolmKey, peers: &[DeviceAddress]) -> Result<Vec<DeviceHeader>> {
-    let mut headers = Vec::new();
-    for &peer in peers {
-        if let Some(ciphertext) = context.open_channel(peer).encrypt(device_message::Kind::MegolmKey(key.clone()))? {
-            record_key_share(&context.store, key.session_id, peer)?;
-            headers.push(DeviceHeader { device_index: peer.device_index.0, header: ciphertext.encode_to_vec().into() });
+/// Returns for each key a header for each of its devices that is reachable, and records that the device has the key.
+pub fn encrypt_keys(context: &Context, shares: &[(&MegolmKey, &[DeviceAddress])]) -> Result<Vec<Vec<DeviceHeader>>> {
+    let mut headers = Vec::with_capacity(shares.len());
+    for shares in shares.chunks(MAX_LOADED_ACCOUNT_COUNT) {
+        let mut jobs = Vec::new();
+        for &(key, peers) in shares {
+            for &peer in peers {
+                let job =
+                    context.open_channel(peer).prepare_encryption(device_message::Kind::MegolmKey(key.clone()))?;
+                jobs.extend(job.map(|job| (job, headers.len(), key.session_id, peer)));
+            }
+            headers.push(Vec::new());
+        }
+        for (result, &(_, index, session_id, peer)) in map_in_parallel(&jobs, |it| it.0.run()).into_iter().zip(&jobs) {
+            if let Some(ciphertext) = context.open_channel(peer).complete_encryption(result?)? {
+                record_key_share(&context.store, session_id, peer)?;
+                let header = ciphertext.encode_to_vec().into();
+                headers[index].push(DeviceHeader { device_index: peer.device_index.0, header });
+            }
         }
     }
     Ok(headers)

@@ -10,6 +10,8 @@ use crate::device::uplink::Uplink;
 
 /// How long an operation waits without any progress, before the recipients that it waits for are overdue.
 const KEY_TIMEOUT: Duration = Duration::from_secs(1);
+/// It grows by this for each awaited account. Their answers arrive in batches, and each one that is overdue costs a send.
+const ACCOUNT_TIMEOUT: Duration = Duration::from_millis(1);
 
 /// The accounts to whose devices the device cannot send a key yet, each with the round trips that remain.
 pub type AwaitedAccounts = BTreeMap<AccountId, usize>;
@@ -52,7 +54,9 @@ impl KeyWaits {
             return false;
         }
         let stalled_wait = self.previous_waits.remove(&conversation_id).filter(|wait| wait.accounts == accounts);
-        self.waits.insert(conversation_id, stalled_wait.unwrap_or(KeyWait { accounts, deadline: now + KEY_TIMEOUT }));
+        // A step that has handled thousands of answers started long before it transmits its requests.
+        let deadline = now.max(Instant::now()) + KEY_TIMEOUT + ACCOUNT_TIMEOUT * accounts.len() as u32;
+        self.waits.insert(conversation_id, stalled_wait.unwrap_or(KeyWait { accounts, deadline }));
         true
     }
 

@@ -15,7 +15,7 @@ use crate::device::context::Context;
 use crate::device::key_cutoffs::lists_any_header;
 use crate::device::sync::list_cutoff_parts;
 use crate::device::uplink::Uplink;
-use crate::store::tables::outbox::OutboxEntry;
+use crate::store::tables::outbox::{OutboxEntry, Prerequisite};
 
 /// Carries the loaded Megolm session from one operation to the next. Call [`Self::finish`] before the commit.
 #[derive(Default)]
@@ -30,16 +30,18 @@ impl Sealer {
         context: &mut Context,
         uplink: &mut Uplink<'_>,
         key_waits: &KeyWaits,
+        entry: &OutboxEntry,
         recipients: &Recipients,
     ) -> Result<AwaitedAccounts> {
         let mut awaited_accounts = AwaitedAccounts::new();
         for account_ids in [&recipients.withheld_accounts, &recipients.added_accounts] {
             if !account_ids.is_empty() {
-                let audience = self.select_audience(context, uplink, key_waits, &account_ids[..].into())?;
+                let audience = self.select_audience(context, uplink, key_waits, &account_ids[..].into(), None)?;
                 awaited_accounts.extend(audience.awaited_accounts());
             }
         }
-        let audience = self.select_audience(context, uplink, key_waits, &recipients.readers)?;
+        let audience =
+            self.select_audience(context, uplink, key_waits, &recipients.readers, find_shared_group(entry))?;
         awaited_accounts.extend(audience.awaited_accounts());
         Ok(awaited_accounts)
     }
@@ -60,14 +62,14 @@ impl Sealer {
             record_undone_operation(context, entry.handle, FailureReason::Damaged)?;
         }
         if !withheld_accounts.is_empty() {
-            let audience = self.select_audience(context, uplink, key_waits, &withheld_accounts.into())?;
+            let audience = self.select_audience(context, uplink, key_waits, &withheld_accounts.into(), None)?;
             audience.send_operations(context, uplink, &[operation.strip_content()])?;
         }
         if !added_accounts.is_empty() {
-            let audience = self.select_audience(context, uplink, key_waits, &added_accounts[..].into())?;
+            let audience = self.select_audience(context, uplink, key_waits, &added_accounts[..].into(), None)?;
             send_control_operations(context, uplink, audience, entry.conversation_id, &added_accounts)?;
         }
-        let audience = self.select_audience(context, uplink, key_waits, &readers)?;
+        let audience = self.select_audience(context, uplink, key_waits, &readers, find_shared_group(entry))?;
         let is_shared = operation.header.payload.lane != Lane::Private;
         context.progress.incarnation.shared_operation_count += u64::from(is_shared);
         let change_count = &mut context.progress.incarnation.member_change_count;
@@ -86,16 +88,22 @@ impl Sealer {
         uplink: &mut Uplink<'_>,
         key_waits: &KeyWaits,
         account_ids: &Arc<[AccountId]>,
+        group_id: Option<ConversationId>,
     ) -> Result<&mut PreparedAudience> {
-        let audience = match self.audience.take_if(|audience| audience.can_encrypt_for(account_ids)) {
+        let audience = match self.audience.take_if(|audience| audience.can_encrypt_for(account_ids, group_id)) {
             Some(audience) => audience,
             None => {
                 self.finish(context)?;
-                PreparedAudience::new(context, uplink, key_waits, Arc::clone(account_ids))?
+                PreparedAudience::new(context, uplink, key_waits, Arc::clone(account_ids), group_id)?
             }
         };
         Ok(self.audience.insert(audience))
     }
+}
+
+/// Returns the group of `entry`, unless its operation is in the private lane.
+fn find_shared_group(entry: &OutboxEntry) -> Option<ConversationId> {
+    Some(entry.conversation_id).filter(|id| id.is_group() && entry.prerequisite != Prerequisite::None)
 }
 
 /// Sends the new members `account_ids` the group's membership operations, and the state that all of them may read. The parts of

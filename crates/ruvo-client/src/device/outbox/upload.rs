@@ -153,7 +153,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         }
         let context = &mut *self.context;
         // The requests of all conversations run at the same time, whatever else they wait for.
-        let awaited_accounts = self.sealer.prepare(context, self.uplink, &self.outbox.key_waits, &recipients)?;
+        let awaited_accounts = self.sealer.prepare(context, self.uplink, &self.outbox.key_waits, entry, &recipients)?;
         let is_waiting_for_keys =
             self.outbox.key_waits.continue_wait(entry.conversation_id, &awaited_accounts, self.now);
         let is_ready = membership == Membership::Current

@@ -41,6 +41,7 @@ impl HistorySync {
         let opened_at = start_gap(context, GapCause::Expiry)?;
         for account_id in parse_ids(&resync.sender_account_ids) {
             self.open_mailbox_gap(context, GapRow::new(account_id, GapCause::Expiry, opened_at))?;
+            context.store.gaps().add_named_correspondent(account_id)?;
             // The envelopes may have had key cutoffs.
             context.directory.refresh_revocations(&context.store, account_id, context.relay_time_ms)?;
         }

@@ -311,7 +311,7 @@ pub(super) fn list_suppliers(members: &[Member]) -> impl Iterator<Item = Account
     members.iter().filter(move |member| is_small || member.is_admin).map(|member| member.account_id)
 }
 
-fn is_small_group(members: &[Member]) -> bool {
+pub(super) fn is_small_group(members: &[Member]) -> bool {
     members.len() <= MAX_SMALL_GROUP_MEMBER_COUNT
 }
 

@@ -10,7 +10,7 @@
 //! When it is supplied:
 //! - `answers` has the rules, and `review` applies them and decides whom to ask.
 //! - `own_gap` does that for the own account, with the evidence of `send_counts`.
-//! - `group_suppliers` chooses the members of large groups to ask.
+//! - `group_suppliers` chooses the members of large groups to ask, and `distant_members` paces the requests to the others.
 //!
 //! The exchange:
 //! - `requester` sends requests and takes their answers.
@@ -28,6 +28,7 @@ mod cutoffs;
 mod damage;
 mod deleted_accounts;
 mod delivered;
+mod distant_members;
 mod gap_view;
 mod gaps;
 mod group_answers;
@@ -53,6 +54,7 @@ use std::collections::BTreeSet;
 
 pub(super) use cutoff_waits::{has_wait_timed_out, start_wait};
 pub(super) use cutoffs::list_cutoff_parts;
+pub(super) use distant_members::list_distant_members;
 pub(super) use gap_view::GapView;
 pub use gaps::open_enrollment_gap;
 pub(super) use late_groups::Source;
@@ -93,6 +95,7 @@ pub struct HistorySync {
     /// The mailbox sequence of the last request. An answer must include everything that arrived before its request.
     last_request_sequence: u64,
     delivered_dots: delivered::DeliveredDots,
+    distant_requests: distant_members::DistantRequests,
     repeated_answers: group_answers::RepeatedAnswers,
     blocked_accounts: blocked_accounts::BlockedAccounts,
     block_checks: withheld_changes::BlockChecks,

@@ -85,7 +85,7 @@ impl HistorySync {
         }
         (context.progress.own_gap.has_read_record, self.must_review) = (true, true);
         context.report_gap_change();
-        account_ids.iter().try_for_each(|&account_id| context.store.gaps().add_correspondent(account_id, 0))?;
+        account_ids.iter().try_for_each(|&account_id| context.store.gaps().add_named_correspondent(account_id))?;
         if context.progress.own_gap.is_unbounded {
             if has_unknown_senders {
                 self.inherit_unknown_senders(context, opened_at);
@@ -195,6 +195,10 @@ impl HistorySync {
         account_ids.extend(context.history.run(&context.store, |history| history.list_correspondents())?);
         for account_id in account_ids {
             if account_id != gap.account_id && !gap.is_supplied_by(peers, account_id) {
+                if !self.distant_requests.admit_account(context, peers, account_id, gap.opened_at) {
+                    is_supplied = false;
+                    continue;
+                }
                 let devices = resolve_peers(context, account_id)?;
                 is_supplied &=
                     devices.as_ref().is_some_and(Vec::is_empty) || context.store.sync_peers().is_deleted(account_id)?;

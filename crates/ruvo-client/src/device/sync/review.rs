@@ -22,6 +22,7 @@ impl HistorySync {
 
     /// Runs after the first catch-up of a session, and then at intervals.
     pub(super) fn run_periodic_tasks(&mut self, context: &mut Context, is_inbox_drained: bool) -> Result<()> {
+        self.distant_requests = Default::default();
         if is_inbox_drained && context.store.deferred_envelopes().list_senders()?.is_empty() {
             inbound_megolm::delete_expired_sessions(&context.store, context.relay_time_ms)?;
             context.prekeys.rotate_fallback_key(&mut context.identity, context.relay_time_ms);
@@ -54,6 +55,7 @@ impl HistorySync {
         let Some(own_devices) = resolve_peers(context, own_account_id)? else { return Ok(()) };
         let mut peers = context.store.sync_peers().load_all()?;
         self.widen_gaps_of_lost_keys(context, &peers)?;
+        self.distant_requests.start_review(context)?;
         if let Some(gap) = context.store.gaps().find(own_account_id)? {
             self.review_own_gap(context, uplink, gap, &mut peers, &own_devices)?;
         }
@@ -61,7 +63,9 @@ impl HistorySync {
         let asks_other_accounts = !is_waiting_for_own_devices(context);
         for gap in context.store.gaps().load_all()?.into_iter().filter(|gap| gap.cause != GapCause::Block) {
             let is_own = gap.account_id == own_account_id && gap.device_index.is_none();
-            let asks_authors = asks_other_accounts || gap.device_index.is_some();
+            let asks_authors = gap.device_index.is_some()
+                || asks_other_accounts
+                    && self.distant_requests.admit_account(context, &peers, gap.account_id, gap.opened_at);
             if !is_own && is_supplied(context, gap, &peers, asks_authors)? {
                 if gap.account_id == own_account_id {
                     inherit_supplier_losses(context, gap, &peers)?;

@@ -168,6 +168,19 @@ impl GapTable<'_> {
         self.0.execute(sql, (account_id.0, supplied_at)).map(drop)
     }
 
+    /// Records that the relay or the recovery record has named `account_id`.
+    pub fn add_named_correspondent(&self, account_id: AccountId) -> Result<()> {
+        let sql = "INSERT INTO correspondents (account_id, supplied_at, is_named) VALUES (?, 0, 1)
+                   ON CONFLICT DO UPDATE SET is_named = 1";
+        self.0.execute(sql, [account_id.0]).map(drop)
+    }
+
+    /// Returns those accounts, and the ones whose envelopes were blocked or unreadable.
+    pub fn list_named_correspondents(&self) -> Result<BTreeSet<AccountId>> {
+        let sql = "SELECT account_id FROM correspondents WHERE is_named UNION SELECT account_id FROM gaps WHERE NOT is_unbounded";
+        self.0.query_all(sql, (), read_account_id)
+    }
+
     /// Returns the accounts of [`Self::add_correspondent`], and those with a gap other than a block.
     pub fn list_correspondents(&self) -> Result<BTreeSet<AccountId>> {
         let sql = "SELECT account_id FROM correspondents UNION SELECT account_id FROM gaps WHERE cause != ?";

@@ -13,6 +13,7 @@ pub mod holds;
 pub mod key_cutoffs;
 pub mod outbox;
 pub mod receipts;
+pub mod recipient_lists;
 pub mod sends;
 pub mod sync_peers;
 pub mod sync_transfers;

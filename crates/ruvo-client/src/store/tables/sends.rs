@@ -1,6 +1,9 @@
 //! `sends`: encrypted sends that are not complete. A retry uses the same bytes.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use prost::Message;
+use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::Send;
 
 use crate::Result;
@@ -43,13 +46,27 @@ impl SendTable<'_> {
         self.0.query_all("SELECT send_id FROM sends", (), |row| row.get(0).map(i64::cast_unsigned))
     }
 
-    /// Returns the key of the first send of the Megolm session `session_id` that still has one.
-    pub fn find_earliest_key(&self, session_id: i64) -> Result<Option<MegolmKey>> {
-        self.0.query_optional(
-            "SELECT megolm_key FROM sends WHERE session_id = ? AND megolm_key NOT NULL ORDER BY send_sequence LIMIT 1",
-            [session_id],
-            |row| Ok(MegolmKey { session_id, key: row.get::<_, Vec<u8>>(0)?.into() }),
-        )
+    /// Returns for each of `account_ids` the key of the first send to it in the Megolm session `session_id` that still has one.
+    /// An earlier key would decrypt messages from before the account joined the session's audience.
+    pub fn find_earliest_keys(
+        &self,
+        session_id: i64,
+        mut account_ids: BTreeSet<AccountId>,
+    ) -> Result<BTreeMap<AccountId, MegolmKey>> {
+        let sql = "SELECT send_sequence, megolm_key FROM sends WHERE session_id = ? AND megolm_key NOT NULL ORDER BY 1";
+        let rows: Vec<(u64, Vec<u8>)> = self.0.query_all(sql, [session_id], |row| row.try_into())?;
+        let mut keys = BTreeMap::new();
+        for (send_sequence, key) in rows {
+            if account_ids.is_empty() {
+                break;
+            }
+            let key = MegolmKey { session_id, key: key.into() };
+            for recipient in self.load(send_sequence)?.recipients {
+                let account_id = recipient.account_id[..].try_into().ok().and_then(|id| account_ids.take(&id));
+                keys.extend(account_id.map(|account_id| (account_id, key.clone())));
+            }
+        }
+        Ok(keys)
     }
 
     /// Keeps only the sequence and the IDs of `send`.
@@ -69,5 +86,28 @@ impl SendTable<'_> {
 
     pub fn delete_all(&self) -> Result<()> {
         self.0.execute("DELETE FROM sends", ()).map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruvo_protocol::wire::Recipient;
+
+    use super::*;
+    use crate::store::tests::create_store;
+
+    #[test]
+    fn account_gets_no_key_from_before_the_first_send_to_it() {
+        let (store, _directory) = create_store();
+        let account_ids = [1, 2, 3].map(|byte| AccountId([byte; 16]));
+        let build_key = |byte| MegolmKey { session_id: 5, key: vec![byte].into() };
+        for (send_sequence, recipient_count) in [(1, 1), (2, 2), (3, 2)] {
+            let build_recipient = |id: &AccountId| Recipient { account_id: id.to_bytes(), ..Recipient::default() };
+            let recipients = account_ids[..recipient_count].iter().map(build_recipient).collect();
+            let send = Send { send_sequence, recipients, ..Send::default() };
+            store.sends().insert(&send, Some(&build_key(send_sequence as u8))).unwrap();
+        }
+        let expected_keys = BTreeMap::from([(account_ids[0], build_key(1)), (account_ids[1], build_key(2))]);
+        assert_eq!(store.sends().find_earliest_keys(5, account_ids.into()).unwrap(), expected_keys);
     }
 }

@@ -1,0 +1,73 @@
+//! Limits what the thousands of members of a large logged group cost a device that has a gap of unknown authors.
+//!
+//! An account is *distant* if it is no admin of such a group, and shares nothing else with the own account. The group's log
+//! lists it, so the recovery record does not, and other members supply its messages. Only the account itself can rule out
+//! anything else, so it is still asked, but a few at a time.
+
+use std::collections::BTreeSet;
+
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
+
+use super::group_suppliers::{is_small_group, list_suppliers};
+use super::{RETRY_INTERVAL_MS, compute_past_time};
+use crate::Result;
+use crate::device::context::Context;
+use crate::store::tables::sync_peers::Peers;
+
+/// The distant accounts that are first asked about a gap between two periodic reviews, and those that are asked again.
+const MAX_ASKED_COUNTS: [usize; 2] = [64, 16];
+
+/// The distant accounts that may be asked until the next periodic review.
+#[derive(Default)]
+pub struct DistantRequests {
+    distant_ids: BTreeSet<AccountId>,
+    /// As in [`MAX_ASKED_COUNTS`].
+    admitted_ids: [BTreeSet<AccountId>; 2],
+}
+
+impl DistantRequests {
+    /// Call it before each review of the gaps.
+    pub fn start_review(&mut self, context: &mut Context) -> Result<()> {
+        let gaps = context.store.gaps();
+        let asks_all_members = gaps.find_latest_unbounded()?.is_some() || gaps.find(context.account_id())?.is_some();
+        self.distant_ids = if asks_all_members { list_distant_members(context)? } else { BTreeSet::new() };
+        Ok(())
+    }
+
+    /// Returns false if the due request to `account_id` about the gap of `opened_at` must wait for a later periodic review.
+    pub fn admit_account(&mut self, context: &Context, peers: &Peers, account_id: AccountId, opened_at: u64) -> bool {
+        if !self.distant_ids.contains(&account_id) {
+            return true;
+        }
+        let build_address = |index| DeviceAddress { account_id, device_index: DeviceIndex(index) };
+        let request_times = peers.range(build_address(0)..=build_address(u32::MAX)).map(|(_, peer)| peer.requested_at);
+        let requested_at = request_times.max().filter(|&requested_at| requested_at > opened_at);
+        if requested_at.is_some_and(|requested_at| requested_at > compute_past_time(context, RETRY_INTERVAL_MS)) {
+            return true;
+        }
+        let index = usize::from(requested_at.is_some());
+        if self.admitted_ids[index].len() < MAX_ASKED_COUNTS[index] {
+            self.admitted_ids[index].insert(account_id);
+        }
+        self.admitted_ids[index].contains(&account_id)
+    }
+}
+
+/// Returns the distant accounts. One that the relay or the recovery record has named may have started another conversation.
+pub fn list_distant_members(context: &mut Context) -> Result<BTreeSet<AccountId>> {
+    let (mut member_ids, mut close_ids) = (BTreeSet::new(), context.store.gaps().list_named_correspondents()?);
+    context.history.run(&context.store, |history| {
+        for id in history.list_conversation_ids()? {
+            let members = history.list_known_members(id)?;
+            if !is_small_group(&members) && history.has_group_log(id)? {
+                member_ids.extend(history.list_authors(id)?);
+                close_ids.extend(list_suppliers(&members));
+            } else {
+                close_ids.extend(history.list_authors(id)?);
+            }
+        }
+        Ok(())
+    })?;
+    close_ids.insert(context.account_id());
+    Ok(&member_ids - &close_ids)
+}
