@@ -3,7 +3,7 @@
 use ruvo_controller::ClusterMap;
 use ruvo_protocol::wire::group_change::Action;
 use ruvo_protocol::wire::{
-    AppendGroupLog, Error, ErrorCode, GroupHeadChanged, ListGroupHeads, request, server_message,
+    AppendGroupLog, Error, ErrorCode, GroupHeadChanged, ListGroupHeads, request, response, server_message,
 };
 use ruvo_protocol::{AccountId, GROUP_LOG_FEATURE_VERSION, GroupId, ShardId, copy_message};
 use ruvo_shard::check_limit;
@@ -17,6 +17,8 @@ use super::rate_limits::Usage;
 const CHANGE_REQUEST_COUNT: u32 = 10;
 /// The same for each entry of its key proof, whose signature each replica verifies.
 const PROOF_ENTRY_REQUEST_COUNT: u32 = 2;
+/// The same for a refusal other than a conflict, for which each replica may have loaded the heads of all members.
+const REFUSAL_REQUEST_COUNT: u32 = 100;
 /// How often an entry's size counts toward the rate limit of bytes. Unlike an envelope, it never expires.
 const ENTRY_BYTE_WEIGHT: usize = 64;
 /// The size of a key, a hash or a signature.
@@ -81,6 +83,19 @@ pub fn compute_change_usage(kind: Option<&request::Kind>) -> Option<Usage> {
     let (size, proof_length) = change.unwrap_or_default();
     let request_count = CHANGE_REQUEST_COUNT + PROOF_ENTRY_REQUEST_COUNT * proof_length;
     Some(Usage::build_request(ENTRY_BYTE_WEIGHT * size, request_count).add_recipient())
+}
+
+/// Returns what the `response` to an append adds to [`compute_change_usage`].
+pub fn compute_append_usage(response: Option<&response::Kind>) -> Option<Usage> {
+    match response? {
+        response::Kind::AppendedGroupEntry(appended) => {
+            Some(Usage::build_fan_out(appended.recipient_count as usize, 0))
+        }
+        response::Kind::Error(error) if error.code() != ErrorCode::GroupLogConflict => {
+            Some(Usage::build_request(0, REFUSAL_REQUEST_COUNT))
+        }
+        _ => None,
+    }
 }
 
 /// Validates `append`, and returns what the home shards of the accounts in its entry must confirm.

@@ -94,11 +94,14 @@ impl RateLimiter {
         result
     }
 
-    /// Takes `recipient_count` from the account's bucket, even if that is overdrawn. The work is already done.
-    pub fn debit_recipients(&mut self, account_id: AccountId, recipient_count: u32, now: Instant) {
+    /// Takes `amounts` from the account's buckets, even if they are overdrawn. The work is already done.
+    pub fn debit_account(&mut self, account_id: AccountId, Usage(amounts): Usage, now: Instant) {
         if self.limits.is_enabled {
-            let [refill_time, ..] = self.refill_times.entry(account_id).or_insert([now; 3]);
-            *refill_time = now.max(*refill_time) + self.limits.list_buckets()[0].compute_refill_time(recipient_count);
+            let refill_times = self.refill_times.entry(account_id).or_insert([now; 3]);
+            for ((refill_time, bucket), amount) in refill_times.iter_mut().zip(self.limits.list_buckets()).zip(amounts)
+            {
+                *refill_time = now.max(*refill_time) + bucket.compute_refill_time(amount);
+            }
         }
     }
 

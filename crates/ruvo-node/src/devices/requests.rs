@@ -21,7 +21,7 @@ use ruvo_storage::StorageError;
 
 use super::DevicesView;
 use super::connection::MessageError;
-use super::group_requests::compute_change_usage;
+use super::group_requests::{compute_append_usage, compute_change_usage};
 use super::object_requests::{ObjectStep, count_urls};
 use super::rate_limits::Usage;
 use super::unresponsive_shards::UnresponsiveShards;
@@ -268,11 +268,10 @@ impl DevicesView<'_> {
         let Some(mut pending) = self.state.requests.remove(response.request_id) else {
             return self.complete_chunk_search(response);
         };
-        if let Some(response::Kind::AppendedGroupEntry(appended)) = &response.kind
-            && let Some(device) = pending.request.origin.as_ref().and_then(Origin::parse_device)
+        if let Some(account_id) = pending.find_changing_account()
+            && let Some(usage) = compute_append_usage(response.kind.as_ref())
         {
-            let recipient_count = appended.recipient_count.saturating_sub(1);
-            self.state.rate_limiter.debit_recipients(device.account_id, recipient_count, self.context.now.instant);
+            self.state.rate_limiter.debit_account(account_id, usage, self.context.now.instant);
         }
         if !self.state.requests.unresponsive_shards.is_empty() {
             let key = self.shards.find_route_key(pending.request.shard_hash(), &self.context.cluster_map);

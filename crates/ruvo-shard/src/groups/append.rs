@@ -9,7 +9,7 @@ use ruvo_storage::StorageError;
 
 use super::keys::GroupKey;
 use crate::Shard;
-use crate::format::{CheckAccount, GroupEntryRecord, GroupReaderRecord, HeadPrecedence, KeyRecord};
+use crate::format::{CheckAccount, GroupEntryRecord, GroupReaderRecord, GroupRecord, HeadPrecedence, KeyRecord};
 use crate::identity::RequestError::Storage;
 use crate::identity::RequestResult;
 use crate::keys::Table;
@@ -31,21 +31,23 @@ impl Shard {
             return Ok(Some(build_response(position, 0)));
         }
 
-        let mut state = self.read_group_state(group_id).map_err(Storage)?;
+        let mut record = self.read_group_record(group_id).map_err(Storage)?;
         // Without the base, a leave would take the version of a lost entry that its author can still restore.
         if !self.contains_group_position(group_id, &base).map_err(Storage)?
-            || repaired_position.is_some_and(|position| position != *state.head())
+            || !follows_head(&change, repaired_position.as_ref(), &record)
         {
             return Err(GroupError::Conflict { base_version: base.version }.into());
         }
-        if !is_repair && let Some(position) = self.find_completed_leave(&state, &change, author_id).map_err(Storage)? {
+        if !is_repair
+            && let Some(position) = self.find_completed_leave(group_id, &change, author_id).map_err(Storage)?
+        {
             return Ok(Some(build_response(position, 0)));
         }
         if !is_repair && base.version > 0 && epoch != self.epoch {
             return Err(Error::new(ErrorCode::GroupLogConflict, "the group's shard has another epoch").into());
         }
-        let mut record = self.read_group_record(group_id).map_err(Storage)?;
         self.admit_fan_out(&mut record)?;
+        let mut state = self.read_group_state(group_id).map_err(Storage)?;
         let effect = state.apply(&entry)?;
 
         let is_admin_update = !is_repair && matches!(change.action, Some(Action::Update(_)));
@@ -100,17 +102,31 @@ impl Shard {
     /// If `change` is a leave of a membership that has ended, returns a position that includes that end.
     fn find_completed_leave(
         &self,
-        state: &GroupState,
+        group_id: GroupId,
         change: &GroupChange,
         author_id: AccountId,
     ) -> Result<Option<GroupPosition>, StorageError> {
         if !matches!(change.action, Some(Action::Leave(_))) {
             return Ok(None);
         }
+        let state = self.read_group_state(group_id)?;
         Ok(match state.members().get(&author_id) {
             Some(member) => (member.join_version > change.base_version()).then(|| state.head().clone()),
-            None => self.read_group_reader(state.group_id(), author_id)?.and_then(|reader| reader.removal),
+            None => self.read_group_reader(group_id, author_id)?.and_then(|reader| reader.removal),
         })
+    }
+}
+
+/// Whether `change` may be the next entry of the log with `record`. This tells most conflicts without the group's state.
+pub(super) fn follows_head(
+    change: &GroupChange,
+    repaired_position: Option<&GroupPosition>,
+    record: &GroupRecord,
+) -> bool {
+    let head = record.head.clone().unwrap_or_default();
+    match repaired_position {
+        Some(position) => *position == head,
+        None => matches!(change.action, Some(Action::Leave(_))) || change.base.clone().unwrap_or_default() == head,
     }
 }
 

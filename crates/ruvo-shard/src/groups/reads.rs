@@ -5,6 +5,7 @@ use ruvo_protocol::wire::{AppendGroupLog, GroupStateRecord};
 use ruvo_protocol::{AccountId, GroupAuthorization, GroupId, decode_account_ids};
 use ruvo_storage::StorageError;
 
+use super::append::follows_head;
 use super::keys::{GroupKey, build_bucket_key, select_bucket};
 use crate::Shard;
 use crate::format::group_request::Kind;
@@ -59,6 +60,10 @@ impl Shard {
             _ => &[],
         };
         self.prefetch_heads(group_id, decode_account_ids(added_ids).into_iter().flatten().chain([author.account_id]));
+        // It can still succeed after an earlier append, which has named the members.
+        if !follows_head(&change, append.repaired_position.as_ref(), &self.read_group_record(group_id)?) {
+            return Ok(());
+        }
         let state = self.records.get::<GroupStateRecord>(&GroupKey::State.encode(group_id))?.unwrap_or_default();
         self.prefetch_heads(group_id, state.members.iter().filter_map(|it| it.account_id[..].try_into().ok()));
         Ok(())
