@@ -23,6 +23,8 @@ use crate::wal_latency::LatencyBounds;
 /// The delays of a link and of the disk count as that of the event loop divided by these. A send passes about eight rounds
 /// and four links, and its shard commits without one disk.
 const LINK_DELAY_DIVISOR: u32 = 2;
+/// A link that queues this long is full. Shedding cannot relieve it, since a follower receives as much as a leader.
+const MIN_BLOCKING_LINK_DELAY: Duration = Duration::from_millis(250);
 const DISK_DELAY_DIVISOR: u32 = 5;
 /// A disk's delay counts only if it is this many times the median of the peers, since moving load does not shorten it.
 const MIN_DISK_RATIO: u32 = 4;
@@ -236,6 +238,7 @@ impl Fitness {
             let is_network = link_delay > 2 * sample.delay;
             sample.reason = if is_network { WithdrawalReason::SlowNetwork } else { sample.reason };
             sample.delay = link_delay;
+            sample.is_blocking |= is_network && link_delay >= MIN_BLOCKING_LINK_DELAY / LINK_DELAY_DIVISOR;
         }
 
         if let Some(DiskSample { latency: LatencyBounds { min, max }, is_blocking }) = disk {

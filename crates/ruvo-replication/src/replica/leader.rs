@@ -41,6 +41,8 @@ pub(super) struct Leadership {
     overloaded_ticks: u32,
     /// The consecutive ticks in which the current voters on fit nodes were no quorum.
     pub unfit_quorum_ticks: u32,
+    /// The consecutive ticks in which this node was unfit for its network, unless it has been so throughout the term.
+    pub unfit_ticks: Option<u32>,
     /// The consecutive ticks with a joint configuration.
     joint_ticks: u32,
 }
@@ -68,7 +70,7 @@ pub(super) struct Follower {
     delayed_indexes: VecDeque<u64>,
     /// The consecutive ticks in which it could lead and kept up.
     stable_ticks: u32,
-    can_lead: bool,
+    pub can_lead: bool,
     is_node_catching_up: bool,
     pub needs_commit_notification: bool,
     pub is_suspended: bool,
@@ -257,7 +259,7 @@ impl Replica {
         });
         leadership.isolated_ticks = if has_quorum { 0 } else { leadership.isolated_ticks + 1 };
         // raft-rs checks once per lease, so it takes up to two to notice. Devices wait on this node until then.
-        if leadership.isolated_ticks + HEARTBEAT_TICKS as usize >= LEASE_TICKS {
+        if leadership.isolated_ticks + HEARTBEAT_TICKS as usize >= LEASE_TICKS || self.tick_resignation(context) {
             return self.step_down(self.raft.term(), context);
         }
         self.replicated_index = self.raft.find_replicated_index();

@@ -6,6 +6,9 @@ use super::Replica;
 use crate::context::Context;
 use crate::peers::HEARTBEAT_TICKS;
 
+/// How long the leader on an unfit node tries to transfer its leadership.
+const MAX_TRANSFER_WAIT_TICKS: u32 = 5;
+
 impl Replica {
     /// Whether `node` is unfit, and the voters on fit nodes form a quorum. Only a leader judges silence, since a
     /// follower may itself be cut off.
@@ -43,6 +46,19 @@ impl Replica {
             (self.lacks_fit_quorum, self.unresponsive_nodes) = (lacks_fit_quorum, unresponsive_nodes);
             leadership.followers.keys().for_each(|&node| context.peers.mark_due(node));
         }
+    }
+
+    /// Whether this leader must step down, because its node has become unfit and no transfer has succeeded. A transfer needs
+    /// timely answers, which a full link never delivers. A leader that was elected on an unfit node was the only choice.
+    pub(super) fn tick_resignation(&mut self, context: &Context) -> bool {
+        let (node_id, Some(leadership)) = (self.node_id(), &mut self.leadership) else { return false };
+        if context.get_withdrawal_reason(node_id) != Some(WithdrawalReason::SlowNetwork) {
+            leadership.unfit_ticks = Some(0);
+            return false;
+        }
+        leadership.unfit_ticks = leadership.unfit_ticks.map(|ticks| ticks.saturating_add(1));
+        let can_succeed = |node| leadership.followers.get(&node).is_some_and(|it| it.can_lead) && context.is_fit(node);
+        leadership.unfit_ticks > Some(MAX_TRANSFER_WAIT_TICKS) && self.membership.active.can_commit(can_succeed)
     }
 
     /// Elects another leader if `node` leads, since each step of a transfer can take that node seconds.

@@ -184,7 +184,7 @@ impl Replication {
             }
         }
         self.recover_if_disk_is_behind();
-        if new_reason == Some(WithdrawalReason::SlowCpu) {
+        if matches!(new_reason, Some(WithdrawalReason::SlowCpu | WithdrawalReason::SlowNetwork)) {
             self.update_shared_replicas(from, |replica, context| replica.handle_stalling_peer(from, context));
         }
         if !has_append {

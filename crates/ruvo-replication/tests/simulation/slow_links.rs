@@ -1,10 +1,10 @@
 //! Messages that take longer than an election timeout to arrive.
 
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, WithdrawalReason};
 use ruvo_replication::Options;
 
 use crate::cluster::Cluster;
-use crate::scenarios::{SHARD, count_committed, start_cluster};
+use crate::scenarios::{SHARD, count_committed, run_load, start_cluster};
 
 #[test]
 fn large_entry_on_slow_links_causes_no_election() {
@@ -56,4 +56,25 @@ fn large_messages_of_a_node_do_not_conceal_that_it_no_longer_leads() {
         cluster.run_for(200);
     }
     assert!(matches!(cluster.list_leaders(SHARD)[..], [1 | 2]));
+}
+
+/// Runs for 3 s, in which the queues of `links` grow as if they got twice what they carry.
+fn overload_links(cluster: &mut Cluster, links: &[(usize, usize)]) {
+    for step_index in 1..=300 {
+        cluster.network.link_delays_ms.extend(links.iter().map(|&link| (link, step_index * 5)));
+        cluster.propose(SHARD, 100);
+        cluster.run_for(10);
+    }
+}
+
+#[test]
+fn leader_on_an_overloaded_link_withdraws_and_is_replaced() {
+    for seed in 0..10 {
+        let mut cluster = start_cluster(seed, Options::default());
+        run_load(&mut cluster, 100);
+        overload_links(&mut cluster, &[(0, 1), (0, 2), (1, 0), (2, 0)]);
+        assert!(matches!(cluster.list_leaders(SHARD)[..], [1 | 2]), "seed {seed}");
+        let reason = cluster.get_process(0).replication.get_withdrawal_reason(NodeId(0));
+        assert_eq!(reason, Some(WithdrawalReason::SlowNetwork), "seed {seed}");
+    }
 }
