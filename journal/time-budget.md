@@ -74,3 +74,45 @@ rates tried. The tunnel combines packets to the same machine. So the cost follow
 
 **Question.** With the commit interval and load shedding, do 75 four-core machines carry 150,000 operations/s within a p99 of 100 ms, and if not, do the relay, the generators or
 the machines set that p99? One machine has too few cores for that rate, and its nodes are not slow independently of each other.
+
+**Answer.** No. They acknowledge 148,000 per second at a median of 103 ms, with no violation, but at a p99 of 22 s. A bare probe beside the load has a median of 56 ms and a p99 of 570 ms, so
+the machines set the median, and the relay the tail. **A few nodes' networks were full, and the cluster did not recover from that.**
+
+**Method.** f883543e with the probe, `workloads/peak-faults.toml --scale 75`, one run: 75 relay and 70 generator machines with 4 virtual cores each, 330,000 accounts and 495,000 connected devices with standbys.
+383 M envelopes were checked. A second run on the same machines, with a build without LTO, shed load only for stalls and failed disks. Both held 584 cores for 20 minutes.
+
+| Offered/s | Probe p50, p99, ms | Delivery p50, p99, ms | The same without shedding | Refusals | Generators' lag p99, ms |
+|---|---|---|---|---|---|
+| 30,000, 15 s | 25, 347 | 47, 2,916 | 37, 179 | 0 | 11 |
+| 75,000, 15 s | 17, 241 | 52, 264 | 61, 418 | 0 | 10 |
+| 112,500, 15 s | 31, 246 | 92, 11,600 | 76, 6,521 | 0 | 22 |
+| 150,000, 180 s | 56, 570 | 103, 22,282 | 158, 125,829 (30 s) | 24,880 | 42 |
+
+The probe's short intervals are aligned with the steps only within a few seconds. At the peak an operation cost 378 µs of relay CPU: 216 on the event loop, 114 in the I/O threads, 15 for the WAL and 23 for the store.
+It took 0.10 syncs, against 0.64 before. The devices sent 8.9 packets. The relays' 29.9 count each tunneled packet and the tunnel's own, which the report no longer does.
+
+| At 150,000/s, in cores of 4 | Median | 90% | Highest | The slowest machine |
+|---|---|---|---|---|
+| Relay process | 0.73 | 0.82 | 0.99 | 0.68 |
+| Sending and receiving outside it, mostly tunnels | 1.42 | 1.60 | 1.76 | 1.04 |
+| Idle while waiting for the disk | 0.17 | 0.19 | 0.24 | 0.10 |
+| Idle otherwise | 1.27 | 1.45 | 1.63 | 1.36 |
+| Withheld by the host | 0.38 | 1.04 | 1.97 | 0.83 |
+| Event loop: running; waiting for a core | 0.43; 0.21 | 0.48; 0.25 | 0.56; 0.28 | 0.35; 0.22 |
+
+| Stage, ms | p50 | p99 |
+|---|---|---|
+| Home commit | 31 | 1,835 |
+| Forward, destination's commit and answer | 78 | 6,554 |
+| Of each commit: replication | 23 | 328 |
+| Round, with its writes | 0.3 | 9.2 |
+
+| Phase, s | Half | 90% | Last |
+|---|---|---|---|
+| Generators create accounts | 13 | 17 | 21 |
+| Generators log in | 21 | 26 | 36 |
+| Generators drain all mailboxes | 16 | 18 | 34 |
+
+**Why the last ones were last.** The slowest machine was a third idle and had short rounds, so it probably waited for its tunnel. Eight neighbors logged 64 MiB of queued frames for a peer, and led on although they were
+degraded ([full-links.md](full-links.md)). Shedding also made things worse at low rates, where it took these machines' ordinary jitter for overload: 26 nodes were degraded at once, and devices were redirected 1.5 M times.
+The silent machine and the power loss fell into that collapse, so their stalls of 13 and 20 s say nothing about either fault.
