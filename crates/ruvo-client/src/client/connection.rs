@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, select, try_join};
 use parking_lot::Mutex;
 use ruvo_protocol::Now;
 use ruvo_protocol::wire::{self, request, response};
@@ -21,7 +21,7 @@ use web_time::{Duration, Instant};
 use super::objects::ObjectStoreClient;
 use super::runtime::{self, NetworkTask, Transport};
 use super::uploader::Uploader;
-use super::{Deadline, Shared};
+use super::{Client, Deadline, Shared};
 use crate::device::{DecryptedBatch, Device, Receipt, StepInput};
 use crate::{Error, Event, Result, TimeoutCause};
 
@@ -81,6 +81,7 @@ enum Command {
 /// The app's side of a connection thread. Dropping it closes the connection and waits for the thread.
 pub struct Connection {
     handle: ConnectionHandle,
+    /// `None` once it is stopped, and in the client that the thread itself uses.
     task: Option<NetworkTask<()>>,
 }
 
@@ -121,7 +122,8 @@ impl Connection {
         let is_subscribed = mode == StartMode::Subscribed;
         let mut device = shared.lock_device()?;
         let (connector, mut session) = (Connector::new(device.config())?, device.start_session(Instant::now())?);
-        let (session_number, account_id) = (device.session_number(), device.membership().address.account_id);
+        let (session_number, membership) = (device.session_number(), device.membership());
+        let (account_id, device_id) = (membership.address.account_id, device.identity().public_keys().device_id());
         let object_store = Arc::new(ObjectStoreClient::new(&device.config().ca_certificate));
         device.retry_attachment_tasks();
         drop(device);
@@ -133,6 +135,8 @@ impl Connection {
         let handle = ConnectionHandle { commands, status: Arc::default(), object_store };
         let uploader =
             Uploader { shared: Arc::clone(&shared), connection: handle.clone(), account_id, due_task: Arc::default() };
+        let own_connection = Self { handle: handle.clone(), task: None };
+        let importer = Client::from_parts(Arc::clone(&shared), Some(own_connection), membership, device_id);
         let worker = Worker {
             shared,
             handle: handle.clone(),
@@ -147,8 +151,9 @@ impl Connection {
             calls: Vec::new(),
             awaited_sequence: None,
             due_attachment_task: Arc::clone(&uploader.due_task),
+            due_import: Arc::default(),
         };
-        Ok(Self { handle, task: Some(NetworkTask::spawn(worker.run(uploader))?) })
+        Ok(Self { handle, task: Some(NetworkTask::spawn(worker.run(uploader, importer))?) })
     }
 
     pub fn handle(&self) -> &ConnectionHandle {
@@ -165,9 +170,10 @@ impl Connection {
 
     /// Returns the task to wait for.
     fn stop_task(&mut self) -> Option<NetworkTask<()>> {
+        let task = self.task.take()?;
         self.handle.send_command(Command::Close);
         // The listener runs on the thread, and may hold the last reference to the client.
-        self.task.take().filter(|task| !task.is_current_thread())
+        (!task.is_current_thread()).then_some(task)
     }
 }
 
@@ -268,15 +274,18 @@ struct Worker {
     /// The send sequence whose acceptance makes a step due.
     awaited_sequence: Option<u64>,
     due_attachment_task: Arc<Notify>,
+    /// Notified at each login of a long-lived connection.
+    due_import: Arc<Notify>,
 }
 
 impl Worker {
-    async fn run(mut self, uploader: Uploader) {
-        let uploads =
-            AssertUnwindSafe(uploader.run()).catch_unwind().map(|result| result.unwrap_or(Err(Error::Panicked)));
-        let result = match select(pin!(self.run_steps()), pin!(uploads)).await {
+    async fn run(mut self, uploader: Uploader, importer: Client) {
+        let imports = importer.import_backups(Arc::clone(&self.due_import));
+        let tasks = AssertUnwindSafe(try_join(uploader.run(), imports)).catch_unwind();
+        let result = match select(pin!(self.run_steps()), pin!(tasks)).await {
             Either::Left((result, _)) => result,
-            Either::Right((Err(error), _)) => Err(error),
+            Either::Right((Ok(Err(error)), _)) => Err(error),
+            Either::Right((Err(_), _)) => Err(Error::Panicked),
         };
         match result {
             Ok(()) => self.transport.close(&mut self.session).await,
@@ -324,6 +333,9 @@ impl Worker {
                         (self.is_subscribed, self.is_long_lived, self.defers_own_answers) = (true, true, false);
                         self.session.set_standby_enabled(true);
                         self.session.subscribe();
+                        if self.session.is_established() {
+                            self.due_import.notify_one();
+                        }
                     }
                     Command::Probe => self.session.probe_connection(Instant::now()),
                     Command::Wake => {}
@@ -430,7 +442,12 @@ impl Worker {
 
     fn observe_event(&mut self, event: &SessionEvent) {
         match event {
-            SessionEvent::LoggedIn(_) => self.handle.status.lock().disconnect_reason = None,
+            SessionEvent::LoggedIn(_) => {
+                self.handle.status.lock().disconnect_reason = None;
+                if self.is_long_lived {
+                    self.due_import.notify_one();
+                }
+            }
             SessionEvent::Disconnected(DisconnectReason::Redirected) => {}
             SessionEvent::Disconnected(reason) => self.handle.status.lock().disconnect_reason = Some(reason.clone()),
             SessionEvent::Response { request_id, result } => {

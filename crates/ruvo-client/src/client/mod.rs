@@ -65,7 +65,6 @@ pub struct Client {
     /// Read with `connection` locked, so that no connection starts after [`Self::close`] has taken the last.
     is_closed: AtomicBool,
     retirement: Mutex<Retirement>,
-    backup_lock: tokio::sync::Mutex<()>,
     shared: Arc<Shared>,
     membership: Membership,
     device_id: DeviceId,
@@ -86,29 +85,35 @@ struct Shared {
     progress: Mutex<SyncProgress>,
     /// Whether the session was logged in at the last step.
     is_connected: AtomicBool,
+    backup_lock: tokio::sync::Mutex<()>,
 }
 
 impl Client {
     fn new(device: Device) -> Result<Self> {
-        let progress = device.measure_progress()?;
-        Ok(Self {
-            connection: Mutex::new(None),
-            is_closed: AtomicBool::new(false),
-            retirement: Mutex::default(),
+        let (progress, membership) = (device.measure_progress()?, device.membership());
+        let device_id = device.identity().public_keys().device_id();
+        let shared = Shared {
+            process_id: ProcessId::current(),
+            device: Mutex::new(Some(device)),
+            // In a browser, a caller cannot run until the step ends, so there may always be one.
+            waiting_caller_count: Arc::new(AtomicUsize::new(cfg!(target_family = "wasm").into())),
+            listener: Mutex::new(None),
+            subscribers: Mutex::default(),
+            progress: Mutex::new(progress),
+            is_connected: AtomicBool::new(false),
             backup_lock: Default::default(),
-            membership: device.membership(),
-            device_id: device.identity().public_keys().device_id(),
-            shared: Arc::new(Shared {
-                process_id: ProcessId::current(),
-                device: Mutex::new(Some(device)),
-                // In a browser, a caller cannot run until the step ends, so there may always be one.
-                waiting_caller_count: Arc::new(AtomicUsize::new(cfg!(target_family = "wasm").into())),
-                listener: Mutex::new(None),
-                subscribers: Mutex::default(),
-                progress: Mutex::new(progress),
-                is_connected: AtomicBool::new(false),
-            }),
-        })
+        };
+        Ok(Self::from_parts(Arc::new(shared), None, membership, device_id))
+    }
+
+    fn from_parts(
+        shared: Arc<Shared>,
+        connection: Option<Connection>,
+        membership: Membership,
+        device_id: DeviceId,
+    ) -> Self {
+        let (connection, is_closed) = (Mutex::new(connection), AtomicBool::new(false));
+        Self { connection, is_closed, retirement: Mutex::default(), shared, membership, device_id }
     }
 
     /// The ID by which other users address this account.
@@ -141,7 +146,7 @@ impl Client {
     }
 
     /// Starts to upload, receive and sync in the background, and returns at once. The client reconnects by itself,
-    /// until [`Event::Stopped`].
+    /// until [`Event::Stopped`]. After a link, a recovery or a restore, it also imports the account's backup.
     pub fn connect(&self) -> Result<()> {
         self.open_connection(StartMode::Subscribed, None).map(|connection| connection.subscribe())
     }

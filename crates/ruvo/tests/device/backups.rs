@@ -320,6 +320,24 @@ fn failed_or_stalled_store_delays_only_the_import() {
 }
 
 #[test]
+fn connected_device_imports_in_the_background_once_the_store_answers() {
+    let (store, cluster) = MockObjectStore::start_with_cluster();
+    let (owner, friend) = (Owner::create(&cluster), SdkDevice::create_account(&cluster));
+    owner.phone.send(owner.notes_id, "note");
+    back_up(&cluster, &owner.phone);
+    let recovered = SdkDevice::recover_account(&cluster, &owner.key);
+    let id = friend.open_conversation(&recovered);
+    friend.send(id, "new");
+
+    store.lock_state().failure_status = Some(500);
+    recovered.connect().unwrap();
+    wait_until("the mailbox", || recovered.list_conversations().unwrap().iter().any(|it| it.id == id));
+    store.lock_state().failure_status = None;
+    wait_until("the import", || recovered.list_conversations().unwrap().iter().any(|it| it.id == owner.notes_id));
+    assert_eq!(recovered.read_texts(owner.notes_id), ["note"]);
+}
+
+#[test]
 fn refusal_names_its_cause() {
     let cluster = TestCluster::start_with(|options| {
         options.spec.object_store.get_or_insert_default().limits.backup_bytes = 50_000;

@@ -1,6 +1,7 @@
 //! The account's encrypted backup. `docs/backup.md` has the rules.
 
 mod compaction;
+mod importer;
 mod revisions;
 mod segments;
 mod writer;
@@ -12,9 +13,9 @@ use revisions::{Revision, try_put_backup};
 use ruvo_protocol::wire::PutBackup;
 use writer::BackupWriter;
 
+use super::connection::Call;
 use super::devices::OwnList;
 use super::{Client, Deadline};
-use crate::device::Device;
 use crate::{Error, Result};
 
 /// How long [`Client::back_up`] waits for the outbox before it writes what is acknowledged.
@@ -89,36 +90,6 @@ impl Client {
         self.write_backup(deadline).await
     }
 
-    /// Imports the backup if the device may lack operations of it. Only the first complete attempt fails if the backup is
-    /// damaged or unreadable. Later ones continue while the device has a gap.
-    pub(super) async fn import_backup(&self, deadline: &Deadline) -> Result<()> {
-        if !self.shared.lock_device()?.may_lack_backup()? {
-            return Ok(());
-        }
-        let (mut editor, _guard) = (self.edit_manifest(deadline)?, self.lock_backup(deadline).await?);
-        let mut imported_hash = None;
-        let failure = loop {
-            let revision = match editor.fetch_revision().await {
-                Ok(Some(revision)) => revision,
-                Ok(None) => break None,
-                Err(error @ Error::BackupUnreadable { .. }) => break Some(error),
-                Err(error) => return Err(error),
-            };
-            // Another device may have replaced a segment that was missing.
-            let is_unchanged = imported_hash.replace(revision.hash) == Some(revision.hash);
-            if !is_unchanged {
-                self.import_segments(&revision, true, deadline).await?;
-            }
-            match self.shared.lock_device()?.load_backup_position()?.damaged_numbers.len() {
-                0 => break None,
-                segment_count if is_unchanged => break Some(Error::BackupDamaged { segment_count }),
-                _ => {}
-            }
-        };
-        let is_first_import = self.change_device(Device::complete_import)?;
-        failure.filter(|_| is_first_import).map_or(Ok(()), Err)
-    }
-
     pub(super) fn edit_manifest<'a>(&'a self, deadline: &'a Deadline) -> Result<ManifestEditor<OwnList<'a>>> {
         let (device, address) = (self.shared.lock_device()?, self.membership.address);
         let (reader_key, signer) =
@@ -138,7 +109,9 @@ impl Client {
 
     /// Excludes the client's other imports and writes, which would change the same position.
     async fn lock_backup(&self, deadline: &Deadline) -> Result<tokio::sync::MutexGuard<'_, ()>> {
-        let mut lock = std::pin::pin!(self.backup_lock.lock());
+        // Reports why the relay is unreachable, which would also delay the holder of the lock.
+        self.wait_for_call(Call::Login, deadline).await?;
+        let mut lock = std::pin::pin!(self.shared.backup_lock.lock());
         loop {
             match super::runtime::await_with_timeout(deadline.compute_sleep_time(), &mut lock).await {
                 Some(guard) => return Ok(guard),

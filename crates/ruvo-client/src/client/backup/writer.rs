@@ -5,7 +5,7 @@ use ruvo_history::MAX_OPERATION_BYTES;
 use super::compaction::{MAX_SEGMENT_BYTES, select_replaced_segments};
 use super::revisions::{ManifestEditor, Revision};
 use crate::client::devices::OwnList;
-use crate::client::runtime::sleep;
+use crate::client::runtime::run_blocking;
 use crate::client::{Client, Deadline};
 use crate::device::{Device, NewSegment};
 use crate::wire::{Segment, SegmentContents};
@@ -88,7 +88,7 @@ impl BackupWriter<'_> {
             for batch in contents.batches.iter_mut().filter(|_| segment.has_deleted_content) {
                 *batch = self.client.query_device(|device| device.remove_deleted_contents(batch))?;
                 // Lets a browser's other tasks run.
-                sleep(std::time::Duration::ZERO).await;
+                run_blocking(|| ()).await;
             }
             merged.batches.append(&mut contents.batches);
             number = segment.number;
