@@ -14,9 +14,12 @@ impl RelayConfig {
         if self.listen.monitoring.is_none() {
             document["listen"]["monitoring"] = Item::None;
         }
+        // In `document`, they would precede the commented settings of its last table.
+        let mut new_tables = DocumentMut::new();
         for (name, item) in serialize_tables(self).iter() {
             let Some(table) = item.as_table().filter(|_| document.contains_key(name)) else {
-                document[name] = item.clone();
+                let target = if item.is_table() { &mut new_tables } else { &mut document };
+                target[name] = item.clone();
                 continue;
             };
             for (key, value) in table {
@@ -26,7 +29,7 @@ impl RelayConfig {
                 }
             }
         }
-        document.to_string()
+        format!("{document}{new_tables}")
     }
 }
 
@@ -83,5 +86,6 @@ mod tests {
         assert_eq!(toml::from_str::<RelayConfig>(&text).unwrap(), config);
         assert!(text.contains("# This node's entry in the cluster map.\nnode_id = 4\n"), "{text}");
         assert!(!text.contains("\ncheckpoint_bytes"), "{text}");
+        assert!(text.rfind("\n#") < text.find("\n[push]"), "{text}");
     }
 }
