@@ -1,4 +1,4 @@
-"""Held and failed operations."""
+"""Failed operations, and the calls for holds, which only groups from before version 0.3.0 have."""
 
 import shutil
 from pathlib import Path
@@ -9,7 +9,21 @@ import ruvo
 from ruvo import Client, Direction, RuvoError
 
 
-async def test_held_messages_are_cancelled_or_released(friend: Client, config: str, tmp_path: Path) -> None:
+async def test_message_of_a_removed_member_fails(laptop: Client, friend: Client) -> None:
+    group_id = laptop.create_group([friend.account_id()]).conversation_id
+    await laptop.sync()
+    await friend.sync()
+    friend.disconnect()
+    await laptop.wait_for_acknowledgement(laptop.remove_members(group_id, [friend.account_id()]))
+
+    receipt = friend.send_text(group_id, "late")
+    with pytest.raises(RuvoError.NotMember):
+        await friend.wait_for_acknowledgement(receipt)
+    [failure] = friend.list_failed_operations()
+    assert (failure.message_id, failure.reason.code) == (receipt.message_id, "not_member")
+
+
+async def test_gap_holds_no_message(friend: Client, config: str, tmp_path: Path) -> None:
     with (await ruvo.create_account(tmp_path / "admin", config)).client as admin:
         group_id = admin.create_group([friend.account_id()]).conversation_id
         await admin.sync()
@@ -18,26 +32,16 @@ async def test_held_messages_are_cancelled_or_released(friend: Client, config: s
         await admin.wait_for_acknowledgement(admin.send_text(group_id, "after the backup"))
 
     with await ruvo.open_device(tmp_path / "backup") as restored:
-        events = restored.subscribe()
-        cancelled, released = (restored.send_text(group_id, text) for text in ["cancelled", "released"])
-        assert (await restored.sync()).held_count == 2
+        receipt = restored.send_text(group_id, "after the restore")
+        assert (await restored.sync()).held_count == 0
         assert (friend.account_id(), "restore") in [(gap.account_id, gap.cause) for gap in restored.list_gaps()]
-        async for event in events:
-            if isinstance(event, ruvo.Event.HoldChanged):
-                break
-        [held, _] = restored.list_held_operations()
-        assert (held.message_id, held.reason.code) == (cancelled.message_id, "membership_gap")
-        assert restored.get_conversation(group_id).hold_reason == held.reason
-        assert restored.read_messages(group_id, Direction.BACKWARD)[0].hold_reason == held.reason
-
-        assert restored.cancel_held_operations(group_id, cancelled.message_id) == [cancelled.message_id]
-        with pytest.raises(RuvoError.OperationCancelled):
-            await restored.wait_for_acknowledgement(cancelled)
-        assert [failure.message_id for failure in restored.list_failed_operations()] == [cancelled.message_id]
-        await restored.wait_for_acknowledgement(restored.release_held_operations(group_id))
+        assert restored.list_held_operations() == []
+        assert restored.get_conversation(group_id).hold_reason is None
         with pytest.raises(RuvoError.NotHeld):
-            restored.cancel_held_operations(group_id, released.message_id)
+            restored.release_held_operations(group_id)
+        with pytest.raises(RuvoError.NotHeld):
+            restored.cancel_held_operations(group_id, receipt.message_id)
 
     await friend.sync()
     texts = [message.text for message in friend.read_messages(group_id, Direction.FORWARD)]
-    assert texts == ["after the backup", "released"]
+    assert texts == ["after the backup", "after the restore"]

@@ -52,25 +52,26 @@ impl LinkCode {
         derive_key::<16>(&self.secret, "ruvo link id v1").to_vec().into()
     }
 
-    pub(crate) fn seal_record(&self, membership: &Membership, epoch: Option<u64>) -> Bytes {
+    pub(crate) fn seal_record(&self, membership: &Membership, epoch: Option<u64>, has_group_logs: bool) -> Bytes {
         let record = wire::LinkRecord {
             account_id: membership.address.account_id.to_bytes(),
             device_index: membership.address.device_index.0,
             recovery_record_key: membership.recovery_record_key.to_vec().into(),
             epoch,
+            has_group_logs,
         };
         seal_message(&self.derive_record_key(), &record)
     }
 
     /// Returns the arguments of [`Self::seal_record`], or `None` unless the record's author knew this code.
-    pub(crate) fn unseal_record(&self, sealed: &[u8]) -> Option<(Membership, Option<u64>)> {
+    pub(crate) fn unseal_record(&self, sealed: &[u8]) -> Option<(Membership, Option<u64>, bool)> {
         let record: wire::LinkRecord = unseal_message(&self.derive_record_key(), sealed)?;
         let account_id = AccountId::try_from(&record.account_id[..]).ok()?;
         let membership = Membership {
             address: DeviceAddress { account_id, device_index: DeviceIndex(record.device_index) },
             recovery_record_key: record.recovery_record_key[..].try_into().ok()?,
         };
-        Some((membership, record.epoch))
+        Some((membership, record.epoch, record.has_group_logs))
     }
 
     fn derive_record_key(&self) -> [u8; 32] {
@@ -141,9 +142,9 @@ mod tests {
         let address = DeviceAddress { account_id: AccountId([1; 16]), device_index: DeviceIndex(2) };
         let membership = Membership { address, recovery_record_key: [3; 32] };
 
-        assert_eq!(code.unseal_record(&carried_code.seal_record(&membership, None)).unwrap().0.address, address);
+        assert_eq!(code.unseal_record(&carried_code.seal_record(&membership, None, true)).unwrap().0.address, address);
         let relay_guess = LinkCode { secret: [0; 32], ..code.clone() };
-        assert!(code.unseal_record(&relay_guess.seal_record(&membership, None)).is_none());
+        assert!(code.unseal_record(&relay_guess.seal_record(&membership, None, true)).is_none());
     }
 
     #[test]

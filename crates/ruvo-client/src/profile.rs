@@ -82,6 +82,9 @@ pub struct Progress {
     /// The logged groups in which this device may have to repeat conversation state.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub state_repeat_group_ids: BTreeSet<[u8; 16]>,
+    /// The logged groups in which it may have to repeat changes that the relay has lost.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_change_group_ids: BTreeSet<[u8; 16]>,
     /// The relay's time at the last change.
     #[serde(default)]
     pub relay_time_ms: u64,

@@ -53,9 +53,9 @@ struct Arguments {
     /// It leaves out the features that lose data.
     #[arg(long)]
     departures: bool,
-    /// Give every group a log, and check that nothing is held or fails after its acknowledgement.
+    /// Create groups without a log, as version 0.2.0 does, and accept their holds and voided operations.
     #[arg(long)]
-    group_logs: bool,
+    unlogged_groups: bool,
     /// Replace the actions and the checks: a member supplies what a thief signs with a revoked device's key.
     #[arg(long, conflicts_with_all = ["all_features", "churn", "departures", "only", "without"])]
     theft: bool,
@@ -122,7 +122,7 @@ fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome 
     };
     let mut scenario = Scenario::generate(seed, arguments.all_features, is_allowed);
     scenario.has_churn |= arguments.churn;
-    (scenario.has_departures, scenario.has_group_logs) = (arguments.departures, arguments.group_logs);
+    (scenario.has_departures, scenario.has_group_logs) = (arguments.departures, !arguments.unlogged_groups);
     world::start(&scenario, Duration::from_secs(arguments.cpu_timeout));
     if arguments.theft {
         let result = Theft::run(&scenario, directory);
@@ -135,7 +135,7 @@ fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome 
     let (trace_hash, mut counters) = world::take_results();
 
     let mut first_violations = BTreeMap::new();
-    for violation in oracle::find_violations(&record, arguments.departures, arguments.group_logs) {
+    for violation in oracle::find_violations(record, arguments.departures, !arguments.unlogged_groups) {
         tracing::info!("VIOLATION {}: {}", violation.kind, violation.description);
         first_violations.entry(violation.kind).or_insert(violation.description);
     }

@@ -4,6 +4,7 @@
 //! either outcome, provided that all devices have the same.
 
 mod gaps;
+mod lost_changes;
 mod membership;
 mod messages;
 mod readability;
@@ -40,7 +41,11 @@ impl Findings<'_> {
 }
 
 /// If the seed `is_lossless`, a gap does not excuse a missing operation.
-pub fn find_violations(record: &Record, is_lossless: bool, has_group_logs: bool) -> Vec<Violation> {
+pub fn find_violations(mut record: Record, is_lossless: bool, has_group_logs: bool) -> Vec<Violation> {
+    if has_group_logs {
+        lost_changes::postpone_lost_changes(&mut record);
+    }
+    let record = &record;
     let final_observations = record.observations.iter().filter(|it| it.stage == Stage::Final).collect();
     let (oracle, mut violations) = (Oracle { record, final_observations, has_group_logs }, record.violations.clone());
     for observation in &record.observations {
@@ -84,9 +89,24 @@ impl Oracle<'_> {
             if operation.was_held {
                 findings.report("held", format_args!("has held {operation}"));
             }
-            // A restored backup does not know of the acknowledgement.
-            if (operation.acknowledged_at..NEVER).contains(&operation.first_failed_at) && !operation.is_restored {
+            // A restored backup does not know of the acknowledgement, and withdraws its failure once it has the first copy.
+            let failed_at = match operation.is_restored {
+                true if self.may_lack_first_copy(operation) || !self.has_reachable_author(operation) => NEVER,
+                true => operation.failed_at,
+                false => operation.first_failed_at,
+            };
+            if (operation.acknowledged_at..NEVER).contains(&failed_at) {
                 findings.report("late_failure", format_args!("was told that the acknowledged {operation} has failed"));
+            }
+            let is_unchanged = |removal: &Operation| {
+                let mut operations = self.record.list_operations(operation.conversation);
+                !removal.is_restored && operations.all(|it| it.number == removal.number || it.action != removal.action)
+            };
+            if operation.action == Action::Send
+                && operation.has_succeeded()
+                && self.list_failed_removals_before(operation).any(is_unchanged)
+            {
+                findings.report("leak", format_args!("has sent {operation}, although the removal before it failed"));
             }
         }
     }
@@ -165,9 +185,9 @@ impl Oracle<'_> {
     /// Whether some device is certain to have `operation`, or to get it.
     fn is_durable(&self, operation: &Operation) -> bool {
         // Neither blocks nor the retention affect a group's log.
-        let is_log_entry = operation.action.changes_members() || matches!(operation.action, Action::CreateGroup(_));
-        if self.has_group_logs && is_log_entry && self.record.relay_restored_at.is_none() {
-            return operation.acknowledged_at != NEVER || operation.discarded_at == NEVER;
+        if self.has_group_logs && operation.action.is_log_entry() {
+            return operation.settled_at != lost_changes::UNBOUND
+                && (operation.acknowledged_at != NEVER || operation.discarded_at == NEVER);
         }
         let is_held_again = operation.is_restored && operation.settled_at == NEVER;
         operation.discarded_at == NEVER && !is_held_again || !self.may_lose_uploaded_copy(operation)

@@ -35,10 +35,16 @@ pub struct Record {
     pub revocations: Vec<Revocation>,
     /// When the relay was last restored.
     pub relay_restored_at: Option<Time>,
-    /// All such times.
-    pub relay_restore_times: Vec<Time>,
+    pub relay_restores: Vec<RelayRestore>,
     /// Those that need no oracle, such as an unexpected error.
     pub violations: Vec<Violation>,
+}
+
+pub struct RelayRestore {
+    pub time: Time,
+    /// When the backup of each account's shard began, and that of each conversation's log.
+    pub account_backup_times: Vec<Time>,
+    pub log_backup_times: Vec<Time>,
 }
 
 /// An attempt to block, which may have succeeded even if its call failed.
@@ -129,6 +135,10 @@ pub enum Action {
 }
 
 impl Action {
+    pub fn is_log_entry(&self) -> bool {
+        self.changes_members() || matches!(self, Self::CreateGroup(_))
+    }
+
     pub fn changes_members(&self) -> bool {
         matches!(self, Self::Add(_) | Self::Remove(_) | Self::Promote(_) | Self::Demote(_))
     }
@@ -166,6 +176,8 @@ pub struct Operation {
     pub earlier_copy: EarlierCopy,
     /// Whether its author's shard was restored from a backup that may precede its last upload.
     pub is_lost_by_relay: bool,
+    /// For an entry of a group's log, when a restore of the relay may first have lost it. Only the oracle sets it.
+    pub lost_at: Time,
     /// Whether a restore in place took it from its device, and a restore of the relay took the evidence of that before
     /// the device connected. Neither can then know that it existed.
     pub is_untraceable: bool,
@@ -283,7 +295,11 @@ impl Record {
         for operation in &mut self.operations {
             operation.is_lost_by_relay |= operation.settled_at >= get_backup_time(self.account_ids[operation.account]);
         }
-        self.relay_restore_times.push(system::get_time());
+        self.relay_restores.push(RelayRestore {
+            time: system::get_time(),
+            account_backup_times: self.account_ids.iter().copied().map(&get_backup_time).collect(),
+            log_backup_times: self.conversations.iter().map(|it| get_backup_time(AccountId(it.id.0))).collect(),
+        });
         self.relay_restored_at = Some(system::get_time());
         self.last_loss_at = self.last_loss_at.max(system::get_time());
         self.blocks.iter_mut().for_each(|block| block.ended_at = NEVER);
@@ -299,7 +315,7 @@ impl Record {
     /// Whether the relay may have lost `operation` by `time`.
     pub fn may_be_lost_before(&self, operation: &Operation, time: Time) -> bool {
         let has_expiry = self.last_loss_at == NEVER;
-        has_expiry || self.relay_restore_times.iter().any(|it| (operation.created_at..=time).contains(it))
+        has_expiry || self.relay_restores.iter().any(|it| (operation.created_at..=time).contains(&it.time))
     }
 
     /// Returns the blocks that may have withheld `operation` from `account`.

@@ -105,7 +105,7 @@ impl Scenario {
             node_count: if features.contains(&Feature::Outage) { 4 } else { 1 },
             has_churn: random.random_bool(0.1) && features.contains(&Feature::Membership),
             has_departures: false,
-            has_group_logs: false,
+            has_group_logs: true,
             features,
         }
     }

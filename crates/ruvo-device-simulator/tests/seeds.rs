@@ -30,7 +30,7 @@ fn seeds_with_sampled_features_have_no_violation() {
 
 #[test]
 fn repeated_answers_about_a_group_end() {
-    assert_no_violation("--seed 103003276");
+    assert_no_violation("--seed 103003276 --unlogged-groups");
 }
 
 #[test]
@@ -38,8 +38,7 @@ fn seeds_with_all_features_have_no_violation() {
     let counters = &assert_no_violation("--seed 0 --seed-count 20 --all-features")["counters"];
     let activities = "ChangeMembers Block Prune Link Revoke Recover RestoreDevice Crash Expire RestoreRelay ToggleNodes DamageHeader";
     let names = activities.split(' ').map(|activity| format!("activities.{activity}"));
-    for name in names.chain(["events.resync_required", "events.restore_detected", "held_operations"].map(String::from))
-    {
+    for name in names.chain(["events.resync_required", "events.restore_detected"].map(String::from)) {
         assert!(counters[&name].as_u64() > Some(0), "{name} is missing in {counters}");
     }
 }
@@ -53,11 +52,15 @@ fn acknowledged_operations_are_readable_without_their_senders() {
 }
 
 #[test]
-fn logged_groups_hold_nothing_and_have_no_violation() {
-    for mode in ["--all-features --churn", "--departures"] {
-        let arguments = format!("--seed 0 --seed-count 16 --group-logs --without relay-restore {mode}");
-        assert!(assert_no_violation(&arguments)["counters"]["activities.ChangeMembers"].as_u64() > Some(0));
-    }
+fn changes_of_members_survive_restores_of_the_relay() {
+    let arguments = "--seed 0 --seed-count 24 --all-features --churn --only membership,link,revocation,relay-restore";
+    assert!(assert_no_violation(arguments)["counters"]["activities.RestoreRelay"].as_u64() > Some(0));
+}
+
+#[test]
+fn groups_without_a_log_have_no_violation() {
+    let counters = &assert_no_violation("--seed 0 --seed-count 20 --all-features --unlogged-groups")["counters"];
+    assert!(counters["held_operations"].as_u64() > Some(0), "{counters}");
 }
 
 #[test]

@@ -2,16 +2,18 @@
 //!
 //! The relay orders the log, and [`GroupState::apply`](ruvo_protocol::GroupState::apply) validates it. This module only
 //! indexes the effects of valid entries. An operation's view is the hash of one entry, so no later entry changes whether
-//! it counts or whom it addresses.
+//! it counts or whom it addresses. That also holds for an entry that a restored relay has lost, which stays in a *branch*.
 
+mod branches;
 mod entry;
 mod intent;
 mod roster;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use branches::{Branch, LostChanges};
 pub use entry::{GroupLogEntry, RoleChanges};
 use foldhash::HashMap;
 pub(crate) use intent::{Intent, IntentAction};
@@ -34,10 +36,27 @@ pub(crate) struct GroupLog {
     /// Each with the version from which it applies.
     policies: Vec<(u64, GroupPolicy)>,
     roster: Roster,
+    branches: Vec<Arc<Branch>>,
+    lost_changes: LostChanges,
+}
+
+/// One view of an audience.
+struct ResolvedView<'a> {
+    /// The relay's log or a branch.
+    log: &'a GroupLog,
+    version: u64,
+    exclusions: BTreeSet<&'a MembershipId>,
+}
+
+impl ResolvedView<'_> {
+    fn contains(&self, account_id: AccountId) -> bool {
+        self.log.is_member_at(account_id, self.version)
+            && !self.exclusions.contains(&MembershipId::from_exclusion(account_id))
+    }
 }
 
 impl GroupLog {
-    pub fn push(&mut self, entry: GroupLogEntry) {
+    pub fn push(&mut self, entry: Arc<GroupLogEntry>) {
         let (version, changes) = (self.version() + 1, &entry.changes);
         update_terms(&mut self.member_terms, version, &changes.added, &changes.removed);
         let former_admin_ids = [&changes.removed[..], &changes.demoted].concat();
@@ -45,7 +64,7 @@ impl GroupLog {
         self.policies.extend(changes.policy.map(|policy| (version, policy)));
         self.roster.apply(changes);
         self.versions.insert(entry.hash, version);
-        self.entries.push(Arc::new(entry));
+        self.entries.push(entry);
     }
 
     pub fn version(&self) -> u64 {
@@ -69,7 +88,7 @@ impl GroupLog {
 
     /// A measure of the memory that the log takes.
     pub fn compute_weight(&self) -> usize {
-        self.entries.len() + self.member_terms.len()
+        self.list_logs().map(|log| log.entries.len() + log.member_terms.len()).sum()
     }
 
     /// Returns the view of `version`. That of version 0 is empty.
@@ -77,13 +96,25 @@ impl GroupLog {
         View::from_iter(self.find_entry(version).map(|entry| entry.hash))
     }
 
-    pub fn contains(&self, id: &MembershipId) -> bool {
-        self.versions.contains_key(id)
+    /// Returns the view of the last version, without the accounts whose removal the relay has lost.
+    pub fn build_current_view(&self) -> View {
+        let exclusions = self.lost_changes.removed.iter().copied().map(MembershipId::from_exclusion);
+        self.build_view(self.version()).into_iter().chain(exclusions).collect()
     }
 
-    /// Returns the version of `view`, or `None` if the log lacks one of its hashes.
+    /// Whether views that have `id` can be resolved.
+    pub fn contains(&self, id: &MembershipId) -> bool {
+        id.is_exclusion() || self.list_logs().any(|log| log.versions.contains_key(id))
+    }
+
+    /// Returns the version of the entry `hash`, unless that is unknown or only in a branch.
+    pub fn find_entry_version(&self, hash: &[u8]) -> Option<u64> {
+        self.versions.get(&MembershipId(hash.try_into().ok()?)).copied()
+    }
+
+    /// Returns the last version of this log that `view` includes, or `None` if one of its hashes is unknown.
     pub fn find_version(&self, view: &View) -> Option<u64> {
-        view.iter().try_fold(0, |version, id| Some(version.max(*self.versions.get(id)?)))
+        self.resolve_view(view).map(|view| view.version.min(self.count_common_entries(view.log)))
     }
 
     /// Returns the versions of the views of `audience`, or `None` if one of them is unknown.
@@ -93,18 +124,44 @@ impl GroupLog {
 
     /// Returns the accounts that are members in all views of `audience`, ascending, or `None` if a view is unknown.
     pub fn list_audience(&self, audience: &[View]) -> Option<Arc<[AccountId]>> {
-        let (versions, account_ids) = (self.list_versions(audience)?, self.member_terms.keys().copied());
-        Some(account_ids.filter(|&id| versions.iter().all(|&version| self.is_member_at(id, version))).collect())
+        let views = self.resolve_audience(audience)?;
+        let account_ids = views.first().map_or(self, |view| view.log).member_terms.keys().copied();
+        Some(account_ids.filter(|&id| views.iter().all(|view| view.contains(id))).collect())
     }
 
     /// Like [`Self::list_audience`], for one account.
     pub fn is_in_audience(&self, audience: &[View], account_id: AccountId) -> Option<bool> {
-        let versions = self.list_versions(audience)?;
-        Some(!versions.is_empty() && versions.into_iter().all(|version| self.is_member_at(account_id, version)))
+        let views = self.resolve_audience(audience)?;
+        Some(!views.is_empty() && views.iter().all(|view| view.contains(account_id)))
+    }
+
+    /// Whether `account_id` has `right` in the last view of `audience`, or `None` if a view is unknown.
+    pub fn has_right_in(&self, audience: &[View], account_id: AccountId, right: GroupRight) -> Option<bool> {
+        let views = self.resolve_audience(audience)?;
+        Some(views.last().is_some_and(|view| view.log.has_right_at(account_id, right, view.version)))
+    }
+
+    fn resolve_audience<'a>(&'a self, audience: &'a [View]) -> Option<Vec<ResolvedView<'a>>> {
+        audience.iter().map(|view| self.resolve_view(view)).collect()
+    }
+
+    /// The first element of `view` names its entry. An empty view is that of version 0.
+    fn resolve_view<'a>(&'a self, view: &'a View) -> Option<ResolvedView<'a>> {
+        let (log, version) = match view.first().filter(|id| !id.is_exclusion()) {
+            Some(hash) => self.list_logs().find_map(|log| Some((log, *log.versions.get(hash)?)))?,
+            None => (self, 0),
+        };
+        let exclusions: BTreeSet<_> = view.iter().skip(1).collect();
+        exclusions.iter().all(|id| self.contains(id)).then_some(ResolvedView { log, version, exclusions })
+    }
+
+    /// Returns this log and those of its branches.
+    fn list_logs(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(self.branches.iter().map(|branch| &branch.log))
     }
 
     fn is_member_at(&self, account_id: AccountId, version: u64) -> bool {
-        list_terms(&self.member_terms, account_id).iter().rev().any(|term| term.contains(&version))
+        self.find_term_start(account_id, version).is_some()
     }
 
     fn is_admin_at(&self, account_id: AccountId, version: u64) -> bool {
@@ -117,12 +174,17 @@ impl GroupLog {
     }
 
     pub fn was_added(&self, account_id: AccountId) -> bool {
-        self.member_terms.contains_key(&account_id)
+        self.list_logs().any(|log| log.member_terms.contains_key(&account_id))
     }
 
     /// Returns the version that has added the current member `account_id`.
     pub fn find_join_version(&self, account_id: AccountId) -> Option<u64> {
         list_terms(&self.member_terms, account_id).last().filter(|term| term.end == u64::MAX).map(|term| term.start)
+    }
+
+    /// If `account_id` was a member at `version`, returns the version that had added it.
+    pub fn find_term_start(&self, account_id: AccountId, version: u64) -> Option<u64> {
+        list_terms(&self.member_terms, account_id).iter().rfind(|term| term.contains(&version)).map(|term| term.start)
     }
 
     /// Returns the version that has first added `account_id`.
@@ -132,15 +194,22 @@ impl GroupLog {
 
     /// Whether the current member `account_id` was a member whenever `other_id` was.
     pub fn covers_membership_of(&self, account_id: AccountId, other_id: AccountId) -> bool {
-        let first_version = self.find_first_join_version(other_id).unwrap_or(u64::MAX);
-        self.find_join_version(account_id).is_some_and(|version| version <= first_version)
+        let covers = |log: &Self| {
+            let first_version = log.find_first_join_version(other_id).unwrap_or(u64::MAX);
+            log.find_join_version(account_id).is_some_and(|version| version <= first_version)
+        };
+        covers(self) && self.list_logs().all(|log| covers(log) || !log.member_terms.contains_key(&other_id))
     }
 
-    /// Returns the accounts that were members together with `account_id` at any version, ascending.
-    pub fn list_accounts_sharing_a_version(&self, account_id: AccountId) -> Vec<AccountId> {
-        let own_terms = list_terms(&self.member_terms, account_id);
-        let overlaps = |term: &Range<u64>| own_terms.iter().any(|own| own.start < term.end && term.start < own.end);
-        self.member_terms.iter().filter(|(_, terms)| terms.iter().any(overlaps)).map(|(&id, _)| id).collect()
+    /// Returns the accounts that were members together with `account_id` at any version.
+    pub fn list_accounts_sharing_a_version(&self, account_id: AccountId) -> BTreeSet<AccountId> {
+        let mut account_ids = BTreeSet::new();
+        for log in self.list_logs() {
+            let own_terms = list_terms(&log.member_terms, account_id);
+            let overlaps = |term: &Range<u64>| own_terms.iter().any(|own| own.start < term.end && term.start < own.end);
+            account_ids.extend(log.member_terms.iter().filter(|(_, terms)| terms.iter().any(overlaps)).map(|it| it.0));
+        }
+        account_ids
     }
 
     /// Returns the accounts that were members and are none, ascending.

@@ -32,7 +32,7 @@ pub use change_tags::ChangeTag;
 pub use create::{Change, Created, Draft, StateScope};
 pub use first_copies::FirstCopyNeed;
 pub use holes::Hole;
-pub use logged_groups::{GroupLogStatus, IntentStep, StateRepeatNeed};
+pub use logged_groups::{GroupBranch, GroupLogStatus, IntentStep, StateRepeatNeed};
 pub use outbox::{Recipients, Sealed};
 pub use prune::PrunedPage;
 pub use query::{ConversationSummary, Digest, Member, Message};
@@ -88,6 +88,8 @@ pub struct Changes {
     pub memberships: BTreeSet<ConversationId>,
     /// The groups for which the result of [`History::check_state_repeats`] may have changed.
     pub state_repeat_groups: BTreeSet<ConversationId>,
+    /// The groups for which [`History::list_lost_change_actions`] may have a new result.
+    pub lost_change_groups: BTreeSet<ConversationId>,
     /// The logged groups that got entries, each with its version before them.
     pub extended_logs: Vec<(ConversationId, u64)>,
     /// The groups in which a new operation names an entry that the stored log lacks.

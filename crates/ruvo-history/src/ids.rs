@@ -66,9 +66,21 @@ pub struct Identity {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct MembershipId(pub [u8; 32]);
 
+impl MembershipId {
+    /// Returns the element of a logged group's view that excludes `account_id` from it. No hash starts with 128 zero bits.
+    pub(crate) fn from_exclusion(account_id: AccountId) -> Self {
+        Self(std::array::from_fn(|index| index.checked_sub(16).map_or(0, |index| account_id.0[index])))
+    }
+
+    /// Whether it is a result of [`Self::from_exclusion`].
+    pub(crate) fn is_exclusion(&self) -> bool {
+        self.0[..16] == [0; 16]
+    }
+}
+
 impl std::hash::Hash for MembershipId {
     fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
-        hasher.write_u128(u128::from_le_bytes(std::array::from_fn(|index| self.0[index])));
+        hasher.write_u128(u128::from_le_bytes(std::array::from_fn(|index| self.0[16 + index])));
     }
 }
 

@@ -114,8 +114,8 @@ impl Membership {
     }
 
     pub fn from_log(log: GroupLog) -> Self {
-        let members: Arc<[_]> = log.roster().list_members().collect();
-        Self { heads: log.build_view(log.version()), members, log: Some(Arc::new(log)), ..Self::default() }
+        let members = log.roster().list_members().filter(|it| !log.lost_changes().removed.contains(it)).collect();
+        Self { heads: log.build_current_view(), members, log: Some(Arc::new(log)), ..Self::default() }
     }
 
     pub fn log(&self) -> Option<&GroupLog> {
@@ -556,13 +556,12 @@ impl Membership {
 /// An operation counts if its author has the right for it in its last view. A pending one is checked before it is sealed.
 fn check_logged_authority(log: &GroupLog, header: &Header) -> Authority {
     let payload = &header.payload;
-    match (payload.find_group_right(), log.list_versions(&payload.audience).as_deref()) {
-        (Some(_), _) if header.is_pending() => Authority::Granted,
-        (Some(_), None) => Authority::Unknown,
-        (Some(right), Some(&[.., version])) if log.has_right_at(payload.identity.author, right, version) => {
-            Authority::Granted
-        }
-        _ => Authority::Denied,
+    let Some(right) = payload.find_group_right() else { return Authority::Denied };
+    match log.has_right_in(&payload.audience, payload.identity.author, right) {
+        _ if header.is_pending() => Authority::Granted,
+        Some(true) => Authority::Granted,
+        Some(false) => Authority::Denied,
+        None => Authority::Unknown,
     }
 }
 

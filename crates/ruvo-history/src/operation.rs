@@ -484,9 +484,14 @@ impl Payload {
         self.lane == Lane::Control && self.conversation_id.is_group() && matches!(self.action, Action::SetState { .. })
     }
 
+    /// Whether it is in the message lane of a logged group.
+    pub(crate) fn has_logged_views(&self) -> bool {
+        self.lane == Lane::Message && self.conversation_id.is_group() && self.authorization.is_empty()
+    }
+
     /// If this is a message, an edit or conversation state of a logged group, returns the right that its author needs.
     pub fn find_group_right(&self) -> Option<GroupRight> {
-        let is_logged = self.lane == Lane::Message && self.conversation_id.is_group() && self.authorization.is_empty();
+        let is_logged = self.has_logged_views();
         match self.action {
             Action::Message | Action::Edit { .. } if is_logged => Some(GroupRight::Post),
             Action::SetState { .. } if is_logged => Some(GroupRight::WriteState),

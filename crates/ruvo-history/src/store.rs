@@ -169,6 +169,8 @@ pub enum GroupRecordKind {
     Intents = 3,
     /// The name of a register of conversation state.
     StateKey = 4,
+    /// An entry that the relay has lost, by hash.
+    BranchEntry = 5,
 }
 
 /// A stored operation on this device. It is positive, and survives sealing and reissue.

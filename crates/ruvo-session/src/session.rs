@@ -85,6 +85,7 @@ impl LoginState {
         let Identity { account_id, device_index, ref signer } = self.identity;
         let text = challenge.map(|challenge| build_login_text(cluster_id, &challenge.nonce, account_id, device_index));
         Login {
+            supports_group_logs: true,
             protocol_version: PROTOCOL_VERSION,
             account_id: account_id.to_bytes(),
             device_index,

@@ -153,10 +153,10 @@ impl Client {
         self.query_device(|device| device.get_delivery(conversation_id, message_id))
     }
 
-    /// Makes the groups that this client creates logged groups, which are not complete yet.
+    /// Makes this client create groups without a log, as it does before the relay's `finalize-upgrade`. It is for tests.
     #[doc(hidden)]
-    pub fn set_group_logs(&self, is_enabled: bool) -> Result<()> {
-        self.shared.lock_device().map(|mut device| device.set_group_logs(is_enabled))
+    pub fn disable_group_logs(&self) -> Result<()> {
+        self.shared.lock_device().map(|mut device| device.disable_group_logs())
     }
 
     /// Returns what only the admins of a logged group may do. Any other conversation has the default.

@@ -48,7 +48,7 @@ impl Client {
         {
             Err(Error::Refused(error)) if error.code() == ErrorCode::NotFound => {}
             Ok(Some(response::Kind::Record(record)))
-                if code.unseal_record(&record).is_some_and(|(it, _)| it.address.account_id != self.account_id()) =>
+                if code.unseal_record(&record).is_some_and(|(it, ..)| it.address.account_id != self.account_id()) =>
             {
                 return Err(wire::Error::new(ErrorCode::PermissionDenied, "another account approved this code").into());
             }
@@ -56,7 +56,8 @@ impl Client {
         }
         let device_index = self.edit_own_list(deadline)?.add_device(code.keys, &code.fallback_key).await?;
         let address = DeviceAddress { account_id: self.account_id(), device_index };
-        let record = code.seal_record(&Membership { address, ..self.membership }, self.shared.lock_device()?.epoch());
+        let (epoch, has_group_logs) = self.shared.lock_device().map(|it| (it.epoch(), it.has_group_logs()))?;
+        let record = code.seal_record(&Membership { address, ..self.membership }, epoch, has_group_logs);
         let request = request::Kind::PutLinkRecord(PutLinkRecord { link_id: code.link_id(), record });
         // The device is in the list, and is of no use without its record.
         let deadline = &deadline.ignore_cancellation();

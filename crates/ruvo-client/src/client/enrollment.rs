@@ -248,8 +248,8 @@ impl Client {
                 return Err(Error::LinkExpired);
             }
         };
-        let (membership, epoch) = record.ok_or(Error::InvalidResponse { name: "link record" })?;
-        device.progress.incarnation.epoch = epoch;
+        let (membership, epoch, has_group_logs) = record.ok_or(Error::InvalidResponse { name: "link record" })?;
+        (device.progress.incarnation.epoch, device.progress.has_group_logs) = (epoch, has_group_logs);
         device.complete(membership, |store, progress| {
             open_enrollment_gap(store, progress, membership.address.account_id, false)
         })
@@ -288,7 +288,15 @@ impl Client {
             signer_index: None,
             recovery_record_key: recovery_key.derive_record_key(),
             signer,
-            access: RecoveryAccess { config, login, public_key, deadline, epoch: None, list_entries: Vec::new() },
+            access: RecoveryAccess {
+                config,
+                login,
+                public_key,
+                deadline,
+                epoch: None,
+                has_group_logs: false,
+                list_entries: Vec::new(),
+            },
         };
         let (keys, fallback_key) = (device.identity.public_keys(), device.identity.sign_fallback_key());
         let device_index = match editor.add_device(keys, &fallback_key).await {
@@ -296,6 +304,7 @@ impl Client {
             result => result,
         }?;
         device.progress.incarnation.epoch = editor.access.epoch;
+        device.progress.has_group_logs = editor.access.has_group_logs;
         let address = DeviceAddress { account_id, device_index };
         let (reader_key, signer) =
             (recovery_key.secret.derive_reader_key(), device.identity.build_login(address).signer);
@@ -393,6 +402,7 @@ struct RecoveryAccess<'a> {
     deadline: &'a Deadline,
     /// That of the last response.
     epoch: Option<u64>,
+    has_group_logs: bool,
     /// The last fetched list, and the entries that the relay has accepted since.
     list_entries: Vec<DeviceListEntry>,
 }
@@ -418,7 +428,7 @@ impl ListAccess for RecoveryAccess<'_> {
     async fn send_request(&mut self, kind: request::Kind) -> Result<Option<response::Kind>> {
         let credentials = Credentials::new(self.login.clone(), 1);
         let response = run_single_request(self.config, Some(credentials), kind.clone(), self.deadline).await?;
-        self.epoch = response.epoch;
+        (self.epoch, self.has_group_logs) = (response.epoch, response.has_group_logs);
         let result = response.result?;
         // The relay accepts an entry only after the one that ends the fetched list.
         if let request::Kind::AppendDeviceList(append) = kind {

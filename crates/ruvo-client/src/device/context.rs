@@ -45,6 +45,8 @@ pub struct Context {
     pub had_unverified_operations: Option<bool>,
     /// Those of the relay's last list of blocked accounts.
     pub change_tags: super::sync::ReceivedChangeTags,
+    /// The logged groups and accounts of the sends that this step has received with the relay's authorization.
+    pub group_senders: BTreeSet<(ruvo_history::ConversationId, AccountId)>,
 }
 
 impl Context {

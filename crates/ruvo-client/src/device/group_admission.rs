@@ -61,6 +61,7 @@ impl GroupAdmission {
         authorization: Option<GroupAuthorization>,
     ) -> Result<bool> {
         let (id, author) = (header.payload.conversation_id, header.payload.identity.author);
+        context.group_senders.extend(authorization.filter(|it| it.group_id.0 == id.0).map(|_| (id, supplier)));
         let needed = find_needed_authorization(header).filter(|&needed| authorization != Some(needed));
         let Some(GroupAuthorization { right, .. }) =
             needed.filter(|_| ![supplier, author].contains(&context.account_id()))

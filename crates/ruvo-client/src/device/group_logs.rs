@@ -1,15 +1,17 @@
 //! Keeps the logs of logged groups equal to the relay's: it lists the account's heads, fetches the missing entries, gives
-//! back those that the relay has lost, and appends own ones. It calls no other component.
+//! back those that the relay has lost, follows it after a fork, and appends own ones. It calls no other component.
 
 mod heads;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use heads::HeadListing;
-use ruvo_history::{ConversationId, GroupLogStatus};
+use ruvo_history::{ConversationId, GroupLogStatus, History};
+use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{
-    self, AppendGroupLog, GetGroupLog, GroupEntry, GroupHead, GroupHeadChanged, GroupLogPage, GroupPosition,
-    ResendGroupHead, request, response,
+    self, AppendGroupLog, ErrorCode, GetGroupLog, GroupEntry, GroupHead, GroupHeadChanged, GroupLogPage, GroupPosition,
+    GroupRight, ResendGroupHead, request, response,
 };
 use web_time::{Duration, Instant};
 
@@ -19,8 +21,11 @@ use crate::{Error, Result};
 
 /// How long sync waits for a group's missing entries. It exceeds a failover.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-/// The delay of another fetch, if the group's shard lacks entries that a head names.
-const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// The first delay of another fetch, if the group's shard lacks entries that a head names. It doubles up to the second.
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
+/// How long the members have to give those entries back. The device then continues without them.
+const LOST_HEAD_TIMEOUT_MS: u64 = 3_600_000;
 
 type Response = Result<Option<response::Kind>, wire::Error>;
 
@@ -33,8 +38,10 @@ pub struct GroupLogs {
     due_fetches: BTreeMap<ConversationId, Option<Instant>>,
     /// The groups whose logs may lack entries, each with the time until which sync waits for them.
     outdated_groups: BTreeMap<ConversationId, Instant>,
-    /// The groups whose head the home shard may have lost.
+    /// The groups whose head may not show the end of the relay's log, because either shard may have lost data.
     unconfirmed_heads: BTreeSet<ConversationId>,
+    /// The former members whose heads the session has requested again.
+    resent_heads: BTreeSet<(ConversationId, AccountId)>,
 }
 
 /// What the session knows of one group's shard.
@@ -49,6 +56,11 @@ struct LogState {
     append: Option<Append>,
     /// Whether its last answer lacked entries that the account's head names, or the relay seems to have lost that head.
     has_lost_data: bool,
+    retry_delay: Duration,
+    /// While a fork is searched: a version at which both logs are equal, and a later one at which they differ.
+    fork_range: Option<Range<u64>>,
+    /// The version that the unanswered repair follows.
+    repaired_version: u64,
 }
 
 /// The last entry that the session has tried to append.
@@ -90,7 +102,17 @@ impl GroupLogs {
 
     /// Whether the device knows the members of all of its groups, apart from those whose shard does not answer.
     pub fn is_settled(&self, now: Instant) -> bool {
-        self.find_passed_check_id().is_some() && self.outdated_groups.values().all(|&deadline| deadline <= now)
+        self.find_passed_check_id().is_some() && !self.is_fetching(now)
+    }
+
+    /// Whether a log may lack entries, and its shard still has time to answer.
+    pub fn is_fetching(&self, now: Instant) -> bool {
+        self.outdated_groups.values().any(|&deadline| deadline > now)
+    }
+
+    /// Whether the stored log of the group `id` must be compared with the relay's, although it may have the head's entry.
+    pub fn is_unconfirmed(&self, id: ConversationId) -> bool {
+        self.unconfirmed_heads.contains(&id)
     }
 
     pub fn has_lost_data(&self, id: ConversationId) -> bool {
@@ -123,8 +145,28 @@ impl GroupLogs {
         if self.await_delivery(id, version)
             && !std::mem::replace(&mut self.logs.entry(id).or_default().has_lost_data, true)
         {
-            request_own_head(context, uplink, id);
+            request_head(uplink, id, context.account_id());
         }
+    }
+
+    /// Requests the heads of the former members among `senders` again. The relay has just accepted a send of each to that
+    /// group, so their home shards may have lost the removal.
+    pub fn check_senders(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        senders: BTreeSet<(ConversationId, AccountId)>,
+    ) -> Result<()> {
+        for (id, account_id) in senders {
+            let has_right = |history: &mut History<'_>| history.has_current_right(id, account_id, GroupRight::Member);
+            if !self.outdated_groups.contains_key(&id)
+                && !context.history.run(&context.store, has_right)?
+                && self.resent_heads.insert((id, account_id))
+            {
+                request_head(uplink, id, account_id);
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether an entry can follow the stored log of the group `id`, and otherwise requests what that needs.
@@ -177,7 +219,8 @@ impl GroupLogs {
             *due_at <= Some(now) && logs.get(id).is_none_or(|log| !log.is_busy)
         };
         for (id, _) in self.due_fetches.extract_if(.., is_due).collect::<Vec<_>>() {
-            let (known_version, log) = (load_status(context, id)?.position.version, logs.entry(id).or_default());
+            let (version, log) = (load_status(context, id)?.position.version, logs.entry(id).or_default());
+            let known_version = log.fork_range.as_ref().map_or(version, |range| range.start.midpoint(range.end));
             let request = GetGroupLog { group_id: id.to_bytes(), known_version, awaited_version: log.awaited_version };
             uplink.send_request(request::Kind::GetGroupLog(request), Purpose::Group(GroupRequest::Fetch(id)));
             log.is_busy = true;
@@ -211,16 +254,7 @@ impl GroupLogs {
                 self.handle_page(context, uplink, id, page, now)
             }
             (GroupRequest::Append(id), response) => self.handle_append(context, id, response, now),
-            (GroupRequest::Repair(id), Err(error)) if error.code() != wire::ErrorCode::GroupLogConflict => {
-                tracing::warn!(group_id = %id, %error, "the relay refuses a lost entry of a group's log");
-                self.logs.entry(id).or_default().has_lost_data = true;
-                self.end_fetch(id);
-                Ok(())
-            }
-            (GroupRequest::Repair(id), _) => {
-                self.refresh_log(id, now);
-                Ok(())
-            }
+            (GroupRequest::Repair(id), response) => self.handle_repair(context, uplink, id, response, now),
             (GroupRequest::ResendHead, _) => Ok(()),
             // Any sender can cause a fetch, so its failure must not end the session.
             (GroupRequest::Fetch(id), response) => {
@@ -242,22 +276,23 @@ impl GroupLogs {
     }
 
     fn handle_heads(&mut self, context: &mut Context, page: wire::GroupHeads, now: Instant) -> Result<()> {
-        let mut stored_ids = Vec::new();
         if self.heads.add_page(&page) {
-            stored_ids = context.history.run(&context.store, |history| {
+            let stored_ids = context.history.run(&context.store, |history| {
                 let ids = history.list_logged_groups()?;
                 ids.iter().try_for_each(|&id| history.set_group_head(id, &GroupHead::default())).map(|()| ids)
             })?;
-        }
-        page.heads.iter().try_for_each(|head| self.store_head(context, head, None, now))?;
-        for id in stored_ids {
-            let status = load_status(context, id)?;
-            if status.head.position.as_ref() != Some(&status.position) {
-                self.unconfirmed_heads.insert(id);
-                self.refresh_log(id, now);
+            for id in stored_ids {
+                if load_status(context, id)?.position.version > 0 {
+                    self.confirm_log(id, now);
+                }
             }
         }
-        Ok(())
+        page.heads.iter().try_for_each(|head| self.store_head(context, head, None, now))
+    }
+
+    fn confirm_log(&mut self, id: ConversationId, now: Instant) {
+        self.unconfirmed_heads.insert(id);
+        self.refresh_log(id, now);
     }
 
     /// Stores `head` unless a later one is stored. `entry` is the one at its position.
@@ -278,8 +313,8 @@ impl GroupLogs {
         if let Some(entry) = entry.filter(|it| head.position.as_ref() == Some(&it.compute_position(&status.position))) {
             store_entries(context, id, &[entry])?;
         }
-        if load_status(context, id)?.is_outdated() {
-            self.refresh_log(id, now);
+        if !load_status(context, id)?.contains_head {
+            self.confirm_log(id, now);
         }
         Ok(())
     }
@@ -324,12 +359,14 @@ impl GroupLogs {
             log.epoch = Some((page.epoch, self.heads.request_check()));
         }
         let old_version = load_status(context, id)?.position.version;
-        if context.history.run(&context.store, |history| history.find_group_position(id, start.version))?.as_ref()
-            != Some(&start)
-        {
-            tracing::warn!(group_id = %id, "the relay's log of a group has forked from the stored one");
-            self.retry_fetch(id, now);
-            return Ok(());
+        let stored_start = context.history.run(&context.store, |it| it.find_group_position(id, start.version))?;
+        let is_equal = stored_start.as_ref() == Some(&start);
+        let range = match log.fork_range.take() {
+            range if !is_equal => Some(range.map_or(0, |it| it.start)..start.version.min(old_version)),
+            range => range.filter(|_| start != relay_head).map(|it| start.version..it.end),
+        };
+        if let Some(range) = range {
+            return self.search_fork(context, id, range, now);
         }
         (log.delivered_version, log.has_lost_data) = (page.delivered_version, false);
         let new_entries = page.entries.get((old_version - start.version) as usize..).unwrap_or_default();
@@ -342,14 +379,76 @@ impl GroupLogs {
         {
             self.due_fetches.insert(id, None);
             return Ok(());
-        } else if status.is_outdated() {
-            self.retry_fetch(id, now);
+        } else if self.due_fetches.get(&id) == Some(&None) {
+            // The head may be later than the page.
             return Ok(());
+        } else if status.is_outdated() {
+            let time_ms = context.relay_time_ms;
+            context.history.run(&context.store, |it| it.record_missing_head(id, time_ms, LOST_HEAD_TIMEOUT_MS))?;
+            if load_status(context, id)?.is_outdated() {
+                self.retry_fetch(id, now);
+                return Ok(());
+            }
         }
-        if self.unconfirmed_heads.contains(&id) && status.head.version() < status.position.version {
-            request_own_head(context, uplink, id);
+        let is_head_behind = status.head.version() < status.position.version.min(page.delivered_version);
+        if self.unconfirmed_heads.contains(&id) && (is_head_behind || !status.contains_head) {
+            request_head(uplink, id, context.account_id());
         }
         self.end_fetch(id);
+        Ok(())
+    }
+
+    /// Continues the binary search for the last version that the stored log shares with the relay's, and then moves the later
+    /// entries to a branch. It needs only hashes, which the relay also gives to an account that only lost entries have added.
+    fn search_fork(
+        &mut self,
+        context: &mut Context,
+        id: ConversationId,
+        range: Range<u64>,
+        now: Instant,
+    ) -> Result<()> {
+        if range.is_empty() {
+            self.retry_fetch(id, now);
+            return Ok(());
+        } else if range.end - range.start > 1 {
+            self.logs.entry(id).or_default().fork_range = Some(range);
+        } else {
+            tracing::warn!(group_id = %id, version = range.start, "the relay's log of a group has forked");
+            context.history.run(&context.store, |history| history.truncate_group_log(id, range.start))?;
+        }
+        self.confirm_log(id, now);
+        Ok(())
+    }
+
+    fn handle_repair(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        id: ConversationId,
+        response: Response,
+        now: Instant,
+    ) -> Result<()> {
+        let version = self.logs.entry(id).or_default().repaired_version;
+        match response.as_ref().map_err(wire::Error::code) {
+            // The page of a former member ends with its removal, so it would not show the progress.
+            Ok(_) => {
+                let position = context.history.run(&context.store, |it| it.find_group_position(id, version + 1))?;
+                if !position.map_or(Ok(false), |position| self.repair_log(context, uplink, id, position))? {
+                    self.refresh_log(id, now);
+                }
+            }
+            // No other log can follow a creation that the relay refuses.
+            Err(ErrorCode::PermissionDenied) if version == 0 => {
+                self.logs.entry(id).or_default().has_lost_data = true;
+                self.end_fetch(id);
+            }
+            Err(ErrorCode::PermissionDenied | ErrorCode::GroupLogConflict) => {
+                tracing::warn!(group_id = %id, version, "the relay refuses a lost entry of a group's log");
+                context.history.run(&context.store, |history| history.truncate_group_log(id, version))?;
+                self.confirm_log(id, now);
+            }
+            Err(_) => self.retry_fetch(id, now),
+        }
         Ok(())
     }
 
@@ -364,6 +463,8 @@ impl GroupLogs {
         let entry =
             context.history.run(&context.store, |history| history.find_group_entry(id, relay_head.version + 1))?;
         let Some(entry) = entry else { return Ok(false) };
+        let log = self.logs.entry(id).or_default();
+        (log.is_busy, log.repaired_version) = (true, relay_head.version);
         let request = AppendGroupLog {
             group_id: id.to_bytes(),
             entry: Some(entry),
@@ -371,21 +472,22 @@ impl GroupLogs {
             repaired_position: Some(relay_head),
         };
         uplink.send_request(request::Kind::AppendGroupLog(request), Purpose::Group(GroupRequest::Repair(id)));
-        self.logs.entry(id).or_default().is_busy = true;
         Ok(true)
     }
 
     /// Fetches the log of the group `id` again later. Sync does not wait for that.
     fn retry_fetch(&mut self, id: ConversationId, now: Instant) {
-        self.due_fetches.entry(id).or_insert(Some(now + RETRY_DELAY));
+        let log = self.logs.entry(id).or_default();
+        (log.has_lost_data, log.retry_delay) = (true, (2 * log.retry_delay).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY));
+        self.due_fetches.entry(id).or_insert(Some(now + log.retry_delay));
         self.outdated_groups.insert(id, now);
-        self.logs.entry(id).or_default().has_lost_data = true;
     }
 
     /// Stops waiting for the log of the group `id`, unless another fetch has become due meanwhile.
     fn end_fetch(&mut self, id: ConversationId) {
-        self.unconfirmed_heads.remove(&id);
+        self.logs.entry(id).or_default().retry_delay = Duration::ZERO;
         if self.due_fetches.get(&id) != Some(&None) {
+            self.unconfirmed_heads.remove(&id);
             self.outdated_groups.remove(&id);
         }
     }
@@ -400,8 +502,8 @@ pub fn has_log(context: &mut Context, id: ConversationId) -> Result<bool> {
     Ok(id.is_group() && context.history.run(&context.store, |history| Ok(history.has_group_log(id)?))?)
 }
 
-fn request_own_head(context: &Context, uplink: &mut Uplink<'_>, id: ConversationId) {
-    let request = ResendGroupHead { group_id: id.to_bytes(), account_id: context.account_id().to_bytes() };
+fn request_head(uplink: &mut Uplink<'_>, id: ConversationId, account_id: AccountId) {
+    let request = ResendGroupHead { group_id: id.to_bytes(), account_id: account_id.to_bytes() };
     uplink.send_request(request::Kind::ResendGroupHead(request), Purpose::Group(GroupRequest::ResendHead));
 }
 
@@ -416,5 +518,5 @@ fn store_entries(context: &mut Context, id: ConversationId, entries: &[GroupEntr
 
 /// A node of an earlier version does not know the request.
 fn is_unsupported(error: &wire::Error) -> bool {
-    matches!(error.code(), wire::ErrorCode::UnsupportedVersion | wire::ErrorCode::Malformed)
+    matches!(error.code(), ErrorCode::UnsupportedVersion | ErrorCode::Malformed)
 }

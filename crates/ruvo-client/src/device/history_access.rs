@@ -39,6 +39,7 @@ pub struct HistoryChanges {
     /// Whether the account may have a new correspondent.
     pub has_control_operation: bool,
     pub state_repeat_groups: BTreeSet<ConversationId>,
+    pub lost_change_groups: BTreeSet<ConversationId>,
     pub extended_logs: Vec<(ConversationId, u64)>,
     pub incomplete_logs: BTreeSet<ConversationId>,
 }
@@ -78,6 +79,7 @@ impl HistoryAccess {
         self.changes.erased_own_handles.extend(changes.erased_own_handles);
         self.changes.has_control_operation |= !changes.memberships.is_empty();
         self.changes.state_repeat_groups.extend(changes.state_repeat_groups);
+        self.changes.lost_change_groups.extend(changes.lost_change_groups);
         self.changes.extended_logs.extend(changes.extended_logs);
         self.changes.incomplete_logs.extend(changes.incomplete_logs);
         self.damaged_handles.extend(changes.damaged_handles);
@@ -127,6 +129,11 @@ impl HistoryAccess {
     /// Records that an operation of the control lane was added, with which every direct conversation starts.
     pub fn mark_control_operation(&mut self) {
         self.changes.has_control_operation = true;
+    }
+
+    /// Makes the device compare its log of the group `id` with the relay's.
+    pub fn mark_incomplete_log(&mut self, id: ConversationId) {
+        self.changes.incomplete_logs.insert(id);
     }
 
     pub fn take_changes(&mut self) -> HistoryChanges {

@@ -84,11 +84,6 @@ use crate::profile::{Membership, Progress};
 use crate::store::Store;
 use crate::{Event, Result};
 
-/// Whether new groups get a log, which orders their changes of members and needs no holds. It is off because a forked log
-/// stops its group, and members of version 0.2.0 cannot read one. Turn it on once `journal/logged-groups.md` has no step
-/// left before that. `RUVO_GROUP_LOGS=1` turns it on for one process.
-const CREATES_LOGGED_GROUPS: bool = false;
-
 /// A device of an account, with its store.
 pub struct Device {
     context: Context,
@@ -99,8 +94,8 @@ pub struct Device {
     has_erasures: bool,
     registration: registration::Registration,
     attachments: attachments::AttachmentState,
-    /// Whether a new group gets a log, if the app has decided that.
-    creates_logged_groups: Option<bool>,
+    /// Whether a new group gets no log, although the relay has logs. Only tests of such groups set it.
+    creates_unlogged_groups: bool,
 
     // The rest belongs to the current session. A new one starts again from the store.
     inbox: Inbox,
@@ -142,13 +137,14 @@ impl Device {
                 admin_check_group_ids: Default::default(),
                 refusals: Default::default(),
                 change_tags: Default::default(),
+                group_senders: Default::default(),
             },
             config,
             session_number: 0,
             transaction: None,
             registration: registration::Registration::default(),
             attachments: Default::default(),
-            creates_logged_groups: None,
+            creates_unlogged_groups: false,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             sync: HistorySync::default(),
@@ -242,14 +238,13 @@ impl Device {
         self.run_transaction(|device| delivery_receipts::enable_receipts(&mut device.context, is_enabled))
     }
 
-    pub fn set_group_logs(&mut self, is_enabled: bool) {
-        self.creates_logged_groups = Some(is_enabled);
+    pub fn disable_group_logs(&mut self) {
+        self.creates_unlogged_groups = true;
     }
 
-    /// Whether a new group gets a log. A device that has never logged in does not know whether the relay has logs.
-    fn must_create_logged_group(&self) -> bool {
-        let is_enabled = CREATES_LOGGED_GROUPS || std::env::var_os("RUVO_GROUP_LOGS").is_some_and(|value| value == "1");
-        self.creates_logged_groups.unwrap_or(is_enabled && self.context.progress.has_group_logs)
+    /// Whether the relay had group logs at the last login, or at the device's enrollment.
+    pub fn has_group_logs(&self) -> bool {
+        self.context.progress.has_group_logs
     }
 
     /// Makes the next sync compare version vectors and digests with the account's other devices.
@@ -318,7 +313,8 @@ impl Device {
             delivery_receipts::repeat_delivery_receipts(&mut self.context, account_id)?;
             self.context.events.push(Event::DevicesChanged(account_id));
         }
-        self.context.events.extend(changes.conversations.into_iter().map(Event::ConversationChanged));
+        let shown_ids = query::remove_hidden_groups(&mut self.context, changes.conversations)?;
+        self.context.events.extend(shown_ids.into_iter().map(Event::ConversationChanged));
         self.context.events.extend(changes.conflicts.into_iter().map(Event::Conflict));
         Ok(())
     }

@@ -114,9 +114,10 @@ pub struct DeviceInfo {
 impl Device {
     /// Returns at most `limit` conversations, the one with the latest message first.
     pub fn list_conversations(&mut self, limit: usize) -> Result<Vec<Conversation>> {
-        let ids = SqliteHistoryStore::new(&self.context.store)
-            .list_recent_conversation_ids(limit)
-            .map_err(HistoryError::from)?;
+        let read_limit = if self.context.store.gaps().is_empty()? { limit } else { usize::MAX };
+        let ids = SqliteHistoryStore::new(&self.context.store).list_recent_conversation_ids(read_limit);
+        let mut ids = remove_hidden_groups(&mut self.context, ids.map_err(HistoryError::from)?)?;
+        ids.truncate(limit);
         self.describe_conversations(ids)
     }
 
@@ -348,4 +349,19 @@ impl Device {
         let is_delivered = delivery.unconfirmed_accounts.is_empty() && !delivery.delivered_accounts.is_empty();
         Ok(if is_delivered { MessageState::Delivered } else { MessageState::Acknowledged })
     }
+}
+
+/// Returns `ids` without the groups to which a blocked account has added this one, while they have no operation. Blocks do not
+/// affect a group's log, so the device knows those.
+pub(super) fn remove_hidden_groups(
+    context: &mut super::context::Context,
+    ids: impl IntoIterator<Item = ConversationId>,
+) -> Result<Vec<ConversationId>> {
+    let mut shown_ids = Vec::new();
+    for id in ids {
+        let adder = context.history.run(&context.store, |history| history.find_adder_of_empty_group(id))?;
+        let is_blocked = adder.map(|account_id| context.store.gaps().has_block(account_id)).transpose()?;
+        shown_ids.extend((is_blocked != Some(true)).then_some(id));
+    }
+    Ok(shown_ids)
 }

@@ -202,6 +202,8 @@ impl Device {
         self.inbox.add_decrypted_batches(input.decrypted_batches);
         let has_waiting_caller = || input.waiting_caller_count.load(Ordering::Relaxed) > 0;
         self.inbox.has_group_heads = self.group_logs.find_passed_check_id().is_some();
+        self.inbox.has_group_logs = !self.group_logs.is_fetching(now);
+        let had_caught_up = self.inbox.has_caught_up();
         outcome.require(self.inbox.download(&mut self.context, &mut self.sync, session, now, &has_waiting_caller)?);
         if let Some(resync) = self.inbox.take_resync(&mut self.context) {
             outcome.end = self.handle_resync(session, &resync)?;
@@ -209,6 +211,11 @@ impl Device {
         self.absorb_history_changes()?;
         if outcome.end.is_some() {
             return Ok(outcome);
+        }
+        let group_senders = std::mem::take(&mut self.context.group_senders);
+        if had_caught_up {
+            let mut uplink = Uplink::new(session, &mut self.uplink_state);
+            self.group_logs.check_senders(&mut self.context, &mut uplink, group_senders)?;
         }
         if session.is_established() {
             outcome.require(self.upload(session, now)?);

@@ -115,6 +115,7 @@ impl Oracle<'_> {
         self.find_author_status(operation) == Status::Member
             && !self.is_reissued_too_late(operation)
             && !self.follows_failed_removal(operation)
+            && !self.awaits_lost_entry(operation)
             && match operation.action {
                 Action::Edit { message, .. } => {
                     let target = &self.record.operations[message];
@@ -132,14 +133,25 @@ impl Oracle<'_> {
             }
     }
 
-    /// Whether `operation` had to fail with its device's earlier removal in a logged group, so as not to reach that account.
+    /// Whether `operation` has failed with its device's earlier removal in a logged group, so as not to reach that account.
     fn follows_failed_removal(&self, operation: &Operation) -> bool {
-        self.has_group_logs
-            && self.record.list_operations(operation.conversation).any(|it| {
-                matches!(it.action, Action::Remove(_))
-                    && is_earlier_in_store(it, operation)
-                    && (operation.created_at..=operation.failed_at).contains(&it.first_failed_at)
-            })
+        let is_simultaneous = |it: &Operation| [it.first_failed_at, it.failed_at].contains(&operation.failed_at);
+        self.has_group_logs && self.list_failed_removals_before(operation).any(is_simultaneous)
+    }
+
+    /// Returns the removals that failed while `operation` waited behind them.
+    pub(super) fn list_failed_removals_before(&self, operation: &Operation) -> impl Iterator<Item = &Operation> {
+        self.record.list_operations(operation.conversation).filter(|it| {
+            matches!(it.action, Action::Remove(_))
+                && is_earlier_in_store(it, operation)
+                && (operation.created_at..NEVER).contains(&it.first_failed_at)
+        })
+    }
+
+    /// Whether `operation` has failed while the relay lacked an entry of its group's log, which the account's head may name.
+    fn awaits_lost_entry(&self, operation: &Operation) -> bool {
+        let mut changes = self.record.list_operations(operation.conversation);
+        changes.any(|it| it.lost_at < operation.failed_at && operation.created_at < it.settled_at)
     }
 
     /// Whether a restored outbox may have had the only copy of `operation` after its author, or the account that it
@@ -158,7 +170,7 @@ impl Oracle<'_> {
     }
 
     /// Whether `operation` was in a restored outbox, and no device certainly has what the earlier store uploaded.
-    fn may_lack_first_copy(&self, operation: &Operation) -> bool {
+    pub(super) fn may_lack_first_copy(&self, operation: &Operation) -> bool {
         let has_first_copy = |account| {
             self.has_original_device(account) && self.find_addressee_status(operation, account) == Status::Member
         };

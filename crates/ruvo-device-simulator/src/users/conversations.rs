@@ -333,6 +333,7 @@ impl Users {
             is_restored: false,
             earlier_copy: EarlierCopy::None,
             is_lost_by_relay: false,
+            lost_at: NEVER,
             is_untraceable: false,
             is_released: view_time.is_zero() && state.released_groups.contains_key(&conversation),
         };

@@ -54,7 +54,9 @@ impl Users {
     }
 
     pub(super) fn attach_client(&mut self, device: DeviceNumber, client: Client) {
-        client.set_group_logs(self.scenario.has_group_logs).expect("the client belongs to this process");
+        if !self.scenario.has_group_logs {
+            client.disable_group_logs().expect("the client belongs to this process");
+        }
         let client = Rc::new(client);
         Monitor::attach(device, &client, &self.record, &self.directory);
         if self.apps[device].id.replace(client.device_id()).is_none() {
@@ -89,6 +91,7 @@ impl Users {
             "only_copy" => has_second_device(),
             "last_device" => has_feature(Feature::Revocation),
             "link_pending" | "link_expired" => self.apps[device].id.is_none(),
+            "members_changed" if is_relay_restored && self.scenario.has_group_logs => true,
             "not_member" | "not_admin" | "senior_admin" | "members_changed" => has_member_change(),
             // The user has edited a backup's message that the original store has cancelled.
             "operation_cancelled" => {

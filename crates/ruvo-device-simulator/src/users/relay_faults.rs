@@ -4,11 +4,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use rand::RngExt;
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{AccountId, NodeId};
 
 use super::{CALL_TIMEOUT, Users};
 use crate::monitor;
-use crate::record::{Action, DeviceNumber, NEVER, Operation};
+use crate::record::{Action, Conversation, DeviceNumber, NEVER, Operation};
 use crate::system::{self, Time};
 use crate::world::{self, Backup, Relay};
 
@@ -51,8 +51,11 @@ impl Users {
         let record = Rc::clone(&self.record);
         let number = record.borrow().message_numbers[&receipt.operation_id];
         // It must follow its device's earlier operation in a logged group, which needs that group's shard.
-        let is_group = |it: &Operation| record.borrow().conversations[it.conversation].direct_accounts.is_none();
-        let is_waiting = |it: &Operation| it.device == sender && it.settled_at == NEVER && is_group(it);
+        let needs_unavailable_shard = |it: &Operation| {
+            let Conversation { id, direct_accounts } = record.borrow().conversations[it.conversation];
+            direct_accounts.is_none() && !world::access(|world| world.relay.can_serve_account(AccountId(id.0)))
+        };
+        let is_waiting = |it: &Operation| it.device == sender && it.settled_at == NEVER && needs_unavailable_shard(it);
         let is_shared = |it: &Operation| {
             matches!(it.action, Action::Send | Action::Edit { .. } | Action::Delete(_) | Action::SetState(_))
         };

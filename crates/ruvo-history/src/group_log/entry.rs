@@ -14,7 +14,7 @@ use crate::{MembershipId, OperationId, StoreError, wire};
 pub struct GroupLogEntry {
     /// Its position in the log, from 1.
     pub version: u64,
-    /// The device that has signed it.
+    /// The device that has signed it, or the lost removal that it repeats.
     pub author: DeviceAddress,
     /// The relay's time in Unix milliseconds, as the author states it.
     pub time_ms: u64,
@@ -25,6 +25,10 @@ pub struct GroupLogEntry {
     pub(crate) intent_id: Option<OperationId>,
     /// Whether the added accounts lack conversation state until a member repeats it.
     pub(crate) awaits_state: bool,
+    /// Whether its author had a gap, and so leaves that to the other members.
+    pub(crate) author_lacks_state: bool,
+    /// Whether it removes a deleted account.
+    pub(crate) is_deletion: bool,
 }
 
 /// A change of a group's members, admins and policy.
@@ -48,14 +52,17 @@ impl GroupLogEntry {
     pub(crate) fn new(effect: GroupEffect, position: &GroupPosition) -> Self {
         let GroupEffect { author, change, added, removed, promoted, demoted, policy } = effect;
         let is_key_proof = matches!(change.action, Some(Action::ProveKeys(_)));
+        let repeated_change = change.decode_repeated_change().ok().flatten();
         Self {
             version: position.version,
-            author,
+            author: repeated_change.and_then(|it| it.parse_author().ok()).unwrap_or(author),
             time_ms: change.time_ms,
             changes: RoleChanges { added, removed, promoted, demoted, policy },
             hash: MembershipId(position.hash[..].try_into().expect("a hash has 32 bytes")),
             intent_id: change.change_id[..].try_into().ok().filter(|_| !is_key_proof),
             awaits_state: matches!(&change.action, Some(Action::Update(update)) if update.awaits_state),
+            author_lacks_state: matches!(&change.action, Some(Action::Update(update)) if update.author_lacks_state),
+            is_deletion: matches!(change.action, Some(Action::RemoveDeleted(_))),
         }
     }
 
@@ -74,6 +81,8 @@ impl GroupLogEntry {
             policy: self.changes.policy.map(|policy| policy.encode_to_vec().into()),
             intent_id: self.intent_id.map(OperationId::to_bytes).unwrap_or_default(),
             awaits_state: self.awaits_state,
+            is_deletion: self.is_deletion,
+            author_lacks_state: self.author_lacks_state,
         };
         message.encode_to_vec()
     }
@@ -96,6 +105,8 @@ impl GroupLogEntry {
             hash: MembershipId(message.hash[..].try_into().map_err(StoreError::new)?),
             intent_id: message.intent_id[..].try_into().ok(),
             awaits_state: message.awaits_state,
+            is_deletion: message.is_deletion,
+            author_lacks_state: message.author_lacks_state,
         })
     }
 }

@@ -33,6 +33,9 @@ const MAX_SUPERSEDED_COUNT: usize = 64;
 const MAX_MARKER_RANGE_COUNT: usize = 1_000;
 /// The previous counters that an operation lists. Beyond it, a no-op before the operation lists them.
 const MAX_EXCEPTION_COUNT: usize = 256;
+/// The bits that a logged group's shard hash shares with its creator's, at the cost of 4,096 hashes. The log is then nearly
+/// always on the creator's home shard, so its creation waits for no other.
+const HOME_PREFIX_BITS: u32 = 12;
 /// The part of an operation's size that is reserved for its placement and its signature.
 pub(super) const PLACEMENT_BYTES: usize = 8 << 10;
 
@@ -213,7 +216,7 @@ impl History<'_> {
         wall_time_ms: u64,
         rng: &mut impl Rng,
     ) -> Result<(Created, Option<HistoryError>), StoreError> {
-        let identity = Identity { author: self.local_account_id(), id: OperationId::generate(wall_time_ms, rng) };
+        let mut identity = Identity { author: self.local_account_id(), id: OperationId::generate(wall_time_ms, rng) };
         let (conversation_id, direct_peer) = match draft {
             Draft::OpenDirect { peer } => (ConversationId::derive_direct(identity.author, peer), Some(peer)),
             Draft::CreateGroup { ref mut members } => {
@@ -222,7 +225,13 @@ impl History<'_> {
                 (ConversationId::derive_group(identity, members), None)
             }
             Draft::CreateLoggedGroup { .. } => {
-                (ConversationId(GroupId::derive(identity.author, &identity.id.0).0), None)
+                let derive_id = |identity: Identity| GroupId::derive(identity.author, &identity.id.0);
+                while (derive_id(identity).shard_hash() ^ identity.author.shard_hash()).leading_zeros()
+                    < HOME_PREFIX_BITS
+                {
+                    identity.id = OperationId::generate(wall_time_ms, rng);
+                }
+                (ConversationId(derive_id(identity).0), None)
             }
             Draft::MergeMembership { conversation_id, .. }
             | Draft::RepeatState { conversation_id }

@@ -44,6 +44,10 @@ impl History<'_> {
         if !summary.has_gap {
             return Ok(holes.into_values().collect());
         }
+        if self.lacks_lost_entries(conversation_id)? {
+            add_hole(self.local_account_id(), 1, true);
+        }
+        self.list_state_witnesses(conversation_id)?.into_iter().for_each(|account_id| add_hole(account_id, 1, false));
         let (membership, mut unusable_ids) = (self.load_membership(conversation_id)?, BTreeSet::new());
         self.scan_waiting(conversation_id, |_, Record { header, resolution, .. }| {
             let (payload, author) = (&header.payload, header.payload.identity.author);

@@ -2,14 +2,19 @@
 //!
 //! - `intents` keeps the changes of members, admins and policy until they are in the log.
 //! - `addressing` gives an operation its audience when it is about to be sealed.
-//! - `state_repeats` supplies new members with the conversation state.
+//! - `state_repeats` supplies new members with the conversation state, and `state_keys` ends their gap if no member can.
+//! - `branches` keeps the entries that the relay has lost, and `lost_changes` appends their changes again.
 
 mod addressing;
+mod branches;
 mod intents;
+mod lost_changes;
+mod state_keys;
 mod state_repeats;
 
 use std::sync::Arc;
 
+pub use branches::GroupBranch;
 use bytes::Bytes;
 pub use intents::IntentStep;
 pub(super) use intents::deduplicate;
@@ -31,12 +36,16 @@ pub struct GroupLogStatus {
     pub position: GroupPosition,
     /// The account's last known record on its home shard, or the default.
     pub head: GroupHead,
+    /// Whether the stored log has the entry that the head names, if any.
+    pub contains_head: bool,
+    /// Whether that entry is known to be lost: it is in a witnessed branch, or the device has stopped waiting for it.
+    is_head_lost: bool,
 }
 
 impl GroupLogStatus {
-    /// Whether the relay is known to have entries that the device lacks.
+    /// Whether the head names an entry that the device lacks and waits for.
     pub fn is_outdated(&self) -> bool {
-        self.head.version() > self.position.version
+        !self.contains_head && !self.is_head_lost
     }
 }
 
@@ -57,17 +66,46 @@ impl History<'_> {
 
     /// Returns the status of the group `id`, which may be unknown.
     pub fn get_group_log_status(&mut self, id: ConversationId) -> Result<GroupLogStatus, StoreError> {
-        let log = self.load_conversation(id)?.state.log.clone().unwrap_or_default();
-        Ok(GroupLogStatus {
-            position: GroupPosition { version: log.version, hash: log.hash },
-            head: decode_state(log.head)?,
-        })
+        let state = self.load_conversation(id)?.state.log.clone().unwrap_or_default();
+        let position = GroupPosition { version: state.version, hash: state.hash };
+        let head: GroupHead = decode_state(state.head)?;
+        let (mut contains_head, mut is_head_lost) = (true, state.is_head_abandoned);
+        if let Some(GroupPosition { hash, .. }) = head.position.as_ref().filter(|&it| *it != position) {
+            let log = self.load_group_log(id)?;
+            contains_head = log.find_entry_version(hash).is_some();
+            is_head_lost |=
+                log.branches().iter().any(|it| it.is_witnessed && it.log.find_entry_version(hash).is_some());
+        }
+        Ok(GroupLogStatus { position, head, contains_head, is_head_lost })
     }
 
-    /// Stores the account's record of the group `id`. The group has a gap until its log reaches that version.
+    /// Stores the account's record of the group `id`. The group has a gap until its log has that entry.
     pub fn set_group_head(&mut self, id: ConversationId, head: &GroupHead) -> Result<(), HistoryError> {
         if self.get_group_log_status(id)?.head != *head {
-            self.edit_log_state(id)?.head = head.encode_to_vec().into();
+            let state = self.edit_log_state(id)?;
+            (state.head, state.head_missing_since_ms, state.is_head_abandoned) =
+                (head.encode_to_vec().into(), 0, false);
+            self.flush()?;
+        }
+        Ok(())
+    }
+
+    /// Records that the relay's log of the group `id` lacks the entry that the head names. Once that has lasted for
+    /// `timeout_ms`, the device continues with the relay's log.
+    pub fn record_missing_head(
+        &mut self,
+        id: ConversationId,
+        relay_time_ms: u64,
+        timeout_ms: u64,
+    ) -> Result<(), HistoryError> {
+        let since_ms = self.load_conversation(id)?.state.log.as_ref().map_or(0, |log| log.head_missing_since_ms);
+        let is_first = since_ms == 0 || since_ms > relay_time_ms;
+        let since_ms = if is_first { relay_time_ms } else { since_ms };
+        let is_abandoned = relay_time_ms - since_ms >= timeout_ms;
+        if is_first || is_abandoned {
+            let state = self.edit_log_state(id)?;
+            (state.head_missing_since_ms, state.is_head_abandoned) = (since_ms, is_abandoned);
+            self.changes.lost_change_groups.extend(is_abandoned.then_some(id));
             self.flush()?;
         }
         Ok(())
@@ -88,21 +126,34 @@ impl History<'_> {
             let (effect, key) = (GroupLogEntry::new(effect, state.head()), state.version().to_be_bytes());
             self.store.put_group_record(id, GroupRecordKind::Entry, &key, &entry.encode_to_vec())?;
             self.store.put_group_record(id, GroupRecordKind::Effect, &key, &effect.encode())?;
-            log.push(effect);
+            log.push(effect.into());
         }
         if log.version() == old_version {
             return Ok(error);
         }
-        self.store.put_group_record(id, GroupRecordKind::State, &[], &state.to_record().encode_to_vec())?;
+        self.save_group_state(id, &state)?;
+        self.changes.extended_logs.push((id, old_version));
+        self.replace_group_log(id, &old_membership, log)?;
+        Ok(error)
+    }
+
+    fn save_group_state(&mut self, id: ConversationId, state: &GroupState) -> Result<(), StoreError> {
         let stored_log = self.edit_log_state(id)?;
         (stored_log.version, stored_log.hash) = (state.version(), state.head().hash.clone());
-        let membership = Arc::new(Membership::from_log(log));
-        self.set_membership(id, state.head().hash.clone(), membership.clone())?;
+        self.store.put_group_record(id, GroupRecordKind::State, &[], &state.to_record().encode_to_vec())
+    }
+
+    /// Makes `log`, with the stored branches, the current one of the group `id`, and releases the operations that name it.
+    fn replace_group_log(&mut self, id: ConversationId, old: &Membership, mut log: GroupLog) -> Result<(), StoreError> {
+        self.attach_branches(id, &mut log)?;
+        if *log.lost_changes() != Default::default() {
+            self.changes.lost_change_groups.insert(id);
+        }
+        let (cache_key, membership) = (self.edit_log_state(id)?.build_cache_key(), Arc::new(Membership::from_log(log)));
+        self.set_membership(id, cache_key, membership.clone())?;
         self.changes.state_repeat_groups.insert(id);
-        self.changes.extended_logs.push((id, old_version));
-        self.rescan(id, &old_membership, &membership)?;
-        self.flush()?;
-        Ok(error)
+        self.rescan(id, old, &membership)?;
+        self.flush()
     }
 
     /// Returns the stored position of the group `id` at `version`, if the log has reached that.
@@ -116,9 +167,9 @@ impl History<'_> {
     }
 
     /// Returns the signed entry of the group `id` that has `version`.
-    pub fn find_group_entry(&self, id: ConversationId, version: u64) -> Result<Option<GroupEntry>, HistoryError> {
-        let entry = self.store.get_group_record(id, GroupRecordKind::Entry, &version.to_be_bytes())?;
-        Ok(entry.map(decode_state).transpose()?)
+    pub fn find_group_entry(&mut self, id: ConversationId, version: u64) -> Result<Option<GroupEntry>, HistoryError> {
+        let log = self.load_group_log(id)?;
+        Ok(log.find_entry(version).map(|entry| self.load_signed_entry(id, entry)).transpose()?)
     }
 
     /// Returns at most `limit` entries of the group `id` after `version`. A group without a log has none.
@@ -140,20 +191,37 @@ impl History<'_> {
         right: GroupRight,
     ) -> Result<bool, HistoryError> {
         let log = self.load_group_log(id)?;
-        Ok(!self.get_group_log_status(id)?.is_outdated() && log.has_right_at(account_id, right, log.version()))
+        Ok(!self.get_group_log_status(id)?.is_outdated()
+            && log.has_right_at(account_id, right, log.version())
+            && !log.lost_changes().removed.contains(&account_id))
     }
 
-    /// Whether the logged group `id` lacks entries or the conversation state that preceded the account's add.
-    pub(super) fn has_log_gap(&mut self, id: ConversationId) -> Result<bool, StoreError> {
-        Ok(self.has_group_log(id)?
-            && (self.get_group_log_status(id)?.is_outdated() || self.lacks_inherited_state(id)?))
-    }
-
-    pub(super) fn build_logged_membership(&self, id: ConversationId) -> Result<Arc<Membership>, StoreError> {
-        let mut log = GroupLog::default();
-        for effect in self.store.list_group_records(id, GroupRecordKind::Effect)? {
-            log.push(GroupLogEntry::decode(effect)?);
+    /// If `id` is a logged group without any operation, returns the account that has last added the local one.
+    pub fn find_adder_of_empty_group(&mut self, id: ConversationId) -> Result<Option<AccountId>, HistoryError> {
+        if !self.has_group_log(id)? || !self.store.list_streams(id, None)?.is_empty() {
+            return Ok(None);
         }
+        let (log, account_id) = (self.load_group_log(id)?, self.local_account_id());
+        let add = log.list_entries_after(0).iter().rfind(|entry| entry.changes.added.contains(&account_id));
+        Ok(add.map(|entry| entry.author.account_id))
+    }
+
+    /// Whether the device waits for entries of the group `id` that the relay lacks too.
+    pub(super) fn lacks_lost_entries(&mut self, id: ConversationId) -> Result<bool, StoreError> {
+        let is_missing = self.load_conversation(id)?.state.log.as_ref().is_some_and(|it| it.head_missing_since_ms > 0);
+        Ok(is_missing && self.get_group_log_status(id)?.is_outdated())
+    }
+
+    pub(super) fn build_logged_membership(&mut self, id: ConversationId) -> Result<Arc<Membership>, StoreError> {
+        let (mut log, version) =
+            (GroupLog::default(), self.load_conversation(id)?.state.log.as_ref().map(|it| it.version));
+        // The records beyond it are from before a fork.
+        for effect in
+            self.store.list_group_records(id, GroupRecordKind::Effect)?.into_iter().take(version.unwrap_or(0) as usize)
+        {
+            log.push(GroupLogEntry::decode(effect)?.into());
+        }
+        self.attach_branches(id, &mut log)?;
         Ok(Arc::new(Membership::from_log(log)))
     }
 

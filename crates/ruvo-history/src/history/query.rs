@@ -101,6 +101,12 @@ impl History<'_> {
         Ok(self.summarize(conversation_id, &state)?)
     }
 
+    /// Whether the group `id` has another gap than that of the conversation state from before the account's add.
+    pub fn has_gap_besides_inherited_state(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
+        let state = self.require_conversation(id)?.clone();
+        Ok(self.summarize_operations(id, &state)?.has_gap)
+    }
+
     /// Returns the current members, by ascending account ID.
     pub fn list_members(&mut self, conversation_id: ConversationId) -> Result<Vec<Member>, HistoryError> {
         let direct_peer = self.require_conversation(conversation_id)?.decode_direct_peer()?;
@@ -199,6 +205,16 @@ impl History<'_> {
         id: ConversationId,
         state: &wire::ConversationState,
     ) -> Result<ConversationSummary, StoreError> {
+        let summary = self.summarize_operations(id, state)?;
+        let has_gap = summary.has_gap || (state.log.is_some() && self.lacks_inherited_state(id)?);
+        Ok(ConversationSummary { has_gap, ..summary })
+    }
+
+    fn summarize_operations(
+        &mut self,
+        id: ConversationId,
+        state: &wire::ConversationState,
+    ) -> Result<ConversationSummary, StoreError> {
         let mut private_count = 0;
         if state.incomplete_stream_count > 0 {
             let streams = self.list_streams(id, Some(self.local_account_id()))?;
@@ -214,7 +230,7 @@ impl History<'_> {
                 || state.incomplete_stream_count > private_count + refuted_stream_count)
                 && !self.lacks_only_unreadable_operations(id)?
                 || self.has_unknown_members(id)?
-                || self.has_log_gap(id)?
+                || (state.log.is_some() && self.get_group_log_status(id)?.is_outdated())
                 || self.may_lack_omitted_value(id)?,
             has_private_gap: private_count > 0,
         })

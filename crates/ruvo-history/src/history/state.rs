@@ -128,7 +128,7 @@ impl History<'_> {
         if let Some(membership) = &conversation.membership {
             return Ok(membership.clone());
         }
-        let log_hash = conversation.state.log.as_ref().map(|log| log.hash.clone());
+        let log_hash = conversation.state.log.as_ref().map(wire::GroupLogState::build_cache_key);
         let has_log = log_hash.is_some();
         let membership_hash = log_hash.unwrap_or_else(|| conversation.state.membership_hash.clone());
         let membership = if membership_hash.is_empty() {
@@ -330,6 +330,13 @@ impl StreamState {
             last_addressed_counter: self.last_addressed_counter,
         };
         message.encode_to_vec()
+    }
+}
+
+impl wire::GroupLogState {
+    /// Identifies the stored entries. It is empty if there is none.
+    pub(super) fn build_cache_key(&self) -> Bytes {
+        [&self.hash[..], &self.branch_hash].concat().into()
     }
 }
 

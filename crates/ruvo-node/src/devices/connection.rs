@@ -68,6 +68,7 @@ pub struct Session {
     pub incarnation: u64,
     pub is_peek_only: bool,
     pub accepts_moves: bool,
+    pub supports_group_logs: bool,
     /// It is a recovery login with a key that the account has replaced since.
     pub is_key_replaced: bool,
     pub device_list_version: u32,

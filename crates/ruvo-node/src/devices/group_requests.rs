@@ -1,6 +1,7 @@
 //! A device's requests about groups, and the changes of its account's heads.
 
 use ruvo_controller::ClusterMap;
+use ruvo_protocol::limits::MAX_KEY_PROOF_LENGTH;
 use ruvo_protocol::wire::group_change::Action;
 use ruvo_protocol::wire::{
     AppendGroupLog, Error, ErrorCode, GroupHeadChanged, ListGroupHeads, request, response, server_message,
@@ -11,6 +12,7 @@ use ruvo_shard::format::group_request::Kind;
 use ruvo_shard::format::{CheckAccount, GroupRequest, ListAccountHeads};
 
 use super::DevicesView;
+use super::connection::ConnectionState;
 use super::rate_limits::Usage;
 
 /// What a change counts toward the rate limit of requests, since each replica decodes the group's state.
@@ -58,10 +60,23 @@ impl DevicesView<'_> {
     }
 
     pub fn report_group_head(&mut self, shard_id: ShardId, account_id: AccountId, change: &GroupHeadChanged) {
-        for &(_, connection_id) in self.state.registry.get(shard_id).by_account.get(&account_id).into_iter().flatten() {
-            self.state.connections.queue_message(connection_id, server_message::Kind::GroupHeadChanged(change.clone()));
+        let devices = self.state.registry.get(shard_id).by_account.get(&account_id).cloned();
+        for (_, connection_id) in devices.into_iter().flatten() {
+            let state = self.state.connections.by_id.get(&connection_id).map(|connection| &connection.state);
+            if matches!(state, Some(ConnectionState::LoggedIn(session)) if !session.supports_group_logs) {
+                self.close_with_error(connection_id, build_upgrade_error());
+            } else {
+                let message = server_message::Kind::GroupHeadChanged(change.clone());
+                self.state.connections.queue_message(connection_id, message);
+            }
         }
     }
+}
+
+/// Returns the refusal of a device that would show a gap instead of the messages of its account's logged groups.
+pub fn build_upgrade_error() -> Error {
+    let message = "the account has a group with a log: upgrade this program to version 0.3.0 or later";
+    Error::new(ErrorCode::UnsupportedVersion, message)
 }
 
 /// Fails with `code` unless every node understands group logs.
@@ -79,8 +94,13 @@ pub fn compute_change_usage(kind: Option<&request::Kind>) -> Option<Usage> {
         request::Kind::ResendGroupHead(_) => None,
         _ => return None,
     };
-    let change = entry.and_then(|entry| Some((entry.change.len(), entry.decode_change().ok()?.key_proof.len() as u32)));
-    let (size, proof_length) = change.unwrap_or_default();
+    let size = entry.map_or(0, |entry| entry.change.len());
+    let change = entry.and_then(|entry| entry.decode_change().ok()).unwrap_or_default();
+    let repeated_proof_length = match change.action {
+        Some(Action::RepeatRemoval(_)) => 2 * MAX_KEY_PROOF_LENGTH,
+        _ => 0,
+    };
+    let proof_length = (change.key_proof.len() + repeated_proof_length) as u32;
     let request_count = CHANGE_REQUEST_COUNT + PROOF_ENTRY_REQUEST_COUNT * proof_length;
     Some(Usage::build_request(ENTRY_BYTE_WEIGHT * size, request_count).add_recipient())
 }
@@ -104,17 +124,19 @@ fn list_account_checks(uploader_id: Option<AccountId>, append: &AppendGroupLog) 
     let entry = append.entry.as_ref().ok_or_else(|| Error::new(ErrorCode::Malformed, "the request has no entry"))?;
     let change = entry.decode_change()?;
     check_limit("signature size", entry.signature.len(), MAX_FIELD_BYTES)?;
-    check_limit("signing_key size", change.signing_key.len(), MAX_FIELD_BYTES)?;
     check_limit("hash size", append.repaired_position.as_ref().map_or(0, |it| it.hash.len()), MAX_FIELD_BYTES)?;
     let mut checks = Vec::new();
-    // A login proves only its own account. Without this check, a revoked device could append through any other.
-    if Some(change.parse_author()?.account_id) != uploader_id {
-        checks.push(CheckAccount {
-            account_id: change.author_account_id,
-            device_index: change.author_device_index,
-            signing_key: change.signing_key,
-            accepts_deleted: matches!(change.action, Some(Action::Leave(_))),
-        });
+    for change in change.decode_repeated_change()?.iter().chain([&change]) {
+        check_limit("signing_key size", change.signing_key.len(), MAX_FIELD_BYTES)?;
+        // A login proves only its own account. Without this check, a revoked device could append through any other.
+        if Some(change.parse_author()?.account_id) != uploader_id {
+            checks.push(CheckAccount {
+                account_id: change.author_account_id.clone(),
+                device_index: change.author_device_index,
+                signing_key: change.signing_key.clone(),
+                accepts_deleted: matches!(change.action, Some(Action::Leave(_))),
+            });
+        }
     }
     if let Some(Action::RemoveDeleted(removal)) = change.action {
         AccountId::try_from(&removal.account_id[..])?;

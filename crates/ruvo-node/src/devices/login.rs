@@ -328,6 +328,10 @@ impl DevicesView<'_> {
             fence.replaced_login_id = keys.change_login_id;
         }
 
+        let supports_group_logs = pending.login.supports_group_logs;
+        if !supports_group_logs && welcome.group_sequence() > 0 {
+            return Err(super::group_requests::build_upgrade_error().into());
+        }
         let subscribe = pending.login.subscribe.take();
         let uses_partial_acks = pending.login.accepts_partial_acks && welcome.position.is_some();
         welcome.send_window = select_send_window(uses_partial_acks);
@@ -339,6 +343,7 @@ impl DevicesView<'_> {
             incarnation,
             is_peek_only,
             accepts_moves: pending.login.accepts_moves,
+            supports_group_logs,
             is_key_replaced: false,
             device_list_version: welcome.device_list_version,
             fence,

@@ -6,6 +6,7 @@ use sha2::{Digest, Sha256};
 
 use super::GroupError;
 use crate::limits::{MAX_GROUP_CHANGE_BYTES, MAX_KEY_PROOF_LENGTH};
+use crate::wire::group_change::Action;
 use crate::wire::{DeviceListEntry, GroupChange, GroupEntry, GroupPosition};
 use crate::{AccountId, DeviceAddress, DeviceIndex, Schema, verify_signature};
 
@@ -13,7 +14,9 @@ const HASH_CONTEXT: &[u8] = b"ruvo group log v1";
 const SIGNATURE_CONTEXT: &[u8] = b"ruvo group change v1";
 const MAX_CHANGE_ID_BYTES: usize = 16;
 /// The nested messages of a `GroupChange` that can repeat.
-const GROUP_CHANGE: Schema = Schema(&[(6, Schema::LEAF)]);
+const GROUP_CHANGE: Schema = Schema(&[(6, Schema::LEAF), (15, Schema(&[(2, Schema::LEAF)]))]);
+/// Two key proofs, and the `RepeatRemoval` that has the second.
+const MAX_NESTED_MESSAGE_COUNT: usize = 2 * MAX_KEY_PROOF_LENGTH + 1;
 
 /// The device that signs a change.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +43,12 @@ impl GroupChange {
         Ok(DeviceAddress { account_id, device_index: DeviceIndex(self.author_device_index) })
     }
 
+    /// Returns the lost change that this one repeats, without verifying it.
+    pub fn decode_repeated_change(&self) -> Result<Option<Self>, GroupError> {
+        let Some(Action::RepeatRemoval(repeat)) = &self.action else { return Ok(None) };
+        repeat.entry.clone().unwrap_or_default().decode_change().map(Some)
+    }
+
     /// The version of the log that the author knew.
     pub fn base_version(&self) -> u64 {
         self.base.as_ref().map_or(0, |base| base.version)
@@ -51,9 +60,13 @@ impl GroupEntry {
     pub fn decode_change(&self) -> Result<GroupChange, GroupError> {
         let undecodable = GroupError::Malformed { reason: "change is not a GroupChange" };
         check_limit("group change size", self.change.len(), MAX_GROUP_CHANGE_BYTES)?;
-        let proof_length = GROUP_CHANGE.count_messages(&self.change).ok_or(undecodable.clone())?;
-        check_limit("key_proof length", proof_length, MAX_KEY_PROOF_LENGTH)?;
+        let message_count = GROUP_CHANGE.count_messages(&self.change).ok_or(undecodable.clone())?;
+        check_limit("nested message count", message_count, MAX_NESTED_MESSAGE_COUNT)?;
         let change = GroupChange::decode(self.change.clone()).map_err(|_| undecodable)?;
+        check_limit("key_proof length", change.key_proof.len(), MAX_KEY_PROOF_LENGTH)?;
+        if let Some(Action::RepeatRemoval(repeat)) = &change.action {
+            check_limit("key_proof length", repeat.key_proof.len(), MAX_KEY_PROOF_LENGTH)?;
+        }
         check_limit("change_id size", change.change_id.len(), MAX_CHANGE_ID_BYTES)?;
         Ok(change)
     }

@@ -11,7 +11,7 @@ use crate::limits::{MAX_GROUP_MEMBER_COUNT, MAX_KEY_PROOF_LENGTH};
 use crate::wire::group_change::Action;
 use crate::wire::{
     CreateGroup, DeviceListSummary, GroupChange, GroupEntry, GroupPolicy, GroupPosition, GroupRight, ImportGroup,
-    ProveKeys, UpdateGroup,
+    ProveKeys, RepeatRemoval, UpdateGroup,
 };
 use crate::{AccountId, DeviceAddress};
 
@@ -216,7 +216,42 @@ impl GroupState {
                 self.find_removable_member(account_id, author)?;
                 Ok(Transition { removed: vec![account_id], ..Transition::default() })
             }
+            (Some(Action::RepeatRemoval(repeat)), true) => self.validate_repeated_removal(repeat, author),
         }
+    }
+
+    fn validate_repeated_removal(&self, repeat: &RepeatRemoval, author: AccountId) -> Result<Transition, GroupError> {
+        let entry = repeat.entry.clone().unwrap_or_default();
+        let mut change = entry.decode_change()?;
+        if change.group_id != self.group_id.0[..] {
+            return Err(GroupError::WrongGroup { group_id: self.group_id });
+        }
+        let remover = change.parse_author()?;
+        let account_id = remover.account_id;
+        let member = self.members.get(&account_id).ok_or(GroupError::AuthorNotMember { account_id })?;
+        let removed = decode_account_ids(&repeat.account_ids)?;
+        let signed_ids = match &change.action {
+            Some(Action::Leave(_)) => vec![account_id],
+            Some(Action::Update(update)) => {
+                let admin_rank = member.admin_rank.ok_or(GroupError::AuthorNotAdmin { account_id })?;
+                let removal = UpdateGroup { removed_account_ids: repeat.account_ids.clone(), ..Default::default() };
+                self.validate_update(&removal, account_id, admin_rank)?;
+                decode_account_ids(&update.removed_account_ids)?
+            }
+            _ => return Err(GroupError::Malformed { reason: "the repeated entry is neither a leave nor an update" }),
+        };
+        if removed.is_empty() || !collect_distinct(&removed)?.is_subset(&collect_distinct(&signed_ids)?) {
+            return Err(GroupError::Malformed { reason: "account_ids is no nonempty subset of the repeated removal" });
+        }
+        for &account_id in &removed {
+            if self.find_removable_member(account_id, author)?.join_version > change.base_version() {
+                return Err(GroupError::InvalidTarget { account_id, reason: "it was added after the repeated entry" });
+            }
+        }
+        entry.verify_signature(&change.signing_key)?;
+        change.key_proof.splice(..0, repeat.key_proof.iter().cloned());
+        verify_key_proof(member.device_list.as_deref(), remover, &change)?;
+        Ok(Transition { removed, ..Transition::default() })
     }
 
     fn validate_update(

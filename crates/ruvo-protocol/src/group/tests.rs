@@ -117,6 +117,32 @@ fn concurrent_updates_conflict_and_leaves_do_not() {
 }
 
 #[test]
+fn member_repeats_only_a_removal_that_is_signed_allowed_and_later_than_the_add() {
+    let mut state = create_group(&[1, 2, 3]);
+    let build_repeat = |entry: &GroupEntry, indexes: &[usize]| {
+        let (entry, account_ids) = (Some(entry.clone()), encode_indexes(indexes));
+        Action::RepeatRemoval(RepeatRemoval { entry, key_proof: Vec::new(), account_ids })
+    };
+    let sign_removal = |index: usize| ACCOUNTS[index].sign_action(&state, build_update([&[], &[2], &[], &[]]));
+    let (removal, member_removal, leave) = (sign_removal(0), sign_removal(3), ACCOUNTS[3].sign_action(&state, LEAVE));
+    let forged = GroupEntry { signature: leave.signature.clone(), ..removal.clone() };
+    ACCOUNTS[0].apply_action(&mut state, build_update([&[4], &[], &[], &[]])).unwrap();
+
+    let mut repeat = |entry, indexes| ACCOUNTS[1].apply_action(&mut state, build_repeat(entry, indexes));
+    assert_eq!(repeat(&forged, &[2]), Err(GroupError::InvalidSignature));
+    assert!(matches!(repeat(&member_removal, &[2]), Err(GroupError::AuthorNotAdmin { .. })));
+    assert!(matches!(repeat(&removal, &[3]), Err(GroupError::Malformed { .. })));
+    assert!(matches!(repeat(&leave, &[2]), Err(GroupError::Malformed { .. })));
+    assert_eq!(repeat(&removal, &[2]).unwrap().removed, [ACCOUNTS[2].account_id()]);
+    assert_eq!(repeat(&leave, &[3]).unwrap().removed, [ACCOUNTS[3].account_id()]);
+
+    ACCOUNTS[0].apply_action(&mut state, build_update([&[2, 3], &[], &[], &[]])).unwrap();
+    for action in [build_repeat(&removal, &[2]), build_repeat(&leave, &[3])] {
+        assert!(matches!(ACCOUNTS[1].apply_action(&mut state, action), Err(GroupError::InvalidTarget { .. })));
+    }
+}
+
+#[test]
 fn key_of_another_account_cannot_sign() {
     let mut state = create_group(&[1]);
     let result = ACCOUNTS[1].apply_action(&mut GroupState::new(state.group_id()), build_creation(&[0]));

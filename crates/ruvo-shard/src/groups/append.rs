@@ -50,11 +50,12 @@ impl Shard {
         let mut state = self.read_group_state(group_id).map_err(Storage)?;
         let effect = state.apply(&entry)?;
 
-        let is_admin_update = !is_repair && matches!(change.action, Some(Action::Update(_)));
-        let precedence = if is_admin_update { HeadPrecedence::All } else { HeadPrecedence::None };
+        // Members whose heads name lost entries would otherwise not learn of this one.
+        let is_new_change = !is_repair && !matches!(change.action, Some(Action::ProveKeys(_)));
+        let precedence = if is_new_change { HeadPrecedence::All } else { HeadPrecedence::None };
         let recipient_count = self.fan_out_entry(&state, &entry, &effect, precedence, &mut record).map_err(Storage)?;
         record.head = Some(state.head().clone());
-        record.update_epoch = is_admin_update.then_some(self.epoch).or(record.update_epoch);
+        record.update_epoch = is_new_change.then_some(self.epoch).or(record.update_epoch);
         self.records.put(GroupKey::Head.encode(group_id), &record);
         self.records.put(GroupKey::State.encode(group_id), &state.to_record());
         let entry_record = GroupEntryRecord { entry: Some(entry), hash: state.head().hash.clone() };

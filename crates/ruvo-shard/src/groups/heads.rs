@@ -191,5 +191,7 @@ fn replaces_head(head: &GroupHead, update: &GroupHeadUpdate, stored: &GroupHeadR
         HeadPrecedence::OtherEpochs => update.epoch != stored.epoch,
         HeadPrecedence::All => true,
     };
-    *head != stored_head && (head.version() >= stored_head.version() || replaces_later_head)
+    // An equal head from another epoch tells devices that the group's shard has its entries again.
+    (*head != stored_head || update.epoch != stored.epoch)
+        && (head.version() >= stored_head.version() || replaces_later_head)
 }

@@ -74,6 +74,7 @@ fn deletes_in_other_conversations_leave_a_deferred_key() {
     let own_message = sender.send_text(direct_id, "unrelated").unwrap();
     sender.wait_for_acknowledgement(&own_message, TIMEOUT).unwrap();
 
+    sender.connect().unwrap();
     sender.delete_message(direct_id, own_message.operation_id).unwrap();
     friend.publish(direct_id, Change::Delete { message_id: friend_message_id });
     wait_until("both deletes", || sender.read_texts(direct_id) == [DELETED; 2]);

@@ -8,7 +8,7 @@ use crate::lost_removals::trim_mailboxes;
 use crate::outbox::create_group;
 use crate::removals::stores_text;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds};
 
 pub fn build_removal(device: &SdkDevice) -> Change {
     Change::RemoveMembers(vec![device.account_id()])
@@ -22,6 +22,7 @@ pub fn get_final_hold_reason(devices: &[&SdkDevice], group_id: ConversationId) -
 
 #[test]
 fn removal_by_a_former_admin_that_every_member_lacks_protects_later_messages() {
+    let _unlogged = UnloggedGroups::enable();
     for is_blocked in [true, false] {
         println!("is_blocked is {is_blocked}");
         let cluster = TestCluster::start();
@@ -52,6 +53,7 @@ fn removal_by_a_former_admin_that_every_member_lacks_protects_later_messages() {
 
 #[test]
 fn expired_message_and_removal_from_another_group_do_not_hold_the_group_of_a_former_admin() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([creator, admin, member], group_id) = create_group(&cluster);
     let other_id = admin.upload(admin.create_group(&[creator.account_id(), member.account_id()])).conversation_id;
@@ -69,6 +71,7 @@ fn expired_message_and_removal_from_another_group_do_not_hold_the_group_of_a_for
 
 #[test]
 fn change_of_members_by_a_blocked_admin_does_not_hold_another_group_of_two() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, sender, member], changed_group_id) = create_group(&cluster);
     let group_id = admin.upload(admin.create_group(&[sender.account_id()])).conversation_id;
@@ -85,6 +88,7 @@ fn change_of_members_by_a_blocked_admin_does_not_hold_another_group_of_two() {
 
 #[test]
 fn lost_change_of_members_does_not_hold_another_group() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let (devices, changed_group_id) = create_group(&cluster);
     let member_ids = devices.each_ref().map(|device| device.account_id());
@@ -105,6 +109,7 @@ fn lost_change_of_members_does_not_hold_another_group() {
 
 #[test]
 fn lost_change_of_members_holds_no_group_once_the_restored_outbox_has_sent_it_again() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let (devices, group_id) = create_group(&cluster);
     devices[0].submit(group_id, Change::AddAdmins(vec![devices[1].account_id()])).unwrap();
@@ -120,6 +125,7 @@ fn lost_change_of_members_holds_no_group_once_the_restored_outbox_has_sent_it_ag
 
 #[test]
 fn restored_admin_holds_a_group_of_two_only_if_the_relay_has_counted_a_change_of_it() {
+    let _unlogged = UnloggedGroups::enable();
     for (is_removed, expected_reason) in [(false, None), (true, Some(HoldReason::MembershipGap))] {
         let cluster = TestCluster::start();
         let devices = [(); 2].map(|()| SdkDevice::create_account(&cluster));
@@ -139,6 +145,7 @@ fn restored_admin_holds_a_group_of_two_only_if_the_relay_has_counted_a_change_of
 
 #[test]
 fn missing_removal_holds_the_group_despite_another_gap_and_another_device_of_its_former_admin() {
+    let _unlogged = UnloggedGroups::enable();
     for has_other_gap in [false, true] {
         println!("has_other_gap is {has_other_gap}");
         let cluster = TestCluster::start();
@@ -171,6 +178,7 @@ fn missing_removal_holds_the_group_despite_another_gap_and_another_device_of_its
 
 #[test]
 fn tag_of_a_missing_removal_outlasts_its_loss_on_the_relay() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([creator, admin, removed], group_id) = create_group(&cluster);
     creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
@@ -188,6 +196,7 @@ fn tag_of_a_missing_removal_outlasts_its_loss_on_the_relay() {
 
 #[test]
 fn removal_by_a_former_admin_protects_later_messages_if_only_the_removed_member_can_answer() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([creator, admin, removed], group_id) = create_group(&cluster);
     creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
@@ -203,6 +212,7 @@ fn removal_by_a_former_admin_protects_later_messages_if_only_the_removed_member_
 
 #[test]
 fn repeated_restores_of_an_admin_hold_a_group_of_two_only_if_the_relay_has_counted_a_change_of_it() {
+    let _unlogged = UnloggedGroups::enable();
     for is_removed in [false, true] {
         println!("is_removed is {is_removed}");
         let cluster = TestCluster::start();

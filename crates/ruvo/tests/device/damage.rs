@@ -5,7 +5,7 @@ use std::fs;
 use ruvo_client::{Change, ConversationId, FailureReason, OperationId, StateScope};
 
 use crate::fixture::{TestCluster, run_command};
-use crate::sdk_device::{DELETED, SdkDevice, assert_converged, count_envelopes, run_sync_rounds};
+use crate::sdk_device::{DELETED, SdkDevice, UnloggedGroups, assert_converged, count_envelopes, run_sync_rounds};
 
 /// Flips a bit in the last occurrence of `bytes` in one of the device's files.
 pub fn damage_file(device: SdkDevice, file_name: &str, bytes: &[u8]) -> SdkDevice {
@@ -223,6 +223,7 @@ fn command_that_finds_damage_reports_its_gap() {
 
 #[test]
 fn damaged_removal_holds_the_group_until_sync_supplies_it() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, phone, removed] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let group_id = admin.upload(admin.create_group(&[phone.account_id(), removed.account_id()])).conversation_id;
@@ -241,6 +242,7 @@ fn damaged_removal_holds_the_group_until_sync_supplies_it() {
 
 #[test]
 fn member_whose_second_add_is_damaged_shows_a_gap_and_regains_the_group() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, phone] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let group_id = admin.upload(admin.create_group(&[phone.account_id()])).conversation_id;
@@ -256,6 +258,7 @@ fn member_whose_second_add_is_damaged_shows_a_gap_and_regains_the_group() {
 
 #[test]
 fn admin_whose_first_add_is_damaged_omits_no_member() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, first, second] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let group_id = admin.upload(admin.create_group(&[])).conversation_id;
@@ -271,6 +274,7 @@ fn admin_whose_first_add_is_damaged_omits_no_member() {
 
 #[test]
 fn admin_whose_creation_and_only_add_are_damaged_omits_no_member() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let creation = admin.upload(admin.create_group(&[]));

@@ -5,7 +5,7 @@ use ruvo_client::{Change, ConversationId, StateScope};
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::hold_evidence::set_blocked;
 use crate::outbox::create_account_by_availability;
-use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};
 use crate::withheld_state::build_write;
 
 /// A group of accounts on three shards that can fail independently.
@@ -64,6 +64,7 @@ impl Fixture {
 
 #[test]
 fn sync_answer_keeps_the_order_of_a_third_device_across_conversations() {
+    let _unlogged = UnloggedGroups::enable();
     let fixture = Fixture::new();
     let Fixture { sender, early: [member, _], late: [recipient, _], group_id, cluster } = &fixture;
     let direct_id = sender.open_conversation(recipient);
@@ -89,6 +90,7 @@ fn sync_answer_keeps_the_order_of_a_third_device_across_conversations() {
 
 #[test]
 fn answers_that_have_overtaken_an_add_end_no_hold() {
+    let _unlogged = UnloggedGroups::enable();
     let fixture = Fixture::new();
     let Fixture { sender: admin, early: [blocker, added], late: [first, second], group_id, cluster } = &fixture;
     set_blocked(blocker, admin, true);

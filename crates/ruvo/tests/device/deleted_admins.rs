@@ -4,7 +4,7 @@ use ruvo_client::{Change, ConversationId};
 
 use crate::fixture::TestCluster;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, assert_converged, count_envelopes, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, count_envelopes, run_sync_rounds};
 
 /// Returns an admin, the members in the order of their adds, and their group.
 pub fn create_ordered_group<const N: usize>(cluster: &TestCluster) -> ([SdkDevice; N], ConversationId) {
@@ -78,6 +78,7 @@ fn refused_change_of_members_succeeds_after_a_sync_if_all_earlier_accounts_are_d
 
 #[test]
 fn notice_has_no_effect_while_the_relay_has_the_account() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, claimant, member], group_id) = create_ordered_group(&cluster);
     back_up_relay(&cluster);

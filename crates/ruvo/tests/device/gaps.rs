@@ -9,7 +9,7 @@ use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
-    DirectorySnapshot, SdkDevice, assert_converged, create_directory_path, run_sync_rounds,
+    DirectorySnapshot, SdkDevice, UnloggedGroups, assert_converged, create_directory_path, run_sync_rounds,
     start_cluster_with_short_retention, start_unfinalized_cluster, wait_for_expiry, wait_for_trim,
 };
 
@@ -183,6 +183,7 @@ fn recovered_account_keeps_a_gap_only_if_its_lost_device_had_the_only_copy() {
 
 #[test]
 fn answer_of_a_former_member_does_not_end_the_hold_of_a_recovered_admin() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let (lost, key) = SdkDevice::create_recoverable_account(&cluster);
     let [former_member, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
@@ -236,6 +237,7 @@ fn member_sends_after_two_recoveries_of_the_admin_and_two_relay_restores() {
 
 #[test]
 fn hold_ends_if_counted_changes_return_after_the_relay_has_lost_its_counts() {
+    let _unlogged = UnloggedGroups::enable();
     for has_lost_change in [false, true] {
         let cluster = TestCluster::start();
         let ((lost, key), member) =
@@ -267,6 +269,7 @@ fn hold_ends_if_counted_changes_return_after_the_relay_has_lost_its_counts() {
 
 #[test]
 fn restored_admin_keeps_the_count_of_its_other_copy_across_a_relay_restore() {
+    let _unlogged = UnloggedGroups::enable();
     for has_lost_change in [false, true] {
         let cluster = TestCluster::start();
         let ([admin, member, other_member], id) = create_group(&cluster);
@@ -295,6 +298,7 @@ fn restored_admin_keeps_the_count_of_its_other_copy_across_a_relay_restore() {
 
 #[test]
 fn answer_of_a_former_member_does_not_end_the_hold_of_a_restored_admin() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, former_member, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let id = admin.upload(admin.create_group(&[former_member.account_id()])).conversation_id;
@@ -340,6 +344,7 @@ fn blocker_learns_that_the_blocked_member_has_left() {
 
 #[test]
 fn blocked_members_leaving_holds_a_message_although_no_admin_has_synced() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, blocker, blocked], id) = create_group(&cluster);
     blocker.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
@@ -369,6 +374,7 @@ fn without_the_relays_counts_each_message_waits_for_one_answer_across_sessions()
 
 #[test]
 fn member_that_a_leaving_omitted_does_not_end_the_hold() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, leaver, new_member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let id = admin.upload(admin.create_group(&[leaver.account_id()])).conversation_id;
@@ -393,6 +399,7 @@ fn member_that_a_leaving_omitted_does_not_end_the_hold() {
 
 #[test]
 fn repeated_add_of_the_sender_makes_no_omitted_member_a_witness() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, leaver, sender], id) = create_group(&cluster);
     let new_member = SdkDevice::create_account(&cluster);
@@ -415,6 +422,7 @@ fn repeated_add_of_the_sender_makes_no_omitted_member_a_witness() {
 
 #[test]
 fn blocked_admin_holds_nothing_until_it_changes_the_members() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, blocker, member], id) = create_group(&cluster);
     blocker.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
@@ -447,6 +455,7 @@ fn restored_device_learns_its_own_leaving_from_a_group_without_members() {
 
 #[test]
 fn expired_leaving_of_the_own_account_holds_a_message() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = start_cluster_with_short_retention();
     let ([admin, laptop, removed], id) = create_group(&cluster);
     let phone = laptop.link_device(&cluster);
@@ -503,6 +512,7 @@ fn correspondent_closes_the_gap_of_a_revoked_devices_undecryptable_message() {
 
 #[test]
 fn group_that_is_known_only_from_account_state_shows_a_gap() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = start_cluster_with_short_retention();
     let [admin, laptop] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let phone = laptop.link_device(&cluster);
@@ -565,6 +575,7 @@ fn check_restore_in_place(relay_restore_count: usize) {
 
 #[test]
 fn leaving_that_expired_for_everybody_holds_a_message_until_its_device_answers() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = start_cluster_with_short_retention();
     let ([admin, laptop, member], id) = create_group(&cluster);
     let phone = laptop.link_device(&cluster);
@@ -657,6 +668,7 @@ fn recovered_account_shows_a_gap_in_a_late_group_although_no_own_operation_is_le
 
 #[test]
 fn new_member_gets_the_state_of_a_removed_account_that_its_adder_recovers_later() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, author, added] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let (id, scope) =

@@ -6,7 +6,7 @@ use ruvo_client::{AccountId, Change, Error};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::sdk_device::{
-    DELETED, SdkDevice, assert_converged, generate_texts, list_files, run_sync_rounds,
+    DELETED, SdkDevice, UnloggedGroups, assert_converged, generate_texts, list_files, run_sync_rounds,
     start_cluster_with_short_retention, wait_for_expiry,
 };
 
@@ -46,6 +46,7 @@ fn member_reads_only_the_time_of_its_membership_even_by_sync() {
 
 #[test]
 fn message_written_offline_does_not_reach_a_member_that_was_removed_meanwhile() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let (removed, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
@@ -133,6 +134,7 @@ fn new_member_learns_of_concurrent_changes_without_a_message_from_an_admin() {
 
 #[test]
 fn account_that_a_removed_admin_adds_learns_that_it_is_no_member() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, removed_admin, guest] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let conversation_id = admin.upload(admin.create_group(&[removed_admin.account_id()])).conversation_id;
@@ -176,13 +178,10 @@ fn later_member_does_not_close_the_gap_of_an_absent_author() {
     author.sync_once();
     author.send(conversation_id, "before the add");
     wait_for_expiry();
-    let receipt = straggler.submit(conversation_id, Change::AddMembers(vec![late_member.account_id()]));
-    assert_eq!(straggler.sync_once().held_count, 1, "the expired envelope may have been the author's leaving");
-    straggler.release_held_operations(conversation_id).unwrap();
-    straggler.upload(receipt);
+    straggler.publish(conversation_id, Change::AddMembers(vec![late_member.account_id()]));
 
     run_sync_rounds(&[&late_member, &straggler]);
-    assert!(!late_member.has_gap(conversation_id));
+    assert!(late_member.has_gap(conversation_id), "the expired envelope may have been conversation state");
     assert!(straggler.has_gap(conversation_id));
 }
 
@@ -283,6 +282,7 @@ fn sender_replaces_its_key_when_it_learns_of_a_revocation() {
 
 #[test]
 fn member_supplies_a_large_group_only_when_it_is_named() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let (lost_laptop, recovery_key) = SdkDevice::create_recoverable_account(&cluster);

@@ -6,7 +6,7 @@ use crate::blocked_admins::release_leaving;
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
-    SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry,
+    SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry,
 };
 use crate::withheld_state::{assert_add_waits_for_new_title, build_write};
 
@@ -41,6 +41,7 @@ pub fn expire_envelopes(cluster: &TestCluster) {
 
 #[test]
 fn member_repeats_its_answer_once_it_can_confirm_the_members() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let (phone, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
     let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
@@ -64,6 +65,7 @@ fn member_repeats_its_answer_once_it_can_confirm_the_members() {
 
 #[test]
 fn restored_admin_recovers_a_group_that_has_become_large() {
+    let _unlogged = UnloggedGroups::enable();
     for is_first_member_removed in [false, true] {
         let cluster = TestCluster::start();
         let [admin, first, second, added] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
@@ -87,6 +89,7 @@ fn restored_admin_recovers_a_group_that_has_become_large() {
 
 #[test]
 fn large_group_without_another_admin_is_held_until_members_answer() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [phone, first, second, removed] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
     let tablet = phone.link_device(&cluster);
@@ -106,6 +109,7 @@ fn large_group_without_another_admin_is_held_until_members_answer() {
 
 #[test]
 fn new_block_does_not_inherit_the_count_of_an_earlier_one() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, laptop, witness, other_witness, first, second] = [(); 6].map(|()| SdkDevice::create_account(&cluster));
     let phone = laptop.link_device(&cluster);
@@ -126,6 +130,7 @@ fn new_block_does_not_inherit_the_count_of_an_earlier_one() {
 
 #[test]
 fn expired_conversation_of_a_lost_device_with_its_own_account_stays_a_gap() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = start_cluster_with_short_retention();
     let phone = SdkDevice::create_account(&cluster);
     let tablet = phone.link_device(&cluster);
@@ -143,6 +148,7 @@ fn expired_conversation_of_a_lost_device_with_its_own_account_stays_a_gap() {
 
 #[test]
 fn gap_of_a_removed_admin_holds_the_removal_of_an_account_that_it_may_have_added() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [creator, admin, removed, first, second] = [(); 5].map(|()| SdkDevice::create_account(&cluster));
     let group_id = create_group(&creator, &[&admin, &removed, &first, &second], 0);
@@ -158,6 +164,7 @@ fn gap_of_a_removed_admin_holds_the_removal_of_an_account_that_it_may_have_added
 
 #[test]
 fn member_that_lacks_the_same_write_does_not_end_the_hold_of_an_add() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, writer, blocker, witness] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
     let group_id = create_group(&admin, &[&writer, &blocker, &witness], 0);
@@ -170,6 +177,7 @@ fn member_that_lacks_the_same_write_does_not_end_the_hold_of_an_add() {
 
 #[test]
 fn leaving_ends_an_earlier_add_that_a_block_withheld() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, leaver, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let group_id = create_group(&admin, &[&leaver, &member], 0);
@@ -187,6 +195,7 @@ fn leaving_ends_an_earlier_add_that_a_block_withheld() {
 
 #[test]
 fn linked_device_deletes_its_account_only_once_it_knows_the_groups() {
+    let _unlogged = UnloggedGroups::enable();
     for is_creator in [true, false] {
         let cluster = TestCluster::start();
         let [phone, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
@@ -203,6 +212,7 @@ fn linked_device_deletes_its_account_only_once_it_knows_the_groups() {
 
 #[test]
 fn member_that_blocks_the_writer_after_its_write_ends_the_hold_of_an_add() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, writer, blocker, witness] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
     let group_id = create_group(&admin, &[&writer, &blocker, &witness], 0);
@@ -221,6 +231,7 @@ fn member_that_blocks_the_writer_after_its_write_ends_the_hold_of_an_add() {
 
 #[test]
 fn group_that_a_restored_mailbox_reveals_has_a_gap_until_its_members_answer() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [creator, author, reader] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let group_id = creator.upload(creator.create_group(&[author.account_id(), reader.account_id()])).conversation_id;
@@ -237,6 +248,7 @@ fn group_that_a_restored_mailbox_reveals_has_a_gap_until_its_members_answer() {
 
 #[test]
 fn add_of_another_account_in_a_restored_mailbox_opens_a_gap_for_that_account() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [creator, reader] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let group_id = create_group(&creator, &[&reader], 0);
@@ -257,6 +269,7 @@ fn add_of_another_account_in_a_restored_mailbox_opens_a_gap_for_that_account() {
 
 #[test]
 fn hold_of_a_message_that_ends_does_not_end_that_of_a_later_add() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, writer, blocker, witness] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
     let group_id = create_group(&admin, &[&writer, &blocker, &witness], 0);
@@ -273,6 +286,7 @@ fn hold_of_a_message_that_ends_does_not_end_that_of_a_later_add() {
 
 #[test]
 fn answer_of_the_member_that_a_pending_removal_names_ends_the_hold_in_a_group_of_three() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = start_cluster_with_short_retention();
     let [phone, removed, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let group_id = create_group(&phone, &[&removed, &member], 0);

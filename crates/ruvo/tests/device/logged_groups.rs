@@ -1,5 +1,6 @@
 //! Groups whose members the relay orders in a log.
 
+mod relay_restores;
 mod stalling_proxy;
 
 use ruvo_client::{
@@ -11,7 +12,6 @@ use crate::change_tags::build_removal;
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::relay_rollbacks::{roll_back_disks, save_disks};
 use crate::removals::stores_text;
-use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
     SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry,
 };
@@ -22,7 +22,6 @@ fn create_group<const COUNT: usize>(
     member_count: usize,
 ) -> ([SdkDevice; COUNT], ConversationId) {
     let devices = [(); COUNT].map(|()| SdkDevice::create_account(cluster));
-    devices[0].set_group_logs(true).unwrap();
     let member_ids: Vec<_> = devices[1..member_count].iter().map(|device| device.account_id()).collect();
     let group_id = devices[0].upload(devices[0].create_group(&member_ids)).conversation_id;
     devices[1..member_count].iter().for_each(|device| _ = device.sync_once());
@@ -151,7 +150,6 @@ fn blocks_and_expiry_hide_no_removal() {
 fn offline_operations_follow_the_changes_before_them() {
     let cluster = TestCluster::start();
     let [admin, removed, added] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
-    admin.set_group_logs(true).unwrap();
     let group_id = admin.create_group(&[removed.account_id()]).unwrap().conversation_id;
     let message_id = admin.send_text(group_id, "first").unwrap().operation_id;
     let (send, edit) = (Change::Send(Content::from_text("second")), Content::from_text("edited"));
@@ -224,6 +222,21 @@ fn new_member_has_a_gap_until_an_adder_with_a_gap_has_the_current_state() {
 }
 
 #[test]
+fn former_adder_ends_the_gap_of_a_member_that_lacks_no_state() {
+    let cluster = TestCluster::start();
+    let ([phone, added], group_id) = create_group(&cluster, 1);
+    phone.send(group_id, "gives the laptop a gap");
+    let laptop = phone.link_device(&cluster);
+    laptop.sync_once();
+    laptop.publish_all(group_id, [build_add(&added), build_removal(&laptop)]);
+    added.sync_once();
+    assert!(added.has_gap(group_id));
+
+    run_sync_rounds(&[&phone, &laptop, &added]);
+    assert!(!added.has_gap(group_id));
+}
+
+#[test]
 fn policy_limits_posts_to_admins_and_the_log_names_the_authors() {
     let cluster = TestCluster::start();
     let ([admin, member], group_id) = create_group(&cluster, 2);
@@ -264,18 +277,19 @@ fn restored_backup_repeats_no_change_and_sends_nothing_to_later_members() {
 }
 
 #[test]
-fn member_gives_a_restored_relay_its_lost_entries() {
+fn group_of_a_blocked_adder_is_hidden_until_the_unblock() {
     let cluster = TestCluster::start();
-    let ([admin, member, sender, removed], group_id) = create_group(&cluster, 4);
-    back_up_relay(&cluster);
-    admin.publish(group_id, build_removal(&removed));
-    member.sync_once();
-    restore_relay(&cluster);
-    member.send(group_id, "by the informed member");
-    sender.send(group_id, "by the other");
-    run_sync_rounds(&[&removed, &sender, &member, &admin]);
-    assert_converged(&[&admin, &member, &sender], group_id, &["by the informed member", "by the other"]);
-    assert!(removed.read_texts(group_id).is_empty());
+    let [adder, blocker] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    blocker.set_blocked(adder.account_id(), true, TIMEOUT).unwrap();
+    let group_id = adder.upload(adder.create_group(&[blocker.account_id()])).conversation_id;
+    adder.send(group_id, "withheld");
+    blocker.sync_once();
+    assert_eq!(blocker.list_conversations().unwrap(), []);
+
+    blocker.set_blocked(adder.account_id(), false, TIMEOUT).unwrap();
+    assert_eq!(blocker.list_conversations().unwrap().len(), 1);
+    run_sync_rounds(&[&blocker, &adder]);
+    assert_converged(&[&blocker], group_id, &["withheld"]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::fixture::{TIMEOUT, TestCluster};
 use crate::hold_evidence::set_blocked;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, run_sync_rounds, start_unfinalized_cluster, wait_for_trim};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds, start_unfinalized_cluster, wait_for_trim};
 
 /// Asserts that a message of `sender` is held although all `devices` answer, and that a release sends it.
 #[track_caller]
@@ -35,6 +35,7 @@ pub fn trim_mailboxes(cluster: &TestCluster, devices: &[SdkDevice], group_id: Co
 
 #[test]
 fn operation_that_the_relay_has_counted_and_nobody_stores_holds_the_group() {
+    let _unlogged = UnloggedGroups::enable();
     for restores_relay in [false, true] {
         println!("restores_relay is {restores_relay}");
         let cluster = TestCluster::start();
@@ -79,6 +80,7 @@ fn create_group_with_incomplete_counts(
 
 #[test]
 fn lost_removal_holds_the_group_although_the_relay_lacks_earlier_counts() {
+    let _unlogged = UnloggedGroups::enable();
     for restores_relay in [false, true] {
         println!("restores_relay is {restores_relay}");
         let cluster = TestCluster::start();
@@ -97,6 +99,7 @@ fn lost_removal_holds_the_group_although_the_relay_lacks_earlier_counts() {
 
 #[test]
 fn lost_removal_of_a_device_from_before_the_relays_upgrade_holds_the_group() {
+    let _unlogged = UnloggedGroups::enable();
     let (cluster, _owner) = start_unfinalized_cluster();
     let (admin, key) = SdkDevice::create_recoverable_account(&cluster);
     let devices = [admin, SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster)];
@@ -116,6 +119,7 @@ fn lost_removal_of_a_device_from_before_the_relays_upgrade_holds_the_group() {
 
 #[test]
 fn hold_ends_once_a_change_returns_that_the_backup_had_counted_as_missing() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, member, other_member], group_id) = create_group_with_incomplete_counts(&cluster, false);
     let first_copy = admin.copy(&cluster);
@@ -136,6 +140,7 @@ fn hold_ends_once_a_change_returns_that_the_backup_had_counted_as_missing() {
 
 #[test]
 fn lost_removal_does_not_hold_a_group_that_was_created_after_its_count_was_saved() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let (devices, old_group_id) = create_group(&cluster);
     let restored = devices.each_ref().map(|device| device.copy(&cluster));
@@ -158,6 +163,7 @@ fn lost_removal_does_not_hold_a_group_that_was_created_after_its_count_was_saved
 
 #[test]
 fn lost_message_of_an_admin_does_not_hold_the_group() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let (devices, group_id) = create_group(&cluster);
     devices[0].publish(group_id, Change::AddAdmins(vec![devices[1].account_id()]));
@@ -177,6 +183,7 @@ fn lost_message_of_an_admin_does_not_hold_the_group() {
 
 #[test]
 fn message_that_names_a_lost_removal_holds_the_group_for_other_members_too() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let devices = [(); 4].map(|()| SdkDevice::create_account(&cluster));
     let [admin, author, removed, observer] = &devices;
@@ -201,6 +208,7 @@ fn message_that_names_a_lost_removal_holds_the_group_for_other_members_too() {
 
 #[test]
 fn new_device_does_not_deny_the_leaving_of_its_account() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, phone] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let group_id = admin.upload(admin.create_group(&[phone.account_id()])).conversation_id;
@@ -223,6 +231,7 @@ fn new_device_does_not_deny_the_leaving_of_its_account() {
 
 #[test]
 fn restored_member_does_not_deny_the_leaving_of_an_account_whose_new_device_has_answered() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, phone, member], group_id) = create_group(&cluster);
     let restored = member.copy(&cluster);
@@ -242,6 +251,7 @@ fn restored_member_does_not_deny_the_leaving_of_an_account_whose_new_device_has_
 
 #[test]
 fn restored_members_confirm_the_group_although_each_has_an_unused_device() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let (devices, group_id) = create_group(&cluster);
     let tablets = [&devices[1], &devices[2]].map(|device| device.link_device(&cluster));

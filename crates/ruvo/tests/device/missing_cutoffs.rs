@@ -4,7 +4,7 @@ use ruvo_client::{Change, ConversationId, HoldReason};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::retired_keys::END_CUTOFF_WAIT;
-use crate::sdk_device::{SdkDevice, assert_converged, generate_texts, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, generate_texts, run_sync_rounds};
 
 /// A group in which the revoked phone of the account of `laptop` has sent "refused" and removed a member.
 struct Group {
@@ -47,6 +47,7 @@ impl Group {
 
 #[test]
 fn refused_removal_holds_the_group_until_its_account_answers() {
+    let _unlogged = UnloggedGroups::enable();
     let Group { id, laptop, admin, restored, .. } = &Group::new();
     restored.send_text(*id, "held").unwrap();
     run_sync_rounds(&[restored, admin]);
@@ -89,6 +90,7 @@ fn member_that_was_added_after_a_revocation_supplies_the_cutoff() {
 
 #[test]
 fn new_device_accepts_the_changes_before_its_add_after_an_hour_without_their_cutoff() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [(phone, _), (admin, _), (lost, recovery_key)] =
         [(); 3].map(|()| SdkDevice::create_recoverable_account(&cluster));

@@ -5,7 +5,7 @@ use ruvo_client::{Change, Content, ConversationId, Direction};
 use crate::fixture::TestCluster;
 use crate::hold_evidence::set_blocked;
 use crate::outbox::create_group;
-use crate::sdk_device::{DELETED, SdkDevice, assert_converged, run_sync_rounds};
+use crate::sdk_device::{DELETED, SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};
 
 /// Returns the admin, the sender, another member and the added account.
 pub fn release_message_after_withheld_add(cluster: &TestCluster) -> ([SdkDevice; 4], ConversationId) {
@@ -19,6 +19,7 @@ pub fn release_message_after_withheld_add(cluster: &TestCluster) -> ([SdkDevice;
 
 #[test]
 fn released_message_reaches_a_member_that_its_sender_did_not_know() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, sender, member, added], group_id) = release_message_after_withheld_add(&cluster);
     set_blocked(&sender, &admin, false);
@@ -30,6 +31,7 @@ fn released_message_reaches_a_member_that_its_sender_did_not_know() {
 
 #[test]
 fn delete_of_another_device_reaches_the_member_although_an_add_arrives_with_it() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, phone, member, added], group_id) = release_message_after_withheld_add(&cluster);
     let laptop = phone.link_device(&cluster);

@@ -9,7 +9,7 @@ use ruvo_client::{
 use serde_json::json;
 
 use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
-use crate::sdk_device::{SdkDevice, assert_converged, generate_texts, list_files, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, generate_texts, list_files, run_sync_rounds};
 
 /// For a call that must time out.
 pub const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -92,6 +92,7 @@ fn message_of_a_removed_sender_fails_unless_it_was_added_again() {
 
 #[test]
 fn acknowledged_message_that_follows_the_removal_is_reported_when_that_arrives() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, member, removed], group_id) = create_group(&cluster);
     admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
@@ -105,6 +106,7 @@ fn acknowledged_message_that_follows_the_removal_is_reported_when_that_arrives()
 
 #[test]
 fn held_message_delays_nothing_else_and_is_sent_when_a_member_has_answered() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, member, removed], group_id) = restore_admin_after_removal(&cluster);
     let events = admin.subscribe();
@@ -143,6 +145,7 @@ fn held_message_delays_nothing_else_and_is_sent_when_a_member_has_answered() {
 
 #[test]
 fn app_cancels_one_held_message_and_releases_the_other() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, member, _removed], group_id) = restore_admin_after_removal(&cluster);
     let [cancelled, released] = ["cancelled", "released"].map(|text| admin.send_text(group_id, text).unwrap());
@@ -162,6 +165,7 @@ fn app_cancels_one_held_message_and_releases_the_other() {
 
 #[test]
 fn cancelled_state_is_erased_from_the_files() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, _member, _removed], group_id) = restore_admin_after_removal(&cluster);
     let value = "cancelled title";
@@ -179,6 +183,7 @@ fn cancelled_state_is_erased_from_the_files() {
 
 #[test]
 fn restored_backup_does_not_send_a_message_that_was_cancelled_after_it() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, member, removed], group_id) = restore_admin_after_removal(&cluster);
     let receipt = admin.send_text(group_id, "cancelled").unwrap();
@@ -234,6 +239,7 @@ fn answer_of_the_account_that_a_held_operation_removes_counts() {
 
 #[test]
 fn held_delete_is_not_cancellable() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, _member, _removed], group_id) = restore_admin_after_removal(&cluster);
     let message = admin.send_text(group_id, "deleted").unwrap();
@@ -245,6 +251,7 @@ fn held_delete_is_not_cancellable() {
 
 #[test]
 fn commands_list_cancel_and_release_held_operations() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, member, _removed], group_id) = restore_admin_after_removal(&cluster);
     let (directory, group) = (admin.close(), &group_id.to_string());

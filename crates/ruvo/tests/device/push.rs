@@ -14,7 +14,8 @@ use crate::gateway::Gateway;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
-    SdkDevice, assert_converged, count_envelopes, generate_texts, run_sync_rounds, start_unfinalized_cluster,
+    SdkDevice, UnloggedGroups, assert_converged, count_envelopes, generate_texts, run_sync_rounds,
+    start_unfinalized_cluster,
 };
 
 fn start_cluster(gateway: &Gateway) -> TestCluster {
@@ -246,6 +247,7 @@ fn notification_shows_the_first_message_of_a_new_contact_device_or_group() {
 
 #[test]
 fn notification_hides_a_message_that_a_removal_in_the_mailbox_voids() {
+    let _unlogged = UnloggedGroups::enable();
     let gateway = Gateway::start("http");
     let cluster = start_cluster(&gateway);
     let ([admin, removed, phone], group_id) = create_group(&cluster);
@@ -274,6 +276,8 @@ fn notification_hides_a_message_that_a_removal_in_the_mailbox_voids() {
 fn notification_counts_only_the_preceding_envelopes_that_the_mailbox_has() {
     let cluster = TestCluster::start();
     let ([admin, _member, phone], group_id) = create_group(&cluster);
+    admin.send(group_id, "has the key");
+    phone.sync_once();
     let outdated_phone = phone.copy(&cluster);
     admin.send_all(group_id, &generate_texts("text", 300));
     phone.sync_once();

@@ -6,7 +6,7 @@ use crate::fixture::{TIMEOUT, TestCluster};
 use crate::hold_evidence::is_member;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};
 
 fn write_title(device: &SdkDevice, group_id: ConversationId, value: &'static str) {
     let change = Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: value.into() };
@@ -15,6 +15,7 @@ fn write_title(device: &SdkDevice, group_id: ConversationId, value: &'static str
 
 #[test]
 fn member_whose_removal_is_cancelled_gets_the_message_that_preceded_it() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, blocked, kept], group_id) = create_group(&cluster);
     let new_member = SdkDevice::create_account(&cluster);
@@ -66,6 +67,7 @@ fn message_to_an_account_that_never_existed_fails() {
 
 #[test]
 fn account_that_never_existed_does_not_succeed_the_last_admin() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [creator, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let group_id = creator.upload(creator.create_group(&[member.account_id(), AccountId([0; 16])])).conversation_id;

@@ -4,7 +4,7 @@ use ruvo_client::{Change, Content, ConversationId, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
-use crate::sdk_device::{SdkDevice, assert_converged, list_files, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, list_files, run_sync_rounds};
 
 #[track_caller]
 fn assert_members(device: &SdkDevice, group_id: ConversationId, expected_members: &[&SdkDevice]) {
@@ -67,6 +67,7 @@ fn removal_of_a_blocked_member_keeps_what_the_block_withheld() {
 
 #[test]
 fn removal_of_a_blocked_admin_keeps_its_earlier_add_and_is_confirmed_after_an_answer() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([creator, blocked, reader], group_id) = create_group(&cluster);
     let added = SdkDevice::create_account(&cluster);
@@ -89,6 +90,7 @@ fn removal_of_a_blocked_admin_keeps_its_earlier_add_and_is_confirmed_after_an_an
 
 #[test]
 fn removed_author_erases_its_voided_message_from_every_device() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, removed, reader], group_id) = create_group(&cluster);
     admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
@@ -127,6 +129,7 @@ fn restored_outbox_repeats_neither_its_removal_nor_its_write() {
 
 #[test]
 fn write_in_the_backup_of_a_restored_device_replaces_an_earlier_one_that_it_lacks() {
+    let _unlogged = UnloggedGroups::enable();
     let (cluster, scope) = (TestCluster::start(), StateScope::Conversation);
     let build_title = |value: &'static str| Change::SetState { scope, key: "title".into(), value: value.into() };
     for (has_connected, has_later_message) in [(false, false), (false, true), (true, false)] {
@@ -228,6 +231,7 @@ fn removed_or_demoted_admin_keeps_the_changes_that_a_block_withheld() {
 
 #[test]
 fn postponed_confirmation_does_not_end_the_hold_of_a_recovered_device() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let (admin, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
     let [creator, former] = [(); 2].map(|()| SdkDevice::create_account(&cluster));

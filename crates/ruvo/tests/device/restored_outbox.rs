@@ -8,7 +8,7 @@ use crate::fixture::{TIMEOUT, TestCluster};
 use crate::lost_removals::trim_mailboxes;
 use crate::outbox::create_group;
 use crate::removals::stores_text;
-use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};
 
 /// Returns a restored admin with a pending message, the only other founder, two members that were added after the backup
 /// and have answered, and their group. If `is_sent`, the original store sent the message before the add.
@@ -32,6 +32,7 @@ fn restore_before_add(cluster: &TestCluster, is_sent: bool) -> ([SdkDevice; 4], 
 
 #[test]
 fn added_members_get_a_restored_message_unless_a_founder_has_its_first_copy() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     for is_sent in [false, true] {
         let ([restored, founder, first, second], group_id) = restore_before_add(&cluster, is_sent);
@@ -75,6 +76,7 @@ fn backup_sends_a_message_whose_only_first_copy_is_damaged() {
 
 #[test]
 fn release_sends_a_restored_message_to_the_added_members() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([restored, _, first, second], group_id) = restore_before_add(&cluster, false);
     restored.upload(restored.release_held_operations(group_id));
@@ -98,6 +100,7 @@ pub fn restore_before_damaged_cancellation(cluster: &TestCluster) -> ([SdkDevice
 
 #[test]
 fn backup_does_not_send_a_cancelled_message_whose_no_op_is_damaged() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([restored, admin], group_id) = restore_before_damaged_cancellation(&cluster);
     run_sync_rounds(&[&restored, &admin]);
@@ -111,6 +114,7 @@ fn backup_does_not_send_a_cancelled_message_whose_no_op_is_damaged() {
 
 #[test]
 fn edit_in_a_backup_fails_for_the_reason_of_its_cancelled_message() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, author, member], group_id) = create_group(&cluster);
     let author = author.lose_mailbox(&cluster, group_id);

@@ -1,6 +1,6 @@
 //! Restored backups and clones of a device, and a restored relay, lose nothing.
 
-use ruvo_client::{Change, Content, Error};
+use ruvo_client::{Change, Error};
 
 use crate::fixture::{TIMEOUT, TestCluster, bootstrap_node_again, run_successfully, wait_until};
 use crate::outbox::{SHORT_TIMEOUT, create_account_by_availability};
@@ -216,6 +216,8 @@ fn lost_sends_before_an_acknowledged_one_leave_no_hole() {
     let failed_nodes = &cluster.list_replicas(cluster.list_shard_ids()[0])[..2];
     let [sender, absent] = [false, true].map(|it| create_account_by_availability(&cluster, failed_nodes, it));
     let group_id = sender.upload(sender.create_group(&[absent.account_id()])).conversation_id;
+    // Its Olm session lets the sender seal a message while the account's shard is down.
+    sender.open_conversation(&absent);
     run_sync_rounds(&[&absent, &sender]);
     back_up_relay(&cluster);
     failed_nodes.iter().for_each(|&index| cluster.nodes()[index].kill().unwrap());
@@ -349,12 +351,11 @@ fn any_device_registers_an_account_that_a_restored_relay_lost() {
     run_sync_rounds(&devices);
 
     restore_relay(&cluster);
-    friend.publish_despite_hold(conversation_id, Change::Send(Content::from_text("while the accounts were lost")));
+    friend.send(conversation_id, "while the accounts were lost");
     for device in [&phone, &single_device] {
         assert!(matches!(device.sync(TIMEOUT), Err(Error::AccountLost)));
         device.register_again(cluster.client_config().sign_up_token.as_ref().unwrap(), TIMEOUT).unwrap();
     }
-    // It is held until the admin has answered.
     phone.send_text(conversation_id, "registered").unwrap();
     run_sync_rounds(&devices);
     assert_converged(&devices, conversation_id, &["while the accounts were lost", "registered"]);

@@ -1,12 +1,14 @@
 //! SDK devices that are offline between calls, and checks of their convergence.
 
+use std::cell::Cell;
 use std::fs;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ruvo_client::{
-    Change, Client, Content, ConversationId, Direction, OperationId, Receipt, RecoveryKey, StateScope, SyncReport,
+    AccountId, Change, Client, Content, ConversationId, Direction, OperationId, Receipt, RecoveryKey, StateScope,
+    SyncReport,
 };
 use ruvo_cluster::{Administrator, LocalCluster};
 
@@ -16,6 +18,27 @@ use crate::fixture::{TIMEOUT, TestCluster, create_options, wait_for_value, wait_
 const SHORT_RETENTION: Duration = Duration::from_secs(6);
 /// The rounds within which any link or recovery completes.
 const SYNC_ROUND_COUNT: usize = 5;
+
+thread_local! {
+    static HAS_UNLOGGED_GROUPS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// While it exists, the devices of this test create groups without a log, as version 0.2.0 did. Only those have holds,
+/// membership operations and voiding.
+pub struct UnloggedGroups(());
+
+impl UnloggedGroups {
+    pub fn enable() -> Self {
+        HAS_UNLOGGED_GROUPS.set(true);
+        Self(())
+    }
+}
+
+impl Drop for UnloggedGroups {
+    fn drop(&mut self) {
+        HAS_UNLOGGED_GROUPS.set(false);
+    }
+}
 
 pub struct SdkDevice {
     client: Client,
@@ -110,6 +133,14 @@ impl SdkDevice {
         self.flush(TIMEOUT).unwrap();
         self.disconnect();
         receipt
+    }
+
+    /// [`Client::create_group`], subject to [`UnloggedGroups`].
+    pub fn create_group(&self, account_ids: &[AccountId]) -> ruvo_client::Result<Receipt> {
+        if HAS_UNLOGGED_GROUPS.get() {
+            self.disable_group_logs()?;
+        }
+        self.client.create_group(account_ids)
     }
 
     pub fn open_conversation(&self, peer: &Self) -> ConversationId {

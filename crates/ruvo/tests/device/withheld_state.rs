@@ -5,7 +5,8 @@ use ruvo_client::{Change, ConversationId, HoldReason, StateScope};
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
 use crate::sdk_device::{
-    SdkDevice, run_sync_rounds, start_cluster_with_short_retention, start_unfinalized_cluster, wait_for_expiry,
+    SdkDevice, UnloggedGroups, run_sync_rounds, start_cluster_with_short_retention, start_unfinalized_cluster,
+    wait_for_expiry,
 };
 
 pub fn build_write(value: &'static str) -> Change {
@@ -35,6 +36,7 @@ pub fn assert_add_waits_for_new_title(
 
 #[test]
 fn withheld_write_holds_an_add_but_no_message_until_a_member_supplies_it() {
+    let _unlogged = UnloggedGroups::enable();
     for removes_writer in [false, true] {
         println!("removes_writer is {removes_writer}");
         let cluster = TestCluster::start();
@@ -54,6 +56,7 @@ fn withheld_write_holds_an_add_but_no_message_until_a_member_supplies_it() {
 
 #[test]
 fn block_of_a_removed_member_holds_an_add_without_the_relays_counts() {
+    let _unlogged = UnloggedGroups::enable();
     let (cluster, _owner) = start_unfinalized_cluster();
     let ([admin, writer, witness], group_id) = create_group(&cluster);
     admin.publish(group_id, build_write("old title"));
@@ -66,6 +69,7 @@ fn block_of_a_removed_member_holds_an_add_without_the_relays_counts() {
 
 #[test]
 fn expired_write_of_a_removed_member_holds_an_add() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = start_cluster_with_short_retention();
     let ([admin, writer, witness], group_id) = create_group(&cluster);
     admin.publish(group_id, build_write("old title"));

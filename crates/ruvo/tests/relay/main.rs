@@ -9,6 +9,7 @@ mod garage;
 mod held_logins;
 mod listeners;
 mod objects;
+mod old_devices;
 mod process;
 mod rate_limits;
 mod raw_device;

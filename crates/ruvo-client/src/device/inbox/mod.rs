@@ -31,7 +31,7 @@ use super::accept;
 use super::context::Context;
 use super::decryption::{DecryptedBatch, DecryptedMessage, DecryptionJob, DecryptionTask};
 use super::delivery_receipts::handle_delivery_receipt;
-use super::sync::HistorySync;
+use super::sync::{HistorySync, store_supplied_branch, verify_state_keys};
 use crate::crypto::identity::PublicKeys;
 use crate::crypto::olm::{OlmChannel, read_identity_key};
 use crate::directory::forks::keep_supplied_list;
@@ -73,6 +73,9 @@ pub struct Inbox {
     is_waiting_for_blocks: bool,
     /// Whether the heads of the last login are stored.
     pub(super) has_group_heads: bool,
+    /// Whether no group's log is being fetched. Supplied operations need the log, which shows their author's right.
+    pub(super) has_group_logs: bool,
+    is_waiting_for_logs: bool,
     deferred_senders: DeferredSenders,
     /// Whether a device list has arrived that an unverified operation may be waiting for.
     must_retry_verification: bool,
@@ -181,6 +184,7 @@ impl Inbox {
     fn can_start_batch(&self) -> bool {
         !self.envelopes.is_empty()
             && !self.is_waiting_for_blocks
+            && (self.has_group_logs || !self.is_waiting_for_logs)
             && self.batches.len() < if self.is_draining { 1 } else { MAX_PIPELINE_DEPTH }
     }
 
@@ -305,6 +309,11 @@ impl Inbox {
         {
             let body = Body::decode(envelope.body.clone());
             let body_kind = body.as_ref().ok().and_then(|body| body.kind.as_ref());
+            self.is_waiting_for_logs = !self.has_group_logs && matches!(body_kind, Some(body::Kind::Olm(_)));
+            if self.is_waiting_for_logs {
+                self.envelopes.push_front((position, envelope));
+                break;
+            }
             let is_deferred = self.deferred_senders.load(&context.store)?.contains(&envelope.sender);
             let list = if is_deferred { None } else { resolve_sender_list(context, &envelope, body_kind)? };
             if list.is_none() && !is_deferred && !has_timed_out {
@@ -425,6 +434,12 @@ impl Inbox {
             }
             Some(device_message::Kind::Operations(OperationBatch { replaced_session: Some(session), .. })) => {
                 self.discard_replaced_messages(context, sync, peer, session)
+            }
+            Some(device_message::Kind::Operations(OperationBatch { group_branch: Some(branch), .. })) => {
+                store_supplied_branch(context, peer, branch)
+            }
+            Some(device_message::Kind::Operations(OperationBatch { group_state_keys: Some(keys), .. })) => {
+                verify_state_keys(context, peer, keys)
             }
             Some(device_message::Kind::Operations(batch)) if !batch.key_cutoffs.is_empty() => {
                 sync.store_cutoffs(context, peer, &batch.key_cutoffs)

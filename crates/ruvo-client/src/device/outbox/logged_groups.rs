@@ -5,13 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use ruvo_history::{ConversationId, IntentStep, OperationHandle};
-use ruvo_protocol::wire::{self, group_change};
+use ruvo_history::{ConversationId, History, HistoryError, IntentStep, OperationHandle};
+use ruvo_protocol::wire::{self, GroupChange};
 use ruvo_protocol::{AccountId, GroupAuthor};
 use web_time::{Duration, Instant};
 
 use super::failures::{FailureReason, classify_failure, record_entry_failure, record_undone_operation};
 use super::load_header;
+use super::lost_changes::LostChanges;
 use super::mailbox_checks::MailboxChecks;
 use super::state_repeats::StateRepeats;
 use crate::device::context::Context;
@@ -23,7 +24,7 @@ use crate::store::tables::outbox::{OutboxEntry, Prerequisite};
 use crate::{Event, Result};
 
 /// How long an operation waits for entries or a head that the relay has lost, while the device is logged in. It then fails,
-/// because it delays the operations of all other conversations.
+/// because it delays the operations of all other conversations. An intent then continues the relay's log.
 const LOG_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What the outbox keeps about logged groups during one session.
@@ -33,6 +34,7 @@ pub struct LoggedGroups {
     /// When each group's waiting operations fail.
     deadlines: BTreeMap<ConversationId, Instant>,
     pub state_repeats: StateRepeats,
+    lost_changes: LostChanges,
     /// Whether the last step left an entry that waits for the relay.
     is_waiting: bool,
     /// Whether it left a restored operation that waits for the review of the own gap.
@@ -73,7 +75,11 @@ impl LoggedGroups {
 
     /// Returns whether the stored log has every entry that was acknowledged before `entry` was created.
     pub fn has_current_log(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
-        Ok(self.check_heads(step, entry)? && !load_status(step.context, entry.conversation_id)?.is_outdated())
+        Ok(self.check_heads(step, entry)? && !is_log_unsettled(step, entry.conversation_id)?)
+    }
+
+    pub fn repeat_lost_changes(&mut self, step: &mut GroupStep<'_, '_>) -> Result<()> {
+        self.lost_changes.upload(step).map(|is_waiting| self.is_waiting |= is_waiting)
     }
 
     /// Gives the operation of `entry` its audience, and returns whether it did. One that has failed is a no-op by then.
@@ -106,6 +112,16 @@ impl LoggedGroups {
     /// accepted the earlier ones.
     pub fn upload_intent(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
         let (id, address) = (entry.conversation_id, step.context.address());
+        if is_log_unsettled(step, id)? {
+            if self.has_timed_out(step, id) && load_status(step.context, id)?.is_outdated() {
+                let Context { history, store, relay_time_ms, .. } = step.context;
+                history.run(store, |history| history.record_missing_head(id, *relay_time_ms, 0))?;
+                step.logs.refresh_log(id, step.now);
+            }
+            self.is_waiting = true;
+            return Ok(false);
+        }
+        self.deadlines.remove(&id);
         let is_add = step.context.history.run(&step.context.store, |history| history.is_next_intent_an_add(id))?;
         // An add tells its accounts whether there is conversation state.
         let knows_state = !is_add || (self.check_mailbox(step, entry)? && step.sync.is_ready());
@@ -129,7 +145,8 @@ impl LoggedGroups {
         match context.history.run(&context.store, |history| history.plan_group_intent(id, has_gap, &avoided_ids))? {
             IntentStep::Append(action) => {
                 self.is_waiting = true;
-                append_entry(step, id, action).map(|()| false)
+                append_change(step, id, |it, author, time_ms| it.prepare_group_change(id, author, action, time_ms))?;
+                Ok(false)
             }
             IntentStep::Complete(version) => {
                 // The successor of a deleted admin may be deleted too.
@@ -148,8 +165,12 @@ impl LoggedGroups {
     /// conversation state that this device can give them.
     pub fn acknowledge_intents(&mut self, step: &mut GroupStep<'_, '_>) -> Result<()> {
         for (position, id, version) in step.context.store.outbox().list_appended_intents()? {
+            // The entry may have moved to a branch, and a later one may repeat it.
+            let has_branch = step.context.history.run(&step.context.store, |history| history.has_group_branch(id))?;
+            let version = if has_branch { load_status(step.context, id)?.position.version } else { version };
             let outbox = step.context.store.outbox();
             if step.logs.await_delivery(id, version)
+                && !step.context.progress.lost_change_group_ids.contains(&id.0)
                 && !self.state_repeats.is_checking_group(id)
                 && !outbox.has_automatic_operation(id)?
             {
@@ -191,19 +212,35 @@ impl LoggedGroups {
         if awaits_head {
             step.logs.await_head(context, step.uplink, id, status.position.version);
         }
-        let is_waiting = status.is_outdated() || awaits_head;
-        if !is_waiting || !step.logs.has_lost_data(id) {
+        if !awaits_head && !is_log_unsettled(step, id)? {
             self.deadlines.remove(&id);
-            self.is_waiting |= is_waiting;
-            return Ok(!is_waiting);
-        } else if step.now < *self.deadlines.entry(id).or_insert(step.now + LOG_TIMEOUT) {
+            return Ok(true);
+        } else if !self.has_timed_out(step, id) {
             self.is_waiting = true;
             return Ok(false);
-        } else if context.history.run(&context.store, |history| history.replace_with_no_op(entry.handle))? {
+        }
+        let context = &mut *step.context;
+        if context.history.run(&context.store, |history| history.replace_with_no_op(entry.handle))? {
             record_undone_operation(context, entry.handle, FailureReason::MembersChanged)?;
         }
         Ok(true)
     }
+
+    /// Whether the relay has lacked data of the group `id` for [`LOG_TIMEOUT`].
+    fn has_timed_out(&mut self, step: &GroupStep<'_, '_>, id: ConversationId) -> bool {
+        if step.logs.has_lost_data(id) {
+            return *self.deadlines.entry(id).or_insert(step.now + LOG_TIMEOUT) <= step.now;
+        }
+        self.deadlines.remove(&id);
+        false
+    }
+}
+
+/// Whether the stored log of the group `id` may lack entries of the relay's, or that may lack changes which this device repeats.
+fn is_log_unsettled(step: &mut GroupStep<'_, '_>, id: ConversationId) -> Result<bool> {
+    Ok(step.logs.is_unconfirmed(id)
+        || step.context.progress.lost_change_group_ids.contains(&id.0)
+        || load_status(step.context, id)?.is_outdated())
 }
 
 /// Returns the operation of the logged group `id` that is sealed next, if it repeats conversation state. It precedes the
@@ -232,20 +269,28 @@ fn list_unusable_successors(context: &mut Context, id: ConversationId) -> Result
     Ok(Some(account_ids))
 }
 
-fn append_entry(step: &mut GroupStep<'_, '_>, id: ConversationId, action: group_change::Action) -> Result<()> {
+/// Signs and sends the change that `prepare` builds from this device and the relay's time.
+pub fn append_change(
+    step: &mut GroupStep<'_, '_>,
+    id: ConversationId,
+    prepare: impl FnOnce(&mut History<'_>, GroupAuthor<'_>, u64) -> Result<GroupChange, HistoryError>,
+) -> Result<()> {
     let context = &mut *step.context;
     step.sync.record_published_group(context, id)?;
     let device_list_entries = &load_entries(&context.store, context.account_id())?;
     let signing_key = context.identity.public_keys().signing_key;
     let (author, time_ms) =
         (GroupAuthor { device: context.address(), signing_key, device_list_entries }, context.relay_time_ms);
-    let change =
-        context.history.run(&context.store, |history| history.prepare_group_change(id, author, action, time_ms))?;
+    let change = context.history.run(&context.store, |history| prepare(history, author, time_ms))?;
     let entry = change.sign(|text| context.identity.sign_text(text));
     step.logs.append_entry(context, step.uplink, id, entry)
 }
 
 fn refuse_intent(context: &mut Context, entry: &OutboxEntry, error: wire::Error) -> Result<()> {
+    // The relay has lost the group's creation, and refuses it from this account.
+    if error.code() == wire::ErrorCode::GroupLogConflict {
+        return fail_intent(context, entry, FailureReason::MembersChanged);
+    }
     context.store.outbox().insert_refusal(entry.position, &error)?;
     context.events.push(Event::OperationRefused { conversation_id: entry.conversation_id, error });
     fail_intent(context, entry, FailureReason::Refused)

@@ -1,7 +1,8 @@
 //! The durable outbox: own operations, from their creation to their acknowledgement.
 //!
 //! - `upload` decides which operations are sealed now, with `mailbox_checks`, `holds` and `key_waits`.
-//! - `logged_groups` has its rules for groups with a log, and `state_repeats` supplies their new members.
+//! - `logged_groups` has its rules for groups with a log, `state_repeats` supplies their new members, and `lost_changes`
+//!   repeats what a restored relay has lost.
 //! - `sealing` and `key_distribution` encrypt them, and `backfills` supplies the devices that got no key with them.
 //! - `completion`, `failures`, `unknown_accounts` and `receipt` record and report their outcome.
 
@@ -12,6 +13,7 @@ mod holds;
 mod key_distribution;
 mod key_waits;
 mod logged_groups;
+mod lost_changes;
 mod mailbox_checks;
 mod receipt;
 mod sealing;
@@ -98,6 +100,9 @@ impl Outbox {
     pub fn record_changes(&mut self, context: &mut Context, changes: &HistoryChanges) {
         for id in &changes.state_repeat_groups {
             context.has_more_work |= context.progress.state_repeat_group_ids.insert(id.0);
+        }
+        for id in &changes.lost_change_groups {
+            context.has_more_work |= context.progress.lost_change_group_ids.insert(id.0);
         }
         for &id in &changes.conversations {
             context.has_more_work |= self.logged_groups.state_repeats.end_timer(id);

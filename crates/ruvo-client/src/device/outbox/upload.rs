@@ -85,6 +85,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
     }
 
     pub fn run(mut self) -> Result<()> {
+        self.run_group_rule(|groups, step| groups.repeat_lost_changes(step))?;
         let (mut position, mut sent_count) = (0, 0);
         while self.uplink.has_operation_capacity()
             && let Some(entry) = self.context.store.outbox().find_unsent_entry(position)?

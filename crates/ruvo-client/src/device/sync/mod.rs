@@ -17,7 +17,7 @@
 //! - `responder` sends the missing operations, without those of `delivered`, and ends with a `report` of its own gaps.
 //! - `cutoffs` signs and sends the lists of what retired keys wrote, and `unconfirmed` asks for those that are missing.
 //!   `cutoff_waits` bounds the wait for one that may never arrive.
-//! - `group_answers` updates the answers that have become outdated.
+//! - `group_answers` updates the answers that have become outdated, and `logged_groups` adds what concerns a group's log.
 //! - `damage` adds the dots of damaged headers to that, which become holes on the requester.
 
 mod answers;
@@ -37,6 +37,7 @@ mod history_copies;
 mod holes;
 mod late_correspondents;
 mod late_groups;
+mod logged_groups;
 mod member_changes;
 mod membership_merge;
 mod own_gap;
@@ -58,6 +59,7 @@ pub(super) use distant_members::list_distant_members;
 pub(super) use gap_view::GapView;
 pub use gaps::open_enrollment_gap;
 pub(super) use late_groups::Source;
+pub(super) use logged_groups::{store_supplied_branch, verify_state_keys};
 use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 pub(super) use send_counts::{check_replacement_delay, record_replaced_copy};

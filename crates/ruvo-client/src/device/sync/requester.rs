@@ -287,6 +287,8 @@ fn describe_conversation(
         digest,
         awaited_contents: awaited_contents.encode(),
         asks_all_authors,
+        awaited_state_version: history.find_awaited_state_version(conversation_id)?.unwrap_or(0),
+        lacks_log_entries: history.lacks_group_entries(conversation_id)?,
         ..ConversationVersion::default()
     })
 }

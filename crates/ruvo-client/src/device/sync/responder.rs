@@ -12,6 +12,7 @@ use super::damage::report_damage;
 use super::group_answers::estimate_request_time_ms;
 use super::group_suppliers::select_filter;
 use super::history_copies::record_supplied_device;
+use super::logged_groups::refresh_requested_logs;
 use super::report::report_gaps;
 use super::{HistorySync, Reachability, check_reachability};
 use crate::crypto::outbound_megolm;
@@ -58,6 +59,7 @@ impl HistorySync {
         let requested_at_ms = estimate_request_time_ms(context, request.request_id);
         self.delivered_dots.add_request(peer, self.last_request_sequence, requested_at_ms);
         self.has_transfers = true;
+        refresh_requested_logs(context, peer, request)?;
         // What the answer confirms depends on the relay's current counts of the sends that blocks have withheld.
         if !request.has_no_gap && self.blocked_accounts.list_ids().next().is_some() {
             self.invalidate_blocked_accounts();
@@ -74,7 +76,13 @@ impl HistorySync {
     }
 
     /// Replaces the peer's transfers with the answer to `request`.
-    fn plan_answer(&mut self, context: &mut Context, peer: DeviceAddress, request: &SyncRequest) -> Result<()> {
+    fn plan_answer(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        peer: DeviceAddress,
+        request: &SyncRequest,
+    ) -> Result<()> {
         context.store.sync_transfers().delete_peer(peer)?;
         let versions: BTreeMap<&[u8], &ConversationVersion> =
             request.conversations.iter().map(|version| (&version.conversation_id[..], version)).collect();
@@ -84,6 +92,9 @@ impl HistorySync {
                 repeat_lost_receipt(context, id, peer.account_id)?;
             }
             let version = versions.get(&id.0[..]).map_or_else(Default::default, |&version| version.clone());
+            for batch in self.build_group_batches(context, peer.account_id, request, id, &version)? {
+                uplink.send_olm_message(context, peer, device_message::Kind::Operations(batch))?;
+            }
             if let Some(transfer) = compare_versions(context, peer, id, version)? {
                 named_group_ids.extend(transfer.asks_all_authors.then_some(id));
                 context.store.sync_transfers().insert_conversation(peer, &transfer)?;
@@ -130,7 +141,7 @@ impl HistorySync {
                 page_count += 1;
                 let mut next_cursor = None;
                 match transfer {
-                    Transfer::Request(request) => self.plan_answer(context, peer, &request)?,
+                    Transfer::Request(request) => self.plan_answer(context, uplink, peer, &request)?,
                     Transfer::Conversation(transfer, cursor) => {
                         next_cursor = self.send_page(context, uplink, peer, transfer, cursor)?;
                     }

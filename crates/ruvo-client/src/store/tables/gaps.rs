@@ -100,6 +100,11 @@ impl GapTable<'_> {
         self.0.query_optional(sql, (account_id.0, ALL_DEVICES, GapCause::Block as u8), read_gap)
     }
 
+    pub fn has_block(&self, account_id: AccountId) -> Result<bool> {
+        let sql = "SELECT EXISTS (SELECT 1 FROM gaps WHERE account_id = ? AND cause = ?)";
+        self.0.query_value(sql, (account_id.0, GapCause::Block as u8))
+    }
+
     pub fn find_latest_unbounded(&self) -> Result<Option<GapRow>> {
         let sql = "SELECT account_id, device_index, cause, opened_at, caught_up_version, is_unbounded FROM gaps
                    WHERE is_unbounded ORDER BY opened_at DESC LIMIT 1";

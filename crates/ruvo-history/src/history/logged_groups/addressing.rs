@@ -61,6 +61,9 @@ impl History<'_> {
             return Err(HistoryError::Undone { operation_id: identity.id, failure_code });
         }
         log.roster().check_right(id, identity.author, right)?;
+        if log.lost_changes().removed.contains(&identity.author) {
+            return Err(HistoryError::NotMember { conversation_id: id, account_id: identity.author });
+        }
         if let Some(copy) = first_copy {
             return Ok(copy.header.payload.audience.clone());
         } else if header.placement.reserved_timestamp != 0 {
@@ -69,7 +72,12 @@ impl History<'_> {
         }
         let mut views = Vec::new();
         if header.placement.keeps_views && !has_own_operations {
-            views.push(log.build_view(self.find_first_possible_version(&log, header)?));
+            let version = self.find_first_possible_version(&log, header)?;
+            // The original may have reported it as failed while the account was no member.
+            if log.find_join_version(identity.author) > Some(version.max(1)) {
+                return Err(HistoryError::NotMember { conversation_id: id, account_id: identity.author });
+            }
+            views.push(log.build_view(version));
         }
         if let Action::Edit { target, .. } = *action {
             let (copies, membership) = (self.list_sealed_copies(id, target)?, self.load_membership(id)?);
@@ -79,7 +87,7 @@ impl History<'_> {
                 &message.ok_or(HistoryError::UnknownMessage { message_id: target.id })?.payload.audience,
             );
         }
-        views.push(log.build_view(log.version()));
+        views.push(log.build_current_view());
         views.dedup();
         Ok(views)
     }

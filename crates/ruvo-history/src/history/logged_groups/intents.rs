@@ -71,6 +71,7 @@ impl History<'_> {
                 demoted_account_ids: encode_account_ids(changes.demoted.iter().copied()),
                 policy: changes.policy,
                 awaits_state: !changes.added.is_empty() && (has_gap || self.has_conversation_state(id)?),
+                author_lacks_state: !changes.added.is_empty() && has_gap,
             }),
         }))
     }
@@ -186,6 +187,15 @@ impl History<'_> {
         Ok(self.load_conversation(id)?.state.log.as_ref().is_some_and(|log| log.has_intents))
     }
 
+    /// Makes the intents of the group `id` follow `version`, to which its log was truncated.
+    pub(super) fn limit_intent_versions(&mut self, id: ConversationId, version: u64) -> Result<(), StoreError> {
+        let state = self.edit_log_state(id)?;
+        state.last_intent_version = state.last_intent_version.min(version);
+        let mut intents = self.load_intents(id)?;
+        intents.iter_mut().for_each(|intent| intent.base_version = intent.base_version.min(version));
+        self.save_intents(id, &intents)
+    }
+
     /// Fails if the account is not in `roster` and may be in the entries that the device lacks.
     fn require_roster(&mut self, conversation_id: ConversationId, roster: &Roster) -> Result<(), HistoryError> {
         if !roster.is_member(self.local_account_id()) && self.get_group_log_status(conversation_id)?.is_outdated() {
@@ -200,6 +210,10 @@ impl History<'_> {
         log: &'log GroupLog,
     ) -> Result<Cow<'log, Roster>, StoreError> {
         let (mut roster, author) = (Cow::Borrowed(log.roster()), self.local_account_id());
+        if !log.lost_changes().removed.is_empty() {
+            let removed = log.lost_changes().removed.iter().copied().collect();
+            roster.to_mut().apply(&RoleChanges { removed, ..RoleChanges::default() });
+        }
         if self.has_group_intents(id)? {
             for intent in self.load_intents(id)? {
                 let action = find_remaining_action(log, author, &intent);

@@ -3,7 +3,8 @@
 //! A write reaches only its audience, like a message. A *repeat* writes a register's current value again for the current
 //! members, directly after its timestamp, so that it replaces no later write. If an add announces state, its accounts have
 //! a gap until a member has repeated all of it and has then written the *marker*. That is left to the device that has added
-//! them, then to the admins, and then to the other members, one after the other.
+//! them, then to the admins, and then to the other members, one after the other. A member that still waits for its own marker
+//! repeats the values that it has, and writes no marker.
 
 use std::collections::BTreeSet;
 
@@ -90,10 +91,16 @@ impl History<'_> {
     }
 
     /// Whether the account is a member whose add has announced state, and no marker has followed.
-    pub(super) fn lacks_inherited_state(&mut self, id: ConversationId) -> Result<bool, StoreError> {
-        let (log, marker_version) = (self.load_group_log(id)?, self.load_marker_version(id)?);
-        let add = log.find_join_version(self.local_account_id()).and_then(|version| log.find_entry(version));
-        Ok(add.is_some_and(|add| add.awaits_state && add.version > marker_version))
+    pub(in crate::history) fn lacks_inherited_state(&mut self, id: ConversationId) -> Result<bool, StoreError> {
+        let version = self.load_group_log(id)?.find_join_version(self.local_account_id());
+        version.map_or(Ok(false), |version| self.lacks_state_before(id, version))
+    }
+
+    /// Whether the device may lack conversation state from before the entry `version`, which has added its account.
+    pub(super) fn lacks_state_before(&mut self, id: ConversationId, version: u64) -> Result<bool, StoreError> {
+        let (log, state) = (self.load_group_log(id)?, self.load_conversation(id)?.state.log.as_ref());
+        let is_supplied = state.is_some_and(|it| version <= it.marker_version || version == it.verified_state_version);
+        Ok(!is_supplied && log.find_entry(version).is_some_and(|add| add.awaits_state))
     }
 
     fn plan_state_repeats(&mut self, id: ConversationId) -> Result<RepeatPlan, StoreError> {
@@ -107,7 +114,8 @@ impl History<'_> {
         let marker_version = self.load_marker_version(id)?;
         let list_adds_after = |version: u64| join_versions.range(version + 1..).filter_map(|&it| log.find_entry(it));
         let mut open_adds: Vec<&GroupLogEntry> = list_adds_after(marker_version).filter(|it| it.awaits_state).collect();
-        let (needs_marker, mut first_version) = (!open_adds.is_empty(), log.version());
+        let (needs_marker, mut first_version) =
+            (!open_adds.is_empty() && !self.lacks_inherited_state(id)?, log.version());
         for key in self.store.list_group_records(id, GroupRecordKind::StateKey)? {
             let key = String::from_utf8(key.into()).map_err(StoreError::new)?;
             let Some(write) = self.find_latest(&Subject::Register(id, Lane::Control, key))? else { continue };
@@ -128,26 +136,33 @@ impl History<'_> {
         open_adds.extend(list_adds_after(first_version));
         let member_delay_ms = (!log.roster().is_admin(address.account_id)).then(|| {
             let index = log.roster().list_members().take_while(|&it| it < address.account_id).count();
-            TAKEOVER_DELAY_MS + index as u64 * MEMBER_INTERVAL_MS
+            (index as u64 + 1) * MEMBER_INTERVAL_MS
         });
-        let compute_due_time =
-            |add: &&GroupLogEntry| match (log.roster().is_admin(add.author.account_id), member_delay_ms) {
-                _ if add.author == address => 0,
-                (false, None) => 0,
-                (_, delay_ms) => add.time_ms.saturating_add(TAKEOVER_DELAY_MS + delay_ms.unwrap_or(0)),
+        let compute_due_time = |add: &&GroupLogEntry| {
+            let delay_ms = match (log.roster().is_admin(add.author.account_id), member_delay_ms) {
+                _ if add.author == address => return 0,
+                (false, None) => return 0,
+                (_, delay_ms) if add.author_lacks_state => delay_ms.unwrap_or(0),
+                (_, delay_ms) => TAKEOVER_DELAY_MS + delay_ms.map_or(0, |delay_ms| TAKEOVER_DELAY_MS + delay_ms),
             };
-        plan.due_at_ms = open_adds.iter().map(compute_due_time).min();
+            add.time_ms.saturating_add(delay_ms)
+        };
         let marker = Action::SetState { key: MARKER_KEY.to_owned(), value: Bytes::new() };
         plan.writes.extend(needs_marker.then_some((marker, 1)));
+        plan.due_at_ms = open_adds.iter().map(compute_due_time).min().filter(|_| !plan.writes.is_empty());
         Ok(plan)
     }
 
-    fn load_marker_version(&mut self, id: ConversationId) -> Result<u64, StoreError> {
+    pub(super) fn load_marker_version(&mut self, id: ConversationId) -> Result<u64, StoreError> {
         Ok(self.load_conversation(id)?.state.log.as_ref().map_or(0, |log| log.marker_version))
     }
 }
 
+pub(super) fn build_marker_subject(id: ConversationId) -> Subject {
+    Subject::Register(id, Lane::Control, MARKER_KEY.to_owned())
+}
+
 /// Returns the least version among the views of `record`. Every current member that had joined by then is in its audience.
-fn find_first_version(log: &GroupLog, record: &Record) -> Option<u64> {
+pub(super) fn find_first_version(log: &GroupLog, record: &Record) -> Option<u64> {
     log.list_versions(&record.header.payload.audience)?.into_iter().min()
 }

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::{CommandDevice, UNKNOWN_ID, get_text};
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::sdk_device::{SdkDevice, generate_texts, run_sync_rounds, wait_for_trim};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, generate_texts, run_sync_rounds, wait_for_trim};
 
 /// A running `watch`, whose output is read only on request.
 struct Watch {
@@ -107,6 +107,7 @@ fn watch_prints_a_late_message_and_an_edit_that_another_command_has_applied() {
 
 #[test]
 fn command_without_a_new_operation_reports_a_held_one() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let group_id = friend.upload(friend.create_group(&[laptop.account_id()])).conversation_id;

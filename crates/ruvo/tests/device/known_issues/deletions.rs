@@ -7,11 +7,12 @@ use ruvo_client::Error;
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::outbox::SHORT_TIMEOUT;
 use crate::relay_clocks::restart_nodes;
-use crate::sdk_device::{SdkDevice, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds};
 
 #[test]
 #[should_panic(expected = "the group lists the deleted account")]
 fn deleted_account_leaves_a_group_that_no_device_has_revealed_within_an_hour() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [phone, admin] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let group_id = admin.upload(admin.create_group(&[phone.account_id()])).conversation_id;

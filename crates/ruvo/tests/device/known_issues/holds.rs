@@ -7,11 +7,12 @@ use crate::fixture::TestCluster;
 use crate::lost_removals::trim_mailboxes;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds};
 
 #[test]
 #[should_panic(expected = "the restored outbox stays held")]
 fn restored_outbox_is_sent_or_fails_after_an_add_of_another_device_and_the_loss_of_its_first_copy() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, founder, first, second] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
     let group_id = admin.upload(admin.create_group(&[founder.account_id()])).conversation_id;
@@ -30,6 +31,7 @@ fn restored_outbox_is_sent_or_fails_after_an_add_of_another_device_and_the_loss_
 #[test]
 #[should_panic(expected = "one offline member holds the group")]
 fn hold_after_a_relay_restore_ends_although_one_member_stays_offline() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, member, _offline], group_id) = create_group(&cluster);
     back_up_relay(&cluster);
@@ -41,6 +43,7 @@ fn hold_after_a_relay_restore_ends_although_one_member_stays_offline() {
 #[test]
 #[should_panic(expected = "the group of two stays held")]
 fn hold_of_a_group_of_two_ends_after_the_relay_has_lost_its_counts() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let devices = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let group_id = devices[0].upload(devices[0].create_group(&[devices[1].account_id()])).conversation_id;

@@ -9,7 +9,7 @@ use crate::hold_evidence::set_blocked;
 use crate::outbox::create_group;
 use crate::removals::stores_text;
 use crate::restores::{back_up_relay, lose_revocation, restore_relay};
-use crate::sdk_device::{SdkDevice, run_sync_rounds, start_unfinalized_cluster};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds, start_unfinalized_cluster};
 use crate::withheld_state::build_write;
 
 #[test]
@@ -30,6 +30,7 @@ fn removal_that_the_relay_and_every_store_have_lost_still_protects_later_message
 #[test]
 #[should_panic(expected = "the account that left stores a later message")]
 fn account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, leaver, added] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let group_id = admin.upload(admin.create_group(&[leaver.account_id()])).conversation_id;
@@ -64,6 +65,7 @@ fn leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_a
 #[test]
 #[should_panic(expected = "the new member stores the overwritten title")]
 fn released_add_gives_no_overwritten_state() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, writer, _], group_id) = create_group(&cluster);
     let added = SdkDevice::create_account(&cluster);

@@ -5,7 +5,7 @@ use crate::fixture::TestCluster;
 use crate::omitted_members::release_message_after_withheld_add;
 use crate::relay_rollbacks::{roll_back_disks, save_disks};
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{DirectorySnapshot, SdkDevice, run_sync_rounds, start_unfinalized_cluster};
+use crate::sdk_device::{DirectorySnapshot, SdkDevice, UnloggedGroups, run_sync_rounds, start_unfinalized_cluster};
 use crate::withheld_state::build_write;
 
 #[test]
@@ -30,6 +30,7 @@ fn restore_in_place_during_a_new_epoch_shows_a_gap() {
 #[test]
 #[should_panic(expected = "the added member lacks the released message without a gap")]
 fn member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, _sender, member, added], group_id) = release_message_after_withheld_add(&cluster);
     run_sync_rounds(&[&admin, &member, &added]);

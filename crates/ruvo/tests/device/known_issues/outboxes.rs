@@ -11,7 +11,7 @@ use crate::outbox::create_group;
 use crate::removals::stores_text;
 use crate::restored_outbox::restore_before_damaged_cancellation;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{DirectorySnapshot, SdkDevice, generate_texts, run_sync_rounds};
+use crate::sdk_device::{DirectorySnapshot, SdkDevice, UnloggedGroups, generate_texts, run_sync_rounds};
 
 #[test]
 #[should_panic(expected = "the removed member stores a message that the relay accepted after the removal")]
@@ -43,6 +43,7 @@ fn retry_of_an_unaccepted_send_omits_a_removed_member() {
 #[test]
 #[should_panic(expected = "the cancelled message stays held")]
 fn restored_outbox_reports_a_cancellation_whose_only_no_op_is_damaged() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([restored, admin], group_id) = restore_before_damaged_cancellation(&cluster);
     let reason = get_final_hold_reason(&[&restored, &admin], group_id);
@@ -83,6 +84,7 @@ fn message_from_a_snapshot_precedes_later_ones_although_a_new_epoch_hides_the_re
 #[test]
 #[should_panic(expected = "a delivered message is reported as cancelled")]
 fn offline_backup_does_not_cancel_a_message_that_its_original_has_sent() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, author, member], group_id) = create_group(&cluster);
     let author = author.lose_mailbox(&cluster, group_id);

@@ -6,11 +6,12 @@ use crate::hold_evidence::{is_member, set_blocked};
 use crate::lost_removals::trim_mailboxes;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds};
 
 #[test]
 #[should_panic(expected = "the backup has sent the cancelled message")]
 fn backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, author, member], group_id) = create_group(&cluster);
     let author = author.lose_mailbox(&cluster, group_id);
@@ -41,6 +42,7 @@ fn two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation() 
 #[test]
 #[should_panic(expected = "the former admin and its successor list different members")]
 fn members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, successor, member], group_id) = create_ordered_group(&cluster);
     back_up_relay(&cluster);
@@ -60,6 +62,7 @@ fn members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin(
 #[test]
 #[should_panic(expected = "the direct message has overtaken the held one")]
 fn direct_message_follows_an_earlier_held_message_to_the_same_recipient() {
+    let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let ([admin, sender, recipient], group_id) = create_group(&cluster);
     let direct_id = sender.open_conversation(&recipient);

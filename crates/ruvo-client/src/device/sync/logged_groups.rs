@@ -1,0 +1,88 @@
+//! What an answer has about a logged group besides its operations: the entries that the relay has lost and cannot take back,
+//! and the names of the registers that no member can supply.
+
+use prost::Message;
+use ruvo_history::{ConversationId, GroupBranch, MAX_OPERATION_BYTES};
+use ruvo_protocol::wire::{GroupEntry, GroupPosition};
+use ruvo_protocol::{AccountId, DeviceAddress};
+
+use super::HistorySync;
+use crate::Result;
+use crate::device::context::Context;
+use crate::device::group_logs::has_log;
+use crate::device::parse_ids;
+use crate::wire::{self, ConversationVersion, GroupStateKeys, OperationBatch, SyncRequest};
+
+/// Leaves room for the other fields of a `GroupBranch`.
+const MAX_PART_BYTES: usize = MAX_OPERATION_BYTES - 256;
+
+/// Makes the device compare the logs in which `request` lacks entries with the relay's, before it answers.
+pub(super) fn refresh_requested_logs(context: &mut Context, peer: DeviceAddress, request: &SyncRequest) -> Result<()> {
+    let versions = request.conversations.iter().filter(|version| version.lacks_log_entries);
+    for id in parse_ids(versions.map(|version| &version.conversation_id)) {
+        if has_log(context, id)? && context.history.run(&context.store, |it| it.is_shared(id, peer.account_id))? {
+            context.history.mark_incomplete_log(id);
+        }
+    }
+    Ok(())
+}
+
+impl HistorySync {
+    /// Returns the batches that precede the operations of the conversation `id` in the answer to `request` of `account_id`.
+    pub(super) fn build_group_batches(
+        &self,
+        context: &mut Context,
+        account_id: AccountId,
+        request: &SyncRequest,
+        id: ConversationId,
+        version: &ConversationVersion,
+    ) -> Result<Vec<OperationBatch>> {
+        // The account's own devices must also exclude the members that a branch has removed.
+        let needs_branches = version.lacks_log_entries || (account_id == context.account_id() && !request.has_no_gap);
+        let mut batches = if needs_branches { build_branch_batches(context, account_id, id)? } else { Vec::new() };
+        let version = version.awaited_state_version;
+        if version > 0
+            && self.has_all_operations(context, id)?
+            && let Some(keys) = context.history.run(&context.store, |it| it.list_state_keys(id, account_id, version))?
+        {
+            let group_state_keys = Some(GroupStateKeys { group_id: id.to_bytes(), version, keys });
+            let batch = OperationBatch { group_state_keys, ..OperationBatch::default() };
+            batches.extend((batch.encoded_len() <= MAX_OPERATION_BYTES).then_some(batch));
+        }
+        Ok(batches)
+    }
+}
+
+/// Returns what `account_id` may read of the branches of the conversation `id`.
+pub fn build_branch_batches(
+    context: &mut Context,
+    account_id: AccountId,
+    id: ConversationId,
+) -> Result<Vec<OperationBatch>> {
+    let parts = context.history.run(&context.store, |it| it.read_group_branches(id, account_id, MAX_PART_BYTES))?;
+    let build_batch = |GroupBranch { base, entries, is_witnessed }| {
+        let entries = entries.iter().map(|entry| entry.encode_to_vec().into()).collect();
+        let (group_id, base_version, base_hash) = (id.to_bytes(), base.version, base.hash);
+        let group_branch = Some(wire::GroupBranch { group_id, base_version, base_hash, entries, is_witnessed });
+        OperationBatch { group_branch, ..OperationBatch::default() }
+    };
+    // Only a modified client signs a larger entry.
+    Ok(parts.into_iter().map(build_batch).filter(|batch| batch.encoded_len() <= MAX_OPERATION_BYTES).collect())
+}
+
+pub fn verify_state_keys(context: &mut Context, peer: DeviceAddress, keys: GroupStateKeys) -> Result<()> {
+    let Ok(id) = ConversationId::try_from(&keys.group_id[..]) else { return Ok(()) };
+    context
+        .history
+        .run(&context.store, |history| history.verify_state_keys(id, peer.account_id, keys.version, keys.keys))
+}
+
+pub fn store_supplied_branch(context: &mut Context, peer: DeviceAddress, branch: wire::GroupBranch) -> Result<()> {
+    let Ok(id) = ConversationId::try_from(&branch.group_id[..]) else { return Ok(()) };
+    let branch = GroupBranch {
+        base: GroupPosition { version: branch.base_version, hash: branch.base_hash },
+        entries: branch.entries.into_iter().map_while(|bytes| GroupEntry::decode(bytes).ok()).collect(),
+        is_witnessed: branch.is_witnessed && peer.account_id == context.account_id(),
+    };
+    context.history.run(&context.store, |history| history.store_group_branch(id, &branch))
+}

@@ -1,0 +1,82 @@
+//! When a change of a logged group binds again after a restore of the relay has lost it: once a device that has it connects.
+//!
+//! The other checks then treat the change as if it had been on its way until that time.
+
+use crate::record::{Action, NEVER, Observation, Operation, Record, RelayRestore, Stage};
+use crate::system::Time;
+
+/// The time of a change that may never bind again. Unlike with [`NEVER`], it has left its outbox.
+pub const UNBOUND: Time = NEVER.saturating_sub(Time::from_secs(1));
+
+pub fn postpone_lost_changes(record: &mut Record) {
+    for restore in &record.relay_restores {
+        let binding_times: Vec<_> = record
+            .operations
+            .iter()
+            .filter(|change| is_lost(change, restore))
+            .map(|change| (change.number, find_binding_time(record, change, restore)))
+            .collect();
+        for (number, time) in binding_times {
+            let change = &mut record.operations[number];
+            (change.lost_at, change.settled_at) = (change.lost_at.min(restore.time), change.settled_at.max(time));
+            change.acknowledged_at = change.acknowledged_at.max(time);
+        }
+    }
+}
+
+fn is_lost(change: &Operation, restore: &RelayRestore) -> bool {
+    change.action.is_log_entry()
+        && change.failed_at == NEVER
+        && change.compute_earliest_upload_time() < restore.time
+        && restore.log_backup_times.get(change.conversation).is_some_and(|&time| change.settled_at >= time)
+}
+
+fn find_binding_time(record: &Record, change: &Operation, restore: &RelayRestore) -> Time {
+    let find_time = |is_selected: &dyn Fn(&Observation) -> bool| {
+        let mut observations = record.observations.iter().filter(|it| it.synced_at > restore.time);
+        observations.find(|it| is_selected(it)).map_or(UNBOUND, |it| it.time)
+    };
+    let is_author = |it: &Observation| it.device == change.device && change.discarded_at > it.time;
+    let holder_time = find_time(&|it| is_author(it) || has_change(record, change, restore, it));
+    let changes = || record.list_operations(change.conversation).filter(|it| it.action.is_log_entry());
+    let has_active_signer = |it: &Operation| {
+        let device = &record.devices[it.device];
+        !device.is_lost && device.enrolled_at < restore.account_backup_times[device.account]
+    };
+    let may_fork = changes().any(|it| match is_lost(it, restore) {
+        true => !has_active_signer(it) || it.is_restored,
+        false => it.settled_at > restore.time && it.created_at < holder_time,
+    });
+    let creation = changes().next().expect("a group starts with its creation");
+    let ends_role =
+        |it: &Operation| [Action::Remove, Action::Demote].map(|it| it(creation.account)).contains(&it.action);
+    let keeps_role = change.account == creation.account && !changes().any(ends_role);
+    // After a fork, any member repeats a removal whose author has the role for it, and only an admin another change.
+    match change.action {
+        _ if !may_fork => holder_time,
+        _ if is_lost(creation, restore) && record.devices[creation.device].is_lost => UNBOUND,
+        Action::Remove(account) if account == change.account || keeps_role => {
+            if has_active_signer(change) && !is_lost(creation, restore) {
+                holder_time
+            } else {
+                find_time(&|it| is_author(it) && it.stage >= Stage::Settled)
+            }
+        }
+        _ => find_time(&|it| is_author(it) && it.stage >= Stage::Settled),
+    }
+}
+
+/// Whether the device of `observation` got `change` as a member before `restore`, and has stayed one.
+fn has_change(record: &Record, change: &Operation, restore: &RelayRestore, observation: &Observation) -> bool {
+    let device = &record.devices[observation.device];
+    let shows_change = |it: &Observation| {
+        let view = it.views.get(&change.conversation);
+        it.device == observation.device
+            && (change.settled_at..restore.time).contains(&it.synced_at)
+            && view.is_some_and(|view| !view.has_gap && view.members.contains_key(&device.account))
+    };
+    let mut operations = record.list_operations(change.conversation);
+    !device.was_restored
+        && record.observations.iter().any(shows_change)
+        && operations.all(|it| it.action != Action::Remove(device.account) || it.created_at > observation.time)
+}
