@@ -138,6 +138,8 @@ class Login:
     welcome: relay.Welcome = field(default_factory=relay.Welcome)
     error_index: int = NEVER
     error: relay.Error = field(default_factory=relay.Error)
+    # Its Welcome.send_state and each SendAck, with their event indexes.
+    acks: list[tuple[int, relay.SendAck]] = field(default_factory=list)
     mailbox: Mailbox | None = None
     subscription: Subscription | None = None
     # `None` while the relay must not deliver.
@@ -366,6 +368,7 @@ class History:
         if (last.sequence if last else 0) != ack.accepted_sequence:
             self.unexplained.append(f"event {event.index} accepts a send {ack.accepted_sequence} that was never sent")
             return
+        login.acks.append((event.index, ack))
         incomplete = self._incomplete[incarnation]
         operation = last
         while operation and operation.accepted_index == NEVER:

@@ -232,6 +232,18 @@ def test_welcome_forgets_a_completion(script: Script, sequence: int, expected_ki
     assert script.find_kinds() == expected_kinds
 
 
+def test_connection_forgets_a_completion(script: Script) -> None:
+    ack = relay.SendAck(accepted_sequence=4, accepted_send_id=4, pending_sequences=[2, 4])
+    script.add_step("later ack", 7, relay.ServerMessage(send_ack=ack))
+    assert script.find_kinds() == {"stale_read"}
+
+
+def test_acknowledged_send_is_refused_after_a_login(script: Script) -> None:
+    refusal = relay.Error(code=relay.ERROR_CODE_LIMIT_EXCEEDED)
+    script.get_received("clone answer").welcome.send_state.results.add(send_sequence=2, refusal=refusal)
+    assert script.find_kinds() == {"wrong_result"}
+
+
 def test_welcome_has_an_old_device_list(script: Script) -> None:
     script.get_received("tablet answer").welcome.device_list_version = 1
     assert script.find_kinds() == {"stale_read"}

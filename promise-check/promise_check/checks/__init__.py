@@ -9,7 +9,7 @@ from .completeness import MailboxAudit, check_drained
 from .delivery import check_envelopes, check_order, check_streams
 from .logins import check_epochs, check_errors, check_welcomes
 from .requests import check_device_lists, check_overtaken_records, check_prekeys, check_records, check_request_errors
-from .sends import check_acceptance, check_outages, check_results, check_send_states
+from .sends import check_acceptance, check_outages, check_results, check_saved_sends, check_send_states
 
 __all__ = ["Expectations", "Violation", "find_violations"]
 
@@ -23,6 +23,7 @@ def find_violations(history: History, expectations: Expectations) -> Iterator[Vi
     yield from check_outages(history)
     yield from check_results(history)
     yield from check_send_states(history)
+    yield from check_saved_sends(history)
     yield from check_request_errors(history)
     yield from check_device_lists(history)
     yield from check_prekeys(history)

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 from ..history import NEVER, History, Operation
 from ..identity import DeviceAddress
@@ -66,7 +67,8 @@ def check_results(history: History) -> Iterator[Violation]:
 def check_send_states(history: History) -> Iterator[Violation]:
     """Welcome includes every acceptance, and every completion with a result, that a client saw before the Login.
 
-    A send without a result is acknowledged before its completion is logged, so it may be pending again.
+    A send without a result is acknowledged before its completion is logged, so it may be pending again. The rule for it
+    is that of check_saved_sends.
     """
     operations: dict[tuple[int, int], list[Operation]] = defaultdict(list)
     for operation in history.operations.values():
@@ -88,6 +90,21 @@ def check_send_states(history: History) -> Iterator[Violation]:
             has_result = operation.is_refused or operation.reported_versions
             if has_result and operation.sequence in state.pending_sequences and operation.completed_index < login.index:
                 yield Violation("stale_read", f"{location} lists the complete {operation} as pending")
+
+
+def check_saved_sends(history: History) -> Iterator[Violation]:
+    """A saved send stays saved: it is never refused later, and only a Welcome can list it as pending again."""
+    operations = {(it.epoch, it.incarnation, it.sequence): it for it in history.operations.values()}
+    for login in history.logins:
+        for (_, previous), (index, ack) in pairwise(login.acks):
+            for sequence in set(ack.pending_sequences).difference(previous.pending_sequences):
+                if sequence <= previous.accepted_sequence:
+                    yield Violation("stale_read", f"event {index} lists the complete send {sequence} as pending")
+        for index, ack in login.acks:
+            for result in ack.results:
+                operation = operations.get((login.welcome.epoch, login.message.incarnation, result.send_sequence))
+                if operation and result.HasField("refusal") and operation.acknowledged_index < index:
+                    yield Violation("wrong_result", f"event {index} refuses the acknowledged {operation}")
 
 
 def find_replacement_indexes(history: History) -> dict[tuple[int, int], int]:
