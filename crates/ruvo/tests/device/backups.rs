@@ -83,7 +83,7 @@ fn recovered_and_linked_devices_get_everything_from_the_backup() {
     let phone = &owner.phone;
     let mut ids = vec![owner.notes_id, friend.open_conversation(phone)];
     for (is_logged, is_left) in [(false, false), (true, false), (false, true), (true, true)] {
-        friend.set_group_logs(is_logged).unwrap();
+        let _unlogged = (!is_logged).then(crate::sdk_device::UnloggedGroups::enable);
         let id = friend.upload(friend.create_group(&[admin.account_id()])).conversation_id;
         friend.send(id, "before the add");
         friend.publish(id, build_state(StateScope::Conversation, "title"));

@@ -7,6 +7,7 @@ use ruvo_history::{Action, ConversationId, Dot, MAX_OPERATION_BYTES, Operation, 
 
 use super::index::{SegmentIndex, hash_batch, subtract_vector};
 use crate::Result;
+use crate::device::sync::build_branch_batches;
 use crate::device::unproven::encode_bitmap;
 use crate::device::uplink::build_abandoned_list_batches;
 use crate::device::{Device, context::Context};
@@ -104,6 +105,10 @@ impl Device {
         if !operations.is_empty() {
             let unproven_bitmap = encode_bitmap(&self.context.store, &operations)?;
             batches.push(OperationBatch { unproven_bitmap, ..OperationBatch::from_operations(&operations) });
+            // A reader takes a branch only for a group that it knows.
+            for batch in build_branch_batches(&mut self.context, account_id, id)? {
+                batches.extend((!self.context.store.backups().has_batch(hash_batch(&batch))?).then_some(batch));
+            }
         }
         let (outdated_numbers, next_cursor) =
             (contents.into_iter().map(|(number, _)| number).collect(), page.next_cursor);

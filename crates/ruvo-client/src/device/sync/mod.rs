@@ -59,7 +59,7 @@ pub(super) use distant_members::list_distant_members;
 pub(super) use gap_view::GapView;
 pub use gaps::open_enrollment_gap;
 pub(super) use late_groups::Source;
-pub(super) use logged_groups::{store_supplied_branch, verify_state_keys};
+pub(super) use logged_groups::{build_branch_batches, store_supplied_branch, verify_state_keys};
 use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 pub(super) use send_counts::{check_replacement_delay, record_replaced_copy};
