@@ -155,8 +155,8 @@ impl Client {
 
     /// Makes this client create groups without a log, as it does before the relay's `finalize-upgrade`. It is for tests.
     #[doc(hidden)]
-    pub fn disable_group_logs(&self) -> Result<()> {
-        self.shared.lock_device().map(|mut device| device.disable_group_logs())
+    pub fn set_unlogged_groups(&self, is_enabled: bool) -> Result<()> {
+        self.shared.lock_device().map(|mut device| device.set_unlogged_groups(is_enabled))
     }
 
     /// Returns what only the admins of a logged group may do. Any other conversation has the default.

@@ -238,8 +238,8 @@ impl Device {
         self.run_transaction(|device| delivery_receipts::enable_receipts(&mut device.context, is_enabled))
     }
 
-    pub fn disable_group_logs(&mut self) {
-        self.creates_unlogged_groups = true;
+    pub fn set_unlogged_groups(&mut self, is_enabled: bool) {
+        self.creates_unlogged_groups = is_enabled;
     }
 
     /// Whether the relay had group logs at the last login, or at the device's enrollment.

@@ -61,7 +61,6 @@ impl Run<'_> {
     fn measure_group(&self, offline_ids: &[AccountId]) -> Result<()> {
         let [admin, member, newcomer] = ["admin", "member", "newcomer"].map(|name| self.create_account(name));
         let (admin, member, newcomer_id) = (admin?, member?, newcomer?.account_id());
-        admin.set_group_logs(true)?;
         let member_ids = [offline_ids, &[member.account_id()]].concat();
         self.measure("verify_accounts on another device", || {
             Ok(self.open_device("newcomer-0")?.verify_accounts(&member_ids, TIMEOUT)?)

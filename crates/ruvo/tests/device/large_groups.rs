@@ -11,7 +11,6 @@ fn invent_accounts(count: u128) -> impl Iterator<Item = AccountId> {
 }
 
 fn create_group(admin: &SdkDevice, members: &[&SdkDevice], invented_count: u128) -> ConversationId {
-    admin.set_group_logs(true).unwrap();
     let account_ids = members.iter().map(|member| member.account_id()).chain(invent_accounts(invented_count));
     admin.upload(admin.create_group(&Vec::from_iter(account_ids))).conversation_id
 }

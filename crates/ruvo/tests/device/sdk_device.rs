@@ -137,9 +137,7 @@ impl SdkDevice {
 
     /// [`Client::create_group`], subject to [`UnloggedGroups`].
     pub fn create_group(&self, account_ids: &[AccountId]) -> ruvo_client::Result<Receipt> {
-        if HAS_UNLOGGED_GROUPS.get() {
-            self.disable_group_logs()?;
-        }
+        self.set_unlogged_groups(HAS_UNLOGGED_GROUPS.get())?;
         self.client.create_group(account_ids)
     }
 
