@@ -152,6 +152,10 @@ impl Replica {
             self.forget_silent_leader(context);
             self.raft.reset_election_ticks();
         }
+        if !is_pre_vote && term > self.raft.term() && self.has_stalling_leader(context) {
+            // The leader's late messages have renewed the lease since the pre-vote.
+            self.forget_silent_leader(context);
+        }
         if is_pre_vote && term > self.raft.term() && self.leader().is_none() {
             if last_position < self.log().last_position() {
                 // That candidate cannot get this vote, and this replica can get the candidate's.

@@ -61,9 +61,18 @@ impl Replica {
         leadership.unfit_ticks > Some(MAX_TRANSFER_WAIT_TICKS) && self.membership.active.can_commit(can_succeed)
     }
 
+    /// Whether another node leads, and is withdrawn because its messages are late.
+    pub(super) fn has_stalling_leader(&self, context: &Context) -> bool {
+        self.leader().filter(|_| !self.is_leader()).is_some_and(|leader| {
+            let reason = context.get_withdrawal_reason(leader);
+            matches!(reason, Some(WithdrawalReason::SlowCpu | WithdrawalReason::SlowNetwork))
+                && self.is_withdrawn(leader, context)
+        })
+    }
+
     /// Elects another leader if `node` leads, since each step of a transfer can take that node seconds.
     pub fn handle_stalling_peer(&mut self, node: NodeId, context: &mut Context) {
-        if self.leader() == Some(node) && self.is_withdrawn(node, context) {
+        if self.leader() == Some(node) && self.has_stalling_leader(context) {
             self.handle_unreachable_leader(node, context);
         }
     }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use prost::Message;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ruvo_protocol::{ClusterId, FEATURE_VERSION, NodeId, Now, ShardId, WithdrawalReason};
+use ruvo_protocol::{ClusterId, FEATURE_VERSION, NodeId, Now, ShardId};
 use ruvo_storage::Storage;
 
 use crate::context::{Budgets, Context, Output, ShardClaim};
@@ -184,7 +184,7 @@ impl Replication {
             }
         }
         self.recover_if_disk_is_behind();
-        if matches!(new_reason, Some(WithdrawalReason::SlowCpu | WithdrawalReason::SlowNetwork)) {
+        if new_reason.is_some() {
             self.update_shared_replicas(from, |replica, context| replica.handle_stalling_peer(from, context));
         }
         if !has_append {
