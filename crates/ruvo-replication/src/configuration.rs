@@ -173,6 +173,11 @@ impl Configuration {
         self.log_only_nodes.contains(&node.0)
     }
 
+    /// Returns how many of [`Self::list_voters`] keep only the log.
+    pub fn count_log_only_voters(&self) -> usize {
+        self.list_voters().filter(|&node| self.is_log_only(node)).count()
+    }
+
     /// Lists the nodes that count toward a quorum, in order of preference for leadership.
     pub fn list_voters(&self) -> impl Iterator<Item = NodeId> {
         let incoming = if self.is_joint { &self.next_voters[..] } else { &[] };

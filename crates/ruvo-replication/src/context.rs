@@ -33,6 +33,8 @@ pub(crate) struct Context {
     pub instant: Instant,
     /// When each leader that has deferred messages sends them, unless its quorum answers first.
     pub quorum_deadlines: BTreeMap<ShardId, Instant>,
+    /// At the last tick, the follower of each local leader with log-only voters that got every entry at once.
+    pub first_followers: BTreeSet<NodeId>,
     pub is_shutting_down: bool,
     /// At the last tick, a voter on this node had a leader and was not current.
     pub is_catching_up: bool,

@@ -36,6 +36,8 @@ struct Slot {
 pub(crate) struct Log {
     base: LogPosition,
     base_bytes: u64,
+    /// The entries up to this index may lack their data. Only a log-only voter has such entries.
+    omitted_index: u64,
     slots: VecDeque<Slot>,
     /// The epoch and the configuration of each entry that has a [`Control`], by index.
     controls: BTreeMap<u64, (u64, Arc<Configuration>)>,
@@ -55,6 +57,20 @@ impl Log {
     /// The entry before the first one.
     pub fn base(&self) -> LogPosition {
         self.base
+    }
+
+    /// Returns the entry after which all entries have their data.
+    pub fn find_data_base(&self) -> LogPosition {
+        self.get_position(self.base.index.max(self.omitted_index))
+    }
+
+    pub fn omitted_index(&self) -> u64 {
+        self.omitted_index
+    }
+
+    /// Records that the entries up to `index` may lack their data.
+    pub fn omit_through(&mut self, index: u64) {
+        self.omitted_index = self.omitted_index.max(index.min(self.last_index()));
     }
 
     pub fn last_index(&self) -> u64 {
@@ -156,6 +172,7 @@ impl Log {
         while self.controls.last_key_value().is_some_and(|(&last_index, _)| last_index > index) {
             self.controls.pop_last();
         }
+        self.omitted_index = self.omitted_index.min(index);
         self.slots.truncate(self.slots.len() - removed_count);
         self.cache.truncate(self.cache.len().saturating_sub(removed_count));
     }
@@ -210,6 +227,7 @@ impl raft::Storage for Log {
     ) -> raft::Result<Vec<Entry>> {
         let last_index = self.find_batch_end(low, high - 1, max_size.into().unwrap_or(u64::MAX));
         let entries: Vec<_> = (low..=last_index)
+            .take_while(|&index| index > self.omitted_index)
             .map_while(|index| {
                 Some(self.get_cached_entry(index).or_else(|| self.get_fetched_entry(index))?.into_raft_entry(index))
             })

@@ -158,6 +158,9 @@ pub(crate) struct Append {
     pub commit_index: u64,
     #[prost(message, repeated, tag = "3")]
     pub entries: Vec<LogEntry>,
+    /// The receiver is log-only, and `entries` lack their data. They are committed, and on every full replica.
+    #[prost(bool, tag = "4")]
+    pub is_omitted: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

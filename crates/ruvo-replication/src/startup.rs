@@ -184,6 +184,7 @@ impl StoredReplica {
             let data = payload.slice(location.offset as usize..(location.offset + location.length) as usize);
             self.log.push(LogEntry { term: entry.term, data, control: entry.control }, Some(location));
         }
+        self.log.omit_through(update.omitted_index);
         self.log.evict_through(update.commit_index, 0);
         self.hard_state = update;
     }
@@ -210,7 +211,7 @@ impl StoredReplica {
         }
         hard_state.state_id = checkpoint.state_id;
         hard_state.commit_index = hard_state.commit_index.clamp(checkpoint.position.index, log.last_index());
-        hard_state.previous = log.last_position();
+        (hard_state.previous, hard_state.omitted_index) = (log.last_position(), log.omitted_index());
         Ok(())
     }
 }

@@ -56,6 +56,9 @@ pub(crate) struct ReplicaUpdate {
     pub observed_configuration: Option<Box<Configuration>>,
     #[prost(message, optional, tag = "12")]
     pub shutdown_proof: Option<ShutdownProof>,
+    /// The entries up to this index may lack their data, or 0.
+    #[prost(uint64, tag = "13")]
+    pub omitted_index: u64,
 }
 
 /// The replica was intact when it left Raft for a clean shutdown, and has made no promise since.

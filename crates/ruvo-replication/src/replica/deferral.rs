@@ -17,6 +17,8 @@ const MAX_DEFERRED_BYTES: u64 = 128 << 10;
 /// Bounds how long a quorum may take before the other followers are asked too.
 const MIN_TIMEOUT: Duration = Duration::from_millis(2);
 const MAX_TIMEOUT: Duration = Duration::from_millis(25);
+/// A quorum that is further away is always late.
+pub(super) const MAX_NEAR_ROUND_TRIP: Duration = Duration::from_millis(12);
 
 /// The state of a leader, for one term.
 #[derive(Default)]
@@ -62,6 +64,7 @@ impl Replica {
             follower.requested_index = last_index;
             context.peers.mark_due_if_waiting(node);
         }
+        self.handle_late_full_replicas(context);
         if let Some(leadership) = &mut self.leadership {
             leadership.deferral.oldest_request = None;
             leadership.deferral.mean_latency =
@@ -71,6 +74,7 @@ impl Replica {
 
     /// Calls `request`, which sends an entry or a read to every follower, and defers the messages that can wait.
     pub(super) fn request_quorum(&mut self, context: &mut Context, request: impl FnOnce(&mut Self, &mut Context)) {
+        self.prepare_log_only_voters(context);
         let nodes = self.select_deferred_followers(context);
         let Some(leadership) = &mut self.leadership else { return };
         leadership.followers.iter_mut().for_each(|(node, follower)| follower.is_deferred = nodes.contains(node));
@@ -109,6 +113,9 @@ impl Replica {
         let withdrawn_followers = leadership.followers.iter().filter_map(|(&node, follower)| {
             (!follower.needs_commit_notification && self.is_withdrawn(node, context)).then_some(node)
         });
+        if self.membership.active.has_log_only_nodes() {
+            return withdrawn_followers.chain(self.list_unasked_followers(context)).collect();
+        }
         let request_count = leadership.deferral.request_counts.into_iter().fold(0, u32::max);
         // Then this leader is not part of its own quorum.
         let is_disk_behind = self.raft.persisted_index() < self.commit_index();
@@ -121,29 +128,30 @@ impl Replica {
         let is_eligible = |&node: &NodeId| self.is_healthy(node) && !self.is_withdrawn(node, context);
         let mut followers = Vec::from_iter(self.list_other_members().filter(is_eligible));
         let is_distant =
-            |&node: &NodeId| context.peers.estimate_round_trip(node).is_some_and(|it| it > MAX_TIMEOUT / 2);
+            |&node: &NodeId| context.peers.estimate_round_trip(node).is_some_and(|it| it > MAX_NEAR_ROUND_TRIP);
         // A follower with devices gets every entry at once anyway.
         followers.sort_by_key(|node| {
             let follower = &leadership.followers[node];
-            (
-                self.membership.active.is_log_only(*node),
-                !follower.needs_commit_notification,
-                is_distant(node),
-                follower.timeout_count,
-            )
+            (!follower.needs_commit_notification, is_distant(node), follower.timeout_count)
         });
         let quorum = raft::majority(leadership.followers.len() + 1);
         // A distant quorum is always late, and a nearer follower may be among the deferred ones.
         if followers.iter().take(quorum - 1).any(is_distant) {
             return withdrawn_followers.collect();
         }
-        let can_wait = |node: &NodeId| {
-            let progress = self.raft.get_progress(*node);
-            !leadership.followers[node].needs_commit_notification
-                && progress.state == ProgressState::Replicate
-                && progress.matched >= self.log().base().index
-                && self.log().count_bytes_after(progress.matched) < MAX_DEFERRED_BYTES
-        };
-        followers.into_iter().skip(quorum - 1).filter(can_wait).chain(withdrawn_followers).collect()
+        followers
+            .into_iter()
+            .skip(quorum - 1)
+            .filter(|&node| self.can_follower_wait(node))
+            .chain(withdrawn_followers)
+            .collect()
+    }
+
+    pub(super) fn can_follower_wait(&self, node: NodeId) -> bool {
+        let progress = self.raft.get_progress(node);
+        self.leadership.as_ref().is_some_and(|leadership| !leadership.followers[&node].needs_commit_notification)
+            && progress.state == ProgressState::Replicate
+            && progress.matched >= self.log().base().index
+            && self.log().count_bytes_after(progress.matched) < MAX_DEFERRED_BYTES
     }
 }

@@ -20,12 +20,13 @@ impl Replica {
     }
 
     pub(super) fn handle_append(&mut self, from: NodeId, term: u64, append: Append, context: &mut Context) {
-        let Append { previous, commit_index, entries } = append;
+        let Append { previous, commit_index, entries, is_omitted } = append;
         if term >= self.raft.term() {
             if !self.follow_leader(from, term, context)
                 || self.snapshot_receiver.is_installing()
                 || context.is_wal_overloaded()
                 || self.suspension.is_active
+                || (is_omitted && !self.is_log_only())
                 || (!entries.is_empty() && self.is_catch_up_throttled(context))
             {
                 return;
@@ -36,6 +37,10 @@ impl Replica {
                 return self.report_committed_position(context);
             }
         }
+        let last_omitted = entries
+            .last()
+            .filter(|_| is_omitted)
+            .map(|entry| LogPosition { term: entry.term, index: previous.index + entries.len() as u64 });
         let entries = (previous.index + 1..).zip(entries).map(|(index, entry)| entry.into_raft_entry(index));
         let message = Message {
             index: previous.index,
@@ -45,6 +50,10 @@ impl Replica {
             ..build_raft_message(MessageType::MsgAppend, from, term)
         };
         self.step_raft(message, context);
+        // The append that writes those entries has not started yet.
+        if let Some(position) = last_omitted.filter(|&it| self.is_log_only() && self.log().contains(it)) {
+            self.raft.log_mut().omit_through(position.index);
+        }
     }
 
     pub(super) fn handle_heartbeat(&mut self, from: NodeId, term: u64, heartbeat: Heartbeat, context: &mut Context) {

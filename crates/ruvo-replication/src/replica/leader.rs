@@ -9,6 +9,7 @@ use ruvo_protocol::NodeId;
 
 use super::damage::Rebuilds;
 use super::deferral::Deferral;
+use super::omission::Omission;
 use super::raft_core::{Transition, build_raft_message};
 use super::snapshot_sender::{IDLE_TIMEOUT_TICKS, OutgoingSnapshot};
 use super::{EntryReader, LEASE_TICKS, Replica};
@@ -34,6 +35,7 @@ pub(super) struct Leadership {
     pub last_snapshot_id: u64,
     pub deferral: Deferral,
     pub rebuilds: Rebuilds,
+    pub omission: Omission,
     transfer_ticks: u32,
     /// The consecutive ticks in which no quorum had answered its last heartbeat.
     isolated_ticks: usize,
@@ -266,6 +268,7 @@ impl Replica {
         self.update_withdrawals(context);
         self.update_quorum_space(context);
         self.run_transition(Transition::Tick, context);
+        self.tick_paused_voters(context);
         self.notify_deferred_followers(context);
         self.tick_outgoing_snapshots(context);
         self.tick_rebuilds(context);
@@ -318,7 +321,7 @@ impl Replica {
         let progress = self.raft.get_progress(from);
         if self.needs_wal_read(progress) && progress.ins.count() >= MAX_INFLIGHT_WAL_APPENDS {
             let previous = self.log().get_position(progress.next_idx - 1);
-            self.send_now(from, Body::Append(Append { previous, commit_index: 0, entries: Vec::new() }), context);
+            self.send_now(from, Body::Append(Append { previous, ..Append::default() }), context);
         }
     }
 
@@ -359,14 +362,17 @@ impl Replica {
                 && !progress.is_paused()
                 && !follower.is_suspended
                 && progress.ins.count() < MAX_INFLIGHT_WAL_APPENDS
-                && !std::mem::replace(&mut follower.is_wal_read_running, true)
+                && !follower.is_wal_read_running
             {
                 reads.push((node, progress.next_idx));
             }
         }
         self.leadership = Some(leadership);
         for (node, first_index) in reads {
-            self.read_entries(EntryReader::Follower { node, term: self.raft.term() }, first_index, context);
+            if !(self.membership.active.is_log_only(node) && self.send_omitted_entries(node, context)) {
+                self.find_follower(node).into_iter().for_each(|follower| follower.is_wal_read_running = true);
+                self.read_entries(EntryReader::Follower { node, term: self.raft.term() }, first_index, context);
+            }
         }
     }
 
@@ -414,10 +420,11 @@ impl Replica {
     }
 
     fn needs_wal_read(&self, progress: &raft::Progress) -> bool {
-        (self.log().base().index + 1..=self.log().last_evicted_index()).contains(&progress.next_idx)
+        (self.log().find_data_base().index + 1..=self.log().last_evicted_index()).contains(&progress.next_idx)
     }
 
     pub(super) fn append_control_entry(&mut self, mut control: Control, context: &mut Context) {
+        self.resume_log_only_voters(context);
         let last_index = self.log().last_index();
         if control.configuration.version() > self.find_configuration(last_index).version() {
             control.configuration.set_entry_position(LogPosition { term: self.raft.term(), index: last_index + 1 });

@@ -3,7 +3,7 @@
 //! | Subject | Rule |
 //! |---|---|
 //! | Commits | Each includes two full replicas, so whatever this voter compacts is on two stores |
-//! | Its log | It keeps the entries that any member lacks, within the usual limits. A snapshot gives it only a position |
+//! | Its log | It keeps the entries that any member lacks, within the usual limits. A snapshot gives it only a position, and it gets [no data](super::omission) that every full replica has |
 //! | Elections | It campaigns only if nominated, by a full replica whose log it can continue or by a survey that has found one |
 //! | As the leader | It takes no proposal or read, and transfers to the first full replica that has its log. It steps down if none can get that |
 //!
@@ -44,9 +44,9 @@ impl Replica {
         active.has_member(self.node_id()) && active.is_log_only(self.node_id()) != self.is_log_only()
     }
 
-    /// The entry after which the log starts, if the replica has no state that could stand for the earlier ones.
+    /// The entry after which the log has the data, if the replica has no state that could stand for the earlier ones.
     pub(super) fn find_log_only_base(&self) -> Option<LogPosition> {
-        self.is_log_only().then(|| self.log().base())
+        self.is_log_only().then(|| self.log().find_data_base())
     }
 
     /// Does what the node does for a full replica, and returns the event that the node gets instead of `event`.
@@ -89,7 +89,7 @@ impl Replica {
         let can_continue = |node| {
             !active.is_log_only(node)
                 && self.is_follower_responsive(node)
-                && self.raft.get_progress(node).matched >= self.log().base().index
+                && self.raft.get_progress(node).matched >= self.log().find_data_base().index
         };
         let is_stranded = self.is_log_only() && self.leadership.is_some() && !active.list_voters().any(can_continue);
         let Some(state) = &mut self.empty_state else { return };

@@ -10,6 +10,7 @@ mod leader;
 mod log_only;
 mod lost_history;
 mod membership;
+mod omission;
 mod partial_survey;
 mod persistence;
 mod preservation;

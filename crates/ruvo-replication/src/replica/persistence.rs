@@ -98,6 +98,7 @@ impl Replica {
             observed_configuration: (!self.is_newest_configuration_logged())
                 .then(|| Box::new(Configuration::clone(self.newest_committed_configuration()))),
             shutdown_proof: self.shutdown.proof.clone(),
+            omitted_index: self.log().omitted_index(),
         }
     }
 

@@ -49,7 +49,7 @@ impl Replica {
             MessageType::MsgAppend => {
                 self.record_sent_commit(to, message.commit.min(message.index + message.entries.len() as u64));
                 let entries = message.take_entries().into_iter().map(LogEntry::from_raft_entry).collect();
-                Body::Append(Append { previous: position, commit_index: message.commit, entries })
+                Body::Append(Append { previous: position, commit_index: message.commit, entries, is_omitted: false })
             }
             MessageType::MsgAppendResponse => Body::AppendResponse(AppendResponse {
                 index: message.index,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, HardState, Message, MessageType};
-use raft::{Changer, Config, Progress, ProgressTracker, Raft, ReadState, StateRole};
+use raft::{Changer, Config, Progress, ProgressState, ProgressTracker, Raft, ReadState, StateRole};
 use rand::RngExt;
 use ruvo_protocol::NodeId;
 
@@ -61,6 +61,8 @@ pub(super) enum Transition {
     /// The log is durable up to this position.
     MarkPersisted(LogPosition),
     BroadcastAppend,
+    /// Ends [`RaftCore::pause_appends`], and sends the entries that the follower has not been sent.
+    ResumeAppends(NodeId),
     /// Does nothing unless this is the leader.
     BroadcastHeartbeat,
     /// Sends `node` evicted entries, which were read from the WAL.
@@ -132,6 +134,15 @@ impl RaftCore {
             }
             Transition::MarkPersisted(position) => raft.on_persist_entries(position.index, position.term),
             Transition::BroadcastAppend => raft.bcast_append(),
+            Transition::ResumeAppends(node) => {
+                let progress = get_progress_mut(raft, node);
+                let next_index = progress.next_idx;
+                progress.become_replicate();
+                progress.next_idx = next_index;
+                if next_index <= raft.raft_log.last_index() {
+                    raft.send_append(to_raft_id(node));
+                }
+            }
             Transition::BroadcastHeartbeat => raft.ping(),
             Transition::SendFetchedEntries { node, first_index, entries } => {
                 raft.mut_store().fetched = Some((first_index, entries));
@@ -191,6 +202,23 @@ impl RaftCore {
     /// Counts the member `node` in the leader's next check of its quorum.
     pub fn mark_active(&mut self, node: NodeId) {
         self.raft.mut_prs().get_mut(to_raft_id(node)).into_iter().for_each(|progress| progress.recent_active = true);
+    }
+
+    /// Makes this leader send the member `node` no entries. raft-rs sends no snapshots here, so their state is free for that.
+    pub fn pause_appends(&mut self, node: NodeId) {
+        get_progress_mut(&mut self.raft, node).become_snapshot(u64::MAX);
+    }
+
+    pub fn are_appends_paused(&self, node: NodeId) -> bool {
+        self.get_progress(node).state == ProgressState::Snapshot
+    }
+
+    /// Records that the member `node` was sent the entries up to `last_index` outside of raft-rs.
+    pub fn record_sent_entries(&mut self, node: NodeId, last_index: u64) {
+        match get_progress_mut(&mut self.raft, node) {
+            progress if progress.state == ProgressState::Snapshot => progress.optimistic_update(last_index),
+            progress => progress.update_state(last_index),
+        }
     }
 
     pub fn increment_election_ticks(&mut self) {
@@ -284,6 +312,10 @@ impl RaftCore {
 /// Returns a message from `from` for [`Transition::Step`].
 pub(super) fn build_raft_message(message_type: MessageType, from: NodeId, term: u64) -> Message {
     Message { msg_type: message_type, from: to_raft_id(from), term, ..Message::default() }
+}
+
+fn get_progress_mut(raft: &mut Raft<Log>, node: NodeId) -> &mut Progress {
+    raft.mut_prs().get_mut(to_raft_id(node)).expect("every member has a progress")
 }
 
 /// raft-rs reserves ID 0.

@@ -92,6 +92,7 @@ impl Replication {
             wall_time_ms: now.wall_time_ms,
             instant: now.instant,
             quorum_deadlines: BTreeMap::new(),
+            first_followers: Default::default(),
             is_shutting_down: false,
             is_catching_up: false,
             feature_version: FEATURE_VERSION,
@@ -271,6 +272,7 @@ impl Replication {
         self.tick_disk_headroom();
         self.tick_fitness(now.instant);
         self.context.is_catching_up = self.replicas.values().any(Replica::is_catching_up);
+        self.context.first_followers = self.replicas.values().filter_map(Replica::find_first_follower).collect();
         self.stop_superseded_children();
         self.update_all_replicas(Replica::tick);
         self.tick_exit();

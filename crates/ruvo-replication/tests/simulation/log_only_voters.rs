@@ -234,3 +234,89 @@ fn child_of_a_split_has_the_same_log_only_voters() {
     let roles = [0, 1, 2, 3, 4].map(|node| cluster.get_process(node).replication.is_log_only(child));
     assert_eq!(roles, [false, false, false, true, true]);
 }
+
+/// Returns the bytes of entries that `node` has written to its WAL, and the number of its appends.
+fn measure_wal(cluster: &Cluster, node: usize) -> (u64, u64) {
+    let counters = cluster.get_process(node).replication.counters();
+    (counters.wal_entry_bytes, counters.wal_append_count)
+}
+
+fn wait_for_equal_logs(cluster: &mut Cluster) {
+    let get_last_index = |cluster: &Cluster, node| cluster.get_status(node, SHARD).unwrap().last_index;
+    cluster.run_until(2500, |cluster| (1..5).all(|node| get_last_index(cluster, node) == get_last_index(cluster, 0)));
+    cluster.run_for(10);
+}
+
+/// Proposes an entry every 30 ms, and returns the milliseconds until each is committed.
+fn measure_commits(cluster: &mut Cluster, entry_count: usize) -> Vec<u64> {
+    let measure_commit = |_| {
+        cluster.run_for(30);
+        let count = count_committed(cluster);
+        cluster.propose(SHARD, 300);
+        cluster.run_until(1000, |cluster| count_committed(cluster) > count)
+    };
+    (0..entry_count).map(measure_commit).collect()
+}
+
+/// The leader has measured the latency of its full replicas.
+fn start_with_paused_voters() -> Cluster {
+    let mut cluster = start_cluster(1);
+    measure_commits(&mut cluster, 50);
+    cluster.run_for(3000);
+    cluster
+}
+
+#[test]
+fn log_only_voters_get_little_data_and_few_appends_while_the_full_replicas_keep_up() {
+    let mut cluster = start_with_paused_voters();
+    let before = [3, 4].map(|node| measure_wal(&cluster, node));
+    measure_commits(&mut cluster, 100);
+    wait_for_equal_logs(&mut cluster);
+    for (node, (entry_bytes, append_count)) in [3, 4].into_iter().zip(before) {
+        let after = measure_wal(&cluster, node);
+        assert!(after.0 < entry_bytes + 5 * 300 && after.1 < append_count + 10, "{before:?}, then {after:?}");
+    }
+}
+
+#[test]
+fn stalled_full_replica_delays_few_entries_by_a_short_timeout() {
+    for (slow_node, is_paused) in [(1, true), (2, true), (0, false), (1, false)] {
+        let mut cluster = start_with_paused_voters();
+        match is_paused {
+            true => cluster.machines[slow_node].paused_until_ms = u64::MAX,
+            false => cluster.machines[slow_node].max_job_ms = 80,
+        }
+        let stalls_ms = measure_commits(&mut cluster, 50);
+        let delayed_count = stalls_ms.iter().filter(|&&stall_ms| stall_ms > 10).count();
+        assert!(delayed_count <= 10 && stalls_ms.iter().all(|&stall_ms| stall_ms <= 35), "{stalls_ms:?}");
+    }
+}
+
+#[test]
+fn log_only_voters_get_every_entry_at_once_if_a_full_replica_is_distant() {
+    let mut cluster = start_cluster(1);
+    cluster.network.link_delays_ms.extend([((0, 2), 40), ((2, 0), 40)]);
+    cluster.run_for(30_000);
+    let stalls_ms = measure_commits(&mut cluster, 1);
+    assert!(stalls_ms[0] <= 5, "{stalls_ms:?}");
+}
+
+#[test]
+fn log_only_voter_passes_on_no_entry_without_its_data() {
+    for restarts_log_only_voters in [false, true] {
+        let mut cluster = start_with_paused_voters();
+        let images = [0, 1].map(|node| cluster.machines[node].disk.save_image());
+        measure_commits(&mut cluster, 10);
+        wait_for_equal_logs(&mut cluster);
+        cluster.stop_node(2, true);
+        if restarts_log_only_voters {
+            reboot_nodes(&mut cluster, &[3, 4]);
+            [3, 4].into_iter().for_each(|node| cluster.start_node(node));
+        }
+        reboot_nodes(&mut cluster, &[0, 1]);
+        (0..2).for_each(|node| start_from_image(&mut cluster, node, &images[node]));
+        cluster.run_for(10_000);
+        assert!(!is_intact(&cluster, 0) && !is_intact(&cluster, 1));
+        assert_no_loss(&mut cluster);
+    }
+}
