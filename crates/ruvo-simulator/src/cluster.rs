@@ -219,6 +219,22 @@ impl Cluster {
         }
     }
 
+    /// Tells the oracle which nodes a fault may have kept from answering the surveys of damaged disks for `duration`.
+    pub fn record_silences(&mut self, duration: Duration) {
+        let is_cut = |from, to| self.peer_links.get(&(from, to)).is_some_and(|link| link.partition_count > 0);
+        let is_silent = |host: &&Host| {
+            let mut damaged_ids = self.hosts.iter().filter(|it| it.has_lost_data).map(Host::node_id);
+            host.process.as_ref().is_none_or(|process| process.is_paused)
+                || !host.blocked_queues.is_empty()
+                || host.disk_latency > self.scenario.disk_latency
+                || host.cpu_quota.is_some()
+                || self.frame_fault_probability > 0.0
+                || damaged_ids.any(|id| is_cut(id, host.node_id()) || is_cut(host.node_id(), id))
+        };
+        let silent_ids = Vec::from_iter(self.hosts.iter().filter(is_silent).map(Host::node_id));
+        self.oracle.record_silence(&silent_ids, duration);
+    }
+
     /// Ends the risk of each range that has one history again.
     pub fn update_risks(&mut self, now: Time) {
         for host in self.hosts.iter().filter(|host| host.membership == Membership::Removed) {

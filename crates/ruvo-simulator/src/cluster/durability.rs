@@ -7,6 +7,7 @@
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ruvo_controller::ClusterMap;
 use ruvo_node::ShardStatus;
@@ -15,6 +16,9 @@ use ruvo_replication::ReplicaCondition;
 
 use crate::scheduler::Time;
 use crate::{CheckResult, ensure};
+
+/// A survey ends without a voter after 2 s. Silence is sampled, so the oracle counts a voter as silent after half of that.
+const MIN_SILENCE: Duration = Duration::from_secs(1);
 
 /// What replaced the contents of a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,8 +98,13 @@ struct RangeModel {
     commit_term: u64,
     /// During a risk, the undamaged voters that had the latest configuration at its start, and their leaders.
     survivor_ids: BTreeSet<NodeId>,
-    /// The sets of which a commit needs a majority: two in a joint configuration, and the full replicas of each.
+    /// The sets of which a commit needs a majority: two in a joint configuration.
     voter_sets: Vec<Vec<NodeId>>,
+    log_only_ids: Vec<NodeId>,
+    /// The undamaged disks that had every committed entry at the last damage.
+    complete_ids: BTreeSet<NodeId>,
+    /// For how long each node may have answered no survey, since `damages` has had an old disk.
+    silences: BTreeMap<NodeId, Duration>,
     first_voters: Vec<NodeId>,
     /// The disks that have not caught up with this range since their damage, each with the commit index at that time.
     damages: BTreeMap<NodeId, (Damage, u64)>,
@@ -141,7 +150,10 @@ impl DurabilityOracle {
                 commit_index: 0,
                 commit_term: 0,
                 survivor_ids: BTreeSet::new(),
-                voter_sets: add_full_replica_sets(std::slice::from_ref(&shard.replicas), &shard.log_only_nodes),
+                voter_sets: vec![shard.replicas.clone()],
+                log_only_ids: shard.log_only_nodes.clone(),
+                complete_ids: BTreeSet::new(),
+                silences: BTreeMap::new(),
                 first_voters: shard.replicas.clone(),
                 damages: BTreeMap::new(),
                 undetected_ids: BTreeSet::new(),
@@ -197,7 +209,30 @@ impl DurabilityOracle {
     /// Whether every range must keep its entries if the node's disk has `damage` too.
     pub fn tolerates_damage(&self, node_id: NodeId, damage: Damage) -> bool {
         let find_damage = |model: &RangeModel, id| if id == node_id { Some(damage) } else { model.find_damage(id) };
-        self.ranges.values().all(|model| !model.exceeds_tolerance(|id| find_damage(model, id)))
+        self.ranges.iter().all(|(&hash, model)| {
+            !model.exceeds_tolerance(|id| find_damage(model, id), &model.list_complete_nodes(&self.views, hash))
+        })
+    }
+
+    /// Records that `silent_ids`, and the nodes without a replica, may have answered no survey for `duration`.
+    pub fn record_silence(&mut self, silent_ids: &[NodeId], duration: Duration) {
+        for (&hash, model) in self.ranges.iter_mut().filter(|_| self.may_lose_data) {
+            if !model.damages.values().any(|(damage, _)| damage.is_rollback()) {
+                model.silences.clear();
+                continue;
+            }
+            let was_lost = model.is_lost();
+            for node_id in (0..self.views.len() as u32).map(NodeId) {
+                if silent_ids.contains(&node_id) || find_view(&self.views, node_id, hash).is_none() {
+                    *model.silences.entry(node_id).or_default() += duration;
+                }
+            }
+            if model.is_lost() && !was_lost {
+                model.set_loss_time(Time::MAX, "two old disks and a silent voter");
+                model.risk.majority_loss_time = Some(Time::MAX);
+            }
+        }
+        self.find_outdated_quorums();
     }
 
     /// Records that the node's disk now has the replicas in `views`.
@@ -207,13 +242,13 @@ impl DurabilityOracle {
         self.rolled_back_ids.extend(damage.is_rollback().then_some(node_id));
         for (&hash, model) in &mut self.ranges {
             model.damages.insert(node_id, (damage, model.commit_index));
+            model.complete_ids = model.list_complete_nodes(&self.views, hash);
             model.undetected_ids.remove(&node_id);
             model.survivor_ids.remove(&node_id);
             let is_bootstrapped = |id| model.find_damage(id) == Some(Damage::Bootstrapped);
             model.risk.has_second_bootstrap |= is_majority(&model.first_voters, is_bootstrapped);
             // A voter that has forgotten its acknowledgements elects a leader that lacks them.
-            let is_lost = model.exceeds_tolerance(|id| model.find_damage(id))
-                || (damage == Damage::OldSnapshot && model.has_voter(node_id));
+            let is_lost = model.is_lost() || (damage == Damage::OldSnapshot && model.has_voter(node_id));
             // The image may be from a lost history, whose later configuration or term then applies.
             let has_later_term =
                 find_view(&self.views, node_id, hash).is_some_and(|it| it.status.replica.term > model.term);
@@ -246,8 +281,8 @@ impl DurabilityOracle {
                     && view.status.replica.last_term >= model.commit_term
             };
             let has_copy = |id| list_views(&self.views, id, hash).any(|view| has_committed_entries(id, view));
-            model.voter_sets.iter().all(|voters| {
-                is_majority(voters, |id| id != node_id && has_copy(id))
+            model.voter_sets.iter().cloned().chain(model.list_full_replica_sets()).all(|voters| {
+                is_majority(&voters, |id| id != node_id && has_copy(id))
                     || (!has_copy(node_id) && voters.iter().any(|&id| model.has_intact_voter(id) && has_copy(id)))
             })
         };
@@ -325,10 +360,7 @@ impl DurabilityOracle {
                 if model.survivor_ids.iter().any(follows_node) {
                     model.survivor_ids.insert(node_id);
                 }
-                // A fork may have moved its own shard for this hash onto a survivor's node.
-                let is_rival = view.status.shard_id != model.shard_id
-                    && views.iter().filter(|it| it.range.contains(hash)).count() > 1;
-                if !model.is_at_risk() || (model.has_survivor(node_id) && !is_rival) {
+                if !model.is_at_risk() || model.has_survivor(node_id) {
                     model.record_view(node_id, view)?;
                 } else if view.status.replica.is_leader {
                     model.risk.rival_round_count += 1;
@@ -428,7 +460,7 @@ impl DurabilityOracle {
                 voters.iter().filter(|&&id| is_outdated(id)).count() > view.count_voters() / 2
                     && (voters.iter().any(|&id| is_reverted(id))
                         || (model.damages.contains_key(&node_id)
-                            && witness_count <= count_unasked_voters(view.count_voters())))
+                            && witness_count <= model.count_unasked_voters(voters, view.count_voters())))
             });
             let is_undetected = |id| model.undetected_ids.contains(&id) && model.damages.contains_key(&id);
             // A bootstrapped disk may as well be from the first bootstrap.
@@ -440,7 +472,7 @@ impl DurabilityOracle {
                 find_view(&self.views, node_id, hash).filter(|_| is_undetected(node_id)).is_some_and(|view| {
                     damage == Damage::OldSnapshot
                         || view.status.voters.iter().filter(|&&id| looks_current(id)).count()
-                            + count_unasked_voters(view.count_voters())
+                            + model.count_unasked_voters(&view.status.voters, view.count_voters())
                             > view.count_voters() / 2
                 })
             });
@@ -514,9 +546,7 @@ impl RangeModel {
 
     /// Whether the node has the history that must survive the present risk.
     fn has_survivor(&self, node_id: NodeId) -> bool {
-        self.has_surviving_majority()
-            && !self.exceeds_tolerance(|id| self.find_damage(id))
-            && self.survivor_ids.contains(&node_id)
+        self.has_surviving_majority() && !self.is_lost() && self.survivor_ids.contains(&node_id)
     }
 
     fn adopt_commit_index(&mut self, leader: &ReplicaView) {
@@ -528,16 +558,55 @@ impl RangeModel {
     }
 
     fn has_majority(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
-        self.voter_sets.iter().any(|voters| is_majority(voters, &is_included))
+        self.voter_sets.iter().cloned().chain(self.list_full_replica_sets()).any(|it| is_majority(&it, &is_included))
     }
 
-    /// Whether a majority of the disks is damaged, or the old ones are a majority together with a silent voter of five.
-    fn exceeds_tolerance(&self, find_damage: impl Fn(NodeId) -> Option<Damage>) -> bool {
-        self.has_majority(|id| find_damage(id).is_some())
-            || self.voter_sets.iter().any(|voters| {
-                let old_count = voters.iter().filter(|&&id| find_damage(id).is_some_and(Damage::is_rollback)).count();
-                old_count + count_unasked_voters(voters.len()) > voters.len() / 2
-            })
+    /// Lists the full replicas of each set that has log-only voters. A commit needs a majority of those too.
+    fn list_full_replica_sets(&self) -> impl Iterator<Item = Vec<NodeId>> {
+        self.voter_sets.iter().filter_map(|voters| {
+            let full_ids = Vec::from_iter(voters.iter().copied().filter(|id| !self.log_only_ids.contains(id)));
+            (full_ids.len() < voters.len()).then_some(full_ids)
+        })
+    }
+
+    fn list_complete_nodes(&self, views: &[Vec<ReplicaView>], hash: u64) -> BTreeSet<NodeId> {
+        let is_complete = |ReplicaView { status, .. }: &ReplicaView| {
+            (status.shard_id, status.replica.last_term) == (self.shard_id, self.term)
+                && status.replica.last_index >= self.commit_index
+        };
+        let voter_ids = self.voter_sets.iter().flatten().copied();
+        voter_ids
+            .filter(|&id| self.has_intact_voter(id) && find_view(views, id, hash).is_some_and(is_complete))
+            .collect()
+    }
+
+    /// Returns how many of `voters`, whose smaller set has `voter_count`, a survey after a reboot may have ended without.
+    fn count_unasked_voters(&self, voters: &[NodeId], voter_count: usize) -> usize {
+        let current_ids = voters.iter().filter(|&&id| !self.find_damage(id).is_some_and(Damage::is_rollback));
+        let silence: Duration = current_ids.filter_map(|id| self.silences.get(id)).sum();
+        if silence >= MIN_SILENCE { voter_count.saturating_sub(voter_count / 2 + 2) } else { 0 }
+    }
+
+    fn is_lost(&self) -> bool {
+        self.exceeds_tolerance(|id| self.find_damage(id), &self.complete_ids)
+    }
+
+    /// Whether the damaged disks are a majority, or the old ones are together with a silent voter of five. A majority of the
+    /// full replicas is enough unless another one is among `complete_ids`, since log-only voters compact their logs.
+    fn exceeds_tolerance(
+        &self,
+        find_damage: impl Fn(NodeId) -> Option<Damage>,
+        complete_ids: &BTreeSet<NodeId>,
+    ) -> bool {
+        let is_damaged = |id| find_damage(id).is_some();
+        self.list_full_replica_sets().any(|full_ids| {
+            is_majority(&full_ids, is_damaged)
+                && !full_ids.iter().any(|&id| !is_damaged(id) && complete_ids.contains(&id))
+        }) || self.voter_sets.iter().any(|voters| {
+            let old_count = voters.iter().filter(|&&id| find_damage(id).is_some_and(Damage::is_rollback)).count();
+            is_majority(voters, is_damaged)
+                || old_count + self.count_unasked_voters(voters, voters.len()) > voters.len() / 2
+        })
     }
 
     /// Starts the risk if `view` is the leader of a second history that the injected damage explains.
@@ -623,18 +692,9 @@ impl RangeModel {
         let identity = (view.status.shard_id, view.range, view.status.configuration_version);
         if identity != (self.shard_id, self.shard_range, self.version) || self.is_at_risk() {
             (self.shard_id, self.shard_range, self.version) = identity;
-            self.voter_sets = add_full_replica_sets(&view.voter_sets, &view.log_only_ids);
+            (self.voter_sets, self.log_only_ids) = (view.voter_sets.clone(), view.log_only_ids.clone());
         }
     }
-}
-
-/// Returns `voter_sets`, and the full replicas of each one that has log-only voters. A commit needs a majority of those too.
-fn add_full_replica_sets(voter_sets: &[Vec<NodeId>], log_only_ids: &[NodeId]) -> Vec<Vec<NodeId>> {
-    let add_full_replicas = |voters: Vec<NodeId>| {
-        let full_ids = Vec::from_iter(voters.iter().copied().filter(|node_id| !log_only_ids.contains(node_id)));
-        (full_ids.len() < voters.len()).then_some(full_ids).into_iter().chain([voters])
-    };
-    voter_sets.iter().cloned().flat_map(add_full_replicas).collect()
 }
 
 fn find_view(views: &[Vec<ReplicaView>], node_id: NodeId, hash: u64) -> Option<&ReplicaView> {
@@ -644,11 +704,6 @@ fn find_view(views: &[Vec<ReplicaView>], node_id: NodeId, hash: u64) -> Option<&
 /// A node has several replicas of one hash only if they are from different histories.
 fn list_views(views: &[Vec<ReplicaView>], node_id: NodeId, hash: u64) -> impl Iterator<Item = &ReplicaView> {
     views[node_id.0 as usize].iter().filter(move |view| (view.range.first..=view.range.last).contains(&hash))
-}
-
-/// Returns how many of `voter_count` voters may be silent in a survey after a reboot.
-fn count_unasked_voters(voter_count: usize) -> usize {
-    voter_count.saturating_sub(voter_count / 2 + 2)
 }
 
 fn is_majority(voters: &[NodeId], is_included: impl Fn(NodeId) -> bool) -> bool {

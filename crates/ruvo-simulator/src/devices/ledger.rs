@@ -387,7 +387,11 @@ impl Ledger {
             }
             let copies =
                 (0..).zip(records).filter_map(|(number, copy)| Some((number, *addressees.get(&copy.mailbox)?)));
-            checker.add_operation(operation_id, model.operation, copies);
+            // A lost history may have accepted the send, and the surviving one refused it for its other head of the group.
+            let may_have_two_outcomes =
+                model.group.is_some() && model.operation.outcome == Outcome::Refused && may_source_lose;
+            let outcome = if may_have_two_outcomes { Outcome::Unknown } else { model.operation.outcome };
+            checker.add_operation(operation_id, Operation { outcome, ..model.operation }, copies);
             // A new source epoch starts a new watermark, so what its outbox holds is forwarded again.
             if !model.is_complete && model.sender_epoch != self.accounts[model.sender.account_index].final_epoch {
                 checker.permit_repeats(operation_id);

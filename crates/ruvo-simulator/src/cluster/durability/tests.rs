@@ -42,6 +42,7 @@ fn build_view(map: &ClusterMap, configuration_version: u64, last_index: u64, lea
         range: Some(range),
         configuration_version,
         is_unlisted: false,
+        log_only_voter_count: 0,
         is_withdrawn: false,
         is_splitting: false,
         epoch: 1,
@@ -208,34 +209,42 @@ fn fork_fails_only_once_an_intact_voter_gives_up_committed_entries_for_it() {
 }
 
 #[test]
-fn leader_of_a_fork_is_a_rival_on_the_node_of_a_survivor() {
-    let map = build_map(3);
-    let (survivor_id, own_view) = (map.shards[0].replicas[0], build_view(&map, 2, COMMIT_INDEX, Some(1)));
-    let mut child_view = build_view(&map, 3, COMMIT_INDEX, Some(2));
-    child_view.status.shard_id = ShardId(99);
-    for (views, expected_count) in [(vec![child_view.clone()], 0), (vec![own_view.clone(), child_view], 1)] {
+fn five_voters_must_survive_any_two_damaged_disks_unless_both_are_old_and_a_third_voter_is_silent() {
+    let map = build_map(5);
+    let voters = &map.shards[0].replicas;
+    for (first, second, silent_index, is_lost) in [
+        (Damage::Empty, Damage::Empty, 2, false),
+        (Damage::OldImage, Damage::Empty, 2, false),
+        (Damage::OldImage, Damage::OldImage, 1, false),
+        (Damage::OldImage, Damage::OldImage, 2, true),
+    ] {
         let mut oracle = DurabilityOracle::new(&map, map.nodes.len(), true);
-        (0..2).for_each(|_| oracle.record_views(survivor_id, vec![own_view.clone()]).unwrap());
-        oracle.ranges.get_mut(&0).unwrap().set_loss_time(Time::MAX, "a former quorum");
-        oracle.record_views(survivor_id, views).unwrap();
-        assert_eq!(oracle.get_risk(0).rival_round_count, expected_count);
+        voters.iter().for_each(|&id| oracle.record_views(id, vec![build_view(&map, 1, 1, None)]).unwrap());
+        oracle.record_damage(voters[0], first, Vec::new());
+        oracle.record_damage(voters[1], second, Vec::new());
+        oracle.record_silence(&[voters[silent_index]], MIN_SILENCE / 2);
+        assert!(!oracle.get_risk(0).has_lost_majority());
+        oracle.record_silence(&[voters[silent_index]], MIN_SILENCE / 2);
+        assert_eq!(oracle.get_risk(0).has_lost_majority(), is_lost);
+        assert!(!oracle.tolerates_damage(voters[2], Damage::Empty));
     }
 }
 
 #[test]
-fn five_voters_must_survive_any_two_damaged_disks_but_two_old_ones() {
-    let map = build_map(5);
-    let voters = &map.shards[0].replicas;
-    for (first, second, is_expected) in [
-        (Damage::Empty, Damage::Empty, true),
-        (Damage::OldImage, Damage::Empty, true),
-        (Damage::OldImage, Damage::OldImage, false),
-    ] {
+fn two_full_replicas_may_be_damaged_beside_log_only_voters_if_the_third_has_every_entry() {
+    let mut map = build_map(5);
+    map.shards.truncate(1);
+    let voters = map.shards[0].replicas.clone();
+    map.shards[0].log_only_nodes = voters[3..].to_vec();
+    for (last_index, is_lost) in [(COMMIT_INDEX, false), (COMMIT_INDEX - 1, true)] {
         let mut oracle = DurabilityOracle::new(&map, map.nodes.len(), true);
-        oracle.record_damage(voters[0], first, Vec::new());
-        assert_eq!(oracle.tolerates_damage(voters[1], second), is_expected);
-        oracle.record_damage(voters[1], second, Vec::new());
-        assert_eq!(oracle.get_risk(0).has_lost_majority(), !is_expected);
-        assert!(!oracle.tolerates_damage(voters[2], Damage::Empty));
+        oracle.record_views(voters[0], vec![build_view(&map, 1, COMMIT_INDEX, Some(1))]).unwrap();
+        let mut view = build_view(&map, 1, last_index, None);
+        view.status.replica.last_term = 1;
+        oracle.record_views(voters[2], vec![view]).unwrap();
+        oracle.record_damage(voters[0], Damage::Empty, Vec::new());
+        assert_eq!(oracle.tolerates_damage(voters[1], Damage::Empty), !is_lost);
+        oracle.record_damage(voters[1], Damage::Empty, Vec::new());
+        assert_eq!(oracle.get_risk(0).has_lost_majority(), is_lost);
     }
 }
