@@ -111,6 +111,8 @@ impl MapGossip {
         if version == map.version && checksum.is_some_and(|checksum| checksum != self.get_checksum(map)) {
             tracing::warn!(%source, version, "merging the map with another of the same version");
             outbox.push((source, Message::Delta(map.build_delta(0))));
+            // The source may have every newer row, and then finds nothing to answer. Version 0 requests them.
+            outbox.extend((!is_subscription).then_some((source, Message::Version { version: 0, checksum: None })));
         }
         self.has_upstream_answered |= self.upstream == Some(source);
         let version = version.max(map.version);

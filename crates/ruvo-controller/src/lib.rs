@@ -36,7 +36,7 @@ pub use failure_domain::FailureDomain;
 pub use gossip::MapGossip;
 pub use lineage::{ControllerMembers, ControllerRecovery};
 pub use load_meter::LoadMeter;
-pub use message::{Message, Outbox, decode_json, encode_json};
+pub use message::{Message, Outbox, Placement, decode_json, encode_json};
 pub use placement::REPLICA_COUNT;
 pub use policy::{Policy, VOTER_COUNT_FEATURE_VERSION};
 pub use report::{ConfigurationReport, NodeReport, Reporter, ShardReport};

@@ -1,10 +1,10 @@
 //! The messages between nodes about the map. Any of them may be lost.
 
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, ShardId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{MapDelta, NodeReport};
+use crate::{MapDelta, NodeReport, ShardInfo};
 
 /// The messages to send, each with its destination.
 pub type Outbox = Vec<(NodeId, Message)>;
@@ -45,6 +45,9 @@ pub enum Message {
         /// Whether it only confirms majorities that have kept their disks in a reboot.
         #[serde(default)]
         is_reboot: bool,
+        /// The shards that wait for the answer.
+        #[serde(default)]
+        shard_ids: Vec<ShardId>,
     },
     /// To any node, which answers at once with the version of its own map.
     QueryVersion {
@@ -54,7 +57,25 @@ pub enum Message {
     VersionAnswer {
         nonce: u64,
         version: u64,
+        /// From the leader's rows of `shard_ids`. A map with the same version may be from a fork, and have other rows.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        placements: Vec<Placement>,
     },
+}
+
+/// Where the map of the controller's leader has a shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Placement {
+    pub shard_id: ShardId,
+    pub nodes: Vec<NodeId>,
+    pub target_version: u64,
+}
+
+impl From<&ShardInfo> for Placement {
+    fn from(row: &ShardInfo) -> Self {
+        Self { shard_id: row.shard_id, nodes: row.list_nodes().collect(), target_version: row.target_version }
+    }
 }
 
 /// Encodes a [`Message`] or a [`MapDelta`]. They are rare, so they share the JSON of the admin API.

@@ -135,3 +135,17 @@ fn removed_node_drains_again_if_another_fork_has_moved_a_shard_to_it() {
         assert_eq!((map.nodes[3].state, map.nodes[4].state), (NodeState::Draining, NodeState::Removed));
     }
 }
+
+#[test]
+fn announced_version_of_a_fork_gives_each_node_the_rows_of_the_other() {
+    let mut network = Network::new(4);
+    for (index, node_id) in [(0, NodeId(2)), (1, NodeId(3))] {
+        let (_, map) = &mut network.nodes[index];
+        let command = Command::SetNodeState { node_ids: vec![node_id], state: NodeState::Draining };
+        map.apply_delta(command.build_delta(map).unwrap().unwrap());
+    }
+    let ((gossip, map), mut outbox) = (&mut network.nodes[0], Vec::new());
+    gossip.announce_version(NodeId(1), map, &mut outbox);
+    network.deliver(NodeId(0), outbox);
+    assert_eq!(network.nodes[0].1, network.nodes[1].1);
+}

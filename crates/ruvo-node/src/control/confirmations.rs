@@ -3,14 +3,16 @@
 //!
 //! | Group | Authority |
 //! |---|---|
-//! | A shard | A linearizable read of the controller, which starts after the replica has asked. The leader first asks every node for a newer map. After a reboot, up to a third of them may stay silent |
+//! | A shard | A linearizable read of the controller, which starts after the replica has asked. The leader first asks every node for a newer map. Less than a quarter of them may stay silent, and after a reboot up to a third |
 //! | The controller | A majority of its disks, `--bootstrap` or `restore`, once every node has answered without a newer map |
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use rand::RngExt;
-use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, MapDelta, Message, Outbox, REPLICA_COUNT, ShardInfo};
+use ruvo_controller::{
+    CONTROLLER_SHARD_ID, ClusterMap, MapDelta, Message, Outbox, Placement, REPLICA_COUNT, ShardInfo,
+};
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, Now, ShardId, extract_generation};
 use ruvo_replication::{
     Confirmation, ConfirmationRequest, ForceRecoveryError, RecoveryPlan, RecoveryScope, RecoveryWaitReason,
@@ -25,10 +27,12 @@ use crate::timing::{CONFIRMATION_RETRY_INTERVAL, MAP_READ_TIMEOUT};
 /// Added to that for each node, since all of them may ask the controller, and the controller asks all of them.
 const RETRY_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 
-/// The confirmation of a reboot waits this much longer than one retry interval for the silent nodes.
-const REBOOT_GRACE_PERIOD: Duration = Duration::from_secs(1);
-/// It then continues if at most one in this many nodes is silent. To hide a move, all others would need old disks.
-const NODES_PER_SILENT_NODE: usize = 3;
+/// A confirmation waits this much longer than one retry interval for the silent nodes.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// That of a reboot then continues if at most one in this many nodes is silent. To hide a move, all others would need old disks.
+const REBOOT_NODES_PER_SILENT_NODE: usize = 3;
+/// Any other continues if less than one in this many is, since empty disks would hide that move too.
+const EPOCH_NODES_PER_SILENT_NODE: usize = 4;
 
 /// The questions that are under way.
 #[derive(Default)]
@@ -55,13 +59,16 @@ struct MapQuery {
     answered_nodes: BTreeSet<NodeId>,
     /// The highest version in an answer.
     version: u64,
+    /// From the answers of the controller's leader.
+    placements: Vec<Placement>,
 }
 
 impl Confirmations {
-    pub fn handle_answer(&mut self, source: NodeId, nonce: u64, version: u64) {
+    pub fn handle_answer(&mut self, source: NodeId, nonce: u64, version: u64, mut placements: Vec<Placement>) {
         let queries = [&mut self.reboot_read, &mut self.read, &mut self.poll, &mut self.leader_poll];
         for query in queries.into_iter().flatten().filter(|query| query.nonce == nonce) {
             query.record_answer(source, version);
+            query.placements.append(&mut placements);
         }
     }
 
@@ -94,8 +101,18 @@ impl Confirmations {
 
 impl MapQuery {
     fn new(requests: Vec<ConfirmationRequest>, nonce: u64, now: Instant) -> Self {
-        let (is_recovery, has_strict_read, answered_nodes, version) = Default::default();
-        Self { nonce, requests, is_recovery, has_strict_read, started_at: now, retry_at: now, answered_nodes, version }
+        let (is_recovery, has_strict_read, answered_nodes, version, placements) = Default::default();
+        Self {
+            nonce,
+            requests,
+            is_recovery,
+            has_strict_read,
+            started_at: now,
+            retry_at: now,
+            answered_nodes,
+            version,
+            placements,
+        }
     }
 
     fn record_answer(&mut self, source: NodeId, version: u64) {
@@ -109,10 +126,12 @@ impl MapQuery {
 
     /// Whether the leader may answer a read. The shard's own survey then waits for the nodes that matter to it.
     fn has_enough_answers(&self, is_reboot: bool, map: &ClusterMap, now: Instant) -> bool {
-        let has_waited = now >= self.started_at + compute_retry_interval(map) + REBOOT_GRACE_PERIOD;
-        let has_few_silent_nodes =
-            || self.list_silent_nodes(map).count() * NODES_PER_SILENT_NODE <= map.list_members().count();
-        !self.may_miss_majority(map) || (is_reboot && has_waited && has_few_silent_nodes())
+        let has_waited = now >= self.started_at + compute_retry_interval(map) + GRACE_PERIOD;
+        let has_few_silent_nodes = || match (self.list_silent_nodes(map).count(), map.list_members().count()) {
+            (silent_count, node_count) if is_reboot => silent_count * REBOOT_NODES_PER_SILENT_NODE <= node_count,
+            (silent_count, node_count) => silent_count * EPOCH_NODES_PER_SILENT_NODE < node_count,
+        };
+        !self.may_miss_majority(map) || (has_waited && has_few_silent_nodes())
     }
 
     /// Whether the silent nodes could be a shard's majority. With enough zones, no zone has two of its replicas.
@@ -181,7 +200,9 @@ impl ControlView<'_> {
             requests.retain(|request| !read.requests.contains(request));
             for request in read.requests {
                 if let Some(shard) = map.find_group(request.shard).filter(|shard| shard.parent_version.is_none()) {
-                    self.context.replication.confirm_recovery(request, build_shard_confirmation(map, shard));
+                    self.context
+                        .replication
+                        .confirm_recovery(request, build_shard_confirmation(map, shard, &read.placements));
                 }
             }
         }
@@ -191,8 +212,10 @@ impl ControlView<'_> {
             MapQuery { is_recovery, ..MapQuery::new(requests, self.context.rng.random(), now) }
         });
         if read.start_attempt(map, now) {
-            let is_recovery = read.is_recovery;
-            self.state.outbox.push((leader_id, Message::ReadMap { nonce: read.nonce, is_recovery, is_reboot }));
+            let (is_recovery, shard_ids) = (read.is_recovery, read.requests.iter().map(|it| it.shard).collect());
+            self.state
+                .outbox
+                .push((leader_id, Message::ReadMap { nonce: read.nonce, is_recovery, is_reboot, shard_ids }));
         }
     }
 
@@ -274,11 +297,13 @@ pub fn find_next_shard(map: &ClusterMap, shard_id: ShardId) -> Option<(ShardId, 
     rows.find(|row| !has_fork || !is_covered(row) || can_be_child(row)).map(|row| (row.shard_id, row.first_hash))
 }
 
-fn build_shard_confirmation(map: &ClusterMap, shard: &ShardInfo) -> Confirmation {
+/// `map` is as recent as the leader's, but may be from a fork. So the survey also asks the nodes of the leader's `placements`.
+fn build_shard_confirmation(map: &ClusterMap, shard: &ShardInfo, placements: &[Placement]) -> Confirmation {
+    let placements = placements.iter().filter(|it| it.shard_id == shard.shard_id);
     let next_shard = find_next_shard(map, shard.shard_id);
     Confirmation {
-        nodes: shard.list_nodes().collect(),
-        target_version: shard.target_version,
+        nodes: shard.list_nodes().chain(placements.clone().flat_map(|it| it.nodes.iter().copied())).collect(),
+        target_version: placements.map(|it| it.target_version).fold(shard.target_version, u64::max),
         has_started: shard.has_started,
         next_shard,
     }
@@ -312,22 +337,33 @@ mod tests {
     }
 
     #[test]
-    fn only_a_reboot_is_confirmed_without_a_third_of_the_nodes() {
+    fn reboot_is_confirmed_without_a_third_of_the_nodes_and_an_epoch_without_less_than_a_quarter() {
         let nodes = build_nodes(9, |index| index % 3);
         let map = ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(1), [0; 32], nodes, Policy::default());
         let start = Instant::now();
-        let end = start + compute_retry_interval(&map) + REBOOT_GRACE_PERIOD;
+        let end = start + compute_retry_interval(&map) + GRACE_PERIOD;
         for (silent_count, is_reboot, now, is_expected) in [
             (1, false, start, true),
             (2, true, start, false),
             (3, true, end, true),
             (4, true, end, false),
-            (2, false, end, false),
+            (2, false, start, false),
+            (2, false, end, true),
+            (3, false, end, false),
         ] {
             let mut poll = MapQuery::new(Vec::new(), 1, start);
             (silent_count..9).for_each(|index| poll.record_answer(NodeId(index), 0));
             assert_eq!(poll.has_enough_answers(is_reboot, &map, now), is_expected, "{silent_count}, {is_reboot}");
         }
+    }
+
+    #[test]
+    fn confirmation_has_the_nodes_of_the_leader_although_a_forked_map_lacks_them() {
+        let nodes = build_nodes(3, |index| index);
+        let map = ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(1), [0; 32], nodes, Policy::default());
+        let build_placement = |id| Placement { shard_id: ShardId(id), nodes: vec![NodeId(4 + id)], target_version: 9 };
+        let confirmation = build_shard_confirmation(&map, &map.shards[0], &[0, 1].map(build_placement));
+        assert_eq!((confirmation.nodes, confirmation.target_version), ([0, 1, 2, 4].map(NodeId).into(), 9));
     }
 
     #[test]

@@ -7,7 +7,7 @@ use rand::RngExt;
 use ruvo_controller::{
     CONTROLLER_SHARD_ID, Command, CommandError, Controller, ControllerMembers, Message, encode_json,
 };
-use ruvo_protocol::NodeId;
+use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::{Event, Replication, StateReader};
 use ruvo_storage::StorageError;
 
@@ -23,10 +23,17 @@ const CHECKPOINT_KEY: &[u8] = b"map";
 pub struct ControllerReplica {
     pub epoch: u64,
     role: Role,
-    /// The source and the nonce of each [`Message::ReadMap`] that waits for a read index, by its request ID.
-    map_reads: BTreeMap<u64, (NodeId, u64)>,
+    /// The reads that wait for a read index, by its request ID.
+    map_reads: BTreeMap<u64, MapRead>,
     is_checkpoint_required: bool,
     is_writing_checkpoint: bool,
+}
+
+/// A [`Message::ReadMap`].
+pub(super) struct MapRead {
+    pub source: NodeId,
+    pub nonce: u64,
+    pub shard_ids: Vec<ShardId>,
 }
 
 enum Role {
@@ -98,9 +105,9 @@ impl ControlView<'_> {
         self.state.find_controller().map_or(Ok(false), |controller| controller.handle_command(command).map(|()| true))
     }
 
-    /// Starts a linearizable read. `source` repeats its request until the nodes have answered the leader's poll and,
+    /// Starts a linearizable read. Its source repeats its request until the nodes have answered the leader's poll and,
     /// if `is_recovery`, the map has the recovery's record.
-    pub(super) fn handle_map_read(&mut self, source: NodeId, nonce: u64, is_recovery: bool, is_reboot: bool) {
+    pub(super) fn handle_map_read(&mut self, read: MapRead, is_recovery: bool, is_reboot: bool) {
         if self.state.find_controller().is_some() && !self.advance_leader_poll(is_reboot) {
             return;
         }
@@ -114,7 +121,7 @@ impl ControlView<'_> {
             }
         }
         let read_id = request_read(&mut self.state.last_read_id, &mut self.context.replication);
-        replica.map_reads.insert(read_id, (source, nonce));
+        replica.map_reads.insert(read_id, read);
     }
 
     pub fn handle_controller_event(&mut self, event: Event) -> Result<(), StorageError> {
@@ -161,9 +168,11 @@ impl ControlView<'_> {
                     && read_id == request_id
                 {
                     replica.role = Role::Starting { term };
-                } else if let Some((node_id, nonce)) = replica.map_reads.remove(&request_id).filter(|_| has_epoch) {
-                    let answer = Message::VersionAnswer { nonce, version: self.context.cluster_map.version };
-                    self.state.outbox.push((node_id, answer));
+                } else if let Some(read) = replica.map_reads.remove(&request_id).filter(|_| has_epoch) {
+                    let map = &self.context.cluster_map;
+                    let placements = read.shard_ids.iter().filter_map(|&id| Some(map.find_group(id)?.into())).collect();
+                    let answer = Message::VersionAnswer { nonce: read.nonce, version: map.version, placements };
+                    self.state.outbox.push((read.source, answer));
                 }
             }
             Event::CheckpointRequired { .. } => replica.is_checkpoint_required = true,

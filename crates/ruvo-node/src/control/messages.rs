@@ -4,7 +4,7 @@ use ruvo_controller::{Message, decode_json, encode_json};
 use ruvo_protocol::NodeId;
 
 use super::ControlView;
-use super::controller_replica::ControllerReplica;
+use super::controller_replica::{ControllerReplica, MapRead};
 use crate::peer_wire::peer_message;
 
 impl ControlView<'_> {
@@ -28,16 +28,15 @@ impl ControlView<'_> {
                     self.announce_map_version(source);
                 }
             }
-            Ok(Message::ReadMap { nonce, is_recovery, is_reboot }) => {
-                self.handle_map_read(source, nonce, is_recovery, is_reboot)
+            Ok(Message::ReadMap { nonce, is_recovery, is_reboot, shard_ids }) => {
+                self.handle_map_read(MapRead { source, nonce, shard_ids }, is_recovery, is_reboot)
             }
             Ok(Message::QueryVersion { nonce }) => {
-                control
-                    .outbox
-                    .push((source, Message::VersionAnswer { nonce, version: self.context.cluster_map.version }));
+                let (version, placements) = (self.context.cluster_map.version, Vec::new());
+                control.outbox.push((source, Message::VersionAnswer { nonce, version, placements }));
             }
-            Ok(Message::VersionAnswer { nonce, version }) => {
-                self.state.confirmations.handle_answer(source, nonce, version);
+            Ok(Message::VersionAnswer { nonce, version, placements }) => {
+                self.state.confirmations.handle_answer(source, nonce, version, placements);
                 self.state.needs_reconciliation = true;
                 if version > self.context.cluster_map.version {
                     self.announce_map_version(source);
