@@ -65,11 +65,12 @@ Two dead nodes may both be voters of the controller, and every rebooted shard ne
 
 The leader also polled every node for a newer map, and waited for any two silent nodes in different zones. That poll is the third line of defense. A move stays hidden only if a majority of the
 shard's former voters has old disks, a majority of the controller's too, and no node that answers has a later map. For a reboot it now continues after 1 s if two thirds of the nodes have answered. A simple
-majority was the first idea. But when three first nodes return with old disks beside two silent later ones, the three are such a majority. A new epoch keeps the old rule.
+majority was the first idea. But when three first nodes return with old disks beside two silent later ones, the three are such a majority. A new epoch at first kept the old rule, so any two dead nodes of 1,000 stopped a shard that had lost
+disks. It now continues without less than a quarter of the nodes. That is stricter, since emptied nodes hide a move as well as old ones.
 
 ## Measurements
 
-Six nodes with one core each ran 20,000 operations per second. These are three alternating runs on a busy machine, which explains the tails. [Later runs](log-only-voters.md#cost-and-the-default) chose the default.
+Six nodes with one core each ran 20,000 operations per second. These are three alternating runs on a busy machine, which explains the tails. [Later runs](log-only-voters.md#paused-voters) chose the default.
 
 | Replicas | 3 | 5 |
 |---|---|---|
@@ -85,4 +86,5 @@ Each case of `workloads/outages/` ran once, and no operation was lost.
 | One node is dead, and the others reboot | 0 to 14 | 12 | 18, after 3 s |
 | All lose power, and two stay dead | 0 | 10 | 10, which are those that lost at most one voter |
 
-The simulator's oracle excuses a loss from two old disks of five even if no voter was silent, which is looser than the bound.
+The simulator's oracle at first excused any two old disks of five. It now also needs a second in which a fault kept another voter from answering. Two damaged full replicas
+beside log-only voters are excused only if the third lacked a committed entry.

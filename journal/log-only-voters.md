@@ -36,13 +36,13 @@ By rule 1 the shard stops while two full replicas are down, as with three voters
 | Option | Verdict |
 |---|---|
 | Commit on any three, and compact only what two full replicas have | On paper: it commits with two full replicas down, but the log then grows without a limit, and one more lost disk strands it |
-| Send to the log-only voters only while a full replica is late | Built for sparse traffic, where they are the last followers that the leader asks. A busy shard sends them every entry |
+| Send to the log-only voters only while a full replica is late | Built: see [below](#paused-voters) |
 | Change a member's role in place | On paper: a full replica needs a snapshot anyway, and a half-converted store would need its own recovery rules |
 
 `tests/simulation/log_only_voters.rs` in `ruvo-replication` has each run above, and `random_faults_with_log_only_voters` draws the usual faults.
 No test fails without the epoch of rule 5: the shard then gets one by another rule, probably the proof of lost entries.
 
-## Cost, and the default
+## The first version
 
 These are alternating runs with the commit interval, on a busy machine. The six nodes had one core each, and the 30 shared ten.
 
@@ -57,10 +57,48 @@ These are alternating runs with the commit interval, on a busy machine. The six 
 | p99 of a delivery, ms | 37, 35 | 36, 40 | 37, 44 |
 
 On six nodes the difference is within the noise. With sparse traffic, five voters cost 19 to 33%, which misses the goal of 15%. The likely cause is the heartbeats and packets for twice as many
-followers, which a log-only voter needs too. So shards keep three voters by default. Capacity at saturation was not measured.
+followers, which a log-only voter needs too. That guess was wrong: heartbeats
+were a small part, and the second follower of each commit was most of it.
+
+## Paused voters
+
+To survive a dead voter beside an old disk, an entry must be on three voters before its commit. The three full replicas need it anyway, so they are the cheapest quorum, and the
+leader sends the log-only voters nothing. But Raft needs the start of the log on whoever acknowledges its end, and a stalled full replica must cost milliseconds.
+
+| Way to close the gap | Verdict |
+|---|---|
+| The real entries, in large batches | On paper: it saves no bytes, and a busy shard would send megabytes at the moment when a replica stalls |
+| The existing snapshot without keys | On paper: it takes a tick, a store read and a store write |
+| A jump of the log's start, in the WAL | On paper: it needs rules for the configurations and splits that it skips, and for a checkpoint behind that start |
+| **Entries without their data** | Built. Terms, configurations, splits and checkpoints work as before, and an entry costs about 10 bytes |
+
+**Safety.** The leader omits the data of an entry only if it is committed and every full member has acknowledged it. A log-only voter could already compact such an entry, so omission is a compaction that keeps
+the positions. The voter stores the last omitted index in the same WAL record, reports it as the start of its log, and passes on nothing up to it. A full replica drops such an append.
+Pausing itself only delays messages. It does change one thing beyond the bound: two old disks and a silent full replica used to be noticed by the log-only voters, and now are only if those disks are over 2 s old.
+
+**Sparse traffic.** There, a commit of three voters goes to one follower at once, and one of five to two. A node leads two shards with different followers, so that made four peers instead of two.
+
+| Twelve nodes, with 50 operations per second each | Per operation: WAL syncs | Rounds | Peer writes | WAL bytes | Operations per CPU second |
+|---|---|---|---|---|---|
+| Three voters | 3.47 to 3.51 | 10.7 | 7.6 | 7,800 | 323, 360, 323 |
+| Five full replicas | 5.42 | 16.2 | 12.3 | 13,100 | 246 |
+| Paused voters | 4.31 | 14.3 | 11.0 | 7,900 | 272 |
+| Those on nodes that get the leader's heartbeats anyway | 4.31 | 14.3 | 11.0 | 8,000 | 274 |
+| Instead, both shards of a leader have the same full followers | 3.18 | 11.1 | 7.8 | 8,000 | 295 |
+| **Instead, each shard's log-only voter is the other's first follower, and substitutes for its second one** | 3.36 to 3.41 | 11.5 | 7.9 | 10,700 | 314, 287 |
+
+Equal followers are a little cheaper. But a failed node's devices would then go to two nodes instead of four, and neither an upgraded cluster nor the planner would have that placement.
+A substitute needs only a choice of log-only voters, which costs no copy.
+
+The first rule for a slow full replica counted three late quorums in a row. A disk with random delays of up to 80 ms then delayed a third of the commits by 25 ms, so a score now counts those in close succession too.
+
+## Placement
+
+With the default on, a model of the planner showed that a member's fixed role blocks small clusters. In five nodes, every node is a member of every shard. So a dead full replica was never rebuilt, and
+nodes that joined a cluster of three would have become log-only voters for good. The planner now places full replicas as if no log-only voter existed. If the best receiver is one, the shard
+first drops both, and gets new ones once their nodes receive no replica. It needs no state for that. Growing to 240 to 300 nodes in four ways ends with 12 to 18 peers per node, against 13 to 15 with three voters.
 
 ## Next steps
 
-- Send a log-only voter fewer heartbeats, and no entries while all three full replicas are current. Only that would remove the cost with sparse traffic and the WAL's bytes.
-- `recover-shard`, `salvage` and the advice of `status` see only the full replicas. The simulator runs them with log-only voters, but no test with real processes does.
-- A node's metrics and the count of its replicas in `status` do not tell the roles apart. The planner's weight of 0.5 for a log-only voter is a guess.
+- A leader's shards share their eager followers only while each has a log-only voter on the other's first follower. After leaders are rebalanced, nothing restores that.
+- A full replica that is up to 25 ms slower than the others sets the latency of a busy shard, since the timeout follows the mean.

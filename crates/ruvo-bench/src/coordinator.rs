@@ -275,7 +275,7 @@ fn build_routes(cluster_map: Option<&ClusterMap>) -> (Vec<String>, Vec<ShardRout
     let find_index = |node_id| nodes.binary_search_by_key(node_id, |node| node.node_id).ok();
     let routes = shards.iter().map(|shard| ShardRoute {
         first_hash: shard.first_hash,
-        node_indexes: shard.replicas.iter().filter_map(find_index).collect(),
+        node_indexes: shard.replicas.iter().filter(|&&id| !shard.is_log_only(id)).filter_map(find_index).collect(),
     });
     (nodes.iter().map(|node| node.device_address.clone()).collect(), routes.collect())
 }

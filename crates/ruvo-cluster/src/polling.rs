@@ -138,11 +138,13 @@ pub(crate) fn select_leader<'a>(
     shard_id: ShardId,
     statuses: impl Iterator<Item = (NodeId, &'a RelayStatus)>,
 ) -> Option<(NodeId, ReplicaStatus)> {
-    let shards = list_replica_statuses(shard_id, statuses).collect_vec();
-    let leaders = shards.iter().filter(|(_, shard)| shard.replica.is_leader && shard.replica.is_current);
-    let &(leader_id, leader) = leaders.max_by_key(|(_, shard)| shard.replica.term)?;
+    let statuses = statuses.collect_vec();
+    let shards = list_replica_statuses(shard_id, statuses.iter().copied());
+    let leaders = shards.filter(|(_, shard)| shard.replica.is_leader && shard.replica.is_current);
+    let (leader_id, leader) = leaders.max_by_key(|(_, shard)| shard.replica.term)?;
+    let has_term = |shard: &ShardStatus| (shard.shard_id, shard.replica.term) == (shard_id, leader.replica.term);
     let confirmations =
-        shards.iter().filter(|(id, shard)| leader.voters.contains(id) && shard.replica.term == leader.replica.term);
+        statuses.iter().filter(|(id, status)| leader.voters.contains(id) && status.node.list_replicas().any(has_term));
     (confirmations.count() > leader.voters.len() / 2).then_some((leader_id, leader.replica))
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ruvo_protocol::{NodeId, ShardId};
+use ruvo_protocol::ShardId;
 
 use crate::failure_domain::{compute_replica_count, count_conflicts};
 use crate::{CONTROLLER_SHARD_ID, NodeInfo, Policy, ShardInfo};
@@ -24,10 +24,14 @@ pub fn plan_shards(nodes: &[NodeInfo], policy: &Policy) -> Vec<ShardInfo> {
         .map(|index| {
             let (round, leader_index) = (index / ring.len(), index % ring.len());
             // Alternating the direction gives the same copysets, and spreads a failed node's shards over four nodes.
-            let mut replicas = match round % 2 {
-                0 => select_replicas(&ring, leader_index, replica_count),
-                _ => select_replicas(&reversed_ring, ring.len() - 1 - leader_index, replica_count),
-            };
+            let mut directions = [(&ring, leader_index), (&reversed_ring, ring.len() - 1 - leader_index)];
+            directions.rotate_left(round % 2);
+            let mut replicas = Vec::new();
+            // The log-only voters are the followers of the leader's next shard, and share their packets and syncs.
+            for ((ring, leader_index), count) in directions.into_iter().zip([full_count, replica_count]) {
+                add_replicas(&mut replicas, ring, leader_index, count);
+            }
+            let mut replicas = Vec::from_iter(replicas.iter().map(|node| node.node_id));
             if round % 4 >= 2 {
                 replicas[1..full_count.min(ring.len())].reverse();
             }
@@ -42,7 +46,9 @@ pub fn plan_shards(nodes: &[NodeInfo], policy: &Policy) -> Vec<ShardInfo> {
 pub fn plan_controller(nodes: &[NodeInfo], policy: &Policy) -> ShardInfo {
     let ring = build_ring(nodes);
     let replica_count = compute_replica_count(policy.controller_replica_count, &ring);
-    ShardInfo::new(CONTROLLER_SHARD_ID, 0, select_replicas(&ring, 0, replica_count))
+    let mut replicas = Vec::new();
+    add_replicas(&mut replicas, &ring, 0, replica_count);
+    ShardInfo::new(CONTROLLER_SHARD_ID, 0, replicas.iter().map(|node| node.node_id).collect())
 }
 
 /// Orders `nodes` so that each region, each zone within its region, and each machine within its zone recurs at regular intervals.
@@ -69,17 +75,22 @@ fn spread_evenly<'a>(nodes: Vec<&'a NodeInfo>, get_key: fn(&'a NodeInfo) -> &'a 
     positioned_nodes.into_iter().map(|(_, node)| node).collect()
 }
 
-fn select_replicas(ring: &[&NodeInfo], leader_index: usize, replica_count: usize) -> Vec<NodeId> {
+/// Extends `replicas` to `replica_count` with the nearest nodes from `leader_index` on that share the fewest failure domains.
+fn add_replicas<'a>(
+    replicas: &mut Vec<&'a NodeInfo>,
+    ring: &[&'a NodeInfo],
+    leader_index: usize,
+    replica_count: usize,
+) {
     /// The ring repeats each failure domain at regular intervals, so a longer search rarely finds a better node.
     const MAX_CANDIDATE_COUNT: usize = 64;
     let successors = ring[leader_index..].iter().chain(&ring[..leader_index]);
     let mut candidates: Vec<&NodeInfo> = successors.copied().take(MAX_CANDIDATE_COUNT).collect();
-    let mut replicas: Vec<&NodeInfo> = Vec::new();
+    candidates.retain(|candidate| replicas.iter().all(|node| node.node_id != candidate.node_id));
     while replicas.len() < replica_count
         && let Some(index) =
             (0..candidates.len()).min_by_key(|&index| count_conflicts(candidates[index], replicas.iter().copied()))
     {
         replicas.push(candidates.remove(index));
     }
-    replicas.iter().map(|node| node.node_id).collect()
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{ClusterMapError, REPLICA_COUNT};
 
 const MAX_SHARDS_PER_NODE: usize = 256;
+const DEFAULT_SHARD_REPLICA_COUNT: usize = 5;
 
 /// From this version on, a survey may lack an answer, so that five or seven voters tolerate more than three.
 pub const VOTER_COUNT_FEATURE_VERSION: u32 = 4;
@@ -17,15 +18,15 @@ pub const VOTER_COUNT_FEATURE_VERSION: u32 = 4;
 pub struct Policy {
     /// The widest shards are split until there are this many for each active node.
     pub shards_per_node: usize,
-    /// The replicas of each shard, where the topology permits: 3 or 5. With 5, a shard serves after any reboots while one
-    /// replica is dead, at 5/3 of the disk space. Sparse traffic then costs up to a third of the operations per CPU second,
-    /// which is why the default is 3 (`journal/log-only-voters.md`).
-    #[serde(skip_serializing_if = "is_min_replica_count")]
+    /// The voters of each shard, where the topology and the feature version permit: 3 or 5. With 5, a shard serves after any
+    /// reboots while one of them is dead.
+    #[serde(skip_serializing_if = "is_default_replica_count")]
     pub shard_replica_count: usize,
-    /// Whether two of five replicas keep only the log. The shard then needs two of the other three.
+    /// Whether two of five voters keep only the log. The shard then needs two of the other three.
     ///
-    /// It is off by default, since recoveries by an operator are not tested with it. See `journal/log-only-voters.md`.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    /// Without it, a shard survives two dead nodes or two lost disks, for 5/3 of the disk space and more CPU time. Turn it off
+    /// where that is worth more. `journal/log-only-voters.md` has the measurements.
+    #[serde(skip_serializing_if = "Clone::clone")]
     pub has_log_only_voters: bool,
     /// The replicas of the controller's own Raft group: 3, 5 or 7.
     pub controller_replica_count: usize,
@@ -53,8 +54,8 @@ impl Default for Policy {
     fn default() -> Self {
         Self {
             shards_per_node: 2,
-            shard_replica_count: REPLICA_COUNT,
-            has_log_only_voters: false,
+            shard_replica_count: DEFAULT_SHARD_REPLICA_COUNT,
+            has_log_only_voters: true,
             controller_replica_count: 7,
             dead_node_timeout: Duration::from_secs(5 * 60),
             max_shard_bytes: 16 << 30,
@@ -69,9 +70,16 @@ impl Default for Policy {
 impl Policy {
     /// Returns the lowest feature version at which every node accepts these settings.
     pub fn find_min_feature_version(&self) -> u32 {
-        let is_new =
-            self.shard_replica_count != REPLICA_COUNT || self.controller_replica_count > 5 || self.prefers_near_leaders;
+        let is_new = !is_default_replica_count(&self.shard_replica_count)
+            || !self.has_log_only_voters
+            || self.controller_replica_count > 5
+            || self.prefers_near_leaders;
         if is_new { VOTER_COUNT_FEATURE_VERSION } else { 1 }
+    }
+
+    /// Returns the most voters that a shard has at `feature_version`.
+    pub(crate) fn limit_shard_replica_count(&self, feature_version: u32) -> usize {
+        if feature_version >= VOTER_COUNT_FEATURE_VERSION { self.shard_replica_count } else { REPLICA_COUNT }
     }
 
     /// Returns how many of a shard's `replica_count` replicas have its state.
@@ -88,8 +96,6 @@ impl Policy {
         check("shards_per_node", (1..=MAX_SHARDS_PER_NODE).contains(&self.shards_per_node), "1 to 256")?;
         check("controller_replica_count", [3, 5, 7].contains(&self.controller_replica_count), "3, 5 or 7")?;
         check("shard_replica_count", [3, 5].contains(&self.shard_replica_count), "3 or 5")?;
-        let has_five_replicas = self.shard_replica_count == 5;
-        check("has_log_only_voters", has_five_replicas || !self.has_log_only_voters, "false with 3 replicas")?;
         check("dead_node_timeout", self.dead_node_timeout >= Duration::from_secs(1), "at least 1s")?;
         check("max_shard_bytes", self.max_shard_bytes >= 1 << 20, "at least 1048576")?;
         check("hot_shard_load", self.hot_shard_load >= 1, "at least 1")?;
@@ -99,6 +105,6 @@ impl Policy {
 
 // Earlier releases refuse these keys, so their defaults are omitted.
 
-fn is_min_replica_count(count: &usize) -> bool {
-    *count == REPLICA_COUNT
+fn is_default_replica_count(count: &usize) -> bool {
+    *count == DEFAULT_SHARD_REPLICA_COUNT
 }

@@ -101,6 +101,9 @@ pub struct ShardStatus {
     pub replica: ReplicaStatus,
     /// The voters that it knows, in order of preference for leadership.
     pub voters: Vec<NodeId>,
+    /// How many of those keep only the log.
+    #[serde(default)]
+    pub log_only_voter_count: usize,
     /// The hashes of the accounts that it serves. The controller has none.
     #[serde(default)]
     pub range: Option<HashRange>,

@@ -40,7 +40,7 @@ const FAULTS: [Fault; 12] = [
 pub enum Scope {
     Machine,
     Zone,
-    /// Two replicas of one shard.
+    /// Two full replicas of one shard.
     Majority,
     /// All nodes become equally slow.
     Cluster,
@@ -115,7 +115,7 @@ impl Outage {
             Scope::Machine => vec![node.node_id],
             Scope::Zone => map.nodes.iter().filter(|it| it.zone == node.zone).map(|it| it.node_id).collect(),
             Scope::Majority => {
-                let mut node_ids = map.find_shard(random.draw_nonzero()).replicas.clone();
+                let mut node_ids = Vec::from_iter(map.find_shard(random.draw_nonzero()).list_full_nodes());
                 node_ids.remove(random.draw_index(node_ids.len()));
                 node_ids
             }

@@ -75,6 +75,7 @@ impl Operator {
             OperatorTask::ChangeCluster => self.change_cluster(cluster, scheduler),
             OperatorTask::CheckStatus => {
                 scheduler.schedule_after(RETRY_INTERVAL, OperatorTask::CheckStatus);
+                cluster.record_silences(RETRY_INTERVAL);
                 cluster.update_risks(scheduler.now);
                 self.recovery.check_status(cluster, scheduler)?;
             }
@@ -146,7 +147,7 @@ impl Operator {
                 .then_some(Command::RaiseFeatureVersion { feature_version: FEATURE_VERSION }),
             Change::ResizeShards => {
                 let shard_replica_count = if map.policy.shard_replica_count == 3 { 5 } else { 3 };
-                let has_log_only_voters = shard_replica_count == 5 && random.draw_bool(0.5);
+                let has_log_only_voters = random.draw_bool(0.75);
                 Some(Command::SetPolicy {
                     policy: Policy { shard_replica_count, has_log_only_voters, ..map.policy.clone() },
                 })

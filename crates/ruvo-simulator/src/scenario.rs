@@ -218,11 +218,11 @@ impl Scenario {
             shards_per_node,
             is_balancing_enabled: has_changes && random.draw_bool(if replaces_nodes { 0.5 } else { 1.0 }),
             max_shard_bytes: SMALL_SHARD_BYTES,
-            shard_replica_count: random.choose(&[3, 5]),
+            shard_replica_count: random.choose(&[3, 5, 5]),
             controller_replica_count: random.choose(&[3, 7]),
             ..Policy::default()
         };
-        policy.has_log_only_voters = policy.shard_replica_count == 5 && random.draw_bool(0.5);
+        policy.has_log_only_voters = random.draw_bool(0.75);
         if has_changes && random.draw_bool(0.5) {
             policy.dead_node_timeout = random.draw_millis(1_000..=3_000);
         }
@@ -367,14 +367,11 @@ impl Scenario {
 
 /// Makes `map` the first one of an earlier release, whose groups all have three replicas.
 pub fn lower_feature_version(map: &mut ClusterMap, feature_version: u32) {
-    let policy = Policy {
-        shard_replica_count: 3,
-        has_log_only_voters: false,
-        controller_replica_count: 3,
-        ..map.policy.clone()
-    };
+    let policy = Policy { shard_replica_count: 3, controller_replica_count: 3, ..map.policy.clone() };
     let first_map = ClusterMap::new(map.cluster_id, map.retention, map.token_public_key, map.nodes.clone(), policy);
-    *map = ClusterMap { feature_version, ..first_map };
+    let Policy { shard_replica_count, has_log_only_voters, .. } = Policy::default();
+    let policy = Policy { shard_replica_count, has_log_only_voters, ..first_map.policy.clone() };
+    *map = ClusterMap { feature_version, policy, ..first_map };
 }
 
 pub fn build_node_info(index: u32) -> NodeInfo {

@@ -58,14 +58,15 @@ pub fn list_unavailable_ranges(cluster_map: &ClusterMap, node_indexes: &[usize])
 
 fn loses_majority(cluster_map: &ClusterMap, group: &ShardInfo, node_indexes: &[usize]) -> bool {
     let nodes = node_indexes.iter().filter_map(|&index| cluster_map.nodes.get(index));
-    2 * nodes.filter(|node| group.replicas.contains(&node.node_id)).count() >= group.replicas.len()
+    !group.can_commit(&group.replicas, |node_id| nodes.clone().all(|node| node.node_id != node_id))
 }
 
-/// Returns a majority of one shard's voters in a local cluster, whose failure stops the fewest shards and if possible
+/// Returns a majority of one shard's full replicas in a local cluster, whose failure stops the fewest shards and if possible
 /// not the controller.
 fn select_majority(cluster_map: &ClusterMap) -> Vec<usize> {
     let list_majorities = |shard: &ShardInfo| {
-        shard.replicas.iter().map(|id| id.0 as usize).sorted().combinations(shard.replicas.len().div_ceil(2))
+        let (full_ids, _) = shard.partition_voters(&shard.replicas);
+        full_ids.iter().map(|id| id.0 as usize).sorted().combinations(full_ids.len().div_ceil(2))
     };
     let rank_nodes = |nodes: &Vec<usize>| {
         (loses_majority(cluster_map, &cluster_map.controller, nodes), list_unavailable_ranges(cluster_map, nodes).len())

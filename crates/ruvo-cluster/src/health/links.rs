@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use itertools::Itertools;
+use ruvo_controller::ShardInfo;
 use ruvo_protocol::{NodeId, ShardId};
 
 use super::{ClusterSurvey, Problem, group_problems};
@@ -11,10 +12,10 @@ use super::{ClusterSurvey, Problem, group_problems};
 type Link = (NodeId, NodeId);
 
 /// The replicas of a group that run during a restart.
-struct RemainingVoters {
-    shard_id: ShardId,
+struct RemainingVoters<'a> {
+    group: &'a ShardInfo,
+    voters: &'a [NodeId],
     node_ids: Vec<NodeId>,
-    majority_count: usize,
 }
 
 impl ClusterSurvey {
@@ -22,7 +23,7 @@ impl ClusterSurvey {
     pub(crate) fn list_idle_links(&self, stopped_ids: &BTreeSet<NodeId>) -> BTreeSet<Link> {
         // A new leader lists every follower as responsive for a second, so the follower must know that leader too.
         let leads = |node_id, peer_id| {
-            let mut peer_shards = self.find_status(peer_id).into_iter().flat_map(|status| &status.node.shards);
+            let mut peer_shards = self.find_status(peer_id).into_iter().flat_map(|status| status.node.list_replicas());
             self.find_status(node_id).is_some_and(|status| status.node.responsive_followers.contains(&peer_id))
                 && peer_shards.any(|shard| shard.replica.leader == Some(node_id))
         };
@@ -41,12 +42,15 @@ impl ClusterSurvey {
         failed_links: &BTreeSet<Link>,
     ) -> Vec<Problem<ShardId>> {
         let is_down = |node, peer| failed_links.contains(&(node, peer)) && failed_links.contains(&(peer, node));
-        let describe_blocker = |RemainingVoters { shard_id, node_ids, majority_count }| {
-            let count_reachable = |node| node_ids.iter().filter(|&&peer| !is_down(node, peer)).count();
-            node_ids.iter().all(|&node| count_reachable(node) < majority_count).then(|| {
+        let describe_blocker = |RemainingVoters { group, voters, node_ids }| {
+            let can_lead = |node| {
+                !group.is_log_only(node)
+                    && group.can_commit(voters, |peer| node_ids.contains(&peer) && !is_down(node, peer))
+            };
+            node_ids.iter().all(|&node| !can_lead(node)).then(|| {
                 let node_ids = node_ids.iter().sorted().join(", ");
                 (
-                    shard_id,
+                    group.shard_id,
                     format!("nodes {node_ids} cannot reach each other; check the network between their peer ports"),
                 )
             })
@@ -55,7 +59,7 @@ impl ClusterSurvey {
     }
 
     /// Omits the sets that lack a majority whatever their links. During a move, either set of voters may have to form a majority.
-    fn list_remaining_voters(&self, stopped_ids: &BTreeSet<NodeId>) -> Vec<RemainingVoters> {
+    fn list_remaining_voters(&self, stopped_ids: &BTreeSet<NodeId>) -> Vec<RemainingVoters<'_>> {
         let groups = self.list_existing_shards().chain([&self.cluster_map.controller]);
         let voter_sets =
             groups.flat_map(|it| [&it.replicas].into_iter().chain(&it.target).map(move |voters| (it, voters)));
@@ -64,12 +68,8 @@ impl ClusterSurvey {
             let unavailable_ids = self.list_unavailable_replicas(group);
             let node_ids =
                 voters.iter().copied().filter(|id| !stopped_ids.contains(id) && !unavailable_ids.contains(id));
-            RemainingVoters {
-                shard_id: group.shard_id,
-                node_ids: node_ids.collect(),
-                majority_count: voters.len() / 2 + 1,
-            }
+            RemainingVoters { group, voters, node_ids: node_ids.collect() }
         });
-        remaining_sets.filter(|it| it.node_ids.len() >= it.majority_count).collect()
+        remaining_sets.filter(|it| it.group.can_commit(it.voters, |id| it.node_ids.contains(&id))).collect()
     }
 }

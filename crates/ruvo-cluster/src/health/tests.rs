@@ -18,11 +18,9 @@ fn build_survey(node_count: u32) -> ClusterSurvey {
     for shard in cluster_map.list_groups() {
         let range = (shard.shard_id != CONTROLLER_SHARD_ID).then(|| cluster_map.find_range(shard.first_hash));
         for node_id in &shard.replicas {
-            statuses.get_mut(node_id).unwrap().node.shards.push(ShardStatus {
-                range,
-                state_range: range,
-                ..build_shard_status(shard, *node_id)
-            });
+            let NodeStatus { shards, log_only_shards, .. } = &mut statuses.get_mut(node_id).unwrap().node;
+            let replicas = if shard.is_log_only(*node_id) { log_only_shards } else { shards };
+            replicas.push(ShardStatus { range, state_range: range, ..build_shard_status(shard, *node_id) });
         }
     }
     ClusterSurvey {
@@ -111,6 +109,7 @@ fn build_shard_status(shard: &ShardInfo, node_id: NodeId) -> ShardStatus {
         state_range: None,
         configuration_version: 0,
         is_unlisted: false,
+        log_only_voter_count: 0,
         is_withdrawn: false,
         is_splitting: false,
         epoch: 0,
@@ -452,7 +451,7 @@ fn node_that_the_running_controller_does_not_answer_degrades_the_cluster() {
 fn advice_to_discard_a_history_names_the_shards_without_another_copy() {
     let description = describe_conflicts(&[3, 4, 5], |_| {});
     let cluster_map = build_survey(6).cluster_map;
-    let shards = cluster_map.shards.iter().filter(|shard| shard.replicas.iter().all(|node_id| node_id.0 < 3));
+    let shards = cluster_map.shards.iter().filter(|shard| shard.list_full_nodes().all(|node_id| node_id.0 < 3));
     let expected_text = format!("only copies of shards {}:", shards.map(|shard| shard.shard_id).join(" "));
     assert!(description.contains("discard-history 0 1 2`") && description.contains(&expected_text), "{description}");
     assert!(!describe_conflicts(&[5], |_| {}).contains("only copies"));

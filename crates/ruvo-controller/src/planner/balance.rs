@@ -110,21 +110,23 @@ fn select_move(layout: &mut Layout, receiver: usize, sources: &[usize], mean_wei
         for group_index in layout.nodes[source].group_indexes.clone() {
             let group = &layout.groups[group_index];
             if group.weight == 0.0
-                || difference <= MIN_DIFFERENCE_FACTOR * group.compute_replica_weight(group.is_log_only(source))
-                || group.members.contains(&receiver)
-                || !layout.nodes[receiver].has_space_for(group, group.is_log_only(source))
+                || difference <= MIN_DIFFERENCE_FACTOR * group.weight
+                || group.is_log_only(source)
+                || group.get_full_members().contains(&receiver)
+                || !layout.nodes[receiver].has_space_for(group)
                 || !layout.is_healthy(group_index)
             {
                 continue;
             }
-            let other_members = group.list_other_members(source);
+            let other_members = group.list_separated_members(&group.list_other_members(source), false);
+            let is_member = group.is_log_only(receiver);
             if layout.count_conflicts_as(receiver, group, source) > layout.count_conflicts_as(source, group, source) {
                 continue;
             }
             let (new_peer_count, exceeds_peer_limit) =
                 layout.evaluate_without(group_index, |layout| layout.count_new_peers(receiver, &other_members));
             let is_urgent = layout.nodes[source].weight > URGENT_WEIGHT_RATIO * layout.nodes[receiver].weight;
-            let candidate = (exceeds_peer_limit, new_peer_count, source_rank, group_index, source);
+            let candidate = (exceeds_peer_limit, is_member, new_peer_count, source_rank, group_index, source);
             if (is_urgent || !exceeds_peer_limit) && best_move.is_none_or(|best| candidate < best) {
                 best_move = Some(candidate);
             }

@@ -7,7 +7,7 @@ use ruvo_protocol::{NodeId, ShardId};
 use super::distance::Distances;
 use crate::failure_domain::{Conflicts, compute_replica_count, count_conflicts};
 use crate::liveness::Liveness;
-use crate::{CONTROLLER_SHARD_ID, ClusterMap, MapDelta, NodeInfo, NodeState, ShardInfo, ShardReport};
+use crate::{CONTROLLER_SHARD_ID, ClusterMap, FailureDomain, MapDelta, NodeInfo, NodeState, ShardInfo, ShardReport};
 
 /// Moves avoid giving a node more replication peers than this many disjoint copysets have. Each peer costs heartbeats and
 /// makes batches smaller, and each further copyset makes it likelier that several failures at once stop some shard.
@@ -18,15 +18,13 @@ const MAX_INCOMING_COUNT: usize = 2;
 const NODES_PER_MOVE: usize = 8;
 const MIN_MOVE_COUNT: usize = 4;
 /// Bounds the time that one plan takes from its node's other work.
-const MAX_PLANNED_COUNT: usize = 64;
+pub const MAX_PLANNED_COUNT: usize = 64;
 /// Below this many events per second in the average shard, load is noise, and only the ranges count.
 const MIN_MEAN_LOAD: f64 = 100.0;
 /// Load counts only once it is known for this share of the hash space.
 const MIN_KNOWN_SHARE: f64 = 0.75;
 /// A replica needs this many times its stored size, for compactions and for the error of the estimates.
 const SPACE_FACTOR: u64 = 2;
-/// The work of a log-only voter, as a fraction of a full replica's.
-const LOG_ONLY_WEIGHT_FACTOR: f64 = 0.5;
 
 pub struct Layout<'a> {
     pub map: &'a ClusterMap,
@@ -51,12 +49,13 @@ pub struct NodeLoad<'a> {
     pub is_disk_low: bool,
     /// The disk space for further replicas, without what the incoming ones need. A leaving replica counts once it is deleted.
     spare_bytes: u64,
-    /// The sum of the weights of its replicas, and of those that it leads.
+    /// The sum of the weights of its full replicas, and of those that it leads.
     pub weight: f64,
     pub leader_weight: f64,
     pub group_indexes: Vec<usize>,
-    /// The number of groups that it shares with each other node, by node index.
+    /// The number of groups of which both it and each other node have a full replica, by node index.
     peers: BTreeMap<usize, usize>,
+    /// The full replicas that it is receiving.
     incoming_count: usize,
 }
 
@@ -102,7 +101,7 @@ impl<'a> Layout<'a> {
         // A dead node counts, so that an outage deletes no replica.
         let lasting_nodes = Vec::from_iter(map.nodes.iter().filter(|node| node.state == NodeState::Active));
         let [shard_replica_count, controller_replica_count] =
-            [map.policy.shard_replica_count, map.policy.controller_replica_count]
+            [map.policy.limit_shard_replica_count(map.feature_version), map.policy.controller_replica_count]
                 .map(|max_count| compute_replica_count(max_count, &lasting_nodes));
         let build_group = |info: &'a ShardInfo| {
             let range = map.find_group_range(info);
@@ -141,7 +140,7 @@ impl<'a> Layout<'a> {
             distances: Distances::new(map, liveness),
             delta: MapDelta::start(map),
             move_count: 0,
-            max_peer_count: MAX_COPYSET_COUNT * (shard_replica_count - 1),
+            max_peer_count: MAX_COPYSET_COUNT * (map.policy.count_full_replicas(shard_replica_count) - 1),
         };
         layout.weigh_groups();
         layout.estimate_group_sizes();
@@ -151,8 +150,8 @@ impl<'a> Layout<'a> {
             // A move without a quorum makes no progress, and must not keep others from starting.
             if info.target.is_some() && layout.has_quorum(group_index) {
                 layout.move_count += 1;
-                for node_id in info.list_nodes().skip(info.replicas.len()) {
-                    let required_bytes = layout.groups[group_index].count_required_bytes(info.is_log_only(node_id));
+                for node_id in info.list_nodes().skip(info.replicas.len()).filter(|&id| !info.is_log_only(id)) {
+                    let required_bytes = layout.groups[group_index].required_bytes;
                     layout.nodes[find_node_index(map, node_id)].add_incoming_replica(required_bytes);
                 }
             }
@@ -207,9 +206,34 @@ impl<'a> Layout<'a> {
         (count_new(node_index), all_members().any(|index| count_new(index) > 0 && exceeds_limit(index)))
     }
 
-    /// Plans that `receiver` takes the position and the role of `source`.
+    /// Whether `members` survive the loss of each kind of failure domain that the group's present ones do.
+    pub fn keeps_loss_tolerance(&self, group_index: usize, members: &[usize]) -> bool {
+        let tolerates_loss = |domain: FailureDomain, members: &[usize]| {
+            domain.is_loss_tolerable(members.len(), &Vec::from_iter(members.iter().map(|&it| self.nodes[it].info)))
+        };
+        let is_kept = |domain| {
+            tolerates_loss(domain, members) || !tolerates_loss(domain, self.groups[group_index].get_full_members())
+        };
+        FailureDomain::ALL.into_iter().all(is_kept)
+    }
+
+    /// Plans that the group keeps only its full replicas.
+    pub fn remove_log_only_members(&mut self, group_index: usize) {
+        let group = &self.groups[group_index];
+        if !group.log_only_members.is_empty() {
+            self.set_members(group_index, group.get_full_members().to_vec(), &[]);
+        }
+    }
+
+    /// Plans that `receiver` takes the position and the role of `source`. If it is a log-only member, it only leaves, and a
+    /// later plan chooses again.
     pub fn replace_member(&mut self, group_index: usize, source: usize, receiver: usize) {
         let group = &self.groups[group_index];
+        if group.is_log_only(receiver) {
+            self.move_count += 1;
+            self.nodes[receiver].incoming_count += 1;
+            return self.remove_log_only_members(group_index);
+        }
         let log_only_receiver = group.is_log_only(source).then_some(receiver);
         self.set_members(group_index, group.replace_member(source, receiver), log_only_receiver.as_slice());
     }
@@ -226,8 +250,8 @@ impl<'a> Layout<'a> {
         members.sort_by_key(is_log_only);
         group.log_only_members = members.iter().copied().filter(is_log_only).collect();
         let joining_nodes = || members.iter().filter(|index| !group.members.contains(index));
-        for index in joining_nodes() {
-            self.nodes[*index].add_incoming_replica(group.count_required_bytes(is_log_only(index)));
+        for index in joining_nodes().filter(|index| !is_log_only(index)) {
+            self.nodes[*index].add_incoming_replica(group.required_bytes);
         }
         self.move_count += joining_nodes().count();
         let desired: Vec<NodeId> = members.iter().map(|&index| self.nodes[index].info.node_id).collect();
@@ -276,10 +300,11 @@ impl<'a> Layout<'a> {
     fn add_to_nodes(&mut self, group_index: usize) {
         let group @ Group { members, weight, .. } = &self.groups[group_index];
         self.nodes[members[0]].leader_weight += weight;
+        members.iter().for_each(|&member| self.nodes[member].group_indexes.push(group_index));
+        let members = group.get_full_members();
         for &member in members {
             let node = &mut self.nodes[member];
-            node.weight += group.compute_replica_weight(group.is_log_only(member));
-            node.group_indexes.push(group_index);
+            node.weight += weight;
             members.iter().filter(|&&peer| peer != member).for_each(|&peer| *node.peers.entry(peer).or_default() += 1);
         }
     }
@@ -287,10 +312,11 @@ impl<'a> Layout<'a> {
     fn remove_from_nodes(&mut self, group_index: usize) {
         let group @ Group { members, weight, .. } = &self.groups[group_index];
         self.nodes[members[0]].leader_weight -= weight;
+        members.iter().for_each(|&member| self.nodes[member].group_indexes.retain(|&index| index != group_index));
+        let members = group.get_full_members();
         for &member in members {
             let node = &mut self.nodes[member];
-            node.weight -= group.compute_replica_weight(group.is_log_only(member));
-            node.group_indexes.retain(|&index| index != group_index);
+            node.weight -= weight;
             node.peers.retain(|peer, shared_count| {
                 *shared_count -= usize::from(members.contains(peer));
                 *shared_count > 0
@@ -309,8 +335,16 @@ impl NodeLoad<'_> {
         self.accepts_replicas() && self.incoming_count < MAX_INCOMING_COUNT
     }
 
-    pub fn has_space_for(&self, group: &Group, is_log_only: bool) -> bool {
-        group.count_required_bytes(is_log_only) <= self.spare_bytes
+    pub fn is_receiving(&self) -> bool {
+        self.incoming_count > 0
+    }
+
+    pub fn has_peer(&self, node_index: usize) -> bool {
+        self.peers.contains_key(&node_index)
+    }
+
+    pub fn has_space_for(&self, group: &Group) -> bool {
+        group.required_bytes <= self.spare_bytes
     }
 
     /// Returns the fraction of its spare disk space that a replica of `group` would take.
@@ -336,14 +370,6 @@ impl Group<'_> {
     /// Whether `node_id` may join in that role. A node that may still be a member would keep its earlier one.
     pub fn permits_role(&self, node_id: NodeId, is_log_only: bool) -> bool {
         !self.info.has_node(node_id) || self.info.is_log_only(node_id) == is_log_only
-    }
-
-    pub fn compute_replica_weight(&self, is_log_only: bool) -> f64 {
-        if is_log_only { self.weight * LOG_ONLY_WEIGHT_FACTOR } else { self.weight }
-    }
-
-    fn count_required_bytes(&self, is_log_only: bool) -> u64 {
-        if is_log_only { 0 } else { self.required_bytes }
     }
 
     /// Lists those of `members` whose failure domains a replica avoids. The full ones need a majority of their own.

@@ -3,6 +3,7 @@
 mod balance;
 mod distance;
 mod layout;
+mod log_only;
 mod repair;
 mod split;
 
@@ -19,14 +20,19 @@ pub fn plan_changes(map: &ClusterMap, liveness: &Liveness, reports: &BTreeMap<Sh
     let mut layout = Layout::new(map, liveness, reports);
     repair::replace_unwanted_replicas(&mut layout);
     repair::replace_evicted_replicas(&mut layout);
+    let mut is_splitting = false;
     if map.policy.is_balancing_enabled {
         repair::separate_replicas(&mut layout);
         // Splitting first keeps the moves small.
-        if !split::split_shards(&mut layout) {
+        is_splitting = split::split_shards(&mut layout);
+        if !is_splitting {
             balance::balance_replicas(&mut layout);
         }
         distance::move_distant_leaders(&mut layout);
         balance::balance_leaders(&mut layout);
+    }
+    if !is_splitting {
+        log_only::add_log_only_voters(&mut layout);
     }
     layout.delta
 }

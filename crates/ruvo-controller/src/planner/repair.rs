@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::layout::{Group, Layout, NodeLoad, find_node_index};
+use super::log_only::select_log_only_receiver;
+use crate::NodeState;
 use crate::failure_domain::Conflicts;
-use crate::{FailureDomain, NodeState};
 
 /// If more than one in this many nodes is dead, the likely cause is a partition or the outage of a zone. Rebuilding so
 /// much loads the rest, so it waits until the outage is lasting, or the operator drains those nodes.
@@ -37,7 +38,8 @@ pub fn replace_unwanted_replicas(layout: &mut Layout) {
             }
         };
         let unwanted_members = group.members.iter().copied().filter(is_unwanted);
-        match unwanted_members.min_by_key(|&member| (!is_joining(member), !layout.nodes[member].info.is_dead)) {
+        let rank_member = |&it: &usize| (!is_joining(it), group.is_log_only(it), !layout.nodes[it].info.is_dead);
+        match unwanted_members.min_by_key(rank_member) {
             Some(member) if is_joining(member) => cancel_move(layout, group_index, member),
             _ if group.info.target.is_none() && find_surplus_role(group, &group.members).is_some() => {
                 shrink_group(layout, group_index);
@@ -45,9 +47,11 @@ pub fn replace_unwanted_replicas(layout: &mut Layout) {
             Some(member) if group.info.target.is_none() || layout.nodes[member].info.is_dead => {
                 if let Some(receiver) = select_replacement(layout, group_index, member) {
                     layout.replace_member(group_index, member, receiver);
+                } else if layout.can_move() && layout.groups[group_index].is_log_only(member) {
+                    layout.remove_log_only_members(group_index);
                 }
             }
-            None if group.info.target.is_none() && group.members.len() < group.replica_count => {
+            None if group.info.target.is_none() && group.get_full_members().len() < group.full_replica_count => {
                 grow_group(layout, group_index);
             }
             _ => {}
@@ -68,7 +72,8 @@ pub fn replace_evicted_replicas(layout: &mut Layout) {
         let evicted_members = group.members.iter().copied().filter(|&member| {
             layout.nodes[member].is_evicted && (layout.nodes[member].is_disk_low || replaces_slow_nodes)
         });
-        let Some(member) = evicted_members.max_by_key(|&member| layout.nodes[member].is_disk_low) else { continue };
+        let rank_member = |&member: &usize| (!group.is_log_only(member), layout.nodes[member].is_disk_low);
+        let Some(member) = evicted_members.max_by_key(rank_member) else { continue };
         if group.info.target.is_none()
             && group.info.cancelled_nodes.is_empty()
             && !group.awaits_split
@@ -150,71 +155,60 @@ fn shrink_group(layout: &mut Layout, group_index: usize) {
     layout.set_members(group_index, members, &[]);
 }
 
-/// Adds all missing members at once, unless the group would then tolerate fewer losses. Four replicas in three zones do.
+/// Adds all missing full replicas at once, unless the group would then tolerate fewer losses. Four replicas in three zones do.
 fn grow_group(layout: &mut Layout, group_index: usize) {
     let group = &layout.groups[group_index];
-    let (mut members, mut log_only_receivers) = (group.members.clone(), Vec::new());
-    let missing_full_count = group.full_replica_count - group.get_full_members().len();
-    for added_count in 0..group.replica_count - members.len() {
-        let is_log_only = added_count >= missing_full_count;
-        let Some(receiver) = select_receiver(layout, group_index, &members, is_log_only) else { return };
+    let (mut members, replica_count) = (group.get_full_members().to_vec(), group.full_replica_count);
+    while members.len() < replica_count {
+        let Some(receiver) = select_receiver(layout, group_index, &members) else { return };
+        if layout.groups[group_index].is_log_only(receiver) {
+            return layout.remove_log_only_members(group_index);
+        }
         members.push(receiver);
-        log_only_receivers.extend(is_log_only.then_some(receiver));
     }
-    let tolerates_loss = |domain: FailureDomain, members: &[usize]| {
-        domain.is_loss_tolerable(members.len(), &Vec::from_iter(members.iter().map(|&it| layout.nodes[it].info)))
-    };
-    let is_kept =
-        |domain| tolerates_loss(domain, &members) || !tolerates_loss(domain, &layout.groups[group_index].members);
-    if FailureDomain::ALL.into_iter().all(is_kept) {
-        layout.set_members(group_index, members, &log_only_receivers);
+    if layout.keeps_loss_tolerance(group_index, &members) {
+        layout.set_members(group_index, members, &[]);
     }
 }
 
 fn select_replacement(layout: &mut Layout, group_index: usize, member: usize) -> Option<usize> {
     let group = &layout.groups[group_index];
-    select_receiver(layout, group_index, &group.list_other_members(member), group.is_log_only(member))
+    let other_members = group.list_separated_members(&group.list_other_members(member), group.is_log_only(member));
+    match group.is_log_only(member) {
+        true => layout.can_move().then(|| select_log_only_receiver(layout, group_index, &other_members))?,
+        false => select_receiver(layout, group_index, &other_members),
+    }
 }
 
-/// Returns the best node with space to join `other_members`: the safest, then a fit one, then one within the peer limit,
-/// then the least loaded. A lack of spare disk space raises a node's load by up to a factor of 2.
+/// Returns the best node with space to join the full replicas `other_members`: the safest, then a fit one, then one that is
+/// not log-only in the group, then one within the peer limit, then the least loaded. A lack of spare disk space raises a node's
+/// load by up to a factor of 2.
 ///
-/// Returns `None` while all of the safest nodes are busy, since a move to another one would have to be repeated.
-fn select_receiver(
-    layout: &mut Layout,
-    group_index: usize,
-    other_members: &[usize],
-    is_log_only: bool,
-) -> Option<usize> {
+/// Returns `None` while all of the safest nodes are busy or are leaving the group, since a move to another one would have to be repeated.
+fn select_receiver(layout: &mut Layout, group_index: usize, other_members: &[usize]) -> Option<usize> {
     if !layout.can_move() {
         return None;
     }
     layout.evaluate_without(group_index, |layout| {
         let group = &layout.groups[group_index];
-        let separated_members = group.list_separated_members(other_members, is_log_only);
+        let has_other_role = |index: usize| !group.permits_role(layout.nodes[index].info.node_id, false);
         let rank_node = |index: usize| {
             let node = &layout.nodes[index];
             let (new_peer_count, exceeds_peer_limit) = layout.count_new_peers(index, other_members);
             let weight = node.weight + (1.0 + new_peer_count as f64 * NEW_PEER_COST) * group.weight;
             let cost = weight * (1.0 + node.compute_space_share(group));
-            (
-                (
-                    layout.count_conflicts(index, &separated_members),
-                    !node.is_fit,
-                    !node.can_receive_now(),
-                    exceeds_peer_limit,
-                ),
-                cost,
-                index,
-            )
+            let conflicts = layout.count_conflicts(index, other_members);
+            ((conflicts, !node.is_fit, has_other_role(index), !node.can_receive_now(), exceeds_peer_limit), cost, index)
         };
         let candidates = (0..layout.nodes.len())
-            .filter(|index| layout.nodes[*index].accepts_replicas() && !group.members.contains(index))
-            .filter(|index| layout.nodes[*index].has_space_for(group, is_log_only) && !other_members.contains(index))
-            .filter(|index| group.permits_role(layout.nodes[*index].info.node_id, is_log_only));
+            .filter(|index| layout.nodes[*index].accepts_replicas() && !group.get_full_members().contains(index))
+            .filter(|index| layout.nodes[*index].has_space_for(group) && !other_members.contains(index));
         let best =
             candidates.map(rank_node).min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
-        best.map(|(_, _, index)| index).filter(|&index| layout.nodes[index].can_receive_now())
+        let is_ready = |&index: &usize| {
+            layout.nodes[index].can_receive_now() && (!has_other_role(index) || group.is_log_only(index))
+        };
+        best.map(|(_, _, index)| index).filter(is_ready)
     })
 }
 

@@ -3,7 +3,7 @@ use super::*;
 const SHARD_BYTES: u64 = 1 << 30;
 
 impl Model {
-    /// Returns 12 nodes in 3 zones, each with 6 replicas and disk space for `capacity_shard_count`.
+    /// Returns 12 nodes in 3 zones, each with 6 full replicas and disk space for `capacity_shard_count`.
     fn with_disks(capacity_shard_count: u64) -> Self {
         let mut model = Self::new(build_map(12, 3, 1));
         model.stored_bytes = 24 * SHARD_BYTES;
@@ -17,7 +17,7 @@ impl Model {
     }
 
     fn count_shards(&self, index: u32) -> usize {
-        self.map.shards.iter().filter(|shard| shard.replicas.contains(&NodeId(index))).count()
+        self.map.shards.iter().filter(|shard| shard.replicas[..REPLICA_COUNT].contains(&NodeId(index))).count()
     }
 
     fn count_rounds_until(&mut self, is_done: impl Fn(&Self) -> bool) -> usize {

@@ -117,8 +117,9 @@ impl Model {
             }
             let has_moved = group.target.is_some()
                 && group.get_desired_replicas().iter().all(|id| is_running(id) || group.replicas.contains(id));
-            self.moved_replica_count += usize::from(has_moved);
-            self.moved_shards.extend(has_moved.then_some(group.shard_id));
+            let has_moved_state = has_moved && group.list_full_nodes().any(|id| !group.replicas.contains(&id));
+            self.moved_replica_count += usize::from(has_moved_state);
+            self.moved_shards.extend(has_moved_state.then_some(group.shard_id));
             let mut range = self.map.find_group_range(group);
             if is_split_postponed {
                 range.last = self.map.find_range(range.last + 1).last;
@@ -150,11 +151,9 @@ impl Model {
     }
 
     fn build_node_report(&self, node_id: NodeId) -> NodeReport {
-        let shards = self
-            .map
-            .shards
-            .iter()
-            .filter(|shard| shard.replicas.contains(&node_id) || shard.get_desired_replicas().contains(&node_id));
+        let shards = self.map.shards.iter().filter(|shard| !shard.is_log_only(node_id));
+        let shards =
+            shards.filter(|shard| shard.replicas.contains(&node_id) || shard.get_desired_replicas().contains(&node_id));
         let count_used_bytes = || shards.clone().map(|shard| self.compute_stored_bytes(shard)).sum::<u64>();
         let capacity = self.disk_capacities.get(&node_id);
         NodeReport {

@@ -35,24 +35,27 @@ impl Model {
     }
 
     fn find_max_peer_count(&self) -> usize {
-        let pairs = self.map.list_groups().flat_map(|group| group.replicas.iter().permutations(2));
+        let pairs = self.map.list_groups().flat_map(|group| group.list_full_nodes().permutations(2));
         BTreeSet::from_iter(pairs).into_iter().map(|pair| pair[0]).counts().into_values().max().unwrap()
     }
 
     pub(super) fn assert_separated(&self, zone_count: usize) {
-        for group in self.map.list_groups() {
-            let nodes = || group.replicas.iter().map(|&node_id| self.map.find_node(node_id).unwrap());
-            assert!(group.is_settled() && nodes().all(NodeInfo::is_active), "{group:?}");
-            let used_zone_count = nodes().map(|node| &node.zone).unique().count();
-            if group.replicas.len() == REPLICA_COUNT {
-                assert_eq!(used_zone_count, zone_count, "{group:?}");
-                assert!(nodes().map(NodeInfo::get_machine).all_unique(), "{group:?}");
-            } else {
-                let active_nodes = self.map.nodes.iter().filter(|node| node.is_active()).collect_vec();
-                for domain in FailureDomain::ALL {
-                    let is_tolerated = domain.is_loss_tolerable(group.replicas.len(), &nodes().collect_vec());
-                    assert_eq!(is_tolerated, domain.is_loss_tolerable(REPLICA_COUNT, &active_nodes), "{group:?}");
-                }
+        self.map.list_groups().for_each(|group| self.assert_group_separated(group, zone_count));
+    }
+
+    pub(super) fn assert_group_separated(&self, group: &ShardInfo, zone_count: usize) {
+        let nodes = || group.replicas.iter().map(|&node_id| self.map.find_node(node_id).unwrap());
+        assert!(group.is_settled() && nodes().all(NodeInfo::is_active), "{group:?}");
+        let full_nodes = || nodes().filter(|node| !group.is_log_only(node.node_id));
+        if group.list_full_nodes().count() == REPLICA_COUNT {
+            assert_eq!(full_nodes().map(|node| &node.zone).unique().count(), zone_count, "{group:?}");
+            assert!(full_nodes().map(NodeInfo::get_machine).all_unique(), "{group:?}");
+        }
+        if group.replicas.len() > REPLICA_COUNT {
+            let active_nodes = self.map.nodes.iter().filter(|node| node.is_active()).collect_vec();
+            for domain in FailureDomain::ALL {
+                let is_tolerated = domain.is_loss_tolerable(group.replicas.len(), &nodes().collect_vec());
+                assert_eq!(is_tolerated, domain.is_loss_tolerable(REPLICA_COUNT, &active_nodes), "{group:?}");
             }
         }
     }
@@ -84,17 +87,22 @@ fn ranges_cover_the_hash_space() {
 #[test]
 fn cluster_grows_from_3_to_3000_nodes_in_balance() {
     // Only the last, tenfold step has imbalances for which moves may exceed the peer limit.
-    check_growth(3, &[6, 9, 30, 33, 300, 3000], |node_count| if node_count < 3000 { 10 } else { 14 });
+    check_growth([3, 3], &[6, 9, 30, 33, 300, 3000], |node_count| if node_count < 3000 { 10 } else { 14 });
 }
 
 #[test]
 fn cluster_grows_in_balance_although_seven_controller_nodes_are_each_others_peers() {
-    check_growth(7, &[6, 9, 30, 33, 300], |_| 10 + 6);
+    check_growth([3, 7], &[6, 9, 30, 33, 300], |_| 10 + 6);
 }
 
-fn check_growth(controller_replica_count: usize, node_counts: &[u32], get_max_peer_count: fn(u32) -> usize) {
+#[test]
+fn cluster_with_log_only_voters_grows_in_balance() {
+    check_growth([5, 7], &[6, 9, 30, 33, 90], |_| 10 + 6);
+}
+
+fn check_growth(replica_counts: [usize; 2], node_counts: &[u32], get_max_peer_count: fn(u32) -> usize) {
     let mut map = build_map(3, 3, 1);
-    map.policy.controller_replica_count = controller_replica_count;
+    [map.policy.shard_replica_count, map.policy.controller_replica_count] = replica_counts;
     let mut model = Model::new(map);
     for &node_count in node_counts {
         model.moved_replica_count = 0;
@@ -232,7 +240,7 @@ fn uneven_load_is_balanced_although_new_replicas_report_none() {
     assert!((1..90).contains(&model.moved_replica_count), "{} moves", model.moved_replica_count);
     let mut node_loads = [0; 90];
     for &(hash, load) in &model.loads {
-        model.map.find_shard(hash).replicas.iter().for_each(|node_id| node_loads[node_id.0 as usize] += load);
+        model.map.find_shard(hash).list_full_nodes().for_each(|node_id| node_loads[node_id.0 as usize] += load);
     }
     assert!(node_loads.iter().all(|&load| load < 4 * 1_500), "a node has four hot shards: {node_loads:?}");
 }
@@ -303,7 +311,7 @@ fn controller_group_shrinks_to_five() {
 #[test]
 fn groups_have_as_many_replicas_as_the_nodes_permit() {
     let mut model = Model::new(build_map(3, 3, 1));
-    let policy = Policy { shard_replica_count: 5, ..model.map.policy.clone() };
+    let policy = Policy { has_log_only_voters: false, ..model.map.policy.clone() };
     model.run_command(Command::SetPolicy { policy }).unwrap();
     let assert_counts = |model: &Model, shard_count: usize, controller_count: usize| {
         assert!(model.map.shards.iter().all(|shard| shard.replicas.len() == shard_count));
@@ -348,9 +356,10 @@ fn finalized_upgrade_gives_the_controller_seven_replicas() {
     let policy = Policy { controller_replica_count: 3, ..map.policy };
     let map = ClusterMap::new(map.cluster_id, map.retention, [0; 32], map.nodes, policy);
     let mut map = ClusterMap { feature_version: 3, ..map };
-    let command = Command::SetPolicy { policy: Policy { shard_replica_count: 5, ..map.policy.clone() } };
+    let command = Command::SetPolicy { policy: Policy { shard_replica_count: 3, ..map.policy.clone() } };
     assert!(matches!(command.build_delta(&map), Err(CommandError::UpgradeNotFinalized { .. })));
     assert!(!String::from_utf8(encode_json(&map.policy)).unwrap().contains("shard_replica_count"));
+    assert!(!String::from_utf8(encode_json(&map.policy)).unwrap().contains("has_log_only_voters"));
 
     map.apply_delta(Command::RaiseFeatureVersion { feature_version: 4 }.build_delta(&map).unwrap().unwrap());
     let mut model = Model::new(map);
@@ -380,10 +389,10 @@ fn controller_that_lost_entries_overrides_them() {
 fn shards_of_one_leader_use_all_of_its_peers_as_followers() {
     let map = build_map(30, 3, 1);
     let list_peers = |is_selected: fn(&&ShardInfo) -> bool| -> BTreeSet<u32> {
-        map.shards.iter().filter(is_selected).flat_map(|shard| &shard.replicas).map(|id| id.0).collect()
+        map.shards.iter().filter(is_selected).flat_map(ShardInfo::list_full_nodes).map(|id| id.0).collect()
     };
     assert_eq!(list_peers(|shard| shard.replicas[0] == NodeId(9)), (7..=11).collect());
-    assert_eq!(list_peers(|shard| shard.replicas.contains(&NodeId(9))), (7..=11).collect());
+    assert_eq!(list_peers(|shard| shard.replicas[..REPLICA_COUNT].contains(&NodeId(9))), (7..=11).collect());
 }
 
 #[test]

@@ -83,7 +83,7 @@ fn redundancy_returns_if_a_zone_stays_down_and_the_zone_is_used_again() {
     (0..58).for_each(|_| _ = model.run_round());
     assert_eq!(model.moved_replica_count, 0);
     model.run_until_settled();
-    assert!(model.map.shards.iter().all(|it| it.replicas.iter().filter(|id| id.0 % 3 != 0).count() == 3));
+    assert!(model.map.shards.iter().all(|it| it.replicas.iter().filter(|id| id.0 % 3 != 0).count() == 5));
 
     model.stopped_nodes.clear();
     model.run_until_settled();

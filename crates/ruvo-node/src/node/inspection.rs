@@ -17,6 +17,7 @@ impl Node {
             shard_id,
             replica: self.context.replication.replica_status(shard_id),
             voters: self.context.replication.configuration(shard_id).list_voters().collect(),
+            log_only_voter_count: self.context.replication.configuration(shard_id).count_log_only_voters(),
             range: self.context.replication.configuration(shard_id).range(),
             state_range: None,
             configuration_version: self.context.replication.configuration(shard_id).version(),

@@ -237,7 +237,7 @@ mod tests {
     fn build_map() -> (ClusterMap, [NodeId; 3]) {
         let nodes = build_nodes(9, |index| index % 3);
         let map = ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(1), [0; 32], nodes, Policy::default());
-        let replicas = map.shards[0].replicas.clone();
+        let replicas = Vec::from_iter(map.shards[0].list_full_nodes());
         (map, replicas.try_into().unwrap())
     }
 

@@ -194,7 +194,9 @@ fn register_shard_gauges(registry: &mut Registry, shards: &[&ShardStatus], is_di
     register("shard_suspended", "1 if the replica stores nothing because the disk is full", &|shard| {
         shard.replica.is_suspended.into()
     });
-    register("shard_quorum", "The replicas that the shard needs", &|shard| shard.voters.len() as i64 / 2 + 1);
+    register("shard_quorum", "The full replicas that the shard needs", &|shard| {
+        (shard.voters.len() - shard.log_only_voter_count) as i64 / 2 + 1
+    });
     register("shard_waiting", "1 if its recovery waits for another node or an operator", &|shard| {
         (shard.replica.waiting_for.is_some() || shard.replica.recovery_wait_reason.is_some()).into()
     });

@@ -49,8 +49,8 @@ impl Simulation {
         self.check_deliveries()?;
 
         let has_majority = |account_id: AccountId| {
-            let replicas = &map.find_shard(account_id.shard_hash()).replicas;
-            2 * replicas.iter().filter(|node_id| node_ids.contains(node_id)).count() < replicas.len()
+            let shard = map.find_shard(account_id.shard_hash());
+            shard.can_commit(&shard.replicas, |node_id| !node_ids.contains(&node_id))
         };
         let deliveries = self.devices.list_deliveries(has_majority);
         self.scheduler.add_count("timed_deliveries", deliveries.len() as u64);

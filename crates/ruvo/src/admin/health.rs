@@ -120,8 +120,9 @@ fn format_status(survey: &ClusterSurvey, health: &ClusterHealth) -> String {
         lines.extend(survey.cluster_map.list_members().map(|node| {
             let start = format!("{:<6}{:<14}", node.node_id.0, node.zone.escape_debug().to_string());
             let Some(status) = survey.find_status(node.node_id) else { return format!("{start}unreachable") };
-            let (leader_count, replica_count) =
-                (status.node.leader_count, survey.cluster_map.list_node_shards(node.node_id).count());
+            let full_replicas =
+                survey.cluster_map.list_node_shards(node.node_id).filter(|it| !it.is_log_only(node.node_id));
+            let (leader_count, replica_count) = (status.node.leader_count, full_replicas.count());
             let state = match node.state {
                 _ if status.describe_unreadiness().is_some() => "not ready",
                 NodeState::Draining if survey.cluster_map.list_node_groups(node.node_id).next().is_none() => "drained",

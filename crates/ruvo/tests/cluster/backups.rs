@@ -212,7 +212,6 @@ async fn shards_with_log_only_voters_survive_a_power_loss_and_are_restored_from_
     let (mut sender, mut recipient) =
         (cluster.create_device(ShardId(0)).await, cluster.create_device(ShardId(1)).await);
     recipient.disconnect().await;
-    cluster.run_admin(&["set-policy", "shard_replica_count=5", "has_log_only_voters=true"]);
     sender.send_messages(&[recipient.account_id()], 0..10).await;
     let has_log_only_voters = || {
         let statuses = (0..6).filter_map(|index| cluster.get_node_state(index)).filter(|it| it.ready);
@@ -226,6 +225,8 @@ async fn shards_with_log_only_voters_survive_a_power_loss_and_are_restored_from_
     cluster.nodes().iter().filter(|node| node.index() != dead_index).for_each(|node| node.start().unwrap());
     sender.send_messages(&[recipient.account_id()], 10..20).await;
     sender.disconnect().await;
+    // Only the log-only voters complete the majority that confirms this leader.
+    cluster.run_admin(&["inspect-mailbox", &sender.account_id().to_string()]);
     cluster.start_stopped_nodes();
 
     let backup_path = cluster.directory().join("backup");

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use ruvo_cluster::{ClusterOptions, LocalCluster, LocalNode};
-use ruvo_controller::ClusterMap;
+use ruvo_controller::{ClusterMap, VOTER_COUNT_FEATURE_VERSION};
 use ruvo_protocol::ShardId;
 use ruvo_relay::admin::NodeStatus;
 use ruvo_session::test_identity::TestAccount;
@@ -62,10 +62,10 @@ impl TestCluster {
         self.cluster_map().shards.iter().map(|shard| shard.shard_id).collect()
     }
 
-    /// Returns the indexes of the nodes with a replica of `shard_id`.
+    /// Returns the indexes of the nodes with a full replica of `shard_id`.
     pub fn list_replicas(&self, shard_id: ShardId) -> Vec<usize> {
         let shard = self.cluster_map().shards.iter().find(|shard| shard.shard_id == shard_id).unwrap();
-        shard.replicas.iter().map(|node_id| node_id.0 as usize).collect()
+        shard.list_full_nodes().map(|node_id| node_id.0 as usize).collect()
     }
 
     pub fn get_node_state(&self, index: usize) -> Option<NodeStatus> {
@@ -145,13 +145,17 @@ pub fn start_with_feature_version_1(create_options: impl Fn() -> ClusterOptions)
 
 /// Changes the map from which `cluster` is bootstrapped. Open it again before its first start.
 pub fn write_feature_version(cluster: &LocalCluster, feature_version: u32) {
-    let cluster_map = ClusterMap { feature_version, ..cluster.cluster_map().clone() };
+    let mut cluster_map = ClusterMap { feature_version, ..cluster.cluster_map().clone() };
+    for shard in cluster_map.shards.iter_mut().filter(|_| feature_version < VOTER_COUNT_FEATURE_VERSION) {
+        (shard.replicas, shard.log_only_nodes) = (shard.list_full_nodes().collect(), Vec::new());
+    }
     std::fs::write(cluster.directory().join("cluster.toml"), toml::to_string(&cluster_map).unwrap()).unwrap();
 }
 
-/// Keeps the controller on three of `node_count` nodes, so that some shards and some pairs of nodes share none with it.
+/// Keeps the controller and each shard on three of `node_count` nodes, so that some groups and some pairs of nodes share none.
 pub fn set_small_controller(options: &mut ClusterOptions, node_count: usize) {
     (options.node_count, options.spec.policy.controller_replica_count) = (node_count, 3);
+    options.spec.policy.shard_replica_count = 3;
 }
 
 pub fn create_options() -> ClusterOptions {

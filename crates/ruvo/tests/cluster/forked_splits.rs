@@ -219,6 +219,8 @@ async fn create_device_in_range(cluster: &TestCluster, hashes: Range<u64>) -> De
 async fn restore_does_not_override_a_survivor_that_missed_a_split() {
     let cluster = TestCluster::start_with(|options| {
         (options.node_count, options.spec.policy.is_balancing_enabled) = (6, false);
+        // Log-only voters would still have the split, and pass it on.
+        options.spec.policy.shard_replica_count = 3;
     });
     let (shard_nodes, backup_path) = (cluster.list_replicas(ShardId(0)), cluster.directory().join("backup"));
     let survivor = &cluster.nodes()[shard_nodes[0]];

@@ -208,7 +208,9 @@ async fn restore_at_new_addresses_requires_the_backups_map() {
 
 #[tokio::test]
 async fn idle_source_reveals_that_its_destination_was_rolled_back() {
-    let cluster = TestCluster::start_with(|options| options.node_count = 6);
+    // A log-only voter would reveal the rollback too.
+    let cluster =
+        TestCluster::start_with(|options| (options.node_count, options.spec.policy.shard_replica_count) = (6, 3));
     let shard_ids = cluster.list_shard_ids();
     let indexes = cluster.list_replicas(shard_ids[0]);
     let is_disjoint = |&&id: &&ShardId| cluster.list_replicas(id).iter().all(|index| !indexes.contains(index));

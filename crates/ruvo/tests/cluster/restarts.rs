@@ -217,8 +217,11 @@ async fn nodes_reboot_after_clean_shutdowns_while_the_third_is_dead() {
 }
 
 #[tokio::test]
-async fn shards_with_five_replicas_serve_after_a_power_loss_that_two_nodes_do_not_survive() {
-    let cluster = TestCluster::start_with(|options| (options.node_count, options.spec.policy.shards_per_node) = (9, 1));
+async fn shards_that_got_five_voters_serve_after_a_power_loss_that_two_nodes_do_not_survive() {
+    let cluster = TestCluster::start_with(|options| {
+        (options.node_count, options.spec.policy.shards_per_node) = (9, 1);
+        options.spec.policy.shard_replica_count = 3;
+    });
     let mut conversation = Conversation::create(&cluster).await;
     cluster.run_admin(&["set-policy", "shard_replica_count=5"]);
     conversation.send_messages(100).await;

@@ -37,7 +37,9 @@ fn select_independent_shards(cluster: &TestCluster) -> [Vec<usize>; 3] {
 
 impl Fixture {
     fn new() -> Self {
-        let cluster = TestCluster::start_with(|options| options.node_count = 9);
+        // Three shards with five voters would share too many of 9 nodes to fail one at a time.
+        let cluster =
+            TestCluster::start_with(|options| (options.node_count, options.spec.policy.shard_replica_count) = (9, 3));
         let [sender_nodes, early_nodes, late_nodes] = select_independent_shards(&cluster);
         let create_account = |nodes: &[usize]| create_account_by_availability(&cluster, nodes, true);
         let sender = create_account(&sender_nodes);

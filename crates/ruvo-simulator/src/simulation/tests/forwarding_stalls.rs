@@ -45,7 +45,11 @@ pub(super) fn start_idle_cluster(
         scenario.nodes = (0..node_count).map(build_node_info).collect();
         scenario.session_config.addresses.truncate(node_count as usize);
         let ClusterMap { cluster_id, token_public_key, .. } = scenario.cluster_map;
-        let policy = Policy { shards_per_node: 1, is_balancing_enabled: false, ..Policy::default() };
+        let mut policy = Policy { shards_per_node: 1, is_balancing_enabled: false, ..Policy::default() };
+        // With five voters, most of 12 nodes share a shard, and so bypass the grid.
+        if routing == Routing::Grid {
+            policy.shard_replica_count = 3;
+        }
         scenario.cluster_map =
             ClusterMap::new(cluster_id, LONG_RETENTION, token_public_key, scenario.nodes.clone(), policy);
         scenario.change_weights.clear();
