@@ -282,3 +282,45 @@ def test_scan_finds_a_secret_in_a_nested_file(tmp_path: Path, leak: bytes) -> No
     scan = scan_relay_files(tmp_path, ["c0ffee"], "abcd")
     assert (len(scan.findings), scan.has_account_id) == (1, False)
     assert find_texts(tmp_path) == ({ONE} if leak == ONE.encode() else set())
+
+
+def build_file_script() -> Script:
+    """Message 3 has a file."""
+    script, file = Script(), record.File(THREE, 5)
+    script.steps["send 3"] = Submitted("laptop", "chat", Action.SEND, "3", THREE, file=file)
+    for name, step in script.steps.items():
+        if isinstance(step, Viewed) and step.snapshot:
+            *others, last = step.snapshot.messages
+            script.change_snapshot(name, messages=(*others, last._replace(file=file)))
+    return script
+
+
+@pytest.mark.parametrize(
+    ("message_id", "result", "expected_kinds"),
+    [
+        ("3", record.DownloadResult.INTACT, set()),
+        ("3", record.DownloadResult.OTHER_BYTES, {"corrupted"}),
+        ("3", record.DownloadResult.EXPIRED, {"file_lost"}),
+        ("2", record.DownloadResult.EXPIRED, set()),
+    ],
+)
+def test_download_is_checked(message_id: str, result: record.DownloadResult, expected_kinds: set[str]) -> None:
+    script = build_file_script()
+    script.insert_steps("store", record.Downloaded("phone", "chat", message_id, result))
+    assert script.find_kinds() == expected_kinds
+
+
+def test_message_without_its_file_is_corrupted() -> None:
+    script = build_file_script()
+    script.steps["tablet view"] = build_view("tablet", UNREAD_EDITED, DELETED, UNREAD)
+    assert script.find_kinds() == {"corrupted"}
+
+
+def test_file_may_be_overtaken_but_overtakes_no_text() -> None:
+    script = build_file_script()
+    file_message = UNREAD._replace(file=record.File(THREE, 5))
+    script.steps["tablet view"] = build_view("tablet", UNREAD_EDITED, file_message, DELETED)
+    assert script.find_kinds() == {"reordered"}
+    script = build_file_script()
+    script.insert_steps("send 1", script.steps.pop("send 3"))
+    assert script.find_kinds() == set()

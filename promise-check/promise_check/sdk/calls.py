@@ -3,6 +3,7 @@
 import asyncio
 import multiprocessing
 import os
+import tempfile
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -10,7 +11,7 @@ from typing import TypeVar
 
 import ruvo
 
-from .record import CallError, Message, Snapshot
+from .record import CallError, DownloadResult, File, Message, Snapshot
 
 MAX_MESSAGE_COUNT = 1_000_000
 RECENT_MESSAGE_COUNT = 12
@@ -125,6 +126,33 @@ def send_text(conversation_id: str, text: str) -> str:
     return str(_last_receipt.message_id)
 
 
+def send_file(conversation_id: str, file: File) -> str:
+    with tempfile.NamedTemporaryFile() as source:
+        Path(source.name).write_bytes(file.generate_bytes())
+        receipt = asyncio.run(_client.send_file(conversation_id, source.name, caption=file.name, name=file.name))
+    return str(receipt.message_id)
+
+
+def has_object_store(timeout_s: float) -> bool:
+    """Sends a file to a new group without other members, and deletes it."""
+    conversation_id = _client.create_group([]).conversation_id
+    receipt = asyncio.run(_client.send_file(conversation_id, __file__))
+    try:
+        asyncio.run(_client.wait_for_acknowledgement(receipt, timeout_s))
+    except (ruvo.RuvoError.NoObjectStore, ruvo.RuvoError.Refused):
+        return False
+    finally:
+        _client.delete_message(conversation_id, receipt.message_id)
+    return True
+
+
+def download_recent_files(conversation_id: str, count: int, timeout_s: float) -> list[tuple[str, DownloadResult]]:
+    """Returns the message ID and the result of each of the newest `count` files."""
+    messages = map(_convert_message, _client.iter_messages(conversation_id, ruvo.Direction.BACKWARD))
+    files = [(message, message.file) for message in messages if message.file][:count]
+    return [(message.message_id, _download_file(conversation_id, message, file, timeout_s)) for message, file in files]
+
+
 def wait_for_last_send(timeout_s: float) -> str:
     """Returns the ID of the last message of `send_text`, when it is acknowledged."""
     asyncio.run(_client.wait_for_acknowledgement(_last_receipt, timeout_s))
@@ -135,7 +163,9 @@ def change_recent_message(conversation_id: str, rank: int, text: str | None) -> 
     """Edits, or without `text` deletes, the account's `rank`-th newest message, and returns what it showed before."""
     recent = _client.read_messages(conversation_id, ruvo.Direction.BACKWARD, None, RECENT_MESSAGE_COUNT)
     own = [message for message in recent if message.author == _client.account_id() and not message.is_deleted]
-    if rank >= len(own):
+    # A change of a file that is not uploaded yet creates no operation.
+    uploading_ids = {upload.message_id for upload in _client.list_uploads(conversation_id)}
+    if rank >= len(own) or own[rank].id in uploading_ids:
         return None
     if text is None:
         _client.delete_message(conversation_id, own[rank].id)
@@ -173,4 +203,19 @@ def _set_client(client: ruvo.Client) -> None:
 
 def _convert_message(message: ruvo.Message) -> Message:
     flags = (message.is_edited, message.is_deleted, message.is_unread, message.state == ruvo.MessageState.PENDING)
+    if attachment := message.attachment:
+        return Message(
+            message.id, message.author, attachment.caption, *flags, File(attachment.name, attachment.size_bytes)
+        )
     return Message(message.id, message.author, message.text, *flags)
+
+
+def _download_file(conversation_id: str, message: Message, file: File, timeout_s: float) -> DownloadResult:
+    reference = ruvo.MessageReference(author=message.author, id=message.message_id)
+    with tempfile.TemporaryDirectory() as directory:
+        path = Path(directory) / "file"
+        try:
+            asyncio.run(_client.download_file(conversation_id, reference, path, timeout_s))
+        except ruvo.RuvoError.AttachmentExpired:
+            return DownloadResult.EXPIRED
+        return DownloadResult.INTACT if path.read_bytes() == file.generate_bytes() else DownloadResult.OTHER_BYTES

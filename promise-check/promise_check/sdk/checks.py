@@ -9,6 +9,8 @@ from .model import NEVER, Model, Operation
 from .record import (
     Action,
     BackupRestored,
+    Downloaded,
+    DownloadResult,
     Failed,
     Message,
     RelayScanned,
@@ -49,6 +51,8 @@ def find_violations(model: Model, expectations: Expectations) -> Iterator[Violat
                     states[device].snapshots[conversation_id] = snapshot
                 if is_final:
                     final_views.append(observation)
+            case Downloaded():
+                yield from _check_download(model, index, observation)
             case Reported(device, kind, description) if kind in _UNEXPECTED_EVENT_KINDS:
                 yield Violation("sdk_error", f"{device} (event {index}): {description}")
             case Failed(device, description):
@@ -67,7 +71,9 @@ def count_events(model: Model) -> Counter[str]:
     counts: Counter[str] = Counter()
     for _, observation in model.events:
         counts[observation.action.name if isinstance(observation, Submitted) else type(observation).__name__] += 1
-        if isinstance(observation, Reported):
+        if isinstance(observation, Submitted):
+            counts["files"] += bool(observation.file)
+        elif isinstance(observation, Reported):
             counts[observation.kind] += 1
         elif isinstance(observation, Viewed) and observation.snapshot:
             prefix = "final_" if observation.is_final else ""
@@ -80,13 +86,14 @@ def count_events(model: Model) -> Counter[str]:
         "DELETE": "deletes",
         "MARK_READ": "read_markers",
         "REMOVE_MEMBER": "removals",
+        "Downloaded": "downloads",
         "Viewed": "views",
         "Killed": "kills",
         "BackupRestored": "restores",
         "Revoked": "revocations",
         "ResyncRequired": "resyncs",
         "InvalidEnvelope": "invalid_envelopes",
-    } | {name: name for name in ("links", "gaps", "final_gaps", "private_gaps", "final_private_gaps")}
+    } | {name: name for name in ("files", "links", "gaps", "final_gaps", "private_gaps", "final_private_gaps")}
     return Counter({f"sdk_{label}": counts[name] for name, label in names.items()})
 
 
@@ -125,13 +132,20 @@ class _ViewAudit:
                 yield "corrupted", f"shows {message}, which its author did not send"
             elif message.is_deleted:
                 delete = self._conversation.deletes.get(message.message_id)
-                if delete is None or delete.index > self._index or message.text is not None or message.is_edited:
+                if (
+                    delete is None
+                    or delete.index > self._index
+                    or message.text is not None
+                    or message.is_edited
+                    or message.file
+                ):
                     yield "corrupted", f"shows {message}, which was not deleted or keeps its content"
                 yield from self._check_audience(send)
             elif (
                 revision is None
                 or revision.submitted.subject != message.message_id
                 or message.is_edited != (revision is not send)
+                or message.file != send.submitted.file
             ):
                 yield "corrupted", f"shows {message}, which is no revision of {send}"
             else:
@@ -152,13 +166,15 @@ class _ViewAudit:
             yield "wrong_read_state", f"shows {message} as read, but no read marker of its account covers it"
 
     def _check_order(self) -> Iterator[tuple[str, str]]:
-        """Each device's messages are in order and, without a gap, none is skipped."""
+        """Each device's messages are in order and, without a gap, none is skipped. Any may overtake a file."""
         latest: dict[tuple[str, int], Operation] = {}
         for message in self._snapshot.messages:
             if send := self._conversation.sends.get(message.message_id):
                 stream = (send.submitted.device, send.restore_count)
                 # Until the gap closes, a device may have only the later copy of a message that was issued again.
                 is_final = not (self._snapshot.has_gap and self._is_reissuable(send))
+                if stream in latest and latest[stream].index > send.index and send.submitted.file:
+                    continue
                 if stream in latest and latest[stream].index > send.index and is_final:
                     yield "reordered", f"shows {send} after {latest[stream]}"
                 latest[stream] = send
@@ -167,7 +183,7 @@ class _ViewAudit:
         for message_id, send in self._conversation.sends.items():
             later = latest.get((send.submitted.device, send.restore_count))
             is_skipped = later and later.index > send.index and message_id not in self._messages
-            if is_skipped and self._account_id in send.required_ids:
+            if is_skipped and not send.submitted.file and self._account_id in send.required_ids:
                 yield "silent_gap", f"shows {later} without {send}, and no gap"
 
     def _check_previous_view(self) -> Iterator[tuple[str, str]]:
@@ -215,6 +231,16 @@ class _ViewAudit:
     def _is_reissuable(self, send: Operation) -> bool:
         """A new incarnation gives the unacknowledged operations new dots and positions."""
         return self._expectations.allows_data_loss or self._model.restore_counts[send.submitted.device] > 0
+
+
+def _check_download(model: Model, index: int, download: Downloaded) -> Iterator[Violation]:
+    """No run lasts for an attachment's grace period, so only a delete removes a file."""
+    description = f"{download.device} (event {index}) got {download.result.name} for the file of {download.message_id}"
+    delete = model.conversations[download.conversation_id].deletes.get(download.message_id)
+    if download.result == DownloadResult.OTHER_BYTES:
+        yield Violation("corrupted", description)
+    elif download.result == DownloadResult.EXPIRED and (delete is None or delete.index > index):
+        yield Violation("file_lost", description)
 
 
 def _check_store(model: Model, scan: StoreScanned, state: _DeviceState) -> Iterator[Violation]:

@@ -20,6 +20,8 @@ from .record import (
     BackupRestored,
     BackupSaved,
     CallError,
+    Downloaded,
+    File,
     Flushed,
     Killed,
     Reported,
@@ -91,6 +93,16 @@ class SdkDevice:
         slot = self._recorder.reserve_slot()
         message_id = await self.run_call(calls.send_text, conversation_id, text)
         self._recorder.record_observation(Submitted(self.name, conversation_id, Action.SEND, message_id, text), slot)
+
+    async def send_file(self, conversation_id: str, file: File) -> None:
+        slot = self._recorder.reserve_slot()
+        message_id = await self.run_call(calls.send_file, conversation_id, file)
+        submitted = Submitted(self.name, conversation_id, Action.SEND, message_id, file.name, file=file)
+        self._recorder.record_observation(submitted, slot)
+
+    async def download_files(self, conversation_id: str, count: int, timeout_s: float) -> None:
+        for message_id, result in await self.run_call(calls.download_recent_files, conversation_id, count, timeout_s):
+            self._recorder.record_observation(Downloaded(self.name, conversation_id, message_id, result))
 
     async def change_message(self, conversation_id: str, rank: int, text: str | None) -> None:
         slot = self._recorder.reserve_slot()

@@ -98,7 +98,8 @@ class Model:
                     operation.acknowledged_index = min(operation.acknowledged_index, index)
             case Accepted(device):
                 for operation in self._outboxes[device]:
-                    operation.is_accepted = True
+                    # `flush` does not wait for a file whose upload has failed.
+                    operation.is_accepted |= not operation.submitted.file
             case Acknowledged(device, message_id):
                 for operation in self._outboxes[device]:
                     if (operation.submitted.action, operation.submitted.subject) == (Action.SEND, message_id):

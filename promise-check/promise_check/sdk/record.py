@@ -20,7 +20,19 @@ class CallError(Exception):
         return str(self.args[0])
 
 
+class File(NamedTuple):
+    """Its name is the first text of its message, and its bytes are repetitions of that name."""
+
+    name: str
+    size_bytes: int
+
+    def generate_bytes(self) -> bytes:
+        return (self.name.encode() * (self.size_bytes // len(self.name) + 1))[: self.size_bytes]
+
+
 class Message(NamedTuple):
+    """With a file, `text` is its caption."""
+
     message_id: str
     author: str
     text: str | None
@@ -28,6 +40,7 @@ class Message(NamedTuple):
     is_deleted: bool = False
     is_unread: bool = False
     is_pending: bool = False
+    file: File | None = None
 
 
 @dataclass(frozen=True)
@@ -85,6 +98,21 @@ class Submitted:
     text: str | None = None
     # The revision that the device showed before an edit.
     replaced_text: str | None = None
+    file: File | None = None
+
+
+class DownloadResult(Enum):
+    INTACT = auto()
+    OTHER_BYTES = auto()
+    EXPIRED = auto()
+
+
+@dataclass(frozen=True)
+class Downloaded:
+    device: str
+    conversation_id: str
+    message_id: str
+    result: DownloadResult
 
 
 @dataclass(frozen=True)
@@ -186,6 +214,7 @@ Observation = (
     | ConversationCreated
     | Blocked
     | Submitted
+    | Downloaded
     | Flushed
     | Accepted
     | Acknowledged

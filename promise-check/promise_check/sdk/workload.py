@@ -12,12 +12,25 @@ from pathlib import Path
 from ..checks import Expectations
 from . import calls
 from .device import SdkDevice
-from .record import TEXT_PREFIX, Blocked, CallError, ConversationCreated, DeviceAdded, Failed, Revoked, SdkRecorder
+from .record import (
+    TEXT_PREFIX,
+    Blocked,
+    CallError,
+    ConversationCreated,
+    DeviceAdded,
+    Failed,
+    File,
+    Revoked,
+    SdkRecorder,
+)
 from .scan import scan_relay_files
 
 MEAN_ACTION_INTERVAL_S = 0.3
 CALL_TIMEOUT_S = 3
 SYNC_ROUND_COUNT = 5
+FILE_SIZES = (0, 2_000, 100_000, 1_500_000)
+# Of each conversation, on each device.
+FINAL_DOWNLOAD_COUNT = 3
 # The ID and the checksum of a recovery key surround its secret, in hexadecimal digits.
 RECOVERY_SECRET_SLICE = slice(-72, -8)
 EXPECTED_ERROR_CODES = (
@@ -73,6 +86,7 @@ class SdkWorkload:
         self._text_numbers = itertools.count(1)
         self._guest_group_id = ""
         self._is_guest_member = True
+        self._has_object_store = False
         self._is_stopping = False
         self._crash_warning = asyncio.Event()
         self._device_tasks: list[asyncio.Task[None]] = []
@@ -82,6 +96,7 @@ class SdkWorkload:
         device_counts = [*itertools.islice(itertools.cycle([2, 2, 3, 2, 2, 1]), account_count), 1]
         self._accounts = await asyncio.gather(*map(self._create_account, device_counts))
         *accounts, blocked = self._accounts
+        self._has_object_store = await blocked.devices[0].run_call(calls.has_object_store, self._timeout_s)
         for index, account in enumerate(accounts):
             await self._create_conversation([account, accounts[index - 1]], is_group=False)
         for members in (accounts, accounts[:3], accounts[-3:]):
@@ -114,6 +129,7 @@ class SdkWorkload:
         for account in self._accounts:
             for device, conversation_id in itertools.product(account.devices, account.conversation_ids):
                 await device.view_conversation(conversation_id, is_final=True)
+                await device.download_files(conversation_id, FINAL_DOWNLOAD_COUNT, self._timeout_s)
         for device, conversation_id in itertools.product(self._revoked_devices, self._accounts[4].conversation_ids):
             await device.view_conversation(conversation_id)
         for device in self._list_devices():
@@ -225,6 +241,10 @@ class SdkWorkload:
             lambda: device.mark_read(rng.choice(writable_ids)): 3,
             lambda: device.view_conversation(rng.choice(account.conversation_ids)): 8,
         }
+        if self._has_object_store:
+            # A restored device fails the pending files of groups, whose IDs are odd.
+            file_ids = [each for each in writable_ids if account is not self._accounts[3] or int(each, 16) % 2 == 0]
+            weights[lambda: device.send_file(rng.choice(file_ids), File(self._draw_text(), rng.choice(FILE_SIZES)))] = 4
         if device is self._accounts[0].devices[0]:
             weights[lambda: device.send_text(self._guest_group_id, self._draw_text())] = 25
             weights[lambda: self._toggle_guest(device)] = 4
@@ -234,6 +254,7 @@ class SdkWorkload:
         weights: dict[Callable[[], Awaitable[None]], float] = {
             lambda: self._sync_and_view(device, [self._rng.choice(account.conversation_ids)]): 10,
             lambda: self._send_and_flush(account, device): 8,
+            lambda: device.download_files(self._rng.choice(account.conversation_ids), 1, CALL_TIMEOUT_S): 4,
             lambda: self._go_offline(account, device): 3,
             lambda: self._send_and_crash(account, device): 1,
         }
