@@ -220,10 +220,12 @@ def test_gap_stays_only_after_expiry_and_a_restore(script: Script) -> None:
     assert script.find_kinds(SHORT_RETENTION) == set()
 
 
-def test_gap_with_a_blocked_account_stays_only_after_a_resync(script: Script) -> None:
+def test_gap_stays_for_a_blocker_and_only_after_a_resync_for_the_blocked_account(script: Script) -> None:
     script.change_snapshot("tablet final", has_gap=True)
     assert script.find_kinds(Expectations(3600, allows_data_loss=True)) == {"gap_not_closed"}
     script.insert_steps("flush", record.Blocked("bob", "alice"))
+    assert script.find_kinds() == set()
+    script.change_snapshot("laptop final", has_gap=True)
     assert script.find_kinds() == {"gap_not_closed"}
     assert script.find_kinds(Expectations(3600, allows_data_loss=True)) == set()
 

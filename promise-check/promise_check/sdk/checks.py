@@ -277,7 +277,9 @@ def _check_final_views(model: Model, expectations: Expectations, views: list[Vie
         if snapshot and snapshot.has_private_gap and account_id not in private_excused_ids:
             yield Violation("gap_not_closed", f"{location} has a private gap after five rounds of sync")
         if snapshot is None or snapshot.has_gap:
-            if snapshot is None or not conversation.member_ids & excused_ids:
+            # A conversation with a blocked account shows a gap for as long as the block lasts.
+            has_block = any(account_id in model.blocker_ids[member_id] for member_id in conversation.member_ids)
+            if snapshot is None or not (has_block or conversation.member_ids & excused_ids):
                 yield Violation("gap_not_closed", f"{location} has a gap after five rounds of sync")
             continue
         if any(message.is_pending for message in snapshot.messages):
