@@ -23,7 +23,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
 use crate::scenario::{Feature, Scenario};
-use crate::users::{Theft, Users};
+use crate::users::{FileTransfers, Theft, Users};
 
 /// Simulates devices and their users, and checks the SDK's promises.
 #[derive(Clone, Parser)]
@@ -59,6 +59,9 @@ struct Arguments {
     /// Replace the actions and the checks: a member supplies what a thief signs with a revoked device's key.
     #[arg(long, conflicts_with_all = ["all_features", "churn", "departures", "only", "without"])]
     theft: bool,
+    /// Replace the actions and the checks: devices send and download files while the object store fails.
+    #[arg(long, conflicts_with_all = ["all_features", "churn", "departures", "only", "without", "theft"])]
+    files: bool,
     /// Generate no other features than these.
     #[arg(long, value_delimiter = ',')]
     only: Vec<Feature>,
@@ -118,14 +121,16 @@ fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome 
         (arguments.only.is_empty() || arguments.only.contains(feature))
             && !arguments.without.contains(feature)
             && !(arguments.departures && feature.causes_loss())
+            && !arguments.files
             && (!arguments.theft || *feature == Feature::Expiry)
     };
     let mut scenario = Scenario::generate(seed, arguments.all_features, is_allowed);
     scenario.has_churn |= arguments.churn;
     (scenario.has_departures, scenario.has_group_logs) = (arguments.departures, !arguments.unlogged_groups);
     world::start(&scenario, Duration::from_secs(arguments.cpu_timeout));
-    if arguments.theft {
-        let result = Theft::run(&scenario, directory);
+    if arguments.theft || arguments.files {
+        let result =
+            if arguments.theft { Theft::run(&scenario, directory) } else { FileTransfers::run(&scenario, directory) };
         let (trace_hash, counters) = world::take_results();
         return (result, trace_hash, counters);
     }

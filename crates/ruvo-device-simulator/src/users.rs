@@ -5,6 +5,7 @@ mod departures;
 mod devices;
 mod ending;
 mod enrollment;
+mod files;
 mod relay_faults;
 mod sequences;
 mod theft;
@@ -20,6 +21,7 @@ use rand::{RngExt, SeedableRng};
 use ruvo_client::{ClientConfig, RecoveryKey};
 
 use self::devices::App;
+pub use self::files::FileTransfers;
 pub use self::theft::Theft;
 use crate::record::{AccountNumber, DeviceNumber, NEVER, Record, Stage};
 use crate::scenario::{Feature, SHORT_RETENTION, Scenario};

@@ -72,6 +72,14 @@ fn member_supplies_no_forgery_of_a_revoked_device() {
 }
 
 #[test]
+fn files_survive_crashes_restores_and_a_failing_object_store() {
+    let counters = &assert_no_violation("--seed 0 --seed-count 16 --files")["counters"];
+    for name in ["downloads", "activities.Crash", "activities.RestoreDevice", "activities.SetStoreFailures"] {
+        assert!(counters[name].as_u64() > Some(0), "{name} is missing in {counters}");
+    }
+}
+
+#[test]
 fn seeds_replay_in_any_process_and_with_any_thread_count() {
     let [first, second] = [1, 4].map(|count| parse_summary(&run_simulator("--seed 0 --seed-count 6", count)));
     assert_eq!(first, second);

@@ -335,7 +335,7 @@ impl Users {
 
 /// Gives `target` the files of `source`, which has no subdirectory. Like the rollback of a file system to its snapshot,
 /// it keeps the identity of the existing files, and does not touch those that are equal.
-fn synchronize_directory(source: &Path, target: &Path) {
+pub(super) fn synchronize_directory(source: &Path, target: &Path) {
     let synchronize_files = || -> std::io::Result<()> {
         fs::create_dir_all(target)?;
         for entry in fs::read_dir(target)? {

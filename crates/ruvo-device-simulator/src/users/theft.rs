@@ -27,7 +27,7 @@ const VALID_TEXT: &str = "valid";
 const FINAL_ROUND_COUNT: usize = 6;
 
 /// The first violation, or the first failed call.
-type Result<T> = std::result::Result<T, String>;
+pub(super) type Result<T> = std::result::Result<T, String>;
 
 /// Every device is closed between its calls.
 pub struct Theft {
@@ -226,7 +226,7 @@ impl Theft {
     }
 }
 
-fn run_call<T>(device: DeviceNumber, function: impl FnOnce() -> ruvo_client::Result<T>) -> Result<T> {
+pub(super) fn run_call<T>(device: DeviceNumber, function: impl FnOnce() -> ruvo_client::Result<T>) -> Result<T> {
     world::run_as(device, function).map_err(|error| format!("unexpected_error: d{device} gets {error:?}"))
 }
 
