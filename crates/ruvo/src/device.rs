@@ -54,16 +54,20 @@ struct Invocation {
 
 pub fn run_command(arguments: DeviceArguments, output: Output) -> Result<ExitCode, Failure> {
     let DeviceArguments { directory, key_file, offline, timeout, command } = arguments;
+    let is_transfer =
+        matches!(command, DeviceCommand::Change(ChangeCommand::SendFile { .. }) | DeviceCommand::DownloadFile(_));
+    if is_transfer {
+        transfers::disable_huge_pages();
+    }
     let mut invocation = Invocation {
         store: StoreOptions::new(directory).with_key(input::read_store_key(key_file.as_deref())?),
         is_offline: offline,
         timeout: timeout.unwrap_or(DEFAULT_TIMEOUT),
         restarts_timeout_at_progress: timeout.is_none(),
-        lock_scopes: match command {
-            DeviceCommand::Change(ChangeCommand::SendFile { .. }) | DeviceCommand::DownloadFile(_) => {
-                &[LockScope::AllCommands]
-            }
-            _ => &[LockScope::AllCommands, LockScope::ShortCommands],
+        lock_scopes: if is_transfer {
+            &[LockScope::AllCommands]
+        } else {
+            &[LockScope::AllCommands, LockScope::ShortCommands]
         },
         started_at: Instant::now(),
         output,

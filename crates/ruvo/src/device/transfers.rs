@@ -22,6 +22,13 @@ const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// How long a resumed transfer keeps the device, and how long it then leaves it to a series of other commands.
 const TURN_DURATION: Duration = Duration::from_secs(1);
 
+/// The allocator's huge pages, which are meant for a node, would add half to a transfer's memory. Call it before any thread starts.
+pub(super) fn disable_huge_pages() {
+    // A failure costs only that memory.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+}
+
 impl Invocation {
     pub(super) fn send_file(
         &mut self,
