@@ -25,6 +25,13 @@ const MIN_LARGE_WORK: u32 = 256;
 const LARGE_WINDOW: u64 = 4_096;
 /// A node that is not saturated counts a large send for only this many ticks, since the rest of its delay is distance.
 const LARGE_SEND_TICK_COUNT: usize = 2;
+/// Large work is also paced, so that it does not fill every log. Its rate per second is at least this. It rises by the first
+/// factor in each tick that it limits while the event loop's delay is below the bound, and otherwise falls by the second.
+const MIN_LARGE_RATE: f64 = 20_000.0;
+const LARGE_RATE_FACTORS: [f64; 2] = [1.1, 0.8];
+const MAX_PACED_LOOP_DELAY: Duration = Duration::from_millis(5);
+/// What a change of a group counts as, until its response tells its recipients.
+const GROUP_CHANGE_WORK: f64 = 256.0;
 /// An accepted send that is older waits for an unavailable shard. It stops counting, so that it does not delay others.
 const MAX_COUNTED_TICK_COUNT: usize = QUEUE_STALL_TICK_COUNT as usize;
 /// The submitted sends of one lane that no log has accepted.
@@ -87,6 +94,10 @@ pub struct Admission {
     updated_at: Instant,
     is_saturated: bool,
     max_allowance: f64,
+    large_rate: f64,
+    /// The work that large sends may still start, and group changes. A change counts toward both, so sends cannot starve it.
+    large_balance: f64,
+    change_balance: f64,
 }
 
 struct Window {
@@ -116,11 +127,17 @@ impl Admission {
             updated_at: now,
             is_saturated: false,
             max_allowance: (burst_count * MEAN_SEND_WORK) as f64,
+            large_rate: MIN_LARGE_RATE,
+            large_balance: LARGE_WINDOW as f64,
+            change_balance: LARGE_WINDOW as f64,
         }
     }
 
     /// Whether `lane` admits another send, of any size.
     pub fn has_capacity(&self, lane: Lane) -> bool {
+        if lane == Lane::Large && self.large_balance <= 0.0 {
+            return false;
+        }
         let Some(window) = self.windows.get(&lane) else { return true };
         let is_below_window = match lane {
             Lane::Small(_) => window.count_work() < window.target + window.allowance,
@@ -133,11 +150,45 @@ impl Admission {
     /// Counts a submitted send. Pass the result to [`Self::record_acceptance`], and then to [`Self::record_completion`].
     pub fn reserve(&mut self, lane: Lane, Work(work): Work, size: usize) -> Reservation {
         let window = self.windows.entry(lane).or_insert_with(|| Window::new(self.max_allowance));
+        self.large_balance -= if lane == Lane::Large { f64::from(work) } else { 0.0 };
         window.recent_work[0] += u64::from(work);
         window.total_recent_work += u64::from(work);
         window.unaccepted_work += u64::from(work);
         window.unaccepted_bytes += size as u64;
         Reservation { lane, work, size: size as u32, tick: self.tick }
+    }
+
+    /// Whether the changes of groups are within the rate of large work.
+    pub fn has_change_capacity(&self) -> bool {
+        self.change_balance > 0.0
+    }
+
+    pub fn reserve_group_change(&mut self) {
+        self.charge_change_work(GROUP_CHANGE_WORK);
+    }
+
+    /// Corrects the count of an admitted change, which has reached `recipient_count` accounts.
+    pub fn record_group_change(&mut self, recipient_count: u32) {
+        self.charge_change_work(f64::from(recipient_count) + BASE_WORK as f64 - GROUP_CHANGE_WORK);
+    }
+
+    fn charge_change_work(&mut self, work: f64) {
+        self.change_balance -= work;
+        self.large_balance -= work;
+    }
+
+    fn update_large_rate(&mut self, loop_delay: Duration, elapsed: Duration) {
+        let has_room = loop_delay < MAX_PACED_LOOP_DELAY;
+        let factor = match self.large_balance.min(self.change_balance) <= 0.0 {
+            _ if !has_room => LARGE_RATE_FACTORS[1],
+            true => LARGE_RATE_FACTORS[0],
+            false => 1.0 / LARGE_RATE_FACTORS[0],
+        };
+        self.large_rate = MIN_LARGE_RATE.max(self.large_rate * factor);
+        let increase = self.large_rate * elapsed.min(2 * TICK_INTERVAL).as_secs_f64();
+        for balance in [&mut self.large_balance, &mut self.change_balance] {
+            *balance = (*balance + increase).min(increase.max(LARGE_WINDOW as f64));
+        }
     }
 
     pub fn record_acceptance(&mut self, reservation: Reservation) {
@@ -168,6 +219,7 @@ impl Admission {
     pub fn update_windows(&mut self, loop_delay: Duration, get_queued_work: impl Fn(Lane) -> u64, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         (self.tick, self.is_saturated) = (self.tick.wrapping_add(1), loop_delay >= MIN_SATURATED_LOOP_DELAY);
+        self.update_large_rate(loop_delay, elapsed);
         self.windows.retain(|&lane, window| {
             window.update_target(loop_delay, self.max_allowance * MIN_WINDOW_FRACTION, elapsed);
             window.target += (get_queued_work(lane) as f64 / QUEUE_DIVISOR).min(2.0 * window.target);
@@ -304,6 +356,25 @@ mod tests {
         let (rate, _) = cluster.saturate(Lane::Large, work);
         assert!(rate >= 30_000 && cluster.in_flight.len() <= 2, "{rate}/s, {} in flight", cluster.in_flight.len());
         assert!(cluster.admission.has_capacity(LANE));
+    }
+
+    #[test]
+    fn group_changes_are_limited_by_their_recipients() {
+        let count_changes = |recipient_count| {
+            let (mut admission, mut count) = (Admission::new(4_096, Instant::now()), 0);
+            for _ in 0..200 {
+                for _ in 0..100 {
+                    if admission.has_change_capacity() {
+                        admission.reserve_group_change();
+                        admission.record_group_change(recipient_count);
+                        count += 1;
+                    }
+                }
+                admission.update_windows(MAX_LOOP_DELAY, |_| 0, admission.updated_at + TICK_INTERVAL);
+            }
+            count
+        };
+        assert_eq!([count_changes(3), count_changes(5_000)], [20_000, 41]);
     }
 
     #[test]

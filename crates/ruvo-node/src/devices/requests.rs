@@ -166,7 +166,14 @@ impl DevicesView<'_> {
         };
         let admission = account_id.map_or(Ok(()), |account_id| {
             self.state.requests.check_change_count(account_id, &request)?;
-            self.state.rate_limiter.charge_account(account_id, usage, self.context)
+            let is_change = matches!(request.kind, Some(request::Kind::AppendGroupLog(_)));
+            if is_change && !self.state.admission.has_change_capacity() {
+                let error = Error::new(ErrorCode::Overloaded, "the node's group changes exceed its rate of large work");
+                return Err(error.with_retry_delay(RETRY_DELAY));
+            }
+            self.state.rate_limiter.charge_account(account_id, usage, self.context)?;
+            is_change.then(|| self.state.admission.reserve_group_change());
+            Ok(())
         });
         let object_step = admission.and_then(|()| self.validate_object_request(account_id, request.kind.as_ref()));
         if let Ok(Some(ObjectStep::Answer(answer))) = object_step {
@@ -272,6 +279,9 @@ impl DevicesView<'_> {
             && let Some(usage) = compute_append_usage(response.kind.as_ref())
         {
             self.state.rate_limiter.debit_account(account_id, usage, self.context.now.instant);
+        }
+        if let Some(response::Kind::AppendedGroupEntry(appended)) = &response.kind {
+            self.state.admission.record_group_change(appended.recipient_count);
         }
         if !self.state.requests.unresponsive_shards.is_empty() {
             let key = self.shards.find_route_key(pending.request.shard_hash(), &self.context.cluster_map);
