@@ -64,15 +64,51 @@ At 22,000 operations/s, in a run that was above the capacity before the fault, t
 - **Both leaderships in one tick.** They went to the same peer.
 - **Unbounded rounds in the simulator.** It took every input at once, so rounds of 2 s caused timeouts and login storms that the relay's limits prevent.
 
+## The regression with `slow_cpu` was the fault's own cost
+
+On 30 nodes that shared 9 cores, three nodes with a quota of 12% of a core gave a p99 of 1.6 to 12.7 s, and stayed saturated after they had shed everything. The time budget showed
+that threads with nothing to do, such as `signals`, each took 0.26% of a core on those nodes. `SIGSTOP` and `SIGCONT` wake all 27 threads, which at 100 pauses a second took 6 to 12%:
+the whole quota. A node that was once throttled thus stayed so. Version 0.2.0 escaped because it withdrew before that. With only the event loop and the I/O and WAL threads charged,
+the same build had a p99 of 158 ms, with 300 to 500 ms in the first 2 s of each fault. The guesses about followers that apply, transfers and the commit interval were all wrong.
+
+The simulator had a similar flaw. It multiplied a handshake's cost by `operation_weight`, but let nodes offer 50 standby connections a second as before, which saturated each receiver.
+Its `moving-slowness.toml` therefore never recovered. The rates are now divided by the weight. A handshake is still one lump of 16 ms there, so the simulator overstates what moves cost a receiver.
+
+## On 75 machines
+
+At 150,000 operations/s the first design helped, with a p99 of 22 s against 126 s, but at 30,000 it hurt: 2.9 s against 179 ms. The nodes' delays in each second showed why.
+
+| Observation | Change |
+|---|---|
+| The typical delay was 3 ms, and episodes of 10 to 20 ms came and went within seconds. A node became degraded every 2 s | The limit is 5 times the peers' typical delay. The time above it grows with the devices that would move |
+| The p99 was 11.6 s, but 1.0 s for devices that were connected. There were 1.5 M redirects, and the logins' p99 was 22 s | `Move`: the device opens the new connection first. A redirect also forbade the standby connection whenever a third replica was busy |
+| Nodes stayed empty for minutes at a delay of 1 ms, since any episode within 10 minutes counted as a relapse | Only one within 5 s of a rise does. The first wait is 4 s, and a returning node is an ordinary receiver |
+| Neighbors shed one after another | A node beside a shedding peer waits twice as long |
+
+Scattering the placement was rejected on paper. A node's two shards already have four different followers. More peers would mean more WAL syncs per follower, and more pairs of nodes whose loss stops a shard.
+
+Simulated policies, with 15 machines at 35% that all pause for 15% of the time in pauses of 10 ms. Slow machines pause for 60%. The figures are the delivery p99 in ms, for seeds 0 and 1.
+
+| Policy | One slow machine, another every 2 s | Two, for 20 s |
+|---|---|---|
+| Nothing moves | 313; 283 | 436; 345 |
+| The first design | 249; 221 | 146; 142 |
+| A limit of 6 times the typical delay, at most 10% of the load per tick | 571; 226 | 227; 187 |
+| 4 times, and 20% per tick | 408; 922 | 211; 168 |
+
+So the simulator does not show a gain for the new rules: its handshakes never fail or wait, and it charges a move for two logins. The choice rests on the 75 machines.
+
+A start after two ticks, with a fifth of the load per tick and no regard for shedding peers, spread from one slow machine to 10 of 12 within a second, in the simulator before the correction above.
+
+## A short pause
+
+A leader already asks its other follower after twice the usual time of a quorum, at most 25 ms. For the grid, each stream waited 150 to 600 ms before it took the other corner.
+A late answer alone does not tell a paused intermediate node from a slow destination, but that node's silence does: it passes on the messages of 2√N others. So one late stream now
+marks it for all destinations until its next message.
+
 ## What stands in the way
 
-- **The first seconds.** A backlog builds for the 0.3 to 0.5 s before shedding starts, redirects cost the slow node CPU, and a handover repeats the unanswered sends and forwards. A p99 of
-  100 ms throughout needs a start within about 0.1 s, which single pauses would trigger. Hedging at the device would avoid the wait instead.
-- **A regression with `slow_cpu` on real nodes, which is not diagnosed.** On 30 nodes that shared 9 cores, at 9,000 operations/s, three nodes kept 12% of a core each, of the 20% that they used,
-  and two of them shared a shard. The p99 was 1.6 s, and 12 s with an earlier build, against 256 and 479 ms for version 0.2.0. The nodes handed everything over in 3 s. But they stayed saturated,
-  even one without devices or leaderships that needed 4% afterwards, while that node of version 0.2.0 fell to 4% at once. I guessed that withdrawal came too late, and restored the rule for a third of a core:
-  they then withdrew after 1 s, and the p99 was 7.3 s, so it was dropped. The threads, each of which a stop wakes, are 25 against 23. With a period of 100 ms instead of 10, on a quieter machine where the quota
-  hardly bound, the p99 was 40 ms against 53. Next, profile a withdrawn follower under `slow_cpu`.
-- **A dead node in the simulator's load model.** With three nodes at 57%, a silent one gave latencies above 30 s, and that run did not finish once rounds were bounded. The rates of takeovers are not divided by `operation_weight`,
-  which may be the cause. It is not diagnosed.
+- **The first seconds.** A backlog builds for the 0.3 s or more before shedding starts, and 6,000 devices take 1 s to move. A p99 of 100 ms throughout needs a start within about 0.1 s,
+  which single pauses would trigger. Hedging at the device would avoid the wait instead.
+- **A moved device has no standby connection** for up to minutes, since a node opens 50 a second. It could keep its former primary connection as that, which would also make its return free.
 - **The controller** still splits a hot shard only after its own measurement, and does not use the share.
