@@ -108,12 +108,6 @@ impl RoutingView<'_> {
         self.state.paths.avoid_preferred_hop(destination, hop, self.context.now.instant)
     }
 
-    /// Makes messages take another intermediate node if `hop` has passed on nothing since `silent_since`. Returns whether
-    /// that is new.
-    pub fn avoid_silent_hop(&mut self, hop: NodeId, silent_since: Instant) -> bool {
-        self.state.paths.avoid_silent_hop(hop, silent_since, self.context.now.instant)
-    }
-
     pub fn handle_link_up(&mut self, node_id: NodeId) {
         self.state.paths.handle_link_up(node_id, self.context.now.instant);
         self.state.router.record_activity(node_id);

@@ -14,12 +14,10 @@ use crate::timing::{FALLBACK_ROUTE_HOLD_TIME, FALLBACK_ROUTE_LIFETIME, WITHDRAWN
 
 /// The least time between two attempts to open a link that is down.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// A silent intermediate node is avoided for at least this long, or until its next message.
-const SILENT_HOP_LIFETIME: Duration = Duration::from_secs(1);
 /// A link that is down is forgotten once no message has needed it for this long.
 const DOWN_LINK_LIFETIME: Duration = Duration::from_secs(600);
 
-/// What a node knows about its ways to the others. Apart from the grid and its links, it keeps state only for failures.
+/// What a node knows about its ways to the others. Apart from the grid, it keeps state only for failures.
 pub struct Paths {
     node_id: NodeId,
     /// `None` with direct routing. The node still relays for others.
@@ -30,10 +28,6 @@ pub struct Paths {
     down_links: BTreeMap<NodeId, Instant>,
     /// The nodes that have asked to be no intermediate node, each with the expiry of that request.
     withdrawn_hops: BTreeMap<NodeId, Instant>,
-    /// With a grid, when each peer last sent or passed on a routed message.
-    relayed_at: BTreeMap<NodeId, Instant>,
-    /// The intermediate nodes that may be paused, each with the time at which it is tried again.
-    silent_hops: BTreeMap<NodeId, Instant>,
     /// By destination.
     fallback_routes: BTreeMap<NodeId, FallbackRoute>,
     /// The links that are down and that a message should try to open.
@@ -60,18 +54,7 @@ impl FallbackRoute {
 impl Paths {
     pub fn new(node_id: NodeId) -> Self {
         let (grid, direct_peers, down_links, withdrawn_hops, fallback_routes, due_probes) = Default::default();
-        let (relayed_at, silent_hops) = Default::default();
-        Self {
-            node_id,
-            grid,
-            direct_peers,
-            down_links,
-            withdrawn_hops,
-            relayed_at,
-            silent_hops,
-            fallback_routes,
-            due_probes,
-        }
+        Self { node_id, grid, direct_peers, down_links, withdrawn_hops, fallback_routes, due_probes }
     }
 
     pub fn set_topology(&mut self, grid: Option<Grid>, direct_peers: BTreeSet<NodeId>) {
@@ -86,25 +69,7 @@ impl Paths {
     pub fn select_hop(&mut self, destination: NodeId, now: Instant) -> NodeId {
         let hops = self.list_hops(destination).into_iter().flatten();
         let fallback_hop = self.fallback_routes.get(&destination).and_then(|route| route.hop);
-        let hop = fallback_hop.into_iter().chain(hops).find(|&hop| self.check_link(hop, now)).unwrap_or(destination);
-        if hop == destination || !self.silent_hops.contains_key(&hop) {
-            return hop;
-        }
-        // A direct link may first have to be opened, which takes longer than a short pause.
-        let is_usable = |other: &NodeId| {
-            *other != destination && !self.silent_hops.contains_key(other) && !self.down_links.contains_key(other)
-        };
-        self.list_hops(destination).and_then(|mut hops| hops.find(is_usable)).unwrap_or(hop)
-    }
-
-    /// Makes messages take another intermediate node if `hop` has passed on nothing since `silent_since`. Returns whether
-    /// that is new.
-    pub fn avoid_silent_hop(&mut self, hop: NodeId, silent_since: Instant, now: Instant) -> bool {
-        let is_new = self.grid.is_some()
-            && self.relayed_at.get(&hop).is_none_or(|&relayed_at| relayed_at < silent_since)
-            && !self.silent_hops.contains_key(&hop);
-        self.silent_hops.extend(is_new.then_some((hop, now + SILENT_HOP_LIFETIME)));
-        is_new
+        fallback_hop.into_iter().chain(hops).find(|&hop| self.check_link(hop, now)).unwrap_or(destination)
     }
 
     /// Whether messages to `destination` take a fallback route that does not use the link to it.
@@ -148,10 +113,6 @@ impl Paths {
     /// Records that a message from `origin` arrived through `hop`, which thus works. Returns whether that changes the
     /// hop toward it. The first message of an `origin` that was silent does so at once.
     pub fn record_arrival(&mut self, origin: NodeId, hop: NodeId, was_silent: bool, now: Instant) -> bool {
-        if self.grid.is_some() {
-            self.relayed_at.insert(hop, now);
-            self.silent_hops.remove(&hop);
-        }
         let is_held = |route: &FallbackRoute| !was_silent && now < route.since + FALLBACK_ROUTE_HOLD_TIME;
         let is_avoided = !was_silent && hop != origin && self.withdrawn_hops.contains_key(&hop);
         let is_changed = self.select_hop(origin, now) != hop
@@ -198,8 +159,6 @@ impl Paths {
         }
         self.fallback_routes.retain(|_, route| now < route.expires_at);
         self.withdrawn_hops.retain(|_, &mut expires_at| now < expires_at);
-        self.silent_hops.retain(|_, &mut expires_at| now < expires_at);
-        self.relayed_at.retain(|_, &mut relayed_at| now < relayed_at + SILENT_HOP_LIFETIME);
         self.down_links.retain(|_, &mut probe_at| now < probe_at + DOWN_LINK_LIFETIME);
     }
 
@@ -260,22 +219,6 @@ mod tests {
         paths.record_withdrawn_hop(hops[1], now);
         assert_eq!(paths.select_hop(DESTINATION, now), DESTINATION);
         paths.remove_expired(now + WITHDRAWN_HOP_LIFETIME);
-        assert_eq!(paths.select_hop(DESTINATION, now), hops[0]);
-    }
-
-    #[test]
-    fn silent_hop_is_replaced_only_by_another_intermediate_node_and_until_its_next_message() {
-        let ((mut paths, hops), start) = (build_paths(), Instant::now());
-        let now = start + Duration::from_millis(50);
-        paths.record_arrival(hops[0], hops[0], false, start);
-        assert!(!paths.avoid_silent_hop(hops[0], start, now));
-        assert_eq!([(); 2].map(|()| paths.avoid_silent_hop(hops[0], now, now)), [true, false]);
-        assert_eq!(paths.select_hop(DESTINATION, now), hops[1]);
-        paths.avoid_silent_hop(hops[1], now, now);
-        assert_eq!(paths.select_hop(DESTINATION, now), hops[0]);
-        paths.record_arrival(hops[1], hops[1], false, now);
-        assert_eq!(paths.select_hop(DESTINATION, now), hops[1]);
-        paths.remove_expired(now + SILENT_HOP_LIFETIME);
         assert_eq!(paths.select_hop(DESTINATION, now), hops[0]);
     }
 

@@ -21,9 +21,6 @@ const BATCH_BYTES: usize = 256 << 10;
 const MAX_EARLY_RETRY_BYTES: u64 = 64 << 10;
 /// The stall timeout is at least this multiple of the mean time to an answer, up to [`MAX_STALL_TIMEOUT`].
 const ANSWER_TIME_MULTIPLIER: u32 = 4;
-/// An intermediate node may be paused if a stream has waited for this multiple of that mean, and for at least the time below.
-const PAUSE_TIME_MULTIPLIER: u32 = 2;
-const MIN_PAUSE_TIME: Duration = Duration::from_millis(20);
 /// How long an answer waits for other commands to share its entry, if a `SendAck` or a backlog may wait for that entry.
 const URGENT_PROGRESS_DELAY: Duration = Duration::from_millis(2);
 /// The same if nothing waits for it.
@@ -169,7 +166,6 @@ impl ShardsView<'_> {
 
     /// Ends the streams that are complete, and repairs the stalled ones.
     pub fn check_streams(&mut self) {
-        self.bypass_silent_hops();
         let (now, stall_timeout) = (self.context.now.instant, self.state.compute_stall_timeout());
         let min_timeout =
             if self.context.replication.is_congested() { CONGESTED_RETRY_TIMEOUT } else { Duration::ZERO };
@@ -214,33 +210,6 @@ impl ShardsView<'_> {
         self.context.counters.forward_timeout_count += rewound.len() as u64;
         stalled_keys.into_iter().for_each(|(key, silence)| self.routing().search_silent_leader(key, silence));
         rewound.into_iter().chain(rerouted).for_each(|(shard_id, first_hash)| self.send_batches(shard_id, first_hash));
-    }
-
-    /// Repeats the late batches of small queues on another path if their intermediate node has been silent for half of their
-    /// wait. That tells its pause from one of the destination, for which another path would not help.
-    fn bypass_silent_hops(&mut self) {
-        let (now, mut rerouted) = (self.context.now.instant, Vec::new());
-        let pause_time = MIN_PAUSE_TIME.max(self.state.forward_answer_time * PAUSE_TIME_MULTIPLIER);
-        let mut routing = self.routes.as_view(self.context);
-        let list_relayed_streams = || {
-            self.state.replicas.iter().flat_map(|(&shard_id, replica)| {
-                let streams = replica.streams.iter().filter(|(_, stream)| stream.is_waiting());
-                streams.filter_map(move |(&first_hash, stream)| {
-                    Some((shard_id, first_hash, stream, stream.intermediate_node?))
-                })
-            })
-        };
-        let late_hops = list_relayed_streams().filter(|(_, _, stream, _)| now >= stream.silent_since + pause_time);
-        let silent_hops =
-            Vec::from_iter(late_hops.map(|it| it.3).filter(|&hop| routing.avoid_silent_hop(hop, now - pause_time / 2)));
-        for (shard_id, first_hash, _, hop) in list_relayed_streams() {
-            let count_bytes = || self.state.replicas[&shard_id].shard.outbox().get_queue_bytes(first_hash);
-            rerouted.extend(
-                (silent_hops.contains(&hop) && count_bytes() <= MAX_EARLY_RETRY_BYTES)
-                    .then_some((shard_id, first_hash)),
-            );
-        }
-        rerouted.into_iter().for_each(|(shard_id, first_hash)| self.send_batches(shard_id, first_hash));
     }
 
     /// Sends the rest of one queue, or of a backlog's loaded pages. Both are bounded, so a stream needs no window.

@@ -160,7 +160,7 @@ fn silent_zone_delays_forwarding_by_one_election_and_its_return_causes_no_timeou
 }
 
 #[test]
-fn paused_intermediate_node_delays_forwarding_by_less_than_the_stall_timeout() {
+fn paused_intermediate_node_delays_forwarding_by_one_stall_timeout() {
     for seed in 0..4 {
         let mut simulation = start_traffic(seed, Routing::Grid);
         let count_relayed = |node: &Node| node.status().counters.relayed_message_count;
@@ -174,7 +174,7 @@ fn paused_intermediate_node_delays_forwarding_by_less_than_the_stall_timeout() {
             simulation.cluster.get_peer_link(from, to).partition_count += 1;
         }
         let stall = simulation.measure_outbox_stall(&[node_id.0], Duration::from_millis(900));
-        assert!(stall < STALL_TIMEOUT, "seed {seed} stalled for {stall:?}");
+        assert!((STALL_TIMEOUT..2 * STALL_TIMEOUT).contains(&stall), "seed {seed} stalled for {stall:?}");
     }
 }
 
