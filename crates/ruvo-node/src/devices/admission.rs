@@ -25,11 +25,15 @@ const MIN_LARGE_WORK: u32 = 256;
 const LARGE_WINDOW: u64 = 4_096;
 /// A node that is not saturated counts a large send for only this many ticks, since the rest of its delay is distance.
 const LARGE_SEND_TICK_COUNT: usize = 2;
-/// Large work is also paced, so that it does not fill every log. Its rate per second is at least this. It rises by the first
-/// factor in each tick that it limits while the event loop's delay is below the bound, and otherwise falls by the second.
+/// Large sends are also paced while this much work waits, so that a burst of them does not fill every log.
+const MIN_PACED_WORK: u64 = 4 * LARGE_WINDOW;
+/// The rate of large work per second is at least this. It rises by the first factor in each tick that it limits while the
+/// event loop's delay is below the bound, and otherwise falls by the second.
 const MIN_LARGE_RATE: f64 = 20_000.0;
 const LARGE_RATE_FACTORS: [f64; 2] = [1.1, 0.8];
-const MAX_PACED_LOOP_DELAY: Duration = Duration::from_millis(5);
+const MAX_PACED_LOOP_DELAY: Duration = Duration::from_micros(2_500);
+/// The rate also suffices for the waiting work in this time, so that pacing does not limit the throughput for long.
+const MAX_PACED_WAIT: Duration = Duration::from_secs(8);
 /// What a change of a group counts as, until its response tells its recipients.
 const GROUP_CHANGE_WORK: f64 = 256.0;
 /// An accepted send that is older waits for an unavailable shard. It stops counting, so that it does not delay others.
@@ -94,6 +98,7 @@ pub struct Admission {
     updated_at: Instant,
     is_saturated: bool,
     max_allowance: f64,
+    is_pacing: bool,
     large_rate: f64,
     /// The work that large sends may still start, and group changes. A change counts toward both, so sends cannot starve it.
     large_balance: f64,
@@ -127,6 +132,7 @@ impl Admission {
             updated_at: now,
             is_saturated: false,
             max_allowance: (burst_count * MEAN_SEND_WORK) as f64,
+            is_pacing: false,
             large_rate: MIN_LARGE_RATE,
             large_balance: LARGE_WINDOW as f64,
             change_balance: LARGE_WINDOW as f64,
@@ -135,7 +141,7 @@ impl Admission {
 
     /// Whether `lane` admits another send, of any size.
     pub fn has_capacity(&self, lane: Lane) -> bool {
-        if lane == Lane::Large && self.large_balance <= 0.0 {
+        if lane == Lane::Large && self.is_pacing && self.large_balance <= 0.0 {
             return false;
         }
         let Some(window) = self.windows.get(&lane) else { return true };
@@ -177,14 +183,17 @@ impl Admission {
         self.large_balance -= work;
     }
 
-    fn update_large_rate(&mut self, loop_delay: Duration, elapsed: Duration) {
+    fn update_large_rate(&mut self, loop_delay: Duration, queued_work: u64, elapsed: Duration) {
+        self.is_pacing = queued_work >= MIN_PACED_WORK;
+        self.large_balance = if self.is_pacing { self.large_balance } else { LARGE_WINDOW as f64 };
         let has_room = loop_delay < MAX_PACED_LOOP_DELAY;
         let factor = match self.large_balance.min(self.change_balance) <= 0.0 {
             _ if !has_room => LARGE_RATE_FACTORS[1],
             true => LARGE_RATE_FACTORS[0],
             false => 1.0 / LARGE_RATE_FACTORS[0],
         };
-        self.large_rate = MIN_LARGE_RATE.max(self.large_rate * factor);
+        self.large_rate =
+            MIN_LARGE_RATE.max(queued_work as f64 / MAX_PACED_WAIT.as_secs_f64()).max(self.large_rate * factor);
         let increase = self.large_rate * elapsed.min(2 * TICK_INTERVAL).as_secs_f64();
         for balance in [&mut self.large_balance, &mut self.change_balance] {
             *balance = (*balance + increase).min(increase.max(LARGE_WINDOW as f64));
@@ -219,7 +228,7 @@ impl Admission {
     pub fn update_windows(&mut self, loop_delay: Duration, get_queued_work: impl Fn(Lane) -> u64, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         (self.tick, self.is_saturated) = (self.tick.wrapping_add(1), loop_delay >= MIN_SATURATED_LOOP_DELAY);
-        self.update_large_rate(loop_delay, elapsed);
+        self.update_large_rate(loop_delay, get_queued_work(Lane::Large), elapsed);
         self.windows.retain(|&lane, window| {
             window.update_target(loop_delay, self.max_allowance * MIN_WINDOW_FRACTION, elapsed);
             window.target += (get_queued_work(lane) as f64 / QUEUE_DIVISOR).min(2.0 * window.target);
@@ -356,6 +365,28 @@ mod tests {
         let (rate, _) = cluster.saturate(Lane::Large, work);
         assert!(rate >= 30_000 && cluster.in_flight.len() <= 2, "{rate}/s, {} in flight", cluster.in_flight.len());
         assert!(cluster.admission.has_capacity(LANE));
+    }
+
+    #[test]
+    fn burst_of_large_sends_is_paced_while_rounds_are_long() {
+        let count_sends = |loop_delay, queued_work: u64| {
+            let mut admission = Admission::new(4_096, Instant::now());
+            let run_tick = |_: &u32| {
+                admission.update_windows(loop_delay, |_| queued_work, admission.updated_at + TICK_INTERVAL);
+                let has_capacity = admission.has_capacity(Lane::Large);
+                if has_capacity {
+                    let reservation = admission.reserve(Lane::Large, Work(5_000), 100);
+                    admission.record_acceptance(reservation);
+                    admission.record_completion(reservation);
+                }
+                has_capacity
+            };
+            (0..200).filter(run_tick).count()
+        };
+        assert_eq!(count_sends(MAX_LOOP_DELAY, 10_000), 200);
+        assert!((39..=42).contains(&count_sends(MAX_LOOP_DELAY, 100_000)));
+        assert!((99..=102).contains(&count_sends(MAX_LOOP_DELAY, 400_000)));
+        assert!(count_sends(Duration::ZERO, 100_000) > 120);
     }
 
     #[test]

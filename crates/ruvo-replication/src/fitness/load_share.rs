@@ -16,7 +16,7 @@ pub(super) const MAX_DELAY: Duration = Duration::from_millis(10);
 const MIN_PEER_RATIO: u32 = 3;
 /// Its *limit* is at least this many times the typical delay of its peers, since machines with that much jitter have such
 /// delays in turns. For a degraded node, it is the ratio above.
-const MIN_TYPICAL_RATIO: u32 = 5;
+const MIN_TYPICAL_RATIO: u32 = 8;
 /// A nearly idle node has this many times the limit, and takes at least that many times its slow time to start shedding.
 const IDLE_FACTOR: u32 = 2;
 /// A delay below this part of the previous tick's is the end of a backlog, and causes no shedding.
@@ -59,7 +59,7 @@ const MAX_REDUCED_INTAKE: f64 = 0.04;
 const SHARE_OFFSET: f64 = 0.15;
 /// A node keeps this share until it has shed for the time below without a break, so nodes that stall in turns do not withdraw.
 /// It always keeps it for the network, whose delay is measured indirectly.
-const MIN_INTERMITTENT_SHARE: f64 = 0.1;
+const MIN_INTERMITTENT_SHARE: f64 = 0.02;
 const MIN_WITHDRAWAL_TIME: Duration = Duration::from_secs(2);
 /// Below this share, the node is degraded until the share is whole again.
 const MIN_LEADING_SHARE: f64 = 0.9;
