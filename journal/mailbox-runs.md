@@ -49,10 +49,28 @@ how accounts are stored.
 accounts, so a mailbox has either all of its chunks or none.
 
 **A deleted account's ciphertext stays until the next rewrite, at most 1.2 retention periods.** A shard of 17,000 accounts sees deletions
-and revocations every day. A deadline of a day would rewrite all 30 runs daily, which is ten times all other writes.
+and revocations every day. A deadline of a day would rewrite all 30 runs daily, which is ten times all other writes. The WAL and fjall need
+an [erasure](erasure.md) of their own.
 
 **The disk's format version stays 4.** Nothing in the WAL or the manifest changed, and 0.2.0 already refuses a shard of state 7 and a map of
 feature version 4. Backups with runs have version 3, since 0.2.0 would ignore the new fields.
+
+**Format 1 suits a terabyte.** Offsets have 64 bits, a run has at most 1 GiB, and each page has its checksum. The cost that grows is the memory
+of the indexes, which the format does not fix: see the last table.
+
+## The end of the value log
+
+After runs, only backlog pages and one-time keys were large enough for the value log, and its collector still made 92% of the reads on a cold disk.
+A finalized cluster now writes nothing to it. The collector moves what remains into fjall, and stops with the last file.
+
+| Value | Option | Verdict |
+|---|---|---|
+| Backlog pages | In fjall | Up to 16 GiB would pass through its compactions |
+| | A file for each page | 262,000 files at that size |
+| | **A file for the pages of one checkpoint**, if they have 512 KiB | Built. Pages are drained in order, so a file is freed whole |
+| One-time keys | In fjall | Built. They are a few KiB, and live long |
+
+The old layout is now the directories `chunks` of the shard and `value_log` of the storage, and the node's `chunk_checkpoints.rs` selects it.
 
 ## Wrong guesses
 
@@ -78,8 +96,11 @@ feature version 4. Backups with runs have version 3, since 0.2.0 would ignore th
 | The rate rises from 96 MiB/s to 16 times that while WAL appends take under 8 ms | A fixed cap is either too slow for this disk, or too fast for a cloud volume |
 | A later transfer from the same node names the runs that have arrived | A shard of 16 GiB can outlast the retained WAL, and then started from nothing |
 
-These were measured only together. One chunk per transfer is on the network at a time, which bounds the delay of live traffic on a slow
-link, and limits a transfer to 1 MiB per round trip.
+These were measured only together.
+
+Replicas trim and merge at different times, so their files cannot be mixed: the runs of one and the accounts of another could lose an envelope.
+After a change of leader, the former one therefore stays the source, and a transfer continues within its last file. The leader only names the lowest index
+that its log can follow.
 
 ## Measurements
 

@@ -128,5 +128,5 @@ filters' gain was not measured by itself.
 - The store's priority was left alone. Its threads now need about 20% of the CPU with 160,000 accounts, and a busy loop leaves them 10% plus its idle time.
 - A split or a snapshot loads its accounts on the store's write thread, at a low priority, and the shard applies nothing meanwhile. A split could divide them in memory instead.
 - A capture clones an account's send states, and prost computes nested lengths repeatedly. Encoding it at once would save perhaps 5 µs.
-- The value log's collector still scans the store. On the cold disk it made 20,706 of the 22,431 delayed reads, and took 48 of the 443 µs.
+- On the cold disk, the value log's collector made 20,706 of the 22,431 delayed reads, and took 48 of the 443 µs. A finalized cluster [no longer runs it](mailbox-runs.md#the-end-of-the-value-log).
 - A store of version 0.2.0 never gets filters, since fjall fixes that setting at creation.

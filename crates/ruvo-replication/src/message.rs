@@ -352,6 +352,9 @@ pub(crate) struct SnapshotRequest {
     /// To the leader: another replica is sending the checkpoint with this index. The request gets no chunk.
     #[prost(uint64, optional, tag = "7")]
     pub supplied_index: Option<u64>,
+    /// The chunks after the requested one that the sender may send before their requests.
+    #[prost(uint32, tag = "8")]
+    pub read_ahead_count: u32,
     /// Whether the receiver is log-only, and needs no keys.
     #[prost(bool, tag = "15")]
     pub is_log_only: bool,

@@ -1,5 +1,5 @@
-//! The follower's side of a snapshot: it requests one chunk at a time, and writes them under a new state ID while it gets
-//! the next. A transfer that starts again omits the files and the part of a file that have arrived. Only their sender has
+//! The follower's side of a snapshot: it requests each chunk, and writes them under a new state ID while it gets the next ones.
+//! A transfer that starts again omits the files and the part of a file that have arrived. Only their sender has
 //! those files, so it remains the source under another leader, unless it does not answer.
 //!
 //! The last chunk's batch also replaces the replica record, which switches states atomically. After a crash before
@@ -12,6 +12,7 @@ use ruvo_protocol::NodeId;
 use ruvo_storage::JobQueue;
 
 use super::Replica;
+use super::snapshot_sender::MAX_READ_AHEAD_COUNT;
 use crate::context::{Context, NewReplica};
 use crate::event::ReplicaCompletion;
 use crate::message::{Body, SnapshotChunk, SnapshotOffer, SnapshotRequest};
@@ -33,7 +34,9 @@ const HEARTBEAT_TICK_WEIGHT: u32 = 10;
 /// A transfer that has waited this long for disk space gives way to that of a later checkpoint, which trims may have shrunk.
 const MAX_SPACE_WAIT_TICKS: u32 = 300;
 /// The chunks of a transfer that are in memory: being written, waiting for that, or requested.
-const MAX_BUFFERED_CHUNK_COUNT: usize = 4;
+const MAX_BUFFERED_CHUNK_COUNT: usize = 8;
+/// One more chunk is sent ahead for this many that arrive in a tick, so live traffic waits behind them for an eighth of a tick.
+const CHUNKS_PER_READ_AHEAD: u32 = 8;
 /// The files of an interrupted transfer are kept for this long. Leadership returns to the preferred voter well within it.
 const MAX_RETAINED_FILE_TICKS: u32 = 1_200;
 
@@ -67,6 +70,11 @@ struct IncomingSnapshot {
     partial_file: Option<PartialFile>,
     /// The chunks whose write has not completed.
     unwritten_count: usize,
+    /// The chunks that were sent ahead, and that the transfer has yet to reach.
+    early_chunks: Vec<SnapshotChunk>,
+    /// The chunks since the last tick.
+    arrived_count: u32,
+    read_ahead_count: u32,
     received_bytes: u64,
     phase: Phase,
     ticks_since_offer: u32,
@@ -90,11 +98,23 @@ impl IncomingSnapshot {
             known_file_ids: Vec::new(),
             partial_file: None,
             unwritten_count: 0,
+            early_chunks: Vec::new(),
+            arrived_count: 0,
+            read_ahead_count: 0,
             received_bytes: 0,
             phase,
             ticks_since_offer: 0,
             space_wait_ticks: 0,
         }
+    }
+
+    fn has_buffer_space(&self) -> bool {
+        self.unwritten_count + (MAX_READ_AHEAD_COUNT as usize) < MAX_BUFFERED_CHUNK_COUNT
+    }
+
+    fn take_next_chunk(&mut self) -> Option<SnapshotChunk> {
+        let index = self.early_chunks.iter().position(|chunk| chunk.request.start_key == self.next_key)?;
+        (self.phase != Phase::Installing).then(|| self.early_chunks.remove(index))
     }
 }
 
@@ -229,6 +249,14 @@ impl Replica {
             receiver.received_files.retain(|&node, _| Some(node) == source);
         }
         let Some(transfer) = &mut receiver.transfer else { return };
+        // The chunks on a long link delay nothing.
+        let round_trip = context.peers.estimate_round_trip(transfer.source).unwrap_or_default();
+        let share = round_trip.div_duration_f64(context.options.tick_interval) + 1.0 / f64::from(CHUNKS_PER_READ_AHEAD);
+        // A round trip may span several ticks, in which nothing arrives.
+        if transfer.arrived_count > 0 {
+            let count = f64::from(std::mem::take(&mut transfer.arrived_count)) * share;
+            transfer.read_ahead_count = (count as u32).min(MAX_READ_AHEAD_COUNT);
+        }
         transfer.space_wait_ticks = if has_space { 0 } else { transfer.space_wait_ticks + 1 };
         transfer.ticks_since_offer += if has_heartbeat { HEARTBEAT_TICK_WEIGHT } else { 1 };
         match &mut transfer.phase {
@@ -244,18 +272,27 @@ impl Replica {
     }
 
     pub(super) fn handle_snapshot_chunk(&mut self, from: NodeId, chunk: SnapshotChunk, context: &mut Context) {
+        let Some(transfer) = self.snapshot_receiver.transfer.as_mut().filter(|it| it.source == from) else { return };
+        // The first chunk that is pushed out is the oldest, which may be a duplicate.
+        if transfer.early_chunks.len() > MAX_READ_AHEAD_COUNT as usize {
+            transfer.early_chunks.remove(0);
+        }
+        transfer.early_chunks.push(chunk);
+        while let Some(chunk) = self.snapshot_receiver.transfer.as_mut().and_then(IncomingSnapshot::take_next_chunk) {
+            self.accept_chunk(from, chunk, context);
+        }
+    }
+
+    fn accept_chunk(&mut self, from: NodeId, chunk: SnapshotChunk, context: &mut Context) {
         let SnapshotChunk { request, checkpoint, mut page, configuration, is_value_incomplete, view_id } = chunk;
-        let is_from_source = self.snapshot_receiver.transfer.as_ref().is_some_and(|transfer| transfer.source == from);
-        if !is_from_source || !self.apply_splits_before(&configuration) {
+        if !self.apply_splits_before(&configuration) {
             return;
         }
         let committed = self.committed_position();
         let is_covered = checkpoint.position.index <= committed.index || self.log().contains(checkpoint.position);
         let Some(transfer) = self.snapshot_receiver.transfer.as_mut().filter(|transfer| {
-            (transfer.term, transfer.offer.snapshot_id, &transfer.next_key)
-                == (self.raft.term(), request.snapshot_id, &request.start_key)
+            (transfer.term, transfer.offer.snapshot_id) == (self.raft.term(), request.snapshot_id)
                 && request.value_offset.unwrap_or(0) == transfer.partial_value.len() as u64
-                && matches!(transfer.phase, Phase::Requested { .. } | Phase::Throttled)
                 && transfer.view.is_none_or(|(id, _)| id == view_id)
         }) else {
             return;
@@ -278,6 +315,7 @@ impl Replica {
         let page_bytes = page.pairs.iter().map(|pair| pair.key.len() + pair.value.len()).sum::<usize>();
         context.budgets.snapshot_bytes -= page_bytes as i64;
         transfer.received_bytes += page_bytes as u64;
+        transfer.arrived_count += 1;
         if let Some(pair) = page.pairs.first_mut().filter(|_| is_value_incomplete || !transfer.partial_value.is_empty())
         {
             transfer.partial_value.extend_from_slice(&pair.value);
@@ -295,7 +333,7 @@ impl Replica {
             return self.install_state(record, (writer, page.pairs), children, context);
         }
         transfer.unwritten_count += 1;
-        if transfer.unwritten_count < MAX_BUFFERED_CHUNK_COUNT {
+        if transfer.has_buffer_space() {
             self.request_chunk(context);
         }
         self.run_job(JobQueue::StoreWrite, context, move |storage| {
@@ -341,7 +379,7 @@ impl Replica {
             return;
         };
         transfer.unwritten_count -= 1;
-        if transfer.phase == Phase::Writing {
+        if transfer.phase == Phase::Writing && transfer.has_buffer_space() {
             self.request_chunk(context);
         }
     }
@@ -383,6 +421,7 @@ impl Replica {
                 partial_file: transfer.partial_file,
                 min_index: transfer.offer.min_index.filter(|_| !transfer.is_source_leader),
                 supplied_index: None,
+                read_ahead_count: transfer.read_ahead_count,
             };
             let source = transfer.source;
             self.send_now(source, Body::SnapshotRequest(request), context);

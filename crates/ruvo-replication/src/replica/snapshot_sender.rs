@@ -2,10 +2,11 @@
 //!
 //! Each replica has other files. So a follower also answers a receiver that has some of its files from an earlier term.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rand::RngExt;
 use ruvo_protocol::NodeId;
 use ruvo_storage::{JobQueue, StorageError, StoreView};
@@ -30,6 +31,9 @@ const RESEND_DELAY_TICKS: RangeInclusive<u32> = 5..=600;
 /// A value above [`MAX_ENTRY_BYTES`] exceeds a peer message, and is sent in parts of this size.
 const VALUE_PART_BYTES: usize = 1 << 20;
 
+/// The most chunks that follow the requested one without their requests.
+pub(super) const MAX_READ_AHEAD_COUNT: u32 = 3;
+
 /// The snapshots that a follower sends, by receiver, each with its term.
 pub(super) type SuppliedSnapshots = BTreeMap<NodeId, (u64, OutgoingSnapshot)>;
 
@@ -47,6 +51,10 @@ pub(super) struct OutgoingSnapshot {
     /// The last chunk, if its value is sent in parts. Each part would otherwise read the whole value.
     oversized_chunk: Option<SnapshotChunk>,
     last_request: Option<AnsweredRequest>,
+    /// The start of each chunk from the requested one on that is being read or was sent.
+    sent_keys: VecDeque<Bytes>,
+    /// The start of the chunk after those, if that may be sent ahead.
+    next_key: Option<Bytes>,
 }
 
 struct AnsweredRequest {
@@ -79,6 +87,15 @@ impl OutgoingSnapshot {
             }
         }
         true
+    }
+
+    /// Returns the request for the next chunk that may be sent ahead.
+    fn take_read_ahead(&mut self) -> Option<SnapshotRequest> {
+        let request = &self.last_request.as_ref()?.request;
+        let has_window = self.sent_keys.len() <= request.read_ahead_count.min(MAX_READ_AHEAD_COUNT) as usize;
+        let start_key = self.next_key.take_if(|_| has_window && !self.is_read_running)?;
+        self.sent_keys.push_back(start_key.clone());
+        Some(SnapshotRequest { start_key, value_offset: request.value_offset.map(|_| 0), ..request.clone() })
     }
 
     /// Returns `chunk`, or the requested part of its only value if that exceeds a peer message.
@@ -152,7 +169,7 @@ impl Replica {
     }
 
     pub(super) fn handle_snapshot_request(&mut self, node: NodeId, request: SnapshotRequest, context: &mut Context) {
-        let (shard, term, max_bytes) = (self.shard, self.raft.term(), context.options.snapshot_chunk_bytes);
+        let term = self.raft.term();
         let has_state = request.is_log_only || !self.is_log_only();
         if let Some(min_index) = request.min_index.filter(|_| request.start_key.is_empty()) {
             self.start_supplied_snapshot(node, request.snapshot_id, min_index, context);
@@ -166,13 +183,32 @@ impl Replica {
             self.restart_outdated_snapshot(node, index, context);
             return;
         }
+        // The first request for a chunk that was sent ahead only acknowledges the earlier ones.
+        if let Some(count) = snapshot.sent_keys.iter().position(|key| *key == request.start_key).filter(|&it| it > 0) {
+            snapshot.sent_keys.drain(..count);
+            snapshot.admit_request(&request);
+            return self.read_ahead(node, request.snapshot_id, context);
+        }
         if snapshot.is_read_running || !snapshot.admit_request(&request) {
             return;
         }
-        snapshot.is_read_running = true;
+        (snapshot.sent_keys, snapshot.next_key) = ([request.start_key.clone()].into(), None);
         if let Some(chunk) = snapshot.oversized_chunk.take().filter(|it| it.request.start_key == request.start_key) {
             return self.handle_read_chunk(node, term, SnapshotChunk { request, ..chunk }, context);
         }
+        self.read_chunk(node, request, context);
+    }
+
+    fn read_ahead(&mut self, node: NodeId, snapshot_id: u64, context: &mut Context) {
+        if let Some(request) = self.find_outgoing_snapshot(node, snapshot_id).and_then(|it| it.take_read_ahead()) {
+            self.read_chunk(node, request, context);
+        }
+    }
+
+    fn read_chunk(&mut self, node: NodeId, request: SnapshotRequest, context: &mut Context) {
+        let (shard, term, max_bytes) = (self.shard, self.raft.term(), context.options.snapshot_chunk_bytes);
+        let Some(snapshot) = self.find_outgoing_snapshot(node, request.snapshot_id) else { return };
+        snapshot.is_read_running = true;
         let take_view = || (context.storage.store.snapshot(), context.random.random());
         let (view, view_id) = snapshot.view.get_or_insert_with(take_view).clone();
         self.run_job(JobQueue::StoreRead, context, move |_| {
@@ -201,9 +237,11 @@ impl Replica {
         let snapshot = self.find_outgoing_snapshot(node, chunk.request.snapshot_id);
         let Some(snapshot) = snapshot.filter(|_| is_current_term) else { return };
         (snapshot.is_read_running, snapshot.index) = (false, Some(index));
-        let chunk = snapshot.select_value_part(chunk);
+        let (snapshot_id, chunk) = (chunk.request.snapshot_id, snapshot.select_value_part(chunk));
+        snapshot.next_key = chunk.page.next_key.clone().filter(|_| !chunk.is_value_incomplete);
         if !self.restart_outdated_snapshot(node, index, context) {
             self.send_now(node, Body::SnapshotChunk(Box::new(chunk)), context);
+            self.read_ahead(node, snapshot_id, context);
         }
     }
 

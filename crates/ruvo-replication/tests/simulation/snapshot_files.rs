@@ -138,6 +138,16 @@ fn rate_rises_while_the_receivers_wal_is_fast() {
 }
 
 #[test]
+fn long_link_carries_several_chunks_per_round_trip() {
+    let mut cluster = start_rebuild(16);
+    let round_trip_ms = 200;
+    cluster.network.link_delays_ms.extend([(0, 2), (1, 2), (2, 0), (2, 1)].map(|link| (link, round_trip_ms / 2)));
+    // A file has three parts.
+    let (duration_ms, serial_ms) = (complete_rebuild(&mut cluster), 3 * FILE_COUNT as u64 * round_trip_ms);
+    assert!(duration_ms < serial_ms * 2 / 3, "{duration_ms} ms, and {serial_ms} ms with one chunk at a time");
+}
+
+#[test]
 fn backup_with_files_is_restored() {
     let cluster = start_rebuild(1);
     let mut backup = Vec::new();

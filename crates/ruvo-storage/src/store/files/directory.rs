@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use super::write_pool::WritePool;
 use crate::disk_state::DiskState;
 use crate::error::{Result, StorageError};
 use crate::file_system::{Directory, File, compute_max_open_stored_file_count, read_file_limit};
@@ -26,8 +27,8 @@ pub(crate) struct FileDirectory {
     pub(super) directory: Arc<dyn Directory>,
     /// `None` if the disk must not be changed.
     state: Option<Arc<DiskState>>,
-    /// False for a simulated disk, whose results must not depend on real time.
-    pub(super) may_pause: bool,
+    /// `None` for a simulated disk, whose results must depend on neither threads nor real time.
+    pub(super) write_pool: Option<WritePool>,
     next_id: AtomicU64,
     open_files: Mutex<BTreeMap<FileId, Arc<dyn File>>>,
     /// The files that nothing refers to. The last reference may end on the event loop, which must not remove them.
@@ -58,7 +59,7 @@ impl FileDirectory {
         Self {
             directory,
             state,
-            may_pause: false,
+            write_pool: None,
             next_id: first_id.into(),
             open_files: Mutex::default(),
             released_ids: Mutex::default(),
@@ -85,7 +86,8 @@ impl FileDirectory {
     }
 
     pub(super) fn yield_to_wal(&self) {
-        let last_append = self.state.as_ref().filter(|_| self.may_pause).and_then(|state| *state.last_append.lock());
+        let last_append =
+            self.state.as_ref().filter(|_| self.write_pool.is_some()).and_then(|state| *state.last_append.lock());
         if let Some(pause) = last_append.and_then(|append| compute_pause(append, Instant::now())) {
             std::thread::sleep(pause);
         }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use super::directory::{FileDirectory, FileId, format_file_name};
+use super::write_pool::PendingWrite;
 use crate::aligned_buffer::{AlignedBuffer, DIRECT_ALIGNMENT_BYTES};
 use crate::damaged_disk::check_damage;
 use crate::error::{Result, StorageError};
@@ -49,6 +50,8 @@ pub enum FullDiskAction {
 
 /// Creates a [`StoredFile`]. Dropping it removes what it has written.
 pub struct FileWriter {
+    /// With its offset. It is dropped before the file is released.
+    pending_write: Option<(u64, PendingWrite)>,
     /// Its length counts the appended bytes.
     contents: FileContents,
     full_disk_action: FullDiskAction,
@@ -207,7 +210,14 @@ impl FileWriter {
         let id = directory.as_deref().map_or(0, FileDirectory::allocate_id);
         let location = directory.map_or(Location::Memory(Vec::new()), Location::Disk);
         let contents = FileContents { id, length: 0, location, decoded_value: OnceLock::new() };
-        Self { contents, full_disk_action, file: None, buffer: AlignedBuffer::default(), written_page_count: 0 }
+        Self {
+            pending_write: None,
+            contents,
+            full_disk_action,
+            file: None,
+            buffer: AlignedBuffer::default(),
+            written_page_count: 0,
+        }
     }
 
     /// The number of bytes so far.
@@ -234,7 +244,7 @@ impl FileWriter {
         if !self.buffer.len().is_multiple_of(PAGE_BYTES) {
             self.finish_page(true)?;
         }
-        self.write_pages()?;
+        self.write_pages(true)?;
         if let (Some(file), Location::Disk(directory)) = (&self.file, &self.contents.location) {
             file.sync()?;
             directory.directory.sync()?;
@@ -255,32 +265,54 @@ impl FileWriter {
         let content = &self.buffer.as_slice()[page_index * PAGE_BYTES..];
         let checksum = compute_checksum(self.contents.id, self.written_page_count + page_index as u64, content);
         self.buffer.extend(&if is_valid { checksum } else { !checksum }.to_le_bytes());
-        if self.buffer.len() >= WRITE_BYTES { self.write_pages() } else { Ok(()) }
+        if self.buffer.len() >= WRITE_BYTES { self.write_pages(false) } else { Ok(()) }
     }
 
-    fn write_pages(&mut self) -> Result<()> {
-        let pages = self.buffer.as_slice();
-        match &mut self.contents.location {
-            Location::Memory(bytes) => bytes.extend_from_slice(pages),
-            Location::Disk(directory) => {
-                let mut write = || -> Result<()> {
-                    let file = match self.file.take() {
-                        Some(file) => file,
-                        None => directory.directory.create_file(&format_file_name(self.contents.id))?,
-                    };
-                    self.file.insert(file).write_direct(self.written_page_count * PAGE_BYTES as u64, pages)
-                };
-                // Nothing refers to these pages yet, so the write can be repeated.
-                while let Err(error) = write() {
-                    if !error.is_disk_full() || self.full_disk_action == FullDiskAction::Fail {
-                        return Err(error);
-                    }
-                    directory.directory.wait_for_space(pages.len() as u64, &|| false)?;
-                }
+    /// Writes the buffer. Unless it `is_last`, that continues in the background.
+    fn write_pages(&mut self, is_last: bool) -> Result<()> {
+        let (offset, page_count) = (self.written_page_count * PAGE_BYTES as u64, self.buffer.len() / PAGE_BYTES);
+        let mut spare_buffer = AlignedBuffer::default();
+        if let Some((offset, write)) = self.pending_write.take() {
+            let result;
+            (spare_buffer, result) = write.wait();
+            match result {
+                Err(error) if error.is_disk_full() => self.write_at(offset, spare_buffer.as_slice())?,
+                result => result?,
             }
         }
-        self.written_page_count += (pages.len() / PAGE_BYTES) as u64;
+        let pages = std::mem::replace(&mut self.buffer, spare_buffer);
+        match (&mut self.contents.location, &self.file) {
+            (Location::Memory(bytes), _) => bytes.extend_from_slice(pages.as_slice()),
+            (Location::Disk(directory), Some(file)) if !is_last && directory.write_pool.is_some() => {
+                let write = directory.write_pool.as_ref().map(|pool| pool.start_write(Arc::clone(file), offset, pages));
+                self.pending_write = write.map(|write| (offset, write));
+            }
+            (Location::Disk(_), _) => {
+                self.write_at(offset, pages.as_slice())?;
+                self.buffer = pages;
+            }
+        }
+        self.written_page_count += page_count as u64;
         self.buffer.resize(0);
+        Ok(())
+    }
+
+    fn write_at(&mut self, offset: u64, pages: &[u8]) -> Result<()> {
+        let Location::Disk(directory) = &self.contents.location else { return Ok(()) };
+        let mut write = || -> Result<()> {
+            let file = match self.file.take() {
+                Some(file) => file,
+                None => directory.directory.create_file(&format_file_name(self.contents.id))?,
+            };
+            self.file.insert(file).write_direct(offset, pages)
+        };
+        // Nothing refers to these pages yet, so the write can be repeated.
+        while let Err(error) = write() {
+            if !error.is_disk_full() || self.full_disk_action == FullDiskAction::Fail {
+                return Err(error);
+            }
+            directory.directory.wait_for_space(pages.len() as u64, &|| false)?;
+        }
         Ok(())
     }
 }

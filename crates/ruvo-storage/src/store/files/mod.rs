@@ -6,6 +6,7 @@
 mod directory;
 mod file;
 mod map;
+mod write_pool;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -122,7 +123,7 @@ impl FileStore {
         uses_threads: bool,
     ) -> Result<Self> {
         let mut directory = FileDirectory::new(Arc::clone(&state.data_directory), Some(state), first_id);
-        directory.may_pause = uses_threads;
+        directory.write_pool = uses_threads.then(write_pool::WritePool::spawn).transpose()?;
         let directory = Arc::new(directory);
         let mut files_by_id = BTreeMap::new();
         let files = list.0.into_iter().map(|(key, id, length)| {
