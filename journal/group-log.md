@@ -47,9 +47,6 @@ of them without any group, and one with a login that did, whose cause was not fo
 
 ## What stands in the way
 
-- **A first send to 5,000 accounts** still needs 10,000 requests. A batch must answer per shard, so that an unavailable one delays no other, and each claim rewrites its device's whole list of one-time keys.
-- **A later send** still names every recipient. The device should store an immutable list with device list versions on its home shard, and name it. The heads cannot replace it: they lack those versions,
-  and an edit or a retry has another audience.
 - A change rewrites the group's whole state and sends a head to every member. Members whose rights stay the same need only the new position.
 - A new member downloads the whole log. A snapshot that an admin signs would bound that, and let old entries be deleted.
 - An append is not refused while a disk of the group's shard is low.
@@ -60,5 +57,5 @@ An independent model tester pipelined 250 creations of 5,000 invented accounts e
 the response. On three local nodes of a busy machine, all six shards were still behind their commits after 90 s, and logins timed out.
 
 Now an account has at most two unanswered appends per node, and one job loads more records. Loading only for existing accounts was tried too, and reverted: an entry may create the account
-first, so 3% of the simulator's seeds read the disk in a round. The same burst now takes 7.4 s, and other accounts' requests at most 0.3 s, in one run. Changes still bypass the admission of
-sends: a loop of refused appends to a group of 5,000 keeps almost half a core of each replica busy.
+first, so 3% of the simulator's seeds read the disk in a round. The same burst now takes 7.4 s, and other accounts' requests at most 0.3 s, in one run. A loop of refused appends to a group
+of 5,000 still kept almost half a core of each replica busy, until [refusals became cheap or charged](large-groups.md#refused-appends).

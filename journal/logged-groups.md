@@ -60,9 +60,8 @@ took 31.6 and 67.1 ms. These are medians of 40 alternating runs of a development
 ## After that
 
 - Import the old groups, and delete holds, supplements, witnesses, change tags and voiding.
-- Offer `SetPolicy`, `get_group_policy` and `read_group_log` in the commands and bindings. They are in the Rust SDK, and hidden.
 - Append an entry after a revocation, so that the log shows it. Until then only the relay refuses the revoked key.
-- Large groups: stored recipient lists, batched device lists and claims, and keeping the Megolm session across an add. An operation lists the previous counter of each new member, so
+- An operation lists the previous counter of each new member, so
   after thousands of adds one with nearly 96 KiB of content fails with `members_changed`.
 - A former member can keep a hole open with a no-op, which needs no right. That stops an admin's repeats of state too.
 - `flush` waits for a change's acknowledgement instead of its acceptance. A process reads a group's whole log once, and copies its index for each entry.

@@ -12,6 +12,8 @@ import type {
   DeviceInfo,
   Direction,
   Gap,
+  GroupLogEntry,
+  GroupPolicy,
   Member,
   Message,
   MessageId,
@@ -310,6 +312,11 @@ export class Client {
     return this.#caller.call("removeAdmins", conversationId, accountIds);
   }
 
+  /** Sets what only the admins of a group may do, as an admin. */
+  setGroupPolicy(conversationId: ConversationId, policy: GroupPolicy): Promise<Receipt> {
+    return this.#caller.call("setGroupPolicy", conversationId, policy);
+  }
+
   /** Writes a value, such as a title. The last writer wins. */
   setState(conversationId: ConversationId, scope: StateScope, key: string, value: Uint8Array): Promise<Receipt> {
     return this.#caller.call("setState", conversationId, scope, key, value);
@@ -342,6 +349,16 @@ export class Client {
   /** Returns the current members, by ascending account ID. */
   listMembers(conversationId: ConversationId): Promise<Member[]> {
     return this.#caller.call("listMembers", conversationId);
+  }
+
+  /** Returns what only the admins of a group may do, including a pending change. */
+  getGroupPolicy(conversationId: ConversationId): Promise<GroupPolicy> {
+    return this.#caller.call("getGroupPolicy", conversationId);
+  }
+
+  /** Returns at most `limit` changes of a group after `afterVersion`, oldest first: who added, removed or promoted whom. */
+  readGroupLog(conversationId: ConversationId, afterVersion = 0, limit = 50): Promise<GroupLogEntry[]> {
+    return this.#caller.call("readGroupLog", conversationId, afterVersion, limit);
   }
 
   /** Returns the message that an event or a `relatesTo` names, if this device shows it. */

@@ -119,6 +119,34 @@ export interface Member {
   isAdmin: boolean;
 }
 
+/** What only the admins of a group may do. */
+export interface GroupPolicy {
+  /** Other members cannot send or edit messages. They can still delete their own. */
+  onlyAdminsPost: boolean;
+  /** Other members cannot write the state that the conversation shares, such as its title. */
+  onlyAdminsWriteState: boolean;
+}
+
+/** One change of a group's members, admins or policy. */
+export interface GroupLogEntry {
+  /** Its position in the log, from 1. */
+  version: number;
+  /** The account that has made it. */
+  author: AccountId;
+  /** The relay's time, as the author states it. */
+  time: Date;
+  /** The new members. A creation adds its author too. */
+  added: AccountId[];
+  /** The accounts that were removed, have left or were deleted. */
+  removed: AccountId[];
+  /** The new admins, including a group's creator and the successor of its last admin. */
+  promoted: AccountId[];
+  /** The admins that became ordinary members. */
+  demoted: AccountId[];
+  /** The new policy, if it sets one. */
+  policy: GroupPolicy | null;
+}
+
 /** A change that is stored locally. `waitForAcknowledgement` waits until the relay has saved it. */
 export interface Receipt {
   conversationId: ConversationId;

@@ -189,6 +189,24 @@ export const SCENARIOS: Record<string, (environment: Environment) => Promise<voi
     await Promise.all([rusalka.close(), vodnik.close()]);
   },
 
+  async "a group's policy binds its members, and its log names the author of each change"(environment) {
+    const { rusalka, vodnik } = await createPair(environment);
+    const { conversationId: id } = await rusalka.createGroup([vodnik.accountId]);
+    const policy = { onlyAdminsPost: true, onlyAdminsWriteState: false };
+    await rusalka.setGroupPolicy(id, policy);
+    await runSyncRounds(rusalka, vodnik);
+    assertEqual(await vodnik.getGroupPolicy(id), policy);
+    assertEqual(await getErrorCode(vodnik.sendText(id, "Hello?")), "not_admin");
+    assertEqual(
+      (await vodnik.readGroupLog(id)).map((entry) => [entry.version, entry.author, entry.promoted, entry.policy]),
+      [
+        [1, rusalka.accountId, [rusalka.accountId], null],
+        [2, rusalka.accountId, [], policy],
+      ],
+    );
+    await Promise.all([rusalka.close(), vodnik.close()]);
+  },
+
   async "devices are linked, recovered and revoked"(environment) {
     const { sdk, config, createDirectory } = environment;
     const { rusalka, vodnik, conversationId: id, recoveryKey } = await createPair(environment);

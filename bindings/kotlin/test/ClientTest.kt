@@ -219,6 +219,19 @@ class ClientTest {
         }
 
     @Test
+    fun policyBindsTheMembersAndTheLogNamesItsAuthor() =
+        runWithClients { laptop, friend, _ ->
+            val groupId = laptop.createGroup(listOf(friend.accountId())).conversationId
+            val policy = GroupPolicy(onlyAdminsPost = true)
+            laptop.setGroupPolicy(groupId, policy)
+            listOf(laptop, friend).forEach { it.sync() }
+            assertEquals(policy, friend.getGroupPolicy(groupId))
+            assertFailsWith<RuvoException.NotAdmin> { friend.sendText(groupId, "Hello?") }
+            val change = friend.readGroupLog(groupId, afterVersion = 1u).single()
+            assertEquals(laptop.accountId() to policy, change.author to change.policy)
+        }
+
+    @Test
     fun failuresHaveTheClassOfTheirCause() =
         runWithClients { laptop, friend, conversationId ->
             val error = assertFailsWith<RuvoException.InvalidArgument> { laptop.sendText("river", "Hello") }

@@ -86,6 +86,18 @@ async def test_pages_cover_the_history_in_both_directions(laptop: Client, conver
     assert laptop.read_messages(conversation_id, Direction.BACKWARD, newest_first[9].position) == newest_first[10:60]
 
 
+async def test_policy_binds_the_members_and_the_log_names_its_author(laptop: Client, friend: Client) -> None:
+    group_id = laptop.create_group([friend.account_id()]).conversation_id
+    policy = ruvo.GroupPolicy(only_admins_post=True)
+    laptop.set_group_policy(group_id, policy)
+    await sync_clients(laptop, friend)
+    assert friend.get_group_policy(group_id) == policy
+    with pytest.raises(RuvoError.NotAdmin):
+        friend.send_text(group_id, "Hello?")
+    creation, change = friend.read_group_log(group_id)
+    assert (creation.promoted, change.author, change.policy) == ([laptop.account_id()], laptop.account_id(), policy)
+
+
 async def test_group_roles_and_state_reach_the_members(laptop: Client, friend: Client) -> None:
     group_id, friend_ids = laptop.create_group([]).conversation_id, [friend.account_id()]
     laptop.add_members(group_id, friend_ids)

@@ -12,6 +12,7 @@ mod enrollment;
 mod error;
 mod events;
 mod gaps;
+mod group_log;
 mod notifications;
 mod outbox;
 mod records;

@@ -4,7 +4,7 @@ use ruvo_client::{AccountId, Change, Client, ConversationId, DeviceId, Identity,
 use serde_json::{Value, json};
 
 use crate::error::{CallError, Result};
-use crate::records::{Content, Direction, Receipt, StateScope, ToJson};
+use crate::records::{Content, Direction, GroupPolicy, Receipt, StateScope, ToJson};
 use crate::values::{Bytes, Date, Position, Timeout, parse_argument, parse_config};
 
 /// Defines `execute_client_call`. The parameters have their names in TypeScript, which an error quotes.
@@ -88,6 +88,8 @@ define_calls! {
         client.submit(conversationId, Change::AddAdmins(accountIds))?;
     removeAdmins(conversationId: ConversationId, accountIds: Vec<AccountId>) =>
         client.submit(conversationId, Change::RemoveAdmins(accountIds))?;
+    setGroupPolicy(conversationId: ConversationId, policy: GroupPolicy) =>
+        client.set_group_policy(conversationId, policy.into())?;
     setState(conversationId: ConversationId, scope: StateScope, key: String, value: Bytes) =>
         client.submit(conversationId, Change::SetState { scope: scope.into(), key, value: value.bytes.into() })?;
     pruneHistory(conversationId: Option<ConversationId>, before: Date) =>
@@ -107,6 +109,9 @@ define_calls! {
     listRecentConversations(limit: Option<usize>) => client.list_recent_conversations(limit.unwrap_or(usize::MAX))?;
     getConversation(conversationId: ConversationId) => client.get_conversation(conversationId)?;
     listMembers(conversationId: ConversationId) => client.list_members(conversationId)?;
+    getGroupPolicy(conversationId: ConversationId) => client.get_group_policy(conversationId)?;
+    readGroupLog(conversationId: ConversationId, afterVersion: u64, limit: usize) =>
+        client.read_group_log(conversationId, afterVersion, limit)?;
     getMessage(conversationId: ConversationId, reference: Identity) => client.get_message(conversationId, reference)?;
     getDelivery(conversationId: ConversationId, messageId: OperationId) => client.get_delivery(conversationId, messageId)?;
     readMessages(conversationId: ConversationId, direction: Direction, after: Option<Position>, limit: usize) =>

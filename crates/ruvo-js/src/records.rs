@@ -109,6 +109,20 @@ define_records! {
     }),
     sdk::Error => |error| json!({ "code": error.code(), "description": format!("{:#}", anyhow::Error::new(error)) }),
     sdk::Member => |member| json!({ "accountId": member.account_id, "isAdmin": member.is_admin }),
+    sdk::GroupPolicy => |policy| json!({
+        "onlyAdminsPost": policy.only_admins_post,
+        "onlyAdminsWriteState": policy.only_admins_write_state,
+    }),
+    sdk::GroupLogEntry => |entry| json!({
+        "version": entry.version,
+        "author": entry.author.account_id,
+        "time": Date { unix_ms: entry.time_ms },
+        "added": entry.changes.added,
+        "removed": entry.changes.removed,
+        "promoted": entry.changes.promoted,
+        "demoted": entry.changes.demoted,
+        "policy": entry.changes.policy.to_json(),
+    }),
     sdk::DeviceInfo => |device| json!({ "id": device.id, "isCurrent": device.is_current, "isRevoked": device.is_revoked }),
     sdk::Delivery => |delivery| json!({
         "deliveredAccounts": delivery.delivered_accounts,
@@ -243,6 +257,19 @@ impl From<StateScope> for sdk::StateScope {
             StateScope::Conversation => Self::Conversation,
             StateScope::Account => Self::Account,
         }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase", expecting = "a GroupPolicy")]
+pub struct GroupPolicy {
+    only_admins_post: bool,
+    only_admins_write_state: bool,
+}
+
+impl From<GroupPolicy> for sdk::GroupPolicy {
+    fn from(GroupPolicy { only_admins_post, only_admins_write_state }: GroupPolicy) -> Self {
+        Self { only_admins_post, only_admins_write_state }
     }
 }
 

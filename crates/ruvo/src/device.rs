@@ -2,6 +2,7 @@
 
 mod arguments;
 mod command_lock;
+mod group_log;
 mod input;
 mod line_writer;
 mod lists;
@@ -21,6 +22,7 @@ use anyhow::{Context, anyhow};
 pub use arguments::DeviceArguments;
 use arguments::{ChangeCommand, ContentArguments, DeviceCommand, QueryCommand, select_scope};
 use command_lock::{CommandLock, LockScope};
+use group_log::{GroupChangeRow, PermittedRole, PolicyView};
 use lists::{ConversationRow, DeviceRow, MemberRow, OperationRow, Row};
 use progress::{print_notice, show_progress};
 use ruvo_client::{
@@ -263,6 +265,9 @@ impl Invocation {
             ChangeCommand::RemoveMember(member) => (member.conversation_id, Change::RemoveMembers(member.account_ids)),
             ChangeCommand::AddAdmin(member) => (member.conversation_id, Change::AddAdmins(member.account_ids)),
             ChangeCommand::RemoveAdmin(member) => (member.conversation_id, Change::RemoveAdmins(member.account_ids)),
+            ChangeCommand::SetGroupPolicy { conversation_id, posts, state } => {
+                return self.set_group_policy(conversation_id, posts, state);
+            }
             ChangeCommand::SetState { register, value } => {
                 let change =
                     Change::SetState { scope: select_scope(register.private), key: register.key, value: value.into() };
@@ -275,6 +280,27 @@ impl Invocation {
         }
         let receipt = self.submit_changes(&client, conversation_id, &[change])?.pop();
         self.finish_change(&client, receipt, json!({}))
+    }
+
+    fn set_group_policy(
+        &self,
+        id: ConversationId,
+        posts: Option<PermittedRole>,
+        state: Option<PermittedRole>,
+    ) -> Result<ExitCode, Failure> {
+        let client = self.open_client_with_warnings()?;
+        // Another admin may have changed the value that stays. The upload reports what has failed this sync.
+        if !self.is_offline && (posts.is_none() || state.is_none()) {
+            let _ = client.sync(self.compute_remaining_time());
+        }
+        let receipt = self.sync_and_retry(&client, || {
+            let old = PolicyView::from(client.get_group_policy(id)?);
+            client.set_group_policy(
+                id,
+                PolicyView { posts: posts.unwrap_or(old.posts), state: state.unwrap_or(old.state) }.into(),
+            )
+        })?;
+        self.finish_change(&client, Some(receipt), json!({}))
     }
 
     fn submit_changes(&self, client: &Client, id: ConversationId, changes: &[Change]) -> Result<Vec<Receipt>, Error> {
@@ -439,6 +465,14 @@ impl Invocation {
             QueryCommand::ListFailed { conversation_id } => {
                 let operations = self.query_client(|client| client.list_failed_operations(conversation_id))?;
                 self.print_rows(operations.into_iter().map(OperationRow::from).collect())
+            }
+            QueryCommand::GetGroupPolicy { conversation_id } => {
+                let policy = self.query_client(|client| client.get_group_policy(conversation_id))?;
+                self.print_fields(&json!(PolicyView::from(policy)))
+            }
+            QueryCommand::ListGroupChanges { conversation_id, after } => {
+                let entries = self.query_client(|client| client.read_group_log(conversation_id, after, usize::MAX))?;
+                self.print_rows(entries.into_iter().map(GroupChangeRow::from).collect())
             }
             QueryCommand::ListDevices => {
                 let devices = self.query_client(Client::list_devices)?;

@@ -159,15 +159,18 @@ impl Client {
         self.shared.lock_device().map(|mut device| device.set_unlogged_groups(is_enabled))
     }
 
-    /// Returns what only the admins of a logged group may do. Any other conversation has the default.
-    #[doc(hidden)]
+    /// Sets what only the admins of a group may do, as an admin.
+    pub fn set_group_policy(&self, conversation_id: ConversationId, policy: crate::GroupPolicy) -> Result<Receipt> {
+        self.submit(conversation_id, Change::SetPolicy(policy))
+    }
+
+    /// Returns what only the admins of a group may do, including a pending change. Any other conversation has the default.
     pub fn get_group_policy(&self, conversation_id: ConversationId) -> Result<crate::GroupPolicy> {
         self.query_device(|device| device.get_group_policy(conversation_id))
     }
 
     /// Returns at most `limit` changes of a logged group after `version`, which is 0 for the first: who added, removed or
     /// promoted whom.
-    #[doc(hidden)]
     pub fn read_group_log(
         &self,
         conversation_id: ConversationId,

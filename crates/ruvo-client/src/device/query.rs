@@ -151,8 +151,18 @@ impl Device {
         self.context.history.run(&self.context.store, |history| history.get_group_policy(id))
     }
 
-    pub fn read_group_log(&mut self, id: ConversationId, version: u64, limit: usize) -> Result<Vec<GroupLogEntry>> {
-        self.context.history.run(&self.context.store, |history| history.read_group_log(id, version, limit))
+    pub fn read_group_log(&mut self, id: ConversationId, mut version: u64, limit: usize) -> Result<Vec<GroupLogEntry>> {
+        self.context.history.run(&self.context.store, |history| {
+            history.get_conversation(id)?;
+            let mut entries = Vec::new();
+            loop {
+                let page = history.read_group_log(id, version, limit - entries.len())?;
+                let Some(last_entry) = page.last() else { return Ok(entries) };
+                version = last_entry.version;
+                // The others only prove keys, or make the relay send its heads again.
+                entries.extend(page.into_iter().filter(|entry| entry.changes != Default::default()));
+            }
+        })
     }
 
     pub fn read_messages(

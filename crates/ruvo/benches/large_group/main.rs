@@ -16,11 +16,12 @@ use ruvo_cluster::{ClusterOptions, LocalCluster};
 
 const TIMEOUT: Duration = Duration::from_secs(300);
 const TEXT: &str = "A message of forty bytes, for the group.";
+const CHANGE_COUNTS: [usize; 2] = [100, 1_000];
 
 #[derive(Parser)]
 struct Arguments {
     /// The group's size after its add.
-    #[arg(long, default_value_t = 5_000, value_parser = clap::value_parser!(u16).range(4..=5_000))]
+    #[arg(long, default_value_t = 5_000, value_parser = clap::value_parser!(u16).range(5..=5_000))]
     account_count: u16,
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=16))]
     devices_per_account: u8,
@@ -52,7 +53,9 @@ fn main() -> Result<()> {
     for index in 0..arguments.repeat {
         println!("{:36} {:>9} {:>9} {:>9} {:>6} {:>11}", "", "time ms", "CPU ms", "requests", "sends", "uploaded B");
         let directory = cluster.directory().join(format!("run-{index}"));
-        Run { cluster: &cluster, directory, devices_per_account }.measure_group(&offline_ids)?;
+        let run = Run { cluster: &cluster, directory, devices_per_account };
+        run.measure_group(&offline_ids)?;
+        run.measure_turnover(&offline_ids)?;
     }
     Ok(())
 }
@@ -75,7 +78,7 @@ impl Run<'_> {
         send("member's later send", &member)?;
         drop(member);
         let member = self.open_device("member-0")?;
-        send("the same, in a new process", &member)?;
+        send("the same, after reopening", &member)?;
 
         member.disconnect();
         let added_ids = vec![newcomer_id];
@@ -103,6 +106,32 @@ impl Run<'_> {
         self.measure("its sync after the admin's answer", || Ok(restored.sync(TIMEOUT)?))?;
         check_message_count(&restored, id, 9)?;
         ensure!(!restored.get_conversation(id)?.has_gap, "the restored member still has a gap in the group");
+        Ok(())
+    }
+
+    /// Replaces members of a group of three one by one, and measures the changes after each of [`CHANGE_COUNTS`].
+    fn measure_turnover(&self, offline_ids: &[AccountId]) -> Result<()> {
+        let admin = self.create_account("turnover")?;
+        let (id, mut admin) = (admin.create_group(&offline_ids[..1])?.conversation_id, Some(admin));
+        let mut changes = offline_ids[1..]
+            .iter()
+            .cycle()
+            .flat_map(|&account_id| [Change::AddMembers(vec![account_id]), Change::RemoveMembers(vec![account_id])]);
+        let mut change_members = |count, reopens_device: bool| {
+            changes.by_ref().take(count).try_for_each(|change| {
+                let client =
+                    admin.take().filter(|_| !reopens_device).map_or_else(|| self.open_device("turnover-0"), Ok)?;
+                let client = admin.insert(client);
+                anyhow::Ok(client.wait_for_acknowledgement(&client.submit(id, change)?, TIMEOUT)?)
+            })
+        };
+        let mut done_count = 0;
+        for count in CHANGE_COUNTS {
+            change_members(count - done_count, false)?;
+            self.measure(&format!("20 changes after {count}"), || change_members(20, false))?;
+            self.measure("the same, each after reopening", || change_members(20, true))?;
+            done_count = count + 40;
+        }
         Ok(())
     }
 

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::builder::BoolishValueParser;
-use clap::{ArgAction, Args, Subcommand};
+use clap::{ArgAction, ArgGroup, Args, Subcommand};
 use ruvo_client::{AccountId, Content, ConversationId, DeviceId, Identity, OperationId, StateScope};
+
+use super::group_log::PermittedRole;
 
 #[derive(Args)]
 pub struct DeviceArguments {
@@ -193,6 +195,17 @@ pub enum ChangeCommand {
     AddAdmin(MemberArguments),
     /// Make admins ordinary members.
     RemoveAdmin(MemberArguments),
+    /// Choose who may post in a group and who may write its state, as an admin. An omitted option keeps its value.
+    #[command(group = ArgGroup::new("policy").required(true).multiple(true))]
+    SetGroupPolicy {
+        conversation_id: ConversationId,
+        /// Who may send and edit messages.
+        #[arg(long, group = "policy")]
+        posts: Option<PermittedRole>,
+        /// Who may use set-state without --private.
+        #[arg(long, group = "policy")]
+        state: Option<PermittedRole>,
+    },
     /// Set a value of a conversation, such as its title.
     SetState {
         #[command(flatten)]
@@ -220,6 +233,15 @@ pub enum QueryCommand {
     },
     /// Print a conversation's members.
     ListMembers { conversation_id: ConversationId },
+    /// Print who may post in a group, and who may write its state.
+    GetGroupPolicy { conversation_id: ConversationId },
+    /// Print who has added, removed, promoted or demoted whom in a group, and its changes of policy, oldest first.
+    ListGroupChanges {
+        conversation_id: ConversationId,
+        /// Print only the changes after this version.
+        #[arg(long, value_name = "VERSION", default_value_t = 0)]
+        after: u64,
+    },
     /// Print the account's devices.
     ListDevices,
     /// Print the own operations that wait because a gap may hide a change of their group's members.

@@ -2,6 +2,7 @@
 
 mod backups;
 mod files;
+mod group_policies;
 mod results;
 
 use std::io::{BufRead, BufReader, Write};
