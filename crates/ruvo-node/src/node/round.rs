@@ -11,6 +11,9 @@ use crate::error::NodeError;
 use crate::runtime::Runtime;
 use crate::timing::TICK_INTERVAL;
 
+/// A tick runs at the start of a slot if it would be due within its interval divided by this.
+const EARLY_TICK_DIVISOR: u32 = 10;
+
 impl Node {
     /// Completes the round whose inputs the node has just handled, and passes its effects to `runtime`. After an error the
     /// process must exit.
@@ -31,6 +34,14 @@ impl Node {
     fn begin_round(&mut self, now: Now) {
         let interval = self.shards.commit_interval_mut();
         interval.begin_round(self.context.output.shared_clock.read_time(now.instant), now.instant);
+        // The messages and WAL writes of a tick then share the slot's rounds.
+        if interval.is_slot_start() {
+            if self.next_tick_at <= now.instant + TICK_INTERVAL / EARLY_TICK_DIVISOR {
+                self.next_tick_at = self.next_tick_at.min(now.instant);
+            }
+            let max_advance = self.context.options.replication.tick_interval / EARLY_TICK_DIVISOR;
+            self.context.replication.advance_tick(now.instant, max_advance);
+        }
         self.context.replication.set_append_held(interval.find_append_time().is_some_and(|time| now.instant < time));
     }
 
@@ -59,7 +70,11 @@ impl Node {
         self.begin_round(now);
         if !self.needs_full_round && self.poll_timeout() > now.instant {
             self.begin_flush(now)?;
+            self.context.replication.start_append();
             self.handle_replication_events()?;
+            if !self.context.output.effects.is_empty() {
+                self.execute_effects(runtime);
+            }
             self.shards().flush_replication()?;
             self.handle_replication_events()?;
             if !self.needs_full_round {

@@ -72,6 +72,11 @@ impl CommitInterval {
         }
     }
 
+    /// Whether this is the first round of a slot, and it has not committed yet.
+    pub fn is_slot_start(&self) -> bool {
+        self.slot.as_ref().is_some_and(|slot| slot.may_commit)
+    }
+
     pub fn end_round(&mut self) {
         self.slot.iter_mut().for_each(|slot| slot.may_commit = false);
     }

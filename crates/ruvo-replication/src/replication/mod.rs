@@ -287,6 +287,13 @@ impl Replication {
         self.context.run_job(job);
     }
 
+    /// Makes the next tick due `now`, if it would be within `max_advance`.
+    pub fn advance_tick(&mut self, now: Instant, max_advance: Duration) {
+        if self.next_tick <= now + max_advance {
+            self.next_tick = self.next_tick.min(now);
+        }
+    }
+
     /// When to call [`Self::handle_timeout`] and [`Self::flush`]. It is in the past while entries wait to be applied.
     pub fn poll_timeout(&self) -> Instant {
         self.context
