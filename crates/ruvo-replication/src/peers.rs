@@ -350,3 +350,48 @@ impl Peers {
         self.peers.iter().filter(|(_, peer)| peer.is_member).map(|(&node, _)| node)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::{Append, AppendResponse};
+
+    const PEER: NodeId = NodeId(1);
+
+    /// Returns the shard of each message that a flush sends.
+    fn flush_shards(peers: &mut Peers) -> Vec<u32> {
+        let mut shards = Vec::new();
+        let collect_shards = |event| {
+            let Event::SendToPeer { message, .. } = event else { panic!("a flush emits only messages") };
+            shards.extend(PeerMessage::decode(message).unwrap().messages.iter().map(|message| message.shard));
+        };
+        peers.flush(
+            Now { instant: Instant::now(), wall_time_ms: 1 },
+            |_, _| IncarnationHeader::default(),
+            collect_shards,
+        );
+        shards
+    }
+
+    #[test]
+    fn deferred_entries_wait_for_their_own_shard_another_append_or_their_ticks() {
+        let build_append = |shard| ShardMessage { shard, term: 1, body: Some(Body::Append(Append::default())) };
+        let build_response =
+            |shard| ShardMessage { shard, term: 1, body: Some(Body::AppendResponse(AppendResponse::default())) };
+        let mut peers = Peers::default();
+        peers.set_members(&[PEER].into());
+        for (urgent_message, expected_shards) in [(build_response(1), [1, 1]), (build_append(2), [1, 2])] {
+            peers.defer_message(PEER, build_append(1));
+            peers.send_message(PEER, urgent_message);
+            assert_eq!(flush_shards(&mut peers), expected_shards);
+        }
+
+        peers.defer_message(PEER, build_append(1));
+        for _ in 0..HEARTBEAT_TICKS {
+            peers.send_message(PEER, build_response(2));
+            assert_eq!(flush_shards(&mut peers), [2]);
+            peers.tick();
+        }
+        assert_eq!(flush_shards(&mut peers), [1]);
+    }
+}

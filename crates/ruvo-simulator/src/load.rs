@@ -82,6 +82,7 @@ pub(crate) struct LoadSecond {
     pub refused_count: u64,
     pub election_count: u64,
     pub login_count: u64,
+    pub wal_append_count: u64,
     pub mean_utilization: f64,
     pub max_utilization: f64,
 }
@@ -208,12 +209,27 @@ mod tests {
     }
 
     #[test]
+    fn entries_of_all_leaders_share_one_sync_in_each_slot() {
+        let scenario = LoadScenario {
+            node_count: 6,
+            warmup_s: 3,
+            duration_s: 2,
+            operation_weight: 1.0,
+            ..LoadScenario::default()
+        };
+        let second = scenario.run(0).unwrap().seconds.remove(1);
+        // A node would sync three times for each commit: for its own entries, and for those of two other leaders.
+        let slot_count = 6.0 / ruvo_node::NodeOptions::default().max_commit_interval.as_secs_f64();
+        assert!((0.8..1.3).contains(&(second.wal_append_count as f64 / slot_count)), "{second:?}");
+    }
+
+    #[test]
     fn slow_machine_sheds_load_until_it_keeps_up() {
         let slowdown = Slowdown {
             at_s: 1,
             interval_s: 100.try_into().unwrap(),
             node_fraction: 0.33,
-            cpu_fraction: 0.3,
+            cpu_fraction: 0.25,
             mean_pause_ms: None,
         };
         let scenario =
