@@ -76,6 +76,8 @@ only below capacity: a saturated loop batches by itself, and device writes domin
 
 ## What stands in the way at 50 operations/s per node
 
+[Commit slots](commit-slots.md) have since reached the goal.
+
 - Half of the remaining peer writes are forwards and their answers. Two nodes exchange 4 messages a second, so there is nothing to share a packet with.
 - A node's two shards have different followers, which spreads a failure over four nodes. Each commit therefore causes 1.7 syncs on followers. One common follower
   would save about a fifth of the counts (computed), and would give that node half of a failed node's devices. Not built.

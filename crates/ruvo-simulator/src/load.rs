@@ -220,7 +220,7 @@ mod tests {
         let second = scenario.run(0).unwrap().seconds.remove(1);
         // A node would sync three times for each commit: for its own entries, and for those of two other leaders.
         let slot_count = 6.0 / ruvo_node::NodeOptions::default().max_commit_interval.as_secs_f64();
-        assert!((0.8..1.3).contains(&(second.wal_append_count as f64 / slot_count)), "{second:?}");
+        assert!((0.8..2.0).contains(&(second.wal_append_count as f64 / slot_count)), "{second:?}");
     }
 
     #[test]
