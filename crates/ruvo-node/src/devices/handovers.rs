@@ -28,7 +28,9 @@ impl DevicesView<'_> {
         let (parent_ids, child_ids) = connection_ids.into_iter().partition(|id| is_in_parent(get_hash(id)));
         let (parent_waiters, child_waiters) = waiters.into_iter().partition(|waiter| {
             is_in_parent(match waiter {
-                ReadWaiter::Login(connection_id) | ReadWaiter::Mailbox(connection_id) => get_hash(connection_id),
+                ReadWaiter::Login(connection_id)
+                | ReadWaiter::Mailbox(connection_id)
+                | ReadWaiter::RecipientList(connection_id) => get_hash(connection_id),
                 ReadWaiter::Query(_, request) => Some(request.shard_hash()),
             })
         });

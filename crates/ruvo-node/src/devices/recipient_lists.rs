@@ -8,10 +8,11 @@ use ruvo_storage::StorageError;
 
 use super::DevicesView;
 use crate::effect::ConnectionId;
+use crate::shards::ReadWaiter;
 
 impl DevicesView<'_> {
     /// Adds the `listed` recipients to `command`, which is the connection's next send. Otherwise returns the refusal of the
-    /// `Retransmit` that must follow. It has none while the list is read from the store, which takes less than a round trip.
+    /// `Retransmit` that must follow. It has none if the list is read from the store: [`Self::resume_sends`] then sends it.
     pub(super) fn prepare_recipient_list(
         &mut self,
         connection_id: ConnectionId,
@@ -23,14 +24,17 @@ impl DevicesView<'_> {
             let (name, shard) = (listed.list.unwrap_or_default(), self.shards.get_shard_mut(session.shard_id));
             let (list, pins) =
                 shard.try_read(LoadPriority::Request, |it| it.find_recipient_list(session.device, name))?;
-            session.list_pins = list.is_none().then(|| Box::new(pins));
+            session.list_pins = list.is_none().then(|| Box::new(pins.clone()));
             match list {
                 Some(Some(list)) => command.add_listed_recipients(listed, &list),
                 Some(None) => {
                     let message = format!("slot {} has no recipient list {:016x}", name.slot, name.list_id);
                     return Ok(Err(Some(Error::new(ErrorCode::UnknownRecipientList, message))));
                 }
-                None => return Ok(Err(None)),
+                None => {
+                    self.shards.wait_for_records(session.shard_id, ReadWaiter::RecipientList(connection_id), pins);
+                    return Ok(Err(None));
+                }
             }
         }
         command.stored_list.take_if(|_| self.context.cluster_map.feature_version < RECIPIENT_LIST_FEATURE_VERSION);

@@ -166,6 +166,16 @@ impl SendTracker {
 }
 
 impl DevicesView<'_> {
+    /// Requests the send again whose list of recipients is now cached. A send that came earlier would miss the list again, and
+    /// the second `Retransmit` would make its device back off.
+    pub fn resume_sends(&mut self, connection_id: ConnectionId) {
+        let Some(session) = self.state.connections.get_session(connection_id) else { return };
+        if session.sends.awaits_retransmission {
+            let message = session.sends.request_retransmission(None);
+            self.state.connections.queue_message(connection_id, message);
+        }
+    }
+
     pub(super) fn handle_send(&mut self, connection_id: ConnectionId, send: Send) -> Result<(), MessageError> {
         let Some(session) = self.state.connections.get_session(connection_id) else { return Ok(()) };
         let window = select_send_window(session.sends.uses_partial_acks);
@@ -252,8 +262,11 @@ impl DevicesView<'_> {
             if let Err(refusal) = result {
                 tracker.waiting_count = 0;
                 self.state.send_queue.remove_connection(connection_id);
-                let message = tracker.request_retransmission(refusal);
-                self.state.connections.queue_message(connection_id, message);
+                tracker.awaits_retransmission = true;
+                if refusal.is_some() {
+                    let message = tracker.request_retransmission(refusal);
+                    self.state.connections.queue_message(connection_id, message);
+                }
                 return Ok(());
             }
             tracker

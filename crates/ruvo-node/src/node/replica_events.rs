@@ -191,6 +191,7 @@ impl Node {
         match waiter {
             ReadWaiter::Login(connection_id) => self.devices.complete_login_check(connection_id),
             ReadWaiter::Mailbox(connection_id) => self.devices().complete_mailbox_check(connection_id)?,
+            ReadWaiter::RecipientList(connection_id) => self.devices().resume_sends(connection_id),
             ReadWaiter::Query(node_id, request) => self.shards().answer_query(shard_id, node_id, request)?,
         }
         Ok(())

@@ -19,6 +19,8 @@ const MAX_STARTED_CHECK_COUNT: usize = 4;
 pub enum ReadWaiter {
     Login(ConnectionId),
     Mailbox(ConnectionId),
+    /// The connection's next send names a list that is being loaded.
+    RecipientList(ConnectionId),
     Query(NodeId, Box<ShardRequest>),
 }
 
