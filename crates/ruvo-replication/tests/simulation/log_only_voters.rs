@@ -320,3 +320,20 @@ fn log_only_voter_passes_on_no_entry_without_its_data() {
         assert_no_loss(&mut cluster);
     }
 }
+
+#[test]
+fn returning_log_only_voter_gets_the_data_only_of_the_entries_that_a_full_replica_lacks() {
+    let options = Options { max_cached_bytes: 1, ..Options::default() };
+    let mut cluster = Cluster::new_with_log_only_voters(1, 5, 1, [3, 2], options);
+    cluster.run_until(5000, |cluster| cluster.is_converged() && cluster.list_leaders(SHARD) == [0]);
+    for node in [4, 2] {
+        cluster.stop_node(node, true);
+        measure_commits(&mut cluster, 20);
+        cluster.run_for(1000);
+    }
+    cluster.start_node(4);
+    cluster.run_until(3000, |cluster| cluster.get_status(4, SHARD).unwrap().is_current);
+    cluster.run_for(100);
+    let (entry_bytes, _) = measure_wal(&cluster, 4);
+    assert!((20 * 300..25 * 300).contains(&entry_bytes), "{entry_bytes}");
+}
