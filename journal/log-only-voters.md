@@ -98,7 +98,27 @@ With the default on, a model of the planner showed that a member's fixed role bl
 nodes that joined a cluster of three would have become log-only voters for good. The planner now places full replicas as if no log-only voter existed. If the best receiver is one, the shard
 first drops both, and gets new ones once their nodes receive no replica. It needs no state for that. Growing to 240 to 300 nodes in four ways ends with 12 to 18 peers per node, against 13 to 15 with three voters.
 
+## A forked map
+
+Seed 411000916 failed on a build of this work. A node held a fork of the cluster map with the same version as the leader's, and confirmed a recovery by a shard's former voters. Their epoch then superseded
+an intact majority. The leader's answer to a confirmation now carries the shard's placement, and forks merge in both directions. Only unit tests cover this, since later changes moved the seed's schedule.
+
+## Measurements at 396d17c4 and the builds just before it
+
+Each is a single run on a busy machine.
+
+| Case | Result |
+|---|---|
+| A dead node beside a rebooted one, nine nodes | No loss, and the longest stall is 4.1 s |
+| Acknowledgments at a round trip of 100 ms | p50 254 ms and p99 639 ms, which does not confirm the bound of 3.1 round trips |
+| Devices at a round trip of 600 ms | All connect, at a p50 of 750 ms and a p99 of 5.5 s |
+| 1,400 simulator seeds from 412000000 | No safety failure. Ten deliver in 101 to 121 ms after a fault, against the bound of 100 ms |
+
 ## Next steps
 
+- Measure the cost on six nodes and on the 30 nodes of `sparse.toml`, on idle cores. The table above has twelve nodes.
+- Diagnose the late deliveries. 4,000 other seeds had none at f883543e. Seeds 412000027 and 412000218 have three nodes, so no log-only voter.
+- Scan 20,000 seeds, which issue 41 requires.
+- Test `salvage` and `recover-shard` beside log-only voters with real processes.
 - A leader's shards share their eager followers only while each has a log-only voter on the other's first follower. After leaders are rebalanced, nothing restores that.
 - A full replica that is up to 25 ms slower than the others sets the latency of a busy shard, since the timeout follows the mean.
