@@ -80,7 +80,7 @@ At 150,000 operations/s the first design helped, with a p99 of 22 s against 126 
 
 | Observation | Change |
 |---|---|
-| The typical delay was 3 ms, and episodes of 10 to 20 ms came and went within seconds. A node became degraded every 2 s | The limit is 5 times the peers' typical delay. The time above it grows with the devices that would move |
+| The typical delay was 3 ms, and episodes of 10 to 20 ms came and went within seconds. A node became degraded every 2 s | The limit is 8 times the peers' typical delay. The time above it grows with the devices that would move |
 | The p99 was 11.6 s, but 1.0 s for devices that were connected. There were 1.5 M redirects, and the logins' p99 was 22 s | `Move`: the device opens the new connection first. A redirect also forbade the standby connection whenever a third replica was busy |
 | Nodes stayed empty for minutes at a delay of 1 ms, since any episode within 10 minutes counted as a relapse | Only one within 5 s of a rise does. The first wait is 4 s, and a returning node is an ordinary receiver |
 | Neighbors shed one after another | A node beside a shedding peer waits twice as long |
@@ -95,6 +95,9 @@ Simulated policies, with 15 machines at 35% that all pause for 15% of the time i
 | The first design | 249; 221 | 146; 142 |
 | A limit of 6 times the typical delay, at most 10% of the load per tick | 571; 226 | 227; 187 |
 | 4 times, and 20% per tick | 408; 922 | 211; 168 |
+| A later build, seeds 0 to 2: nothing moves | 261; 320; 240 | 488; 287; 672 |
+| 5 times, and 20% per tick | 511; 333; 493 | 318; 209; 166 |
+| **8 times** | 362; 208; 304 | 224; 249; 208 |
 
 So the simulator does not show a gain for the new rules: its handshakes never fail or wait, and it charges a move for two logins. The choice rests on the 75 machines.
 
@@ -103,12 +106,35 @@ A start after two ticks, with a fifth of the load per tick and no regard for she
 ## A short pause
 
 A leader already asks its other follower after twice the usual time of a quorum, at most 25 ms. For the grid, each stream waited 150 to 600 ms before it took the other corner.
-A late answer alone does not tell a paused intermediate node from a slow destination, but that node's silence does: it passes on the messages of 2√N others. So one late stream now
-marks it for all destinations until its next message.
+A late answer alone does not tell a paused intermediate node from a slow destination, but that node's silence does: it passes on the messages of 2√N others. So commit 8a6feb32 let one
+stream that was twice as late as usual mark it for all destinations, until its next message. With one paused node, forwarding then stalled for less than 150 ms. But on 36 simulated machines at 150 operations/s
+that each paused for 1% of the time, for 150 ms on average, the p99 rose from 107, 141 and 118 ms to 209, 177 and 222, so it was removed. That is not diagnosed. At this rate a healthy
+intermediate node is often silent, and each change of path holds for 0.5 s at the destination and can reorder answers.
+
+## The cases at their stated loads
+
+Single runs on a virtual machine with 32 cores, of 5b37f7d6 and of a build with a limit of 5 times the typical delay, which I raised to 8 afterwards. The host withheld up to a fifth of the
+CPU time, in varying amounts. A ramp in steps of 4 s gave three nodes a capacity of 12,000 operations/s, two of them 11,000, and 30 nodes on 20 cores 55,000. The first is low: that
+ramp had a p99 of 71 and 80 ms at 15,000 and 18,000. No run had a refusal or a violation.
+
+| Case | Before: p99, ms | After |
+|---|---|---|
+| Moving slowness, 33,000/s | 87, with four seconds of 164 to 205 | 56, with two seconds of 129 and 168 |
+| The same with a start after two ticks and 2.5 times the gain, on a quieter host | | 41, and no second above 84 |
+| A dead node, 11,000/s | 163 | 96 |
+| Half a core, 11,000/s | 221; 184. Worst second after 5 s: 115; 122 | 123; 94. Worst second after 5 s: 204; 123 |
+| A hot shard, 10,200/s: worst second after 30 s | 61 | 50 |
+| A login storm, 6,000/s: connected devices; sockets per login | 51; 1.00 | 48; 1.00 |
+
+The faster variant was not adopted, since nothing measured it under jitter. With half a core, the shorter wait before a return makes the node take its leaderships back and hand them over again:
+9 and 11 elections in 30 s, against 3.
 
 ## What stands in the way
 
 - **The first seconds.** A backlog builds for the 0.3 s or more before shedding starts, and 6,000 devices take 1 s to move. A p99 of 100 ms throughout needs a start within about 0.1 s,
   which single pauses would trigger. Hedging at the device would avoid the wait instead.
+- **Leaderships return too early** to a node that needed to shed only a little. They could wait for a further return delay after the share is whole.
+- **A paused intermediate node** still costs each stream 150 to 600 ms.
+- **The new rules have not run on separate machines** at the time of writing.
 - **A moved device has no standby connection** for up to minutes, since a node opens 50 a second. It could keep its former primary connection as that, which would also make its return free.
 - **The controller** still splits a hot shard only after its own measurement, and does not use the share.

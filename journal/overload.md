@@ -81,3 +81,22 @@ In the same workload version 0.2.0 had 170,000 refusals, a p99 of 7.0 s and a lo
 **Large sends.** With 200 sends to groups of 5,000 and 7,800 direct ones in a second, version 0.2.0 gave the direct ones a p99 of 2,507 ms. With their own lane it was 177, 311 and 330 ms,
 and the large ones took 3.0 to 5.6 s. The generators lagged by 30 to 54 ms. Pacing them at one per 100 ms and node made it worse, 205 and 631 ms with 5.8 and 8.5 s, and was removed: I assume that fewer deliveries
 shared a write. Every replica applies a large send in one round, which would have to be divided to reach 100 ms.
+
+## Pacing large sends
+
+The same burst on a virtual machine with 32 cores, 13 of them for the generators, which then lagged by only 6 ms. Single runs, without a violation. Rates are work per second and node.
+
+| Policy | Direct messages: p99, ms | The slowest large send, s |
+|---|---|---|
+| Only the window | 182; 147 | 5.4; 4.1 |
+| A rate that rises while the loop's delay is below 10 ms | 127 | 4.9 |
+| Below 5 ms | 153 | 5.7 |
+| Below 2.5 ms, with 256 reads per round instead of 1,024 | 92 | 8.2 |
+| A fixed rate of 35,000 | 66 | 11.2 |
+
+The direct messages' delay follows the rate of the large ones, so the two targets leave a narrow range. I took 2.5 ms, but not the fewer reads, whose cost at saturation is unknown. Two later rules protect
+steady traffic to large groups: pacing starts only when four windows wait, and the rate is at least an eighth of the waiting work. **That combination was not measured.** The paced runs had 1 to 15 refusals,
+probably because the waiting sends filled half of the queue.
+
+**Overload.** At 36,000 operations/s for 10 s, the goodput was about 21,000. The longest wait was 6.0 and 7.3 s in two runs, against 5.2 and 5.8 s that I computed for one FIFO queue from the acknowledged rates:
+1.15 and 1.25 times. A window that grows by a fifteenth of its queue gave 1.3 times, and one that does not grow 1.4 times, with 2,258 refusals.
