@@ -86,3 +86,10 @@ kernel's socket calls take about half of that, for 5.4 writes that no batching c
 | Applying entries without decoding them into messages | At most 5% |
 | Encoding a replication message straight into its frame | One copy of each entry per follower, under 1% |
 | No wake-up for a leader's own sync while no follower has answered | 2 to 3% at low rates without slots |
+
+## Open
+
+- One simulated seed had a delivery of 179 ms after a device had moved, beside a slow disk. Later commits changed its timing, and it was not traced. A possible cause, from reading the code: a follower asks for
+  commit notifications just after a tick has deferred one. The leader counts that as sent, and holds it with its entries for up to three ticks. `handle_heartbeat_response` should then release them.
+- All figures are for three voters. The default with two log-only voters commits on both full followers, and was not measured.
+- In the simulator, six nodes in slots sync 1.7 times per slot, and real ones 1.25 times. The difference was not explained.
