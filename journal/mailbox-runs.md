@@ -102,6 +102,10 @@ Replicas trim and merge at different times, so their files cannot be mixed: the 
 After a change of leader, the former one therefore stays the source, and a transfer continues within its last file. The leader only names the lowest index
 that its log can follow.
 
+During a rebuild at 400 MB/s, the receiver's event loop was 37% busy, so the limit seemed to be latency. Up to three chunks are now sent ahead, as many as delay
+live traffic by an eighth of a tick, and two threads write a file while its next pages are prepared. With a simulated round trip of 200 ms, a transfer takes
+less than two thirds of the serial time. On real nodes, a gain is not shown: the only run had a saturated disk.
+
 ## Measurements
 
 Single runs of `ruvo bench` on a machine that other builds shared, with three nodes on one disk. The figures of 0.2.0 are from earlier runs with other
@@ -117,23 +121,44 @@ tools, and were not repeated.
 The aged workloads had 10 operations per checkpoint instead of 4, since aging 75,000 checkpoints exceeded the time of a measurement. That changes
 the size of the first tier, and not the number of runs by much. The benchmark delays every `pread`, so the kernel's prefetching gained nothing there.
 
+A second series ran with every core busy, and a load average of 120 to 220 on 32 cores. Its counts of bytes and reads hold, and its times are upper bounds.
+
+| Workload | Result | Target |
+|---|---|---|
+| One aged backlog, with 4 operations per checkpoint | 483 reads; 2.2 s. A backlog with 400 per checkpoint took 1.9 s under that load, so aging explains little of it | 1,000; 1 s |
+| Ten backlogs, with 400 operations per checkpoint | 124,000 envelopes/s, with a live p99 of 2.3 s. The generator lagged by 139 ms, so this neither confirms nor refutes the first series | 300,000; 50 ms |
+| `many-mailboxes`: 2 M mailboxes, 501,000 sends, on tmpfs | A node's store wrote 1.6 GB, for 0.94 GB of runs and about 1.7 GB of payload (computed from the mix): 0.95 per byte. No merge was due yet. The model's two further passes make that 2.1 | 3 |
+| Disk per live byte, in that run | 0.55, since an account's devices share a body. With the 30% of dead bytes that a run may have, 0.8 (computed) | 1.5 |
+| `large-fan-out` | 2.6 MB of store writes on each of three nodes | 10 MB |
+| `expiry`: 2,131 MB | Wrote 1.4 MB, which is 0.07%, and read everything once | 5% |
+| `rebuild`: 2.1 GB | Wrote 1.05 times the data, at 280 to 400 MB/s. `dd` wrote 260 to 460 MB/s on that disk around those times, and 2 GB/s when it was idle | 1.2; half of the disk's speed |
+
+One node on the disk, with its peers on tmpfs, under 3,000 operations/s for 33 s. Free memory did not allow 20 GB.
+
+| Data | CPU per operation | RSS under load, and after a restart | Three cold restarts after `SIGKILL` | Read by a restart |
+|---|---|---|---|---|
+| 2.3 GB | 211 µs | 181 and 124 MiB | 0.9 to 1.8 s | 239 MiB |
+| 16.6 GB, with 1.8 times the accounts | 146 µs | 248 and 137 MiB | 1.1 to 1.4 s | 288 MiB |
+
+The CPU times differ by the machine's noise. The larger node had also served eight preloads without a restart, which may explain its RSS under load.
+
 ## Seeds
 
 With runs and the fix of the snapshots' parts, 3 of 12,000 new seeds failed. Their traces show a forked map, a child's new epoch after reboots beside a
-removed node, and a withdrawal that did not end. None shows an error of the store.
+removed node, and a withdrawal that did not end. None shows an error of the store. With the repair of runs, the erasure and pipelined snapshots, none of 800 new seeds failed.
 
 ## What stands in the way
 
 | Subject | State | Next step |
 |---|---|---|
-| A snapshot after a change of leader | Replicas have different files, so it starts again | Let the former leader finish sending its checkpoint |
-| A snapshot's speed | Each chunk is copied and encrypted on both event loops, and waits for a round trip | A connection of its own, outside the event loop |
-| The value log | A finalized cluster still puts backlog pages and one-time keys there, and its collector scans the store | Store backlog pages as files |
-| Memory of the indexes | 24 bytes per block: 400 to 500 MB per TB (computed) | Keep 8 bytes of each ID and 4 of each offset. The format need not change |
+| Times on an idle machine | The aged backlogs at 4 operations per checkpoint, and a pipelined rebuild, have none. Aging took 45 minutes under load, and the run with ten backlogs was lost afterwards | Run `aged-backlog`, `aged-backlogs` and `rebuild` alone. Let the benchmark keep an aged cluster |
+| A snapshot's speed | Each chunk is copied and encrypted on both event loops | A connection of its own, outside the event loop |
+| Memory of the indexes | 24 bytes per block: 400 to 500 MB per TB (computed) | Keep 4 bytes of each ID and of each offset, and no directory for small accounts: about 200 MB. The format need not change |
 | A disk without a free block | It frees only runs that are wholly trimmed | Reserve a few MiB for gaps |
+| Expiry | It reads the whole run, to find the senders of its gaps | Only if such reads delay catch-ups |
 | Salvage | It ignores a run whose commit is lost, or both its key and the store's list of files, although the file is intact | Put the key into the file's trailer |
 | A split | Both halves rewrite all runs at once | Count the bytes that the other half shares as live while it is on the node |
 | Pauses of merges for the WAL | Not measured on a throttled volume | |
-| Writes per byte of payload, and disk per live byte | Not measured: creating the accounts of `many-mailboxes.toml` took 5 of the measurement's 6 minutes. The policy's model gives 2.0 to 3.1 writes per stored byte, and rewrites keep 70% live | Run that workload |
-| Writes of an expiry | Not measured on real nodes. In the shard's test, the gaps have under 0.2% of the data | Run `expiry.toml` |
-| Nodes above 2.2 GB | Not measured | |
+| Writes of merges with 2 M mailboxes | Only modeled: the workload ends with about 15 runs per shard, and a merge needs 32 | Let it run for 30 minutes |
+| Creating 800,000 accounts | fjall's compactions wrote 4.3 GB, for a store of 0.7 GB | Find which records remain that large |
+| Nodes above 16.6 GB | Not measured | |
