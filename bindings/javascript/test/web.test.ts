@@ -410,7 +410,9 @@ test("a public certificate serves a browser through a slow load balancer", async
     const path = join(directory, node, "relay.toml");
     const text = (await readFile(path, "utf8"))
       .replace(/^allows_plaintext.*/m, `certificate = "${certificatePath}"\nprivate_key = "${keyPath}"`)
-      .replace(/^#address.*/m, 'address = "chat.test:443"');
+      .replace(/^#address.*/m, 'address = "chat.test:443"')
+      // A directory store is only for devices on the same machine.
+      .replace(/^\[object_store[^[]*/gm, "");
     await writeFile(path, text);
   }
   await runCommand("start");
