@@ -126,7 +126,7 @@ A second series ran with every core busy, and a load average of 120 to 220 on 32
 | Workload | Result | Target |
 |---|---|---|
 | One aged backlog, with 4 operations per checkpoint | 483 reads; 2.2 s. A backlog with 400 per checkpoint took 1.9 s under that load, so aging explains little of it | 1,000; 1 s |
-| Ten backlogs, with 400 operations per checkpoint | 124,000 envelopes/s, with a live p99 of 2.3 s. The generator lagged by 139 ms, so this neither confirms nor refutes the first series | 300,000; 50 ms |
+| Ten backlogs, with 400 operations per checkpoint | 124,000 envelopes/s, with a live p99 of 2.3 s. The event loops ran 11% of the time and waited for a core 68%, so this neither confirms nor refutes the first series | 300,000; 50 ms |
 | `many-mailboxes`: 2 M mailboxes, 501,000 sends, on tmpfs | A node's store wrote 1.6 GB, for 0.94 GB of runs and about 1.7 GB of payload (computed from the mix): 0.95 per byte. No merge was due yet. The model's two further passes make that 2.1 | 3 |
 | Disk per live byte, in that run | 0.55, since an account's devices share a body. With the 30% of dead bytes that a run may have, 0.8 (computed) | 1.5 |
 | `large-fan-out` | 2.6 MB of store writes on each of three nodes | 10 MB |
