@@ -12,6 +12,7 @@ mod confirmations;
 mod deletions;
 mod evaluation;
 mod graph;
+mod import;
 mod omitted_members;
 mod rescan;
 mod resignations;

@@ -6,6 +6,7 @@ mod deletions;
 mod forgery;
 mod former_members;
 mod groups;
+mod imports;
 mod ineffective_leavings;
 mod known_issues;
 mod messages;
