@@ -101,10 +101,11 @@ impl History<'_> {
         Ok(self.summarize(conversation_id, &state)?)
     }
 
-    /// Whether the group `id` has another gap than that of the conversation state from before the account's add.
-    pub fn has_gap_besides_inherited_state(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
-        let state = self.require_conversation(id)?.clone();
-        Ok(self.summarize_operations(id, &state)?.has_gap)
+    /// Whether the logged group `id` may lack a write of conversation state that was addressed to the account. A missing
+    /// content hides none, because a value is in its header.
+    pub fn may_lack_state_writes(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
+        let state = wire::ConversationState { waiting_count: 0, ..self.require_conversation(id)?.clone() };
+        Ok(self.summarize_operations(id, &state)?.has_gap || self.lacks_group_entries(id)?)
     }
 
     /// Returns the current members, by ascending account ID.

@@ -141,7 +141,7 @@ impl LoggedGroups {
             self.is_waiting = true;
             return Ok(false);
         };
-        let has_gap = is_add && !step.sync.has_all_operations(context, id)?;
+        let has_gap = is_add && step.sync.may_lack_state_writes(context, id)?;
         match context.history.run(&context.store, |history| history.plan_group_intent(id, has_gap, &avoided_ids))? {
             IntentStep::Append(action) => {
                 self.is_waiting = true;

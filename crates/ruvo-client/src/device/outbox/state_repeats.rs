@@ -75,9 +75,7 @@ impl StateRepeats {
             {
                 let (status, delay_ms) = (load_status(context, id)?, time_ms.saturating_sub(context.relay_time_ms));
                 let (log_version, gap_version) = (status.position.version, context.gap_version);
-                let has_gap = sync.is_ready()
-                    && (sync.may_lack_operations(context, id)?
-                        || context.history.run(&context.store, |it| it.has_gap_besides_inherited_state(id))?);
+                let has_gap = sync.is_ready() && sync.may_lack_state_writes(context, id)?;
                 if delay_ms > 0 || has_gap || !status.head.has_right(GroupRight::WriteState) {
                     let delay = if delay_ms > 0 { Duration::from_millis(delay_ms).min(MAX_DELAY) } else { MAX_DELAY };
                     self.0.insert(id, Wait::Timer { ends_at: now + delay, gap_version });

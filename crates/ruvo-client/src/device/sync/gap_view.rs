@@ -40,6 +40,12 @@ impl HistorySync {
             && !context.history.run(&context.store, |history| history.get_conversation(id))?.has_gap)
     }
 
+    /// Whether a gap or a hole may hide a write of conversation state that the logged group `id` has addressed to the account.
+    pub(in crate::device) fn may_lack_state_writes(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
+        Ok(self.may_lack_operations(context, id)?
+            || context.history.run(&context.store, |history| history.may_lack_state_writes(id))?)
+    }
+
     /// Whether the conversation `id` has everything that the own account wrote, also from another copy of this store.
     pub(in crate::device) fn has_own_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
         let view = GapView::load(context)?;

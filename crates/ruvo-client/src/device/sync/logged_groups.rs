@@ -42,7 +42,7 @@ impl HistorySync {
         let mut batches = if needs_branches { build_branch_batches(context, account_id, id)? } else { Vec::new() };
         let version = version.awaited_state_version;
         if version > 0
-            && self.has_all_operations(context, id)?
+            && !self.may_lack_state_writes(context, id)?
             && let Some(keys) = context.history.run(&context.store, |it| it.list_state_keys(id, account_id, version))?
         {
             let group_state_keys = Some(GroupStateKeys { group_id: id.to_bytes(), version, keys });

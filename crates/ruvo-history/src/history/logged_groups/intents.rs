@@ -30,7 +30,7 @@ pub enum IntentStep {
 
 impl History<'_> {
     /// Returns the next step of the first intent of the group `id`, which must have one. `has_gap` tells whether the
-    /// device may lack conversation state. One of `avoided_ids` succeeds the last admin only if no other member remains.
+    /// device may lack a write of conversation state. One of `avoided_ids` succeeds the last admin only if no other member remains.
     pub fn plan_group_intent(
         &mut self,
         id: ConversationId,
@@ -41,6 +41,7 @@ impl History<'_> {
         let Some(action) = find_remaining_action(&log, author, &intent) else {
             return Ok(IntentStep::Complete(find_entry_version(&log, author, &intent).unwrap_or(log.version())));
         };
+        let has_gap = has_gap || self.lacks_inherited_state(id)?;
         let mut changes = match log.roster().plan(id, author, &action) {
             Ok(changes) => changes,
             Err(error) => return Ok(IntentStep::Fail(error)),
