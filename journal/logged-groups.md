@@ -49,7 +49,7 @@ backup sent a message that had failed while its author was removed. The simulato
 
 ## Results
 
-RESULTS
+Seeds and results are added below.
 
 In a group of three, one `ruvo device` process that adds or removes a member took 25.5 ms of CPU time after about 40 changes, and 26.6 ms after about 400. Without a log it
 took 31.6 and 67.1 ms. These are medians of 40 alternating runs of a development build, on a loaded machine.
