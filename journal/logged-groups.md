@@ -49,7 +49,14 @@ backup sent a message that had failed while its author was removed. The simulato
 
 ## Results
 
-Seeds and results are added below.
+| Seeds | Options | Failed |
+|---|---|---|
+| 300 from 100 | Churn, links, revocations, recoveries and relay restores | 3, all since fixed |
+| 400 from 1000 | Sampled features | 0 |
+| 900 from 10000 | Sampled features | 1, since fixed: a damaged text kept a member from repeating state |
+| 300 from 20000 | Churn, relay and device restores, blocks and recoveries | 1, since fixed: an adder that had been added again named no registers |
+
+A later commit can change what a seed does.
 
 In a group of three, one `ruvo device` process that adds or removes a member took 25.5 ms of CPU time after about 40 changes, and 26.6 ms after about 400. Without a log it
 took 31.6 and 67.1 ms. These are medians of 40 alternating runs of a development build, on a loaded machine.
