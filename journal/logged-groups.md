@@ -55,6 +55,7 @@ backup sent a message that had failed while its author was removed. The simulato
 | 400 from 1000 | Sampled features | 0 |
 | 900 from 10000 | Sampled features | 1, since fixed: a damaged text kept a member from repeating state |
 | 300 from 20000 | Churn, relay and device restores, blocks and recoveries | 1, since fixed: an adder that had been added again named no registers |
+| 300 from 2000 | All features | 1, since fixed: a send fetched a log in a loop after the relay had refused its lost creation |
 
 A later commit can change what a seed does.
 

@@ -56,6 +56,8 @@ struct LogState {
     append: Option<Append>,
     /// Whether its last answer lacked entries that the account's head names, or the relay seems to have lost that head.
     has_lost_data: bool,
+    /// Whether the relay has lost the group's creation, and refuses it from this account.
+    is_unrepairable: bool,
     retry_delay: Duration,
     /// While a fork is searched: a version at which both logs are equal, and a later one at which they differ.
     fork_range: Option<Range<u64>>,
@@ -133,7 +135,7 @@ impl GroupLogs {
     /// Returns whether every member's home shard has the entry `version` of the group `id`, and otherwise asks for that.
     pub fn await_delivery(&mut self, id: ConversationId, version: u64) -> bool {
         let log = self.logs.entry(id).or_default();
-        if log.delivered_version < version && !log.is_busy {
+        if log.delivered_version < version && !log.is_busy && !log.is_unrepairable {
             log.awaited_version = log.awaited_version.max(version);
             self.due_fetches.entry(id).or_default();
         }
@@ -368,7 +370,7 @@ impl GroupLogs {
         if let Some(range) = range {
             return self.search_fork(context, id, range, now);
         }
-        (log.delivered_version, log.has_lost_data) = (page.delivered_version, false);
+        (log.delivered_version, log.has_lost_data, log.is_unrepairable) = (page.delivered_version, false, false);
         let new_entries = page.entries.get((old_version - start.version) as usize..).unwrap_or_default();
         store_entries(context, id, new_entries)?;
         let status = load_status(context, id)?;
@@ -439,7 +441,9 @@ impl GroupLogs {
             }
             // No other log can follow a creation that the relay refuses.
             Err(ErrorCode::PermissionDenied) if version == 0 => {
-                self.logs.entry(id).or_default().has_lost_data = true;
+                let log = self.logs.entry(id).or_default();
+                (log.has_lost_data, log.is_unrepairable) = (true, true);
+                self.due_fetches.remove(&id);
                 self.end_fetch(id);
             }
             Err(ErrorCode::PermissionDenied | ErrorCode::GroupLogConflict) => {
