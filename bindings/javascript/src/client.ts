@@ -4,6 +4,7 @@ import type { Caller, WaitOptions } from "./caller.js";
 import { downloadBlob, sendBlob, type SendFileOptions } from "./files.js";
 import type {
   AccountId,
+  BackupStatus,
   Content,
   Conversation,
   ConversationId,
@@ -160,6 +161,29 @@ export class Client {
   /** Replaces the account's recovery key, and returns the new one only this once. After a failure, repeat the call. */
   replaceRecoveryKey(options?: WaitOptions): Promise<string> {
     return this.#caller.wait("replaceRecoveryKey", options);
+  }
+
+  /** Creates an empty backup for the account, unless it has one. The recovery key opens all that `backUp` adds. */
+  enableBackup(options?: WaitOptions): Promise<BackupStatus> {
+    return this.#caller.wait("enableBackup", options);
+  }
+
+  /**
+   * Resolves once the backup has everything that this device has. Call it regularly: the client never backs up by itself.
+   * After a link or a recovery, `sync` and `connect` import the backup.
+   */
+  backUp(options?: WaitOptions): Promise<BackupStatus> {
+    return this.#caller.wait("backUp", options);
+  }
+
+  /** Returns `null` unless the account's backup is enabled. */
+  fetchBackupStatus(options?: WaitOptions): Promise<BackupStatus | null> {
+    return this.#caller.wait("fetchBackupStatus", options);
+  }
+
+  /** Deletes the account's backup, if it has one. */
+  disableBackup(options?: WaitOptions): Promise<void> {
+    return this.#caller.wait("disableBackup", options);
   }
 
   /** Returns the digits that both users see if their account IDs are genuine and the relay hides no device. */

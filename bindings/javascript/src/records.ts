@@ -164,6 +164,14 @@ export interface DeviceInfo {
   isRevoked: boolean;
 }
 
+/** An account's encrypted backup. */
+export interface BackupStatus {
+  /** What it counts toward the account's quota. */
+  sizeBytes: number;
+  /** When a device last added operations, or `null` while the backup is empty. */
+  updatedAt: Date | null;
+}
+
 /** What a sync did and what remains. */
 export interface SyncReport {
   /** The operations that were newly applied. */

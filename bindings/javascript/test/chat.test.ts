@@ -250,6 +250,33 @@ test("revoking the device that has the only copy of the history needs a second c
   await laptop.getByText("Revoked", { exact: true }).waitFor();
 });
 
+test("the backup restores the history of an account that has lost its only device", async () => {
+  await laptop.goto(`${url}?device=lost`);
+  await pressButton(laptop, "Create an account");
+  const key = await laptop.getByLabel("Recovery key", { exact: true }).and(laptop.locator("output")).innerText();
+  await laptop.getByLabel("I have saved the key").press("Space");
+  await pressButton(laptop, "Continue");
+  await pressButton(laptop, "New group");
+  await laptop.getByLabel("Title").fill("Notes");
+  await pressButton(laptop, "Create");
+  await sendMessage(laptop, "Nobody else has this");
+  await waitForHistory(laptop, ["Nobody else has this"]);
+  await pressButton(laptop, "Devices");
+  await pressButton(laptop, "Turn on the backup");
+  await waitForText(laptop, "last changed");
+  await checkScreen(laptop, "15-backup");
+
+  await laptop.goto(`${url}?device=recovered`);
+  await laptop.getByText("I have lost all of my devices").press("Enter");
+  await laptop.getByLabel("Recovery key").fill(key);
+  await laptop.keyboard.press("Enter");
+  await pressButton(laptop, /^Notes/);
+  await waitForHistory(laptop, ["Nobody else has this"]);
+  await pressButton(laptop, "Devices");
+  await pressButton(laptop, "Delete the backup");
+  await waitForText(laptop, "Turn on the backup");
+});
+
 test("a backlog shows its progress, and the user can erase the device", async () => {
   await phone.goto("about:blank");
   await friend.sendBatch(conversationId, generateTexts(20_000));

@@ -242,6 +242,28 @@ export const SCENARIOS: Record<string, (environment: Environment) => Promise<voi
     await Promise.all([rusalka, vodnik, recovered, reopened].map((client) => client.close()));
   },
 
+  async "a recovered device imports the backup"(environment) {
+    const { sdk, config, createDirectory } = environment;
+    const { rusalka, vodnik, conversationId: id, recoveryKey } = await createPair(environment);
+    assertEqual([await rusalka.fetchBackupStatus(), await getErrorCode(rusalka.backUp())], [null, "backup_disabled"]);
+    assertEqual(await rusalka.enableBackup(), { sizeBytes: 0, updatedAt: null });
+    const { messageId } = await rusalka.sendText(id, "deleted");
+    await rusalka.sendText(id, "kept");
+    await rusalka.backUp();
+    await rusalka.deleteMessage(id, messageId);
+    const status = await rusalka.backUp();
+    assertEqual(status.sizeBytes > 0 && status.updatedAt instanceof Date, true);
+    const expected = await rusalka.readMessages(id, "forward");
+    await Promise.all([rusalka.close(), vodnik.close()]);
+
+    const recovered = await sdk.recoverAccount(createDirectory(), config, recoveryKey);
+    await recovered.sync();
+    assertEqual([await recovered.readMessages(id, "forward"), await recovered.fetchBackupStatus()], [expected, status]);
+    await recovered.disableBackup();
+    assertEqual(await recovered.fetchBackupStatus(), null);
+    await recovered.close();
+  },
+
   async "the account blocks another and is deleted"(environment) {
     const { rusalka, vodnik } = await createPair(environment);
     await rusalka.setPushToken("token");

@@ -141,6 +141,12 @@ define_errors! {
     ObjectStoreUnavailable = "object_store_unavailable",
     /// This device is a restored copy, and the original may have sent the group's file already.
     RestoredUpload = "restored_upload",
+    /// The account has no backup. Call `enable_backup`.
+    BackupDisabled = "backup_disabled",
+    /// The backup is not encrypted for this device, or its signature is not valid.
+    BackupUnreadable = "backup_unreadable",
+    /// A part of the backup is missing or changed. The other parts are imported.
+    BackupDamaged = "backup_damaged",
 }
 
 /// Returns the error's message, followed by those of its sources.

@@ -5,6 +5,7 @@
 
 mod account;
 mod attachments;
+mod backup;
 mod blocking_call;
 mod client;
 mod conversations;

@@ -58,6 +58,11 @@ define_calls! {
     verifyAccounts(accountIds: Vec<AccountId>, timeoutMs: Timeout) =>
         client.verify_accounts_async(&accountIds, timeoutMs).await?;
 
+    enableBackup(timeoutMs: Timeout) => client.enable_backup_async(timeoutMs).await?;
+    backUp(timeoutMs: Timeout) => client.back_up_async(timeoutMs).await?;
+    fetchBackupStatus(timeoutMs: Timeout) => client.fetch_backup_status_async(timeoutMs).await?;
+    disableBackup(timeoutMs: Timeout) => client.disable_backup_async(timeoutMs).await?;
+
     setPushToken(token: Option<String>, timeoutMs: Timeout) =>
         client.set_push_token_async(token.as_deref(), timeoutMs).await?;
     setBlocked(accountId: AccountId, isBlocked: bool, timeoutMs: Timeout) =>

@@ -131,6 +131,10 @@ define_records! {
     sdk::Gap => |gap| json!({ "accountId": gap.account_id, "cause": gap.cause.code() }),
     HeldOperation => |held| build_undelivered_operation(held.conversation_id, held.operation_id, held.reason),
     FailedOperation => |failed| build_undelivered_operation(failed.conversation_id, failed.operation_id, failed.reason),
+    sdk::BackupStatus => |status| json!({
+        "sizeBytes": status.size_bytes,
+        "updatedAt": status.updated_at_ms.map(|unix_ms| Date { unix_ms }),
+    }),
     sdk::SyncReport => |report| json!({
         "appliedCount": report.applied_count,
         "pendingCount": report.pending_count,

@@ -1,6 +1,7 @@
 import { useState } from "preact/hooks";
 import type { DeviceId } from "ruvo-web";
 
+import { BackupSettings } from "./backup.js";
 import { eraseDevice, getErrorCode, setUnsavedKey } from "./device.js";
 import { RecoveryKey } from "./enrollment.js";
 import { useModel, useQuery } from "./model.js";
@@ -77,6 +78,7 @@ export function DevicesDialog({ scannedCode, onClose }: { scannedCode: string | 
       <ActionButton action={replaceKey} question="Replace the recovery key? The old one will stop working.">
         Replace the recovery key
       </ActionButton>
+      <BackupSettings />
       <h3>This browser</h3>
       <ActionButton
         action={() => eraseDevice(client)}

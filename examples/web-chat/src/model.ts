@@ -10,6 +10,7 @@ import { getErrorCode } from "./device.js";
 const RELOAD_INTERVAL_MS = 100;
 /** The files that can be opened again offline. */
 const ATTACHMENT_CACHE_BYTES = 256 << 20;
+export const BACKUP_INTERVAL_MS = 5 * 60_000;
 
 export class Model {
   readonly client: Client;
@@ -25,6 +26,8 @@ export class Model {
     this.#followEvents().catch((error: unknown) => this.reportFailure(error));
     addEventListener("online", () => void client.probeConnection());
     addEventListener("offline", () => void client.probeConnection());
+    // It fails while the backup is off. The next call continues after any other error, which "Back up now" shows.
+    setInterval(() => void client.backUp({ timeoutMs: BACKUP_INTERVAL_MS }).catch(() => undefined), BACKUP_INTERVAL_MS);
   }
 
   async #followEvents(): Promise<void> {
