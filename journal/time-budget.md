@@ -116,3 +116,7 @@ It took 0.10 syncs, against 0.64 before. The devices sent 8.9 packets. The relay
 **Why the last ones were last.** The slowest machine was a third idle and had short rounds, so it probably waited for its tunnel. Eight neighbors logged 64 MiB of queued frames for a peer, and led on although they were
 degraded ([full-links.md](full-links.md)). Shedding also made things worse at low rates, where it took these machines' ordinary jitter for overload: 26 nodes were degraded at once, and devices were redirected 1.5 M times.
 The silent machine and the power loss fell into that collapse, so their stalls of 13 and 20 s say nothing about either fault.
+
+# The peak again, with commit slots and the withdrawal for full links
+
+**Question.** Do fewer packets, moves that must be worth their cost, and leaders that leave a full link end that collapse, now that each shard also has two log-only voters?
