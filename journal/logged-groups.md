@@ -79,6 +79,10 @@ Concurrent admins, which could not remove each other, are ranked by the depth of
 
 ## Open
 
+- **A lost removal that nobody can repeat leaves different lists of members for good.** At `56673391`, seed 23 with `--all-features --churn --only membership,link,revocation,relay-restore`
+  fails with `divergence`. By its trace, a restore loses a3's removal of a1, the log forks, and a3 leaves and returns without its role. Its devices then exclude a1, the only admin, and the others do not.
+  The exclusion reveals nothing, but a1 lacks a3's messages without a gap. An honest a1 could leave once an informed member shows it the signed entry, or the exclusion could end with a
+  visible failure once no repetition is possible.
 - Append an entry after a revocation, so that the log shows it. Until then only the relay refuses the revoked key.
 - An operation lists the previous counter of each new member, so after thousands of adds one with nearly 96 KiB of content fails with `members_changed`.
 - A former member can keep a hole open with a no-op, which needs no right. That stops an admin's repeats of state too.
