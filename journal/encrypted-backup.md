@@ -17,8 +17,27 @@ private state. The options below were compared on paper.
 | Group logs and key cutoffs | Read from the relay, as after a link | Stored in the backup: a second source, which may be out of date |
 | When to write | The app calls `back_up` | A timer in the SDK: only the app knows the network's cost and the battery |
 
+## Measurements
+
+One run of `cargo bench -p ruvo --bench device -- --only catch-up,backup --operations 3000 --senders-per-group 1`, without LTO, on an overloaded
+machine. Only the bytes are reliable. The messages have 200 bytes of text.
+
+| Step | Operations | Uploaded bytes | Time | CPU |
+|---|---:|---:|---:|---:|
+| Catch-up | 3,064 | | 1.07 s | 437 ms |
+| First backup | 3,064 | 1,362,667 | 0.33 s | 89 ms |
+| No change | 0 | 0 | 0.18 s | 36 ms |
+| New messages | 1 | 447 | 0.54 s | 50 ms |
+| | 100 | 43,020 | 0.27 s | 49 ms |
+| | 10,000 | 4,320,131 | 0.77 s | 149 ms |
+| A delete | 1 | 2,052,898 | 0.49 s | 114 ms |
+| Import | 13,166 | | 1.51 s | 412 ms |
+
 ## What stands in the way
 
+- The target for an import, at most twice the time of a catch-up of 300,000 operations, is not measured. Runs with 30,000 and 300,000 printed nothing
+  before their timeouts of 80 s and 400 s, and the run above had not exited after 60 s. The load may explain that; nobody has checked.
+- The device simulator does not call `back_up`. It needs that action, new recovery keys, and a check that a later device shows what the writer showed.
 - A recovered device shows a gap until another device answers, because it cannot know that the backup is the latest. An account without correspondents keeps it.
 - If version 0.2.0 revokes the last writer, or a writer races its revocation, only devices that have seen that manifest can read the backup.
 - A writer does not download the segments that it has seen, so only an import or a merge finds a damaged one. A sample per `back_up` would find it while a complete device exists.
