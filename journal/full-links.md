@@ -16,6 +16,8 @@ Each row is one run on a busy machine.
 | Withdrawal, and one small batch after a stream's timeout | 0.21 s, 2.6 s | 13.4 s |
 | Also a window for late streams | | 13.6 s |
 
+The landed build has the withdrawal without the small batch. It passed a simulated test, and ran at full size, but this workload was not repeated on it.
+
 ## What failed
 
 Five neighbors that each lack about a tenth of their bandwidth have no one to shed to. A FIFO queue would reach a delay of 2 or 3 s. Instead their accepted sends fall from 950 to about 150 per second.

@@ -120,3 +120,36 @@ The silent machine and the power loss fell into that collapse, so their stalls o
 # The peak again, with commit slots and the withdrawal for full links
 
 **Question.** Do fewer packets, moves that must be worth their cost, and leaders that leave a full link end that collapse, now that each shard also has two log-only voters?
+
+**Answer.** With three voters, yes: the peak holds, with no refusal, at 2.4 times the probe's p99. **With the log-only voters, which are the default, the cluster collapses further than before.**
+
+**Method.** 396d17c4 without LTO, on another 75 and 70 machines, one run of each layout. The default ran the whole workload. Three voters (`policy.shard_replica_count = 3`) then ran 35 s at 112,500/s and 75 s at the
+peak, without faults, so a later collapse is not excluded: the first run's worst began after 105 s. Neither had a violation, in 383 M and 121 M envelopes. Both held 584 cores for 20 minutes.
+
+| Layout and offered/s | Acknowledged/s | Probe p50, p99, ms | Delivery p50, p99, ms | Slowest send | Refusals |
+|---|---|---|---|---|---|
+| Default, 30,000 | 30,047 | | 41, 174 | 0.9 s | 0 |
+| Default, 75,000 | 75,278 | | 63, 487 | 5.5 s | 0 |
+| Default, 112,500 | 113,197 | | 85, 481 | 3.8 s | 0 |
+| Default, 150,000 for 180 s | 124,642 | 78, 518 | 238, 289,407 | 419 s | 1,069,091 |
+| Three voters, 112,500 | 112,597 | | 65, 293 | 1.7 s | 0 |
+| Three voters, 150,000, first 35 s | 149,767 | 55, 284 over both | 92, 461 | 5.8 s | 0 |
+| Three voters, 150,000, next 40 s | 149,775 | | 101, 946 | 12 s | 0 |
+
+With three voters an operation took about 345 µs of relay CPU (213 on the event loop, 94 in the I/O threads, 16 for the WAL and 18 for the store), 0.09 syncs, and 10.4 packets from relays and 7.5 from devices.
+
+| Three voters, in cores of 4 | Median | 90% | Highest | The slowest machine |
+|---|---|---|---|---|
+| Relay process | 0.66 | 0.78 | 0.87 | 0.73 |
+| Sending and receiving outside it, mostly tunnels | 1.40 | 1.52 | 1.62 | 1.33 |
+| Idle while waiting for the disk | 0.16 | 0.18 | 0.21 | 0.16 |
+| Idle otherwise | 1.37 | 1.66 | 1.92 | 1.13 |
+| Withheld by the host | 0.36 | 1.35 | 2.47 | 0.65 |
+| Event loop: running; waiting for a core | 0.41; 0.18 | 0.49; 0.22 | 0.54; 0.23 | 0.43; 0.22 |
+
+Its home commit took 27 ms at the median and 246 ms at the p99, and the forward 64 and 442 ms. Half, 90% and all of the generators had logged in after 20, 26 and 38 s.
+
+**Why the default collapses.** Its WALs took 23.0 KB per acknowledged operation, against 8.8 KB with three voters. A log-only voter gets the entries whenever a full replica is late, so congestion probably adds two thirds to the
+traffic that causes it. That explains 14.6 KB; the rest would be repeated sends and forwards. I did not count how long the log-only voters were active. The faults again fell into the collapse, and remain unmeasured.
+
+**Next.** Resume a log-only voter only when a full replica is silent, and not when it is merely late. Then repeat the whole workload with both layouts.
