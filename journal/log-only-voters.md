@@ -118,7 +118,7 @@ Each is a single run on a busy machine.
 
 - Measure the cost on six nodes and on the 30 nodes of `sparse.toml`, on idle cores. The table above has twelve nodes.
 - Diagnose the late deliveries. 4,000 other seeds had none at f883543e. Seeds 412000027 and 412000218 have three nodes, so no log-only voter.
-- Scan 20,000 seeds, which issue 41 requires.
+- Scan 20,000 seeds.
 - Test `salvage` and `recover-shard` beside log-only voters with real processes.
 - A leader's shards share their eager followers only while each has a log-only voter on the other's first follower. After leaders are rebalanced, nothing restores that.
 - A full replica that is up to 25 ms slower than the others sets the latency of a busy shard, since the timeout follows the mean.
