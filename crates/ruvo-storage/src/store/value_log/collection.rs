@@ -93,15 +93,17 @@ impl Collector {
         self.retire_files(files.iter().filter(|(_, usage)| usage.live_bytes == 0).map(|(&id, _)| id).collect())?;
 
         let min_live_percent = if is_nearly_full { NEARLY_FULL_MIN_LIVE_PERCENT } else { MIN_LIVE_PERCENT };
-        // Most of the free space is left to commits, and to other nodes on this disk.
-        let max_bytes = space.available_bytes / if is_enabled { 4 } else { ENGINE_SPACE_DIVISOR };
+        let max_engine_bytes = space.available_bytes / ENGINE_SPACE_DIVISOR;
         let mixed_ids =
-            if is_enabled { BTreeSet::new() } else { select_files_with_headerless_values(&files, max_bytes) };
+            if is_enabled { BTreeSet::new() } else { select_files_with_headerless_values(&files, max_engine_bytes) };
         if !mixed_ids.is_empty() {
             self.relocate_values(&mixed_ids, |header| header.is_empty())?;
             self.collected_state = None;
             return Ok(());
         }
+        // Most of the free space is left to commits, and to other nodes on this disk.
+        let uses_engine = !is_enabled && files.values().any(|usage| usage.headerless_bytes > max_engine_bytes);
+        let max_bytes = if uses_engine { max_engine_bytes } else { space.available_bytes / 4 };
         let file_ids = select_sparse_files(files, min_live_percent, max_bytes);
         if !file_ids.is_empty() {
             self.relocate_values(&file_ids, |_| true)?;
