@@ -85,10 +85,11 @@ Each file records a problem, the options that were tried with their numbers, and
   [disk-without-space-freed-nothing](disk-without-space-freed-nothing.md), [flush-without-space](flush-without-space.md),
   [io-error-taken-for-corruption](io-error-taken-for-corruption.md), [late-mounted-disks](late-mounted-disks.md), [lowered-retention](lowered-retention.md),
   [mailbox-walks-on-the-event-loop](mailbox-walks-on-the-event-loop.md), [migration-on-full-disk](migration-on-full-disk.md),
-  [overlapping-disk-faults](overlapping-disk-faults.md), [oversized-snapshot](oversized-snapshot.md), [partial-node-directory](partial-node-directory.md),
-  [relative-directory](relative-directory.md), [repeated-snapshots](repeated-snapshots.md), [split-on-full-disks](split-on-full-disks.md),
-  [start-truncated-damaged-journal](start-truncated-damaged-journal.md), [suspended-replica-missed-trims](suspended-replica-missed-trims.md),
-  [sweep-deleted-repair-marker](sweep-deleted-repair-marker.md), [temporary-file-error-taken-for-corruption](temporary-file-error-taken-for-corruption.md),
+  [migration-stalled-on-a-low-disk](migration-stalled-on-a-low-disk.md), [overlapping-disk-faults](overlapping-disk-faults.md),
+  [oversized-snapshot](oversized-snapshot.md), [partial-node-directory](partial-node-directory.md), [relative-directory](relative-directory.md),
+  [repeated-snapshots](repeated-snapshots.md), [split-on-full-disks](split-on-full-disks.md), [start-truncated-damaged-journal](start-truncated-damaged-journal.md),
+  [suspended-replica-missed-trims](suspended-replica-missed-trims.md), [sweep-deleted-repair-marker](sweep-deleted-repair-marker.md),
+  [temporary-file-error-taken-for-corruption](temporary-file-error-taken-for-corruption.md),
   [torn-journal-quarantined-intact-disk](torn-journal-quarantined-intact-disk.md), [two-damaged-replicas](two-damaged-replicas.md),
   [unsynced-node-directory](unsynced-node-directory.md), [upgrade-refused-own-disk](upgrade-refused-own-disk.md),
   [waiting-checkpoint-held-deletions](waiting-checkpoint-held-deletions.md), [wal-exhausted-descriptors](wal-exhausted-descriptors.md),
