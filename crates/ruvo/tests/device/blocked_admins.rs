@@ -3,7 +3,7 @@
 use ruvo_client::{Change, ConversationId};
 
 use crate::fixture::TestCluster;
-use crate::hold_evidence::{is_member, set_blocked};
+use crate::group_helpers::{is_member, set_blocked};
 use crate::outbox::create_group;
 use crate::removals::stores_text;
 use crate::sdk_device::{SdkDevice, run_sync_rounds};

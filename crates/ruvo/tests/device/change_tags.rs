@@ -3,16 +3,11 @@
 use ruvo_client::{Change, ConversationId, HoldReason};
 
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::hold_evidence::{expire_envelopes, is_member, set_blocked};
-use crate::lost_removals::trim_mailboxes;
+use crate::group_helpers::{build_removal, expire_envelopes, is_member, set_blocked, trim_mailboxes};
 use crate::outbox::create_group;
 use crate::removals::stores_text;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds};
-
-pub fn build_removal(device: &SdkDevice) -> Change {
-    Change::RemoveMembers(vec![device.account_id()])
-}
 
 /// Returns why the first of `devices` holds its operations after all of them have answered each other.
 pub fn get_final_hold_reason(devices: &[&SdkDevice], group_id: ConversationId) -> Option<HoldReason> {

@@ -2,9 +2,10 @@
 
 use std::fs;
 
-use ruvo_client::{Change, ConversationId, FailureReason, OperationId, StateScope};
+use ruvo_client::{Change, FailureReason, OperationId};
 
 use crate::fixture::{TestCluster, run_command};
+use crate::group_helpers::{build_title, read_title};
 use crate::sdk_device::{DELETED, SdkDevice, UnloggedGroups, assert_converged, count_envelopes, run_sync_rounds};
 
 /// Flips a bit in the last occurrence of `bytes` in one of the device's files.
@@ -181,7 +182,7 @@ fn damaged_title_is_a_gap_for_a_query_a_change_and_a_sync() {
     let [mut phone, friend, newcomer] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let group_id = phone.upload(phone.create_group(&[friend.account_id()])).conversation_id;
     friend.sync_once();
-    friend.publish(group_id, build_title_change("Budget"));
+    friend.publish(group_id, build_title("Budget"));
     run_sync_rounds(&[&phone, &friend]);
 
     phone = damage_only_copy(phone, b"Budget");
@@ -191,7 +192,7 @@ fn damaged_title_is_a_gap_for_a_query_a_change_and_a_sync() {
     assert_eq!(read_title(&phone, group_id).unwrap(), "Budget");
 
     phone = damage_only_copy(phone, b"Budget");
-    phone.submit(group_id, build_title_change("Costs")).unwrap();
+    phone.submit(group_id, build_title("Costs")).unwrap();
     run_sync_rounds(&[&phone, &friend]);
 
     // Sealing an add reads all conversation state.
@@ -210,7 +211,7 @@ fn command_that_finds_damage_reports_its_gap() {
     let direct_id = friend.open_conversation(&phone);
     friend.send_all(direct_id, &["pay 100".into(), "last".into()]);
     let group_id = friend.upload(friend.create_group(&[phone.account_id()])).conversation_id;
-    friend.publish(group_id, build_title_change("Budget"));
+    friend.publish(group_id, build_title("Budget"));
     phone.sync_once();
 
     let directory = damage_only_copy(damage_file(phone, "contents", b"100"), b"Budget").close();
@@ -361,7 +362,7 @@ fn new_member_gets_no_overwritten_title_after_damage_to_the_current_one() {
     let cluster = TestCluster::start();
     let [admin, newcomer] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let group_id = admin.upload(admin.create_group(&[])).conversation_id;
-    ["Layoffs", "Budget"].into_iter().for_each(|title| admin.publish(group_id, build_title_change(title)));
+    ["Layoffs", "Budget"].into_iter().for_each(|title| admin.publish(group_id, build_title(title)));
 
     let admin = damage_file(admin, "headers", b"Budget");
     admin.submit(group_id, Change::AddMembers(vec![newcomer.account_id()])).unwrap();
@@ -456,15 +457,6 @@ fn device_regains_everything_after_all_of_its_headers_are_zeroed() {
     for id in ids {
         assert_converged(&[&phone, &laptop, &friend], id, &["edited", DELETED, "unsent"]);
     }
-}
-
-fn build_title_change(title: &'static str) -> Change {
-    Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: title.into() }
-}
-
-fn read_title(device: &SdkDevice, group_id: ConversationId) -> Option<String> {
-    let title = device.get_state(group_id, StateScope::Conversation, "title").unwrap();
-    title.map(|title| String::from_utf8(title.to_vec()).unwrap())
 }
 
 #[test]

@@ -1,12 +1,11 @@
 //! A sync answer overtakes operations that wait in their sender's shard.
 
-use ruvo_client::{Change, ConversationId, StateScope};
+use ruvo_client::{Change, ConversationId};
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
-use crate::hold_evidence::set_blocked;
+use crate::group_helpers::set_blocked;
 use crate::outbox::create_account_by_availability;
 use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};
-use crate::withheld_state::build_write;
 
 /// A group of accounts on three shards that can fail independently.
 struct Fixture {
@@ -66,12 +65,11 @@ impl Fixture {
 
 #[test]
 fn sync_answer_keeps_the_order_of_a_third_device_across_conversations() {
-    let _unlogged = UnloggedGroups::enable();
     let fixture = Fixture::new();
     let Fixture { sender, early: [member, _], late: [recipient, _], group_id, cluster } = &fixture;
     let direct_id = sender.open_conversation(recipient);
+    let member_direct_id = member.open_conversation(recipient);
     run_sync_rounds(&[recipient, sender]);
-    sender.submit(*group_id, build_write("title")).unwrap();
     sender.send_text(direct_id, "first").unwrap();
     sender.send_text(*group_id, "second").unwrap();
     member.connect().unwrap();
@@ -80,9 +78,10 @@ fn sync_answer_keeps_the_order_of_a_third_device_across_conversations() {
     // An unblock starts an exchange. A call of `sync` would wait for the shard of `sender`.
     [true, false].into_iter().for_each(|is_blocked| set_blocked(member, recipient, is_blocked));
     [member, recipient].into_iter().for_each(|device| device.connect().unwrap());
-    // The page that has the title would have the group's message too.
-    let has_title = || recipient.get_state(*group_id, StateScope::Conversation, "title").unwrap().is_some();
-    wait_until("the answer of the member", has_title);
+    // The recipient's request precedes the answer that closes this gap, so the member's answer precedes its message.
+    wait_until("the answer of the recipient", || member.list_gaps().unwrap().is_empty());
+    member.send_text(member_direct_id, "follows the answer").unwrap();
+    wait_until("the answer of the member", || !recipient.read_texts(member_direct_id).is_empty());
     assert!(recipient.read_texts(*group_id).is_empty(), "the later message has arrived first");
 
     cluster.start_stopped_nodes();

@@ -785,3 +785,20 @@ fn lost_no_op_of_a_failed_message_leaves_no_gap() {
     run_sync_rounds(&[&laptop, &admin]);
     assert_converged(&[&laptop], id, &["sent"]);
 }
+
+#[test]
+fn expired_conversation_of_a_lost_device_with_its_own_account_stays_a_gap() {
+    let cluster = start_cluster_with_short_retention();
+    let phone = SdkDevice::create_account(&cluster);
+    let tablet = phone.link_device(&cluster);
+    run_sync_rounds(&[&tablet, &phone]);
+    let notes_id = phone.open_conversation(&phone);
+    phone.send(notes_id, "only copy");
+    wait_for_expiry();
+
+    tablet.sync_once();
+    tablet.force_revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    run_sync_rounds(&[&tablet]);
+    assert_eq!(Vec::from_iter(tablet.list_gaps().unwrap().iter().map(|gap| gap.cause)), [GapCause::LostStore]);
+    assert!(tablet.has_gap(tablet.open_conversation(&tablet)));
+}

@@ -1,14 +1,15 @@
 //! A hold or a gap ends only on an answer that covers it, and it ends once the devices that can know have answered.
 
-use ruvo_client::{AccountId, Change, ConversationId, GapCause};
+use ruvo_client::{AccountId, Change, ConversationId};
 
 use crate::blocked_admins::release_leaving;
 use crate::fixture::{TIMEOUT, TestCluster};
+use crate::group_helpers::{build_title, expire_envelopes, is_member, set_blocked};
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
     SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry,
 };
-use crate::withheld_state::{assert_add_waits_for_new_title, build_write};
+use crate::withheld_state::assert_add_waits_for_new_title;
 
 fn create_group(admin: &SdkDevice, members: &[&SdkDevice], unregistered_count: u8) -> ConversationId {
     let account_ids = members.iter().map(|member| member.account_id());
@@ -21,22 +22,6 @@ fn create_group(admin: &SdkDevice, members: &[&SdkDevice], unregistered_count: u
 /// Returns IDs of accounts that do not exist, and only make a group large.
 fn build_unregistered_ids(count: u8) -> Vec<AccountId> {
     (1..=count).map(|seed| AccountId([seed; 16])).collect()
-}
-
-pub fn is_member(device: &SdkDevice, group_id: ConversationId, member: &SdkDevice) -> bool {
-    device.list_members(group_id).unwrap().iter().any(|it| it.account_id == member.account_id())
-}
-
-pub fn set_blocked(device: &SdkDevice, blocked: &SdkDevice, is_blocked: bool) {
-    device.set_blocked(blocked.account_id(), is_blocked, TIMEOUT).unwrap();
-    device.disconnect();
-}
-
-/// Lets the envelopes in all mailboxes expire, and no later ones.
-pub fn expire_envelopes(cluster: &TestCluster) {
-    cluster.run_admin(&["set-retention", "6s"]);
-    wait_for_expiry();
-    cluster.run_admin(&["set-retention", "30d"]);
 }
 
 #[test]
@@ -61,30 +46,6 @@ fn member_repeats_its_answer_once_it_can_confirm_the_members() {
     assert_eq!(tablet.sync_once().held_count, 0);
     member.sync_once();
     assert_eq!(member.read_texts(group_id), ["before the backup", "held"]);
-}
-
-#[test]
-fn restored_admin_recovers_a_group_that_has_become_large() {
-    let _unlogged = UnloggedGroups::enable();
-    for is_first_member_removed in [false, true] {
-        let cluster = TestCluster::start();
-        let [admin, first, second, added] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
-        let group_id = create_group(&admin, &[&first, &second], 0);
-        let restored = admin.copy(&cluster);
-        admin.publish(group_id, Change::AddMembers([build_unregistered_ids(40), vec![added.account_id()]].concat()));
-        admin.send(group_id, "before the restore");
-        if is_first_member_removed {
-            admin.publish(group_id, Change::RemoveMembers(vec![first.account_id()]));
-        }
-
-        restored.send_text(group_id, "after the restore").unwrap();
-        for device in [&restored, &first, &second, &restored] {
-            device.sync_once();
-        }
-        assert!(restored.has_gap(group_id) && restored.sync_once().held_count == 1);
-        (0..2).for_each(|_| run_sync_rounds(&[&first, &second, &added, &restored]));
-        assert_converged(&[&restored, &added], group_id, &["before the restore", "after the restore"]);
-    }
 }
 
 #[test]
@@ -129,24 +90,6 @@ fn new_block_does_not_inherit_the_count_of_an_earlier_one() {
 }
 
 #[test]
-fn expired_conversation_of_a_lost_device_with_its_own_account_stays_a_gap() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = start_cluster_with_short_retention();
-    let phone = SdkDevice::create_account(&cluster);
-    let tablet = phone.link_device(&cluster);
-    run_sync_rounds(&[&tablet, &phone]);
-    let notes_id = phone.open_conversation(&phone);
-    phone.send(notes_id, "only copy");
-    wait_for_expiry();
-
-    tablet.sync_once();
-    tablet.force_revoke_device(phone.device_id(), TIMEOUT).unwrap();
-    run_sync_rounds(&[&tablet]);
-    assert_eq!(Vec::from_iter(tablet.list_gaps().unwrap().iter().map(|gap| gap.cause)), [GapCause::LostStore]);
-    assert!(tablet.has_gap(tablet.open_conversation(&tablet)));
-}
-
-#[test]
 fn gap_of_a_removed_admin_holds_the_removal_of_an_account_that_it_may_have_added() {
     let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
@@ -168,9 +111,9 @@ fn member_that_lacks_the_same_write_does_not_end_the_hold_of_an_add() {
     let cluster = TestCluster::start();
     let [admin, writer, blocker, witness] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
     let group_id = create_group(&admin, &[&writer, &blocker, &witness], 0);
-    admin.publish(group_id, build_write("old title"));
+    admin.publish(group_id, build_title("old title"));
     [&admin, &blocker].into_iter().for_each(|device| set_blocked(device, &writer, true));
-    writer.publish(group_id, build_write("new title"));
+    writer.publish(group_id, build_title("new title"));
     admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
     assert_add_waits_for_new_title(&cluster, &admin, &[&blocker], &witness, group_id);
 }
@@ -194,77 +137,22 @@ fn leaving_ends_an_earlier_add_that_a_block_withheld() {
 }
 
 #[test]
-fn linked_device_deletes_its_account_only_once_it_knows_the_groups() {
-    let _unlogged = UnloggedGroups::enable();
-    for is_creator in [true, false] {
-        let cluster = TestCluster::start();
-        let [phone, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-        let group_id =
-            if is_creator { create_group(&phone, &[&member], 0) } else { create_group(&member, &[&phone], 0) };
-        let tablet = phone.link_device(&cluster);
-        assert_eq!(tablet.delete_account(crate::outbox::SHORT_TIMEOUT).unwrap_err().code(), "timeout");
-        [&phone, &member].into_iter().for_each(|device| device.connect().unwrap());
-        tablet.delete_account(TIMEOUT).unwrap();
-        member.sync_once();
-        assert!(!is_member(&member, group_id, &phone));
-    }
-}
-
-#[test]
 fn member_that_blocks_the_writer_after_its_write_ends_the_hold_of_an_add() {
     let _unlogged = UnloggedGroups::enable();
     let cluster = TestCluster::start();
     let [admin, writer, blocker, witness] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
     let group_id = create_group(&admin, &[&writer, &blocker, &witness], 0);
-    admin.publish(group_id, build_write("old title"));
+    admin.publish(group_id, build_title("old title"));
     [&admin, &blocker].into_iter().for_each(|device| set_blocked(device, &writer, true));
     // This session's count of withheld writes becomes outdated.
     blocker.sync_once();
     blocker.connect().unwrap();
     blocker.list_blocked_accounts(TIMEOUT).unwrap();
-    writer.publish(group_id, build_write("new title"));
+    writer.publish(group_id, build_title("new title"));
     witness.sync_once();
     set_blocked(&witness, &writer, true);
     admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
     assert_add_waits_for_new_title(&cluster, &admin, &[&blocker], &witness, group_id);
-}
-
-#[test]
-fn group_that_a_restored_mailbox_reveals_has_a_gap_until_its_members_answer() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [creator, author, reader] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = creator.upload(creator.create_group(&[author.account_id(), reader.account_id()])).conversation_id;
-    author.sync_once();
-    back_up_relay(&cluster);
-    author.send(group_id, "after the backup");
-    restore_relay(&cluster);
-
-    run_sync_rounds(&[&reader, &creator]);
-    assert!(reader.has_gap(group_id) && creator.has_gap(group_id));
-    run_sync_rounds(&[&author, &reader, &creator]);
-    assert_converged(&[&reader, &creator], group_id, &["after the backup"]);
-}
-
-#[test]
-fn add_of_another_account_in_a_restored_mailbox_opens_a_gap_for_that_account() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [creator, reader] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = create_group(&creator, &[&reader], 0);
-    let author = SdkDevice::create_account(&cluster);
-    creator.publish(group_id, Change::AddMembers(vec![author.account_id()]));
-    author.sync_once();
-    back_up_relay(&cluster);
-    author.send(group_id, "after the backup");
-    restore_relay(&cluster);
-
-    // The reader notices the loss before it applies the add.
-    reader.list_blocked_accounts(TIMEOUT).unwrap();
-    run_sync_rounds(&[&reader, &creator]);
-    assert!(reader.has_gap(group_id) && creator.has_gap(group_id));
-    run_sync_rounds(&[&author, &reader, &creator]);
-    assert_converged(&[&reader, &creator], group_id, &["after the backup"]);
 }
 
 #[test]
@@ -273,9 +161,9 @@ fn hold_of_a_message_that_ends_does_not_end_that_of_a_later_add() {
     let cluster = TestCluster::start();
     let [admin, writer, blocker, witness] = [(); 4].map(|()| SdkDevice::create_account(&cluster));
     let group_id = create_group(&admin, &[&writer, &blocker, &witness], 0);
-    admin.publish(group_id, build_write("old title"));
+    admin.publish(group_id, build_title("old title"));
     [&admin, &blocker].into_iter().for_each(|device| set_blocked(device, &writer, true));
-    writer.publish(group_id, build_write("new title"));
+    writer.publish(group_id, build_title("new title"));
     admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
     [true, false].into_iter().for_each(|is_blocked| set_blocked(&admin, &witness, is_blocked));
     admin.send_text(group_id, "held").unwrap();

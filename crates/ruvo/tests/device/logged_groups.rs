@@ -1,15 +1,14 @@
 //! Groups whose members the relay orders in a log.
 
+mod device_losses;
 mod relay_restores;
 mod stalling_proxy;
 
-use ruvo_client::{
-    AccountId, Change, Content, ConversationId, GroupPolicy, Notification, Receipt, StateScope, fetch_notification,
-};
+use ruvo_client::{AccountId, Change, Content, ConversationId, GroupPolicy, Notification, Receipt, fetch_notification};
 use stalling_proxy::StallingProxy;
 
-use crate::change_tags::build_removal;
 use crate::fixture::{TIMEOUT, TestCluster};
+use crate::group_helpers::{build_add, build_promotion, build_removal, build_title, is_member, read_title};
 use crate::relay_rollbacks::{roll_back_disks, save_disks};
 use crate::removals::stores_text;
 use crate::sdk_device::{
@@ -26,27 +25,6 @@ fn create_group<const COUNT: usize>(
     let group_id = devices[0].upload(devices[0].create_group(&member_ids)).conversation_id;
     devices[1..member_count].iter().for_each(|device| _ = device.sync_once());
     (devices, group_id)
-}
-
-fn build_add(device: &SdkDevice) -> Change {
-    Change::AddMembers(vec![device.account_id()])
-}
-
-fn build_promotion(device: &SdkDevice) -> Change {
-    Change::AddAdmins(vec![device.account_id()])
-}
-
-fn build_title(title: &'static str) -> Change {
-    Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: title.into() }
-}
-
-fn read_title(device: &SdkDevice, group_id: ConversationId) -> Option<String> {
-    let value = device.get_state(group_id, StateScope::Conversation, "title").unwrap();
-    value.map(|value| String::from_utf8(value.into()).unwrap())
-}
-
-fn is_member(observer: &SdkDevice, group_id: ConversationId, account_id: AccountId) -> bool {
-    observer.list_members(group_id).unwrap().iter().any(|member| member.account_id == account_id)
 }
 
 fn get_failure_code(device: &SdkDevice, receipt: &Receipt) -> &'static str {
@@ -143,7 +121,7 @@ fn blocks_and_expiry_hide_no_removal() {
     wait_for_expiry();
     sender.send(group_id, "secret");
     run_sync_rounds(&[&removed, &sender]);
-    assert!(!stores_text(&removed, "secret") && !is_member(&sender, group_id, removed.account_id()));
+    assert!(!stores_text(&removed, "secret") && !is_member(&sender, group_id, &removed));
 }
 
 #[test]
@@ -155,7 +133,7 @@ fn offline_operations_follow_the_changes_before_them() {
     let (send, edit) = (Change::Send(Content::from_text("second")), Content::from_text("edited"));
     let changes = [build_add(&added), build_removal(&removed), send, Change::Edit { message_id, content: edit }];
     admin.submit_batch(group_id, changes).unwrap();
-    assert!(is_member(&admin, group_id, added.account_id()) && !is_member(&admin, group_id, removed.account_id()));
+    assert!(is_member(&admin, group_id, &added) && !is_member(&admin, group_id, &removed));
     assert!(!admin.has_gap(group_id));
 
     run_sync_rounds(&[&admin.restart(), &removed, &added]);

@@ -4,7 +4,7 @@ use ruvo_protocol::AccountId;
 use ruvo_protocol::limits::MAX_BLOCKED_ACCOUNT_COUNT;
 
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::hold_evidence::set_blocked;
+use crate::group_helpers::set_blocked;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
 

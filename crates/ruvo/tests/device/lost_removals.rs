@@ -1,12 +1,12 @@
 //! A removal that no store has any more still holds its group while a device has evidence of it.
 
-use ruvo_client::{Change, ConversationId, Error, HoldReason, StateScope};
+use ruvo_client::{Change, ConversationId, Error, HoldReason};
 
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::hold_evidence::set_blocked;
+use crate::group_helpers::{set_blocked, trim_mailboxes};
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds, start_unfinalized_cluster, wait_for_trim};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds, start_unfinalized_cluster};
 
 /// Asserts that a message of `sender` is held although all `devices` answer, and that a release sends it.
 #[track_caller]
@@ -21,16 +21,6 @@ fn assert_held_until_release(sender: &SdkDevice, devices: &[&SdkDevice], group_i
     run_sync_rounds(devices);
     assert_eq!(count_readers(), devices.len());
     sender.send(group_id, "is not held");
-}
-
-/// Makes each of `devices` send, so that its backup detects the restore, and empties its mailbox.
-pub fn trim_mailboxes(cluster: &TestCluster, devices: &[SdkDevice], group_id: ConversationId) {
-    for device in devices {
-        device
-            .publish(group_id, Change::SetState { scope: StateScope::Account, key: "muted".into(), value: "1".into() });
-        device.sync_once();
-        wait_for_trim(cluster, device);
-    }
 }
 
 #[test]

@@ -30,6 +30,7 @@ mod gaps;
 #[allow(dead_code)]
 #[path = "../../../ruvo-push/tests/webhook/gateway.rs"]
 mod gateway;
+mod group_helpers;
 mod groups;
 mod hold_evidence;
 mod interrupted_handshakes;

@@ -1,6 +1,6 @@
 //! A device fetches what a revoked device has validly written from a member that lacks the promised cutoff.
 
-use ruvo_client::{Change, ConversationId, HoldReason};
+use ruvo_client::{Change, ConversationId};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::retired_keys::END_CUTOFF_WAIT;
@@ -46,25 +46,23 @@ impl Group {
 }
 
 #[test]
-fn refused_removal_holds_the_group_until_its_account_answers() {
-    let _unlogged = UnloggedGroups::enable();
+fn refused_operations_are_fetched_again_once_their_account_answers() {
     let Group { id, laptop, admin, restored, .. } = &Group::new();
-    restored.send_text(*id, "held").unwrap();
+    restored.send_text(*id, "later").unwrap();
     run_sync_rounds(&[restored, admin]);
-    assert_eq!(restored.get_conversation(*id).unwrap().hold_reason, Some(HoldReason::MembershipGap));
-    assert_eq!(admin.read_texts(*id), ["refused"]);
+    assert!(restored.has_gap(*id) && restored.read_texts(*id) == ["later"]);
 
     run_sync_rounds(&[laptop, restored, admin]);
     assert_eq!(restored.list_members(*id).unwrap().len(), 4);
-    assert_converged(&[restored, admin], *id, &["refused", "held"]);
+    assert_converged(&[restored, admin], *id, &["refused", "later"]);
 }
 
 #[test]
 fn refused_operations_are_fetched_again_once_another_member_supplies_the_cutoff() {
     let Group { id, admin, later_member, restored, .. } = &Group::new();
-    restored.send_text(*id, "held").unwrap();
+    restored.send_text(*id, "later").unwrap();
     run_sync_rounds(&[later_member, restored, admin]);
-    assert_converged(&[restored, admin], *id, &["refused", "held"]);
+    assert_converged(&[restored, admin], *id, &["refused", "later"]);
 }
 
 #[test]

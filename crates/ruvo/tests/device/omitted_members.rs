@@ -3,7 +3,7 @@
 use ruvo_client::{Change, Content, ConversationId, Direction};
 
 use crate::fixture::TestCluster;
-use crate::hold_evidence::set_blocked;
+use crate::group_helpers::set_blocked;
 use crate::outbox::create_group;
 use crate::sdk_device::{DELETED, SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};
 

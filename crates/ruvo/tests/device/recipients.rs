@@ -3,7 +3,7 @@
 use ruvo_client::{AccountId, Change, ConversationId, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::hold_evidence::is_member;
+use crate::group_helpers::is_member;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};

@@ -129,7 +129,6 @@ fn restored_outbox_repeats_neither_its_removal_nor_its_write() {
 
 #[test]
 fn write_in_the_backup_of_a_restored_device_replaces_an_earlier_one_that_it_lacks() {
-    let _unlogged = UnloggedGroups::enable();
     let (cluster, scope) = (TestCluster::start(), StateScope::Conversation);
     let build_title = |value: &'static str| Change::SetState { scope, key: "title".into(), value: value.into() };
     for (has_connected, has_later_message) in [(false, false), (false, true), (true, false)] {
@@ -140,7 +139,7 @@ fn write_in_the_backup_of_a_restored_device_replaces_an_earlier_one_that_it_lack
         std::thread::sleep(std::time::Duration::from_secs(2));
         first_copy.submit(group_id, build_title("new")).unwrap();
         if has_connected {
-            assert_eq!(first_copy.sync_once().held_count, 1);
+            first_copy.sync_once();
         }
         let second_copy = first_copy.copy(&cluster);
         if has_later_message {

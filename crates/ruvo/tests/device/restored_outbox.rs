@@ -5,7 +5,7 @@ use ruvo_client::{Change, Content, ConversationId, FailureReason, HoldReason};
 use crate::change_tags::get_final_hold_reason;
 use crate::damage::damage_file;
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::lost_removals::trim_mailboxes;
+use crate::group_helpers::trim_mailboxes;
 use crate::outbox::create_group;
 use crate::removals::stores_text;
 use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};

@@ -6,7 +6,7 @@ use ruvo_client::{Change, Event};
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::sdk_device::{
-    DELETED, SdkDevice, UnloggedGroups, assert_converged, count_envelopes, generate_texts, run_sync_rounds,
+    DELETED, SdkDevice, assert_converged, count_envelopes, generate_texts, run_sync_rounds,
     start_cluster_with_short_retention, wait_for_expiry,
 };
 
@@ -246,7 +246,6 @@ fn third_account_supplies_the_signed_messages_of_an_absent_author() {
 
 #[test]
 fn linked_device_supplies_the_only_copy_once_it_has_its_history() {
-    let _unlogged = UnloggedGroups::enable();
     let cluster = start_cluster_with_short_retention();
     let [laptop, admin, author] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
     let conversation_id = admin.upload(admin.create_group(&[laptop.account_id(), author.account_id()])).conversation_id;
@@ -254,12 +253,13 @@ fn linked_device_supplies_the_only_copy_once_it_has_its_history() {
     let restored = author.copy(&cluster);
     let phone = laptop.link_device(&cluster);
     author.send(conversation_id, "only copy");
-    assert_eq!(phone.sync_once().buffered_count, 1);
+    phone.sync_once();
     wait_for_expiry();
 
-    // The other devices finish their exchanges. The phone then answers their requests without the group's membership.
+    // The other devices finish their exchanges.  The phone then answers their requests while it has a gap.
     run_sync_rounds(&[&restored, &admin, &laptop]);
-    assert_eq!(phone.sync_once().buffered_count, 1);
+    phone.sync_once();
+    assert!(phone.has_gap(conversation_id));
     let devices = [&restored, &admin, &laptop, &phone];
     run_sync_rounds(&devices);
     for (index, device) in devices.iter().enumerate() {

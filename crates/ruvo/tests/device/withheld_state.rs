@@ -3,15 +3,12 @@
 use ruvo_client::{Change, ConversationId, HoldReason, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
+use crate::group_helpers::build_title;
 use crate::outbox::create_group;
 use crate::sdk_device::{
     SdkDevice, UnloggedGroups, run_sync_rounds, start_cluster_with_short_retention, start_unfinalized_cluster,
     wait_for_expiry,
 };
-
-pub fn build_write(value: &'static str) -> Change {
-    Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: value.into() }
-}
 
 /// Asserts that an add by `admin` is held until `witness` has answered, whatever `other_members` answer, and that its
 /// account never gets "old title".
@@ -41,11 +38,11 @@ fn withheld_write_holds_an_add_but_no_message_until_a_member_supplies_it() {
         println!("removes_writer is {removes_writer}");
         let cluster = TestCluster::start();
         let ([admin, writer, witness], group_id) = create_group(&cluster);
-        admin.publish(group_id, build_write("old title"));
+        admin.publish(group_id, build_title("old title"));
         run_sync_rounds(&[&admin, &writer, &witness]);
         admin.set_blocked(writer.account_id(), true, TIMEOUT).unwrap();
         admin.disconnect();
-        writer.publish(group_id, build_write("new title"));
+        writer.publish(group_id, build_title("new title"));
         admin.send(group_id, "is not held");
         if removes_writer {
             admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
@@ -59,10 +56,10 @@ fn block_of_a_removed_member_holds_an_add_without_the_relays_counts() {
     let _unlogged = UnloggedGroups::enable();
     let (cluster, _owner) = start_unfinalized_cluster();
     let ([admin, writer, witness], group_id) = create_group(&cluster);
-    admin.publish(group_id, build_write("old title"));
+    admin.publish(group_id, build_title("old title"));
     admin.set_blocked(writer.account_id(), true, TIMEOUT).unwrap();
     admin.disconnect();
-    writer.publish(group_id, build_write("new title"));
+    writer.publish(group_id, build_title("new title"));
     admin.publish(group_id, Change::RemoveMembers(vec![writer.account_id()]));
     assert_add_waits_for_new_title(&cluster, &admin, &[], &witness, group_id);
 }
@@ -72,8 +69,8 @@ fn expired_write_of_a_removed_member_holds_an_add() {
     let _unlogged = UnloggedGroups::enable();
     let cluster = start_cluster_with_short_retention();
     let ([admin, writer, witness], group_id) = create_group(&cluster);
-    admin.publish(group_id, build_write("old title"));
-    writer.publish(group_id, build_write("new title"));
+    admin.publish(group_id, build_title("old title"));
+    writer.publish(group_id, build_title("new title"));
     witness.sync_once();
     wait_for_expiry();
     cluster.run_admin(&["set-retention", "30d"]);

@@ -4,7 +4,7 @@ use ruvo_client::{Change, HoldReason};
 
 use crate::change_tags::get_final_hold_reason;
 use crate::fixture::TestCluster;
-use crate::lost_removals::trim_mailboxes;
+use crate::group_helpers::trim_mailboxes;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds};

@@ -2,15 +2,12 @@
 
 use ruvo_client::Error;
 
-use super::build_add;
-use crate::change_tags::build_removal;
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::hold_evidence::set_blocked;
+use crate::group_helpers::{build_add, build_removal, build_title, set_blocked};
 use crate::outbox::create_group;
 use crate::removals::stores_text;
 use crate::restores::{back_up_relay, lose_revocation, restore_relay};
 use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds, start_unfinalized_cluster};
-use crate::withheld_state::build_write;
 
 #[test]
 #[should_panic(expected = "the removed member stores a later message")]
@@ -69,9 +66,9 @@ fn released_add_gives_no_overwritten_state() {
     let cluster = TestCluster::start();
     let ([admin, writer, _], group_id) = create_group(&cluster);
     let added = SdkDevice::create_account(&cluster);
-    admin.publish(group_id, build_write("old title"));
+    admin.publish(group_id, build_title("old title"));
     set_blocked(&admin, &writer, true);
-    writer.publish(group_id, build_write("new title"));
+    writer.publish(group_id, build_title("new title"));
     admin.publish_despite_hold(group_id, build_add(&added));
 
     added.sync_once();

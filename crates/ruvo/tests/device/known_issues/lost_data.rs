@@ -2,11 +2,11 @@
 
 use super::shows_text_or_gap;
 use crate::fixture::TestCluster;
+use crate::group_helpers::build_title;
 use crate::omitted_members::release_message_after_withheld_add;
 use crate::relay_rollbacks::{roll_back_disks, save_disks};
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{DirectorySnapshot, SdkDevice, UnloggedGroups, run_sync_rounds, start_unfinalized_cluster};
-use crate::withheld_state::build_write;
 
 #[test]
 #[should_panic(expected = "the acknowledged note is missing without a gap")]
@@ -48,7 +48,7 @@ fn rollback_before_the_upgrade_is_finalized_skips_no_message() {
     run_sync_rounds(&[&laptop, &friend, &colleague]);
     save_disks(&cluster);
     // A write of state causes no receipt, whose loss would prove the rollback.
-    friend.publish(conversation_id, build_write("lost by the relay"));
+    friend.publish(conversation_id, build_title("lost by the relay"));
     laptop.sync_once();
     roll_back_disks(&cluster);
     colleague.send(other_id, "reused sequence");

@@ -10,13 +10,9 @@ mod outboxes;
 mod wrong_answers;
 mod wrong_clocks;
 
-use ruvo_client::{Change, ConversationId};
+use ruvo_client::ConversationId;
 
 use crate::sdk_device::SdkDevice;
-
-fn build_add(device: &SdkDevice) -> Change {
-    Change::AddMembers(vec![device.account_id()])
-}
 
 /// Returns whether `device` displays `text`, or reports that the conversation may lack it.
 fn shows_text_or_gap(device: &SdkDevice, conversation_id: ConversationId, text: &str) -> bool {

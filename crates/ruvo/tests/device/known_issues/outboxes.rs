@@ -5,8 +5,9 @@ use std::num::NonZeroU32;
 use ruvo_client::{Change, Content};
 use ruvo_cluster::LocalNode;
 
-use crate::change_tags::{build_removal, get_final_hold_reason};
+use crate::change_tags::get_final_hold_reason;
 use crate::fixture::{TIMEOUT, TestCluster};
+use crate::group_helpers::build_removal;
 use crate::outbox::create_group;
 use crate::removals::stores_text;
 use crate::restored_outbox::restore_before_damaged_cancellation;

@@ -2,8 +2,7 @@
 
 use crate::deleted_admins::{create_ordered_group, delete_account};
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::hold_evidence::{is_member, set_blocked};
-use crate::lost_removals::trim_mailboxes;
+use crate::group_helpers::{is_member, set_blocked, trim_mailboxes};
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds};

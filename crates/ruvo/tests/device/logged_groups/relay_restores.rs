@@ -2,10 +2,10 @@
 
 use ruvo_client::{Change, ConversationId};
 
-use super::{build_add, build_promotion, create_group, is_member};
-use crate::change_tags::build_removal;
+use super::create_group;
 use crate::deleted_admins::delete_account;
 use crate::fixture::{TIMEOUT, TestCluster};
+use crate::group_helpers::{build_add, build_promotion, build_removal, is_member};
 use crate::removals::stores_text;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
@@ -51,7 +51,7 @@ fn ordinary_member_repeats_a_lost_removal_after_a_fork() {
     added.sync_once();
     added.send(group_id, "after the fork");
     run_sync_rounds(&[&removed, &admin, &member, &added]);
-    assert!(removed.read_texts(group_id).is_empty() && !is_member(&admin, group_id, removed.account_id()));
+    assert!(removed.read_texts(group_id).is_empty() && !is_member(&admin, group_id, &removed));
     assert_eq!(admin.read_texts(group_id), ["before the restore", "after the fork"]);
     let removal = added.read_group_log(group_id, 3, 1).unwrap().remove(0);
     assert_eq!(removal.author.account_id, creator.account_id());
@@ -104,7 +104,7 @@ fn member_omits_an_account_whose_removal_by_a_revoked_device_was_lost() {
 
     member.send(group_id, "secret");
     run_sync_rounds(&[&removed, &laptop, &member]);
-    assert!(!stores_text(&removed, "secret") && !is_member(&member, group_id, removed.account_id()));
+    assert!(!stores_text(&removed, "secret") && !is_member(&member, group_id, &removed));
     assert_eq!(laptop.read_texts(group_id), ["secret"]);
 
     // The admin can still change the log, and a new add ends the exclusion.
@@ -122,7 +122,7 @@ fn admin_whose_deletion_a_restore_reverts_is_a_member_for_everybody() {
     delete_account(&cluster, &admin);
     member.send(group_id, "reveals the deletion");
     member.sync_once();
-    assert!(!is_member(&member, group_id, admin.account_id()));
+    assert!(!is_member(&member, group_id, &admin));
     // A backup that was moved before the deletion lacks this file.
     std::fs::remove_file(cluster.directory().join("backup/account-changes.json")).unwrap();
     restore_relay(&cluster);
@@ -131,4 +131,26 @@ fn admin_whose_deletion_a_restore_reverts_is_a_member_for_everybody() {
     run_sync_rounds(&[&admin, &member]);
     assert_converged(&[&admin, &member], group_id, &["reveals the deletion", "after the restore"]);
     assert_eq!(member.list_members(group_id).unwrap(), admin.list_members(group_id).unwrap());
+}
+
+#[test]
+fn members_that_a_restored_relay_reveals_have_a_gap_until_they_answer() {
+    let cluster = TestCluster::start();
+    let ([creator, reader, author], old_id) = create_group(&cluster, 2);
+    creator.publish(old_id, build_add(&author));
+    let new_id = creator.upload(creator.create_group(&[author.account_id(), reader.account_id()])).conversation_id;
+    author.sync_once();
+    back_up_relay(&cluster);
+    let group_ids = [old_id, new_id];
+    group_ids.into_iter().for_each(|id| _ = author.send(id, "after the backup"));
+    restore_relay(&cluster);
+
+    // The reader notices the loss before it knows the add and the new group.
+    reader.list_blocked_accounts(TIMEOUT).unwrap();
+    run_sync_rounds(&[&reader, &creator]);
+    assert!(group_ids.iter().all(|&id| reader.has_gap(id) && creator.has_gap(id)));
+    creator.send(old_id, "needs no answer");
+    run_sync_rounds(&[&author, &reader, &creator]);
+    assert_converged(&[&reader, &creator], old_id, &["after the backup", "needs no answer"]);
+    assert_converged(&[&reader, &creator], new_id, &["after the backup"]);
 }
