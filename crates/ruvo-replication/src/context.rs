@@ -31,8 +31,8 @@ pub(crate) struct Context {
     pub wall_time_ms: u64,
     /// The time of the last flush.
     pub instant: Instant,
-    /// When each leader that has deferred messages sends them, unless its quorum answers first.
-    pub quorum_deadlines: BTreeMap<ShardId, Instant>,
+    /// When each leader asks further followers, unless its quorum answers first.
+    pub quorum_deadlines: BTreeMap<(ShardId, QuorumDeadline), Instant>,
     /// At the last tick, the follower of each local leader with log-only voters that got every entry at once.
     pub first_followers: BTreeSet<NodeId>,
     pub is_shutting_down: bool,
@@ -75,6 +75,14 @@ pub(crate) struct Context {
     pub role_configurations: BTreeMap<ShardId, Configuration>,
     /// Whether the next flush lists the peers again.
     pub have_members_changed: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum QuorumDeadline {
+    /// It sends the deferred messages.
+    Deferral,
+    /// It resumes a paused log-only voter.
+    Hedge,
 }
 
 pub(crate) enum ShardClaim {

@@ -158,6 +158,7 @@ pub struct RecoveryPlan {
 
 /// Totals since the node opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Counters {
     /// Group commits, each one sync.
     pub wal_append_count: u64,
@@ -171,4 +172,12 @@ pub struct Counters {
     pub won_election_count: u64,
     /// Snapshots that this node installed.
     pub installed_snapshot_count: u64,
+    /// Log-only voters that a leader resumed because a full replica was late.
+    pub hedge_count: u64,
+    /// Entry bytes that leaders sent to log-only voters.
+    pub log_only_sent_bytes: u64,
+    /// For each log-only voter of a led shard, the ticks at which it got every entry.
+    pub active_voter_tick_count: u64,
+    /// Those at which it did not.
+    pub paused_voter_tick_count: u64,
 }

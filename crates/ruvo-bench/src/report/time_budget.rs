@@ -45,7 +45,7 @@ const NODE_FIGURES: [Figure; 15] = [
 ];
 
 /// Each count's key in the report, its label in the summary, and the nodes' total.
-const OPERATION_COUNTS: [(&str, &str, &str); 7] = [
+const OPERATION_COUNTS: [(&str, &str, &str); 11] = [
     ("syncs", "WAL syncs", "replication.wal_append_count"),
     ("rounds", "rounds", "transport.round_count"),
     ("peer_writes", "peer writes", "transport.peer_write_count"),
@@ -53,6 +53,10 @@ const OPERATION_COUNTS: [(&str, &str, &str); 7] = [
     ("device_reads", "device reads", "transport.device_read_count"),
     ("relay_packets", "packets from relays", "machine.sent_packet_count"),
     ("wal_bytes", "WAL bytes", "replication.wal_entry_bytes"),
+    ("log_only_bytes", "bytes to log-only voters", "replication.log_only_sent_bytes"),
+    ("hedges", "hedges", "replication.hedge_count"),
+    ("active_voter_ticks", "ticks of active log-only voters", "replication.active_voter_tick_count"),
+    ("paused_voter_ticks", "ticks of paused ones", "replication.paused_voter_tick_count"),
 ];
 
 /// The figures of the nodes that answered.

@@ -150,6 +150,8 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
         ("won_elections", "Elections that a replica of this node won", replication.won_election_count),
         ("installed_snapshots", "Shards copied from another node", replication.installed_snapshot_count),
         ("wal_written_bytes", "Log entries written to the WAL", replication.wal_entry_bytes),
+        ("hedges", "Log-only voters that were resumed because a full replica was late", replication.hedge_count),
+        ("log_only_sent_bytes", "Log entries sent to log-only voters", replication.log_only_sent_bytes),
         ("accepted_device_sockets", "Accepted device sockets", transport.device_accept_count),
         ("rejected_device_sockets", "Closed for invalid input, a limit or a timeout", transport.device_rejection_count),
         ("established_peer_connections", "It grows while a link is unstable", transport.peer_connection_count),

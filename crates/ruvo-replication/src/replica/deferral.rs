@@ -10,7 +10,8 @@ use raft::ProgressState;
 use ruvo_protocol::NodeId;
 
 use super::Replica;
-use crate::context::Context;
+use super::hedging::Demand;
+use crate::context::{Context, QuorumDeadline};
 
 /// The entries that a follower may lack before it gets them at once.
 const MAX_DEFERRED_BYTES: u64 = 128 << 10;
@@ -49,6 +50,11 @@ impl Deferral {
     pub fn contains(&self, node: NodeId) -> bool {
         self.nodes.contains(&node)
     }
+
+    /// The time that a quorum takes, with a margin.
+    pub fn usual_latency(&self) -> Duration {
+        self.mean_latency + MIN_TIMEOUT
+    }
 }
 
 impl Replica {
@@ -56,16 +62,17 @@ impl Replica {
     pub fn handle_late_quorum(&mut self, context: &mut Context) {
         let last_index = self.log().last_index();
         for node in Vec::from_iter(self.list_other_members()) {
-            let matched_index = self.raft.get_progress(node).matched;
+            let (matched_index, is_paused) = (self.raft.get_progress(node).matched, self.raft.are_appends_paused(node));
             let Some(follower) = self.find_follower(node) else { return };
             if !follower.is_deferred && (matched_index < last_index || follower.silent_ticks > 0) {
                 follower.timeout_count += 1;
             }
-            follower.requested_index = last_index;
+            follower.requested_index = if is_paused { follower.requested_index } else { last_index };
             context.peers.mark_due_if_waiting(node);
         }
-        self.handle_late_full_replicas(context);
+        let has_substitute = self.find_deferred_follower().is_some();
         if let Some(leadership) = &mut self.leadership {
+            has_substitute.then(|| leadership.hedging.record_late_quorum());
             leadership.deferral.oldest_request = None;
             leadership.deferral.mean_latency =
                 MAX_TIMEOUT.min(leadership.deferral.mean_latency * 5 / 4 + MIN_TIMEOUT / 8);
@@ -74,11 +81,12 @@ impl Replica {
 
     /// Calls `request`, which sends an entry or a read to every follower, and defers the messages that can wait.
     pub(super) fn request_quorum(&mut self, context: &mut Context, request: impl FnOnce(&mut Self, &mut Context)) {
-        self.prepare_log_only_voters(context);
-        let nodes = self.select_deferred_followers(context);
+        let demand = self.update_log_only_voters(context);
+        let nodes = self.select_deferred_followers(demand, context);
         let Some(leadership) = &mut self.leadership else { return };
         leadership.followers.iter_mut().for_each(|(node, follower)| follower.is_deferred = nodes.contains(node));
         leadership.deferral.request_counts[1] += 1;
+        leadership.hedging.record_request();
         leadership.deferral.nodes = nodes;
         request(self, context);
         if let Some(leadership) = &mut self.leadership {
@@ -97,24 +105,24 @@ impl Replica {
         if let Some(request) = &completed {
             deferral.mean_latency =
                 (deferral.mean_latency * 7 + context.instant.saturating_duration_since(request.start)) / 8;
-            context.quorum_deadlines.remove(&self.shard);
+            context.quorum_deadlines.remove(&(self.shard, QuorumDeadline::Deferral));
         }
         let has_new_request = std::mem::take(&mut deferral.has_new_request);
         let is_waiting = commit_index < last_index || read_batch_id.is_some();
         if deferral.oldest_request.is_none() && is_waiting && (has_new_request || completed.is_some()) {
             deferral.oldest_request = Some(Request { start: context.instant, last_index, read_batch_id });
             let timeout = MAX_TIMEOUT.min(deferral.mean_latency * 2 + MIN_TIMEOUT);
-            context.quorum_deadlines.insert(self.shard, context.instant + timeout);
+            context.quorum_deadlines.insert((self.shard, QuorumDeadline::Deferral), context.instant + timeout);
         }
     }
 
-    fn select_deferred_followers(&self, context: &Context) -> Vec<NodeId> {
+    fn select_deferred_followers(&self, demand: Option<Demand>, context: &Context) -> Vec<NodeId> {
         let Some(leadership) = &self.leadership else { return Vec::new() };
         let withdrawn_followers = leadership.followers.iter().filter_map(|(&node, follower)| {
             (!follower.needs_commit_notification && self.is_withdrawn(node, context)).then_some(node)
         });
-        if self.membership.active.has_log_only_nodes() {
-            return withdrawn_followers.chain(self.list_unasked_followers(context)).collect();
+        if let Some(demand) = demand {
+            return withdrawn_followers.chain(self.list_unasked_followers(demand)).collect();
         }
         let request_count = leadership.deferral.request_counts.into_iter().fold(0, u32::max);
         // Then this leader is not part of its own quorum.

@@ -9,6 +9,7 @@ use ruvo_protocol::NodeId;
 
 use super::damage::Rebuilds;
 use super::deferral::Deferral;
+use super::hedging::Hedging;
 use super::omission::Omission;
 use super::raft_core::{Transition, build_raft_message};
 use super::snapshot_sender::{IDLE_TIMEOUT_TICKS, OutgoingSnapshot};
@@ -36,6 +37,7 @@ pub(super) struct Leadership {
     pub deferral: Deferral,
     pub rebuilds: Rebuilds,
     pub omission: Omission,
+    pub hedging: Hedging,
     transfer_ticks: u32,
     /// The consecutive ticks in which no quorum had answered its last heartbeat.
     isolated_ticks: usize,
@@ -179,7 +181,7 @@ impl Replica {
     /// Creates or drops the leader's state after the term or the leader has changed.
     pub(super) fn update_leadership(&mut self, context: &mut Context) {
         self.leadership = None;
-        context.quorum_deadlines.remove(&self.shard);
+        context.quorum_deadlines.retain(|&(shard, _), _| shard != self.shard);
         if !self.is_leader() {
             return;
         }

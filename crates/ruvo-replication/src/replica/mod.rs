@@ -6,6 +6,7 @@ mod deferral;
 mod election;
 mod follower;
 mod forced_recovery;
+mod hedging;
 mod leader;
 mod log_only;
 mod lost_history;
@@ -396,6 +397,7 @@ impl Replica {
         self.start_read_batch(context);
         self.serve_followers(context);
         self.update_quorum_deadline(context);
+        self.update_hedge_deadline(context);
         let is_finished = self.apply_committed_entries(context, prepare_entry);
         self.complete_reads(context);
         self.evict_entries(context);

@@ -1,8 +1,8 @@
 //! While the full replicas keep up, they are the quorum, and the leader *pauses* its appends to the log-only voters.
 //!
 //! A paused voter gets the entries that every full replica has in rare batches, and *omitted*: with their terms and
-//! configurations, but without their data. It treats them as compacted. Once a full replica is late, the voter gets such
-//! a batch at once, and then every entry.
+//! configurations, but without their data. It treats them as compacted. Once it is [needed](super::hedging), the voter gets
+//! such a batch at once, and then every entry.
 //!
 //! A quiet shard has one exception. If a log-only voter's node gets the entries of this node's other shards anyway, that voter
 //! is the *substitute* of the second full follower, whose entries are then [deferred](super::deferral). All shards of the leader
@@ -14,9 +14,10 @@ use ruvo_protocol::NodeId;
 
 use super::Replica;
 use super::deferral::MAX_NEAR_ROUND_TRIP;
+use super::hedging::Demand;
 use super::raft_core::Transition;
 use crate::context::Context;
-use crate::message::{Append, Body};
+use crate::message::{Append, Body, LogEntry};
 
 /// A paused voter gets a batch after this long, or once it lacks this much. Every replica caches what it lacks.
 const BATCH_INTERVAL_TICKS: u32 = 20;
@@ -25,17 +26,11 @@ const MAX_LACKING_BYTES: u64 = 512 << 10;
 const MAX_QUIET_BYTES_PER_TICK: u64 = 64 << 10;
 /// The omitted entries in one message.
 const MAX_BATCH_ENTRY_COUNT: u64 = 16_384;
-/// A late quorum adds this much to a score, and each request subtracts 1. Above the maximum, no voter is paused for `EAGER_TICKS`.
-const LATE_QUORUM_SCORE: u32 = 4;
-const MAX_LATE_SCORE: u32 = 2 * LATE_QUORUM_SCORE;
-const EAGER_TICKS: u32 = 20;
 
 /// The state of a leader, for one term.
 #[derive(Default)]
 pub(super) struct Omission {
     ticks_since_batch: u32,
-    remaining_eager_ticks: u32,
-    late_score: u32,
     /// The last index at the last tick.
     tick_index: u64,
     substitution: Option<Substitution>,
@@ -48,29 +43,25 @@ struct Substitution {
 }
 
 impl Replica {
-    /// Pauses or resumes the log-only voters before a proposal or a read.
-    pub(super) fn prepare_log_only_voters(&mut self, context: &mut Context) {
-        let Some(omission) = self.find_omission() else { return };
-        omission.late_score = omission.late_score.saturating_sub(1);
-        let substitute = omission.substitution.map(|it| it.substitute);
-        let may_pause = self.is_full_quorum_timely(context);
+    /// Pauses or resumes the log-only voters. Returns the demand, if this replica leads a shard with any.
+    pub(super) fn update_log_only_voters(&mut self, context: &mut Context) -> Option<Demand> {
+        let substitute = self.find_omission()?.substitution.map(|it| it.substitute);
+        let demand = self.compute_demand(context);
+        let active_voter = if demand == Demand::One { self.select_active_voter(context) } else { substitute };
         for node in self.list_log_only_followers() {
-            if !may_pause || !self.is_healthy(node) || Some(node) == substitute {
+            let progress = self.raft.get_progress(node);
+            let may_need_snapshot = progress.matched < self.log().base().index;
+            if demand == Demand::All || Some(node) == active_voter || may_need_snapshot {
                 self.resume_appends(node, context);
-            } else if self.raft.get_progress(node).state == ProgressState::Replicate {
+            } else if progress.state == ProgressState::Replicate {
+                let sent_index = progress.next_idx - 1;
                 self.raft.pause_appends(node);
+                self.find_follower(node)
+                    .into_iter()
+                    .for_each(|it| (it.is_deferred, it.requested_index) = (true, sent_index));
             }
         }
-    }
-
-    /// Asks the paused voters too, because the full replicas are late.
-    pub(super) fn handle_late_full_replicas(&mut self, context: &mut Context) {
-        let Some(omission) = self.find_omission() else { return };
-        omission.late_score += LATE_QUORUM_SCORE;
-        if omission.late_score > MAX_LATE_SCORE {
-            (omission.late_score, omission.remaining_eager_ticks) = (0, EAGER_TICKS);
-        }
-        self.resume_log_only_voters(context);
+        Some(demand)
     }
 
     pub(super) fn resume_log_only_voters(&mut self, context: &mut Context) {
@@ -78,16 +69,30 @@ impl Replica {
     }
 
     pub(super) fn tick_paused_voters(&mut self, context: &mut Context) {
-        let (substitution, last_index) = (self.select_substitution(context), self.log().last_index());
+        let (log, commit_index, persisted_index) = (self.raft.log(), self.commit_index(), self.raft.persisted_index());
+        let Some(leadership) = self.leadership.as_mut().filter(|_| self.membership.active.has_log_only_nodes()) else {
+            return;
+        };
+        let previous_index = std::mem::replace(&mut leadership.omission.tick_index, log.last_index());
+        let appended_bytes = log.count_bytes_after(previous_index.max(log.base().index));
+        leadership.hedging.tick(appended_bytes, persisted_index, commit_index);
+        let substitution = self.select_substitution(context).filter(|_| appended_bytes < MAX_QUIET_BYTES_PER_TICK);
         let Some(omission) = self.find_omission() else { return };
-        (omission.substitution, omission.tick_index) = (substitution, last_index);
-        omission.remaining_eager_ticks = omission.remaining_eager_ticks.saturating_sub(1);
+        omission.substitution = substitution;
         omission.ticks_since_batch = (omission.ticks_since_batch + 1) % BATCH_INTERVAL_TICKS;
-        let (is_batch_due, may_pause) = (omission.ticks_since_batch == 0, self.is_full_quorum_timely(context));
-        for node in Vec::from_iter(self.list_paused_followers()) {
+        let is_batch_due = omission.ticks_since_batch == 0;
+        self.update_log_only_voters(context);
+        for node in self.list_log_only_followers() {
+            if !self.raft.are_appends_paused(node) {
+                context.counters.active_voter_tick_count += 1;
+                continue;
+            }
+            context.counters.paused_voter_tick_count += 1;
             let sent_index = self.raft.get_progress(node).next_idx - 1;
-            if !may_pause || !self.is_healthy(node) || sent_index < self.log().base().index {
-                self.resume_appends(node, context);
+            if !self.is_healthy(node) && self.is_follower_responsive(node) && (is_batch_due || context.is_fit(node)) {
+                // It may have missed a batch, and raft-rs ignores the rejections of a paused follower.
+                self.raft.rewind_paused_appends(node);
+                self.send_omitted_entries(node, context);
             } else if is_batch_due || self.log().count_bytes_after(sent_index) > MAX_LACKING_BYTES {
                 self.send_omitted_entries(node, context);
             }
@@ -95,11 +100,21 @@ impl Replica {
     }
 
     /// Lists the followers that get the next proposal or read only if the quorum is late.
-    pub(super) fn list_unasked_followers(&self, context: &Context) -> impl Iterator<Item = NodeId> {
-        let follower = self
-            .find_deferred_follower()
-            .filter(|&it| self.can_follower_wait(it) && self.is_full_quorum_timely(context));
+    pub(super) fn list_unasked_followers(&self, demand: Demand) -> impl Iterator<Item = NodeId> {
+        let follower = self.find_deferred_follower().filter(|&it| demand == Demand::None && self.can_follower_wait(it));
         self.list_paused_followers().chain(follower)
+    }
+
+    /// Counts the data of `entries`, which are sent to `node`.
+    pub(super) fn record_sent_data(&mut self, node: NodeId, entries: &[LogEntry], context: &mut Context) {
+        let Some(leadership) = self.leadership.as_mut().filter(|_| self.membership.active.is_log_only(node)) else {
+            return;
+        };
+        let byte_count = entries.iter().map(|entry| entry.data.len() as u64).sum();
+        context.counters.log_only_sent_bytes += byte_count;
+        if leadership.omission.substitution.is_none_or(|it| it.substitute != node) {
+            leadership.hedging.charge_bytes(byte_count);
+        }
     }
 
     /// Returns the follower that gets every entry at once, if this replica leads a shard with log-only voters.
@@ -107,29 +122,27 @@ impl Replica {
         self.list_full_followers().next().filter(|_| self.is_leader() && self.membership.active.has_log_only_nodes())
     }
 
-    fn list_full_followers(&self) -> impl Iterator<Item = NodeId> {
+    pub(super) fn list_full_followers(&self) -> impl Iterator<Item = NodeId> {
         self.list_other_voters().filter(|&node| !self.membership.active.is_log_only(node))
     }
 
-    fn find_deferred_follower(&self) -> Option<NodeId> {
+    pub(super) fn find_deferred_follower(&self) -> Option<NodeId> {
         let substitution = self.leadership.as_ref()?.omission.substitution?;
         Some(substitution.deferred_follower).filter(|&node| self.has_member(node))
     }
 
     fn select_substitution(&self, context: &Context) -> Option<Substitution> {
-        let (leadership, log) = (self.leadership.as_ref()?, self.log());
+        let leadership = self.leadership.as_ref()?;
         let is_shared = |node: &NodeId| context.first_followers.contains(node);
         let substitute =
             self.list_log_only_followers().into_iter().filter(is_shared).find(|&it| self.is_timely(it, context))?;
         let deferred_follower = self.list_full_followers().nth(1).filter(|node| !is_shared(node))?;
-        let is_quiet =
-            log.count_bytes_after(leadership.omission.tick_index.max(log.base().index)) < MAX_QUIET_BYTES_PER_TICK;
         let may_defer = context.options.max_deferring_requests_per_tick > 0
             && !leadership.followers[&deferred_follower].needs_commit_notification;
-        (is_quiet && may_defer).then_some(Substitution { substitute, deferred_follower })
+        may_defer.then_some(Substitution { substitute, deferred_follower })
     }
 
-    fn list_paused_followers(&self) -> impl Iterator<Item = NodeId> {
+    pub(super) fn list_paused_followers(&self) -> impl Iterator<Item = NodeId> {
         self.list_other_members().filter(|&node| self.raft.are_appends_paused(node))
     }
 
@@ -150,7 +163,7 @@ impl Replica {
         true
     }
 
-    fn resume_appends(&mut self, node: NodeId, context: &mut Context) {
+    pub(super) fn resume_appends(&mut self, node: NodeId, context: &mut Context) {
         if !self.raft.are_appends_paused(node) {
             return;
         }
@@ -166,26 +179,13 @@ impl Replica {
         full_members.map(|node| self.raft.get_progress(node).matched).fold(self.commit_index(), u64::min)
     }
 
-    /// Whether the full replicas are near and fit, and those whose entries are not deferred have every committed one.
-    fn is_full_quorum_timely(&self, context: &Context) -> bool {
-        let (active, deferred_follower) = (&self.membership.active, self.find_deferred_follower());
-        let has_commit =
-            |node| Some(node) == deferred_follower || self.raft.get_progress(node).matched >= self.commit_index();
-        self.leadership.as_ref().is_some_and(|leadership| leadership.omission.remaining_eager_ticks == 0)
-            && !self.is_changing_members()
-            && self.is_configuration_committed()
-            && active
-                .list_voters()
-                .all(|node| active.is_log_only(node) || (self.is_timely(node, context) && has_commit(node)))
-    }
-
     fn is_timely(&self, node: NodeId, context: &Context) -> bool {
         self.is_healthy(node)
             && !self.is_withdrawn(node, context)
             && context.peers.estimate_round_trip(node).is_none_or(|it| it <= MAX_NEAR_ROUND_TRIP)
     }
 
-    fn list_log_only_followers(&self) -> Vec<NodeId> {
+    pub(super) fn list_log_only_followers(&self) -> Vec<NodeId> {
         self.list_other_members().filter(|&node| self.membership.active.is_log_only(node)).collect()
     }
 

@@ -48,7 +48,8 @@ impl Replica {
         let body = match message_type {
             MessageType::MsgAppend => {
                 self.record_sent_commit(to, message.commit.min(message.index + message.entries.len() as u64));
-                let entries = message.take_entries().into_iter().map(LogEntry::from_raft_entry).collect();
+                let entries = Vec::from_iter(message.take_entries().into_iter().map(LogEntry::from_raft_entry));
+                self.record_sent_data(to, &entries, context);
                 Body::Append(Append { previous: position, commit_index: message.commit, entries, is_omitted: false })
             }
             MessageType::MsgAppendResponse => Body::AppendResponse(AppendResponse {

@@ -209,6 +209,12 @@ impl RaftCore {
         get_progress_mut(&mut self.raft, node).become_snapshot(u64::MAX);
     }
 
+    /// Forgets what the paused member `node` was sent, and has not acknowledged.
+    pub fn rewind_paused_appends(&mut self, node: NodeId) {
+        let progress = get_progress_mut(&mut self.raft, node);
+        progress.next_idx = progress.matched + 1;
+    }
+
     pub fn are_appends_paused(&self, node: NodeId) -> bool {
         self.get_progress(node).state == ProgressState::Snapshot
     }

@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use ruvo_protocol::{ClusterId, FEATURE_VERSION, NodeId, Now, ShardId};
 use ruvo_storage::Storage;
 
-use crate::context::{Budgets, Context, Output, ShardClaim};
+use crate::context::{Budgets, Context, Output, QuorumDeadline, ShardClaim};
 use crate::erasure::Erasure;
 use crate::event::Completion;
 use crate::incarnations::Incarnations;
@@ -415,8 +415,11 @@ impl Replication {
         self.unfinished_flush = (!touched_shards.is_empty()).then_some(now.instant);
 
         let late_shards = context.quorum_deadlines.extract_if(.., |_, deadline| *deadline <= now.instant);
-        for (shard, _) in Vec::from_iter(late_shards) {
-            replicas.get_mut(&shard).into_iter().for_each(|replica| replica.handle_late_quorum(context));
+        for ((shard, deadline), _) in Vec::from_iter(late_shards) {
+            replicas.get_mut(&shard).into_iter().for_each(|replica| match deadline {
+                QuorumDeadline::Deferral => replica.handle_late_quorum(context),
+                QuorumDeadline::Hedge => replica.start_hedge(context),
+            });
         }
 
         // The disk and the peers start their work before the node applies entries.

@@ -337,3 +337,67 @@ fn returning_log_only_voter_gets_the_data_only_of_the_entries_that_a_full_replic
     let (entry_bytes, _) = measure_wal(&cluster, 4);
     assert!((20 * 300..25 * 300).contains(&entry_bytes), "{entry_bytes}");
 }
+
+/// Proposes 20 KB every 10 ms. Returns the part of those bytes that the leader has sent to log-only voters.
+fn measure_busy_load(cluster: &mut Cluster, entry_count: u64) -> f64 {
+    let get_sent_bytes = |cluster: &Cluster| cluster.get_process(0).replication.counters().log_only_sent_bytes;
+    let initial_bytes = get_sent_bytes(cluster);
+    for _ in 0..entry_count {
+        cluster.propose(SHARD, 20_000);
+        cluster.run_for(10);
+    }
+    (get_sent_bytes(cluster) - initial_bytes) as f64 / (entry_count * 20_000) as f64
+}
+
+fn start_with_default_limits() -> Cluster {
+    let mut cluster = Cluster::new_with_log_only_voters(1, 5, 1, [3, 2], Options::default());
+    cluster.run_until(5000, |cluster| cluster.is_converged() && cluster.list_leaders(SHARD) == [0]);
+    measure_commits(&mut cluster, 50);
+    cluster.run_for(3000);
+    cluster
+}
+
+#[test]
+fn late_replicas_on_all_nodes_add_a_bounded_part_of_the_data() {
+    let mut cluster = start_with_default_limits();
+    cluster.machines.iter_mut().for_each(|machine| machine.max_job_ms = 40);
+    measure_busy_load(&mut cluster, 200);
+    let ratio = measure_busy_load(&mut cluster, 500);
+    assert!((0.05..0.2).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn late_log_only_voters_get_no_data() {
+    let mut cluster = start_with_default_limits();
+    cluster.network.link_delays_ms.extend([((0, 3), 300), ((0, 4), 300)]);
+    let ratio = measure_busy_load(&mut cluster, 300);
+    assert!(ratio < 0.02, "{ratio}");
+    cluster.partition_nodes(&[0], &[3]);
+    measure_busy_load(&mut cluster, 50);
+    cluster.network = Default::default();
+    wait_for_equal_logs(&mut cluster);
+    assert!(measure_wal(&cluster, 3).0 < 10 * 20_000);
+}
+
+#[test]
+fn one_log_only_voter_replaces_a_lagging_full_replica_beyond_the_budget() {
+    let mut cluster = start_with_default_limits();
+    cluster.network.link_delays_ms.insert((0, 2), 240);
+    measure_busy_load(&mut cluster, 200);
+    let ratio = measure_busy_load(&mut cluster, 100);
+    let stalls_ms = measure_commits(&mut cluster, 3);
+    assert!((0.95..1.05).contains(&ratio) && stalls_ms.iter().all(|&it| it <= 10), "{ratio}, {stalls_ms:?}");
+}
+
+#[test]
+fn busy_shard_survives_a_silent_full_replica_and_then_any_log_only_voter() {
+    for (log_only_node, delay_entry_count) in [(3, 50), (4, 50), (3, 300), (4, 300)] {
+        let mut cluster = start_with_default_limits();
+        for (node, entry_count) in [(2, delay_entry_count), (log_only_node, 30)] {
+            cluster.machines[node].paused_until_ms = u64::MAX;
+            measure_busy_load(&mut cluster, entry_count);
+            let status = cluster.get_status(0, SHARD).unwrap();
+            assert!(status.commit_index + 1 >= status.last_index, "node {node}: {status:?}");
+        }
+    }
+}
