@@ -15,6 +15,7 @@ private state. The options below were compared on paper.
 | A restored relay | The manifest has the IDs of its last 128 revisions, so a device notices a fork | A counter: a restored relay reaches the same number with other contents |
 | Contents | The pages of a sync answer, imported by the same code | A copy of the store: it has keys and ratchets, cannot be merged, and ties the backup to the store's format |
 | Group logs and key cutoffs | Read from the relay, as after a link | Stored in the backup: a second source, which may be out of date |
+| Finding a damaged segment | A `HEAD` per chunk in each `back_up`, and a download if the `ETag` differs from the upload's | No check, as at first: `back_up` succeeded and the recovery failed. A sample per call: the same, for most calls. The relay's sweep: it runs every 6 hours, and sees no changed byte in a directory. Computing the `ETag` on the device: it is no MD5 with server-side encryption |
 | When to write | The app calls `back_up` | A timer in the SDK: only the app knows the network's cost and the battery |
 
 ## Measurements
@@ -40,7 +41,7 @@ machine. Only the bytes are reliable. The messages have 200 bytes of text.
 - The device simulator does not call `back_up`. It needs that action, new recovery keys, and a check that a later device shows what the writer showed.
 - A recovered device shows a gap until another device answers, because it cannot know that the backup is the latest. An account without correspondents keeps it.
 - If version 0.2.0 revokes the last writer, or a writer races its revocation, only devices that have seen that manifest can read the backup.
-- A writer does not download the segments that it has seen, so only an import or a merge finds a damaged one. A sample per `back_up` would find it while a complete device exists.
+- A repair downloads the intact segments again, because the tables do not say which segment had which header.
 - A backup has no files. They would need objects that do not expire, within the backup's quota.
 - `connect` asks other devices while it imports, and reports no import error as an event.
 - A new way to erase text, such as disappearing messages, must extend `History::list_erased_dots`.

@@ -122,14 +122,19 @@ impl ObjectTransfer {
         Ok(self.fetch_urls().await?.attachment_lifetime_ms)
     }
 
-    /// Makes a chunk durable, for a transfer with `Put`.
-    pub async fn upload_chunk(&self, index: usize, chunk: Bytes) -> Result<()> {
-        self.request_chunk(index, chunk).await.map(drop)
+    /// Makes a chunk durable, for a transfer with `Put`. Returns its `ETag`, if the store reveals one.
+    pub async fn upload_chunk(&self, index: usize, chunk: Bytes) -> Result<Option<String>> {
+        Ok(self.request_chunk(index, chunk).await?.and_then(|response| response.etag))
+    }
+
+    /// Returns a chunk's `ETag`, for a transfer with `Head`, or `None` if the store lacks the chunk or reveals none.
+    pub async fn fetch_etag(&self, index: usize) -> Result<Option<String>> {
+        Ok(self.request_chunk(index, Bytes::new()).await?.and_then(|response| response.etag))
     }
 
     /// Returns a chunk, for a transfer with `Get`, or `None` if the store lacks it. The caller must verify it, and its length.
     pub async fn download_chunk(&self, index: usize) -> Result<Option<Vec<u8>>> {
-        self.request_chunk(index, Bytes::new()).await
+        Ok(self.request_chunk(index, Bytes::new()).await?.map(|response| response.body))
     }
 
     /// Deletes a chunk, for a transfer with `Delete`.
@@ -137,7 +142,7 @@ impl ObjectTransfer {
         self.request_chunk(index, Bytes::new()).await.map(drop)
     }
 
-    async fn request_chunk(&self, index: usize, body: Bytes) -> Result<Option<Vec<u8>>> {
+    async fn request_chunk(&self, index: usize, body: Bytes) -> Result<Option<HttpResponse>> {
         let permit = self.permits.acquire().await.expect("the semaphore is never closed");
         let response_bytes = if self.method == ObjectMethod::Get { self.object.compute_chunk_bytes(index) } else { 0 };
         let mut retry_count = 0;
@@ -148,10 +153,10 @@ impl ObjectTransfer {
             let request = HttpRequest { method: self.method, url, body: body.clone(), max_response_bytes };
             let started_at = Instant::now();
             let error = match self.await_in_time(self.connection.object_store().send_request(request)).await? {
-                Ok(HttpResponse { status: 200..300, body }) => {
+                Ok(response @ HttpResponse { status: 200..300, .. }) => {
                     self.adjust_concurrency(permit, started_at.elapsed());
                     *self.last_error.lock() = None;
-                    return Ok(Some(body));
+                    return Ok(Some(response));
                 }
                 Ok(HttpResponse { status: 404, .. }) if self.method != ObjectMethod::Put => return Ok(None),
                 Ok(HttpResponse { status: 507, .. }) => return Err(Error::ObjectStoreFull),

@@ -42,6 +42,8 @@ pub struct HttpResponse {
     pub status: u16,
     /// At most `max_response_bytes`.
     pub body: Vec<u8>,
+    /// The `ETag` header, if there is one and CORS exposes it.
+    pub etag: Option<String>,
 }
 
 /// Connects a session to the relay.

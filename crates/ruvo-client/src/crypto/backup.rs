@@ -128,7 +128,7 @@ pub fn seal_segment(number: u64, contents: &SegmentContents) -> (Segment, Bytes)
         size_bytes: bytes.len() as u64,
         key: key.to_vec().into(),
         hash: hash_chunk(&bytes).to_vec().into(),
-        has_deleted_content: false,
+        ..Segment::default()
     };
     (segment, bytes.into())
 }

@@ -46,12 +46,15 @@ impl ObjectStore {
     fn handle_request(&mut self, request: HttpRequest) -> HttpResponse {
         let body = match request.method {
             ObjectMethod::Get => self.chunks.get(&request.url).map(|chunk| chunk.to_vec()),
+            ObjectMethod::Head => self.chunks.get(&request.url).map(|_| Vec::new()),
             ObjectMethod::Put => {
-                self.chunks.insert(request.url, request.body);
+                self.chunks.insert(request.url.clone(), request.body);
                 Some(Vec::new())
             }
             ObjectMethod::Delete => self.chunks.remove(&request.url).map(|_| Vec::new()),
         };
-        HttpResponse { status: if body.is_some() { 200 } else { 404 }, body: body.unwrap_or_default() }
+        // The encrypted chunk ends with its authentication tag.
+        let etag = self.chunks.get(&request.url).map(|chunk| format!("{:x?}", chunk.last_chunk::<16>()));
+        HttpResponse { status: if body.is_some() { 200 } else { 404 }, body: body.unwrap_or_default(), etag }
     }
 }

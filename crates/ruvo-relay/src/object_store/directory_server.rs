@@ -9,7 +9,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use aws_lc_rs::hmac;
+use aws_lc_rs::{digest, hmac};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
@@ -20,7 +20,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use ruvo_node::{ChunkGrant, UrlSigner};
 use ruvo_protocol::ChunkName;
 use ruvo_protocol::limits::OBJECT_CHUNK_BYTES;
-use ruvo_protocol::wire::ObjectMethod;
+use ruvo_protocol::wire::{ObjectKind, ObjectMethod};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -36,9 +36,10 @@ const READ_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECTION_TIMEOUT: Duration = Duration::from_hours(1);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A URL is its own authorization, so any origin may use it.
-const RESPONSE_HEADERS: [(&str, &str); 7] = [
+const RESPONSE_HEADERS: [(&str, &str); 8] = [
     ("access-control-allow-origin", "*"),
-    ("access-control-allow-methods", "GET, PUT, DELETE"),
+    ("access-control-allow-methods", "GET, HEAD, PUT, DELETE"),
+    ("access-control-expose-headers", "etag"),
     ("access-control-allow-headers", "*"),
     ("access-control-allow-private-network", "true"),
     ("cache-control", "no-store"),
@@ -58,6 +59,20 @@ pub struct DirectorySigner {
 struct DirectoryServer {
     signer: DirectorySigner,
     directory: Directory,
+}
+
+#[derive(Default)]
+struct ChunkResponse {
+    body: Vec<u8>,
+    etag: Option<String>,
+}
+
+impl ChunkResponse {
+    /// Returns the `ETag` of `content`, and no body. Only a backup needs one.
+    fn describe(chunk: ChunkName, content: &[u8]) -> Self {
+        let hash = (chunk.kind == ObjectKind::Backup).then(|| digest::digest(&digest::SHA256, content));
+        Self { body: Vec::new(), etag: hash.map(|hash| format!("\"{}\"", hex::encode(hash))) }
+    }
 }
 
 /// Serves `directory` on a free port of `ip_address`, in the current tokio runtime.
@@ -112,10 +127,10 @@ impl DirectoryServer {
     async fn serve_connection(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let service = service_fn(|request| async {
-            let (status, body) =
-                self.handle_request(request).await.map_or_else(|it| (it, Vec::new()), |it| (StatusCode::OK, it));
-            let response =
-                RESPONSE_HEADERS.into_iter().fold(Response::builder(), |it, (name, value)| it.header(name, value));
+            let (status, ChunkResponse { body, etag }) =
+                self.handle_request(request).await.map_or_else(|it| (it, Default::default()), |it| (StatusCode::OK, it));
+            let headers = RESPONSE_HEADERS.into_iter().chain(etag.as_deref().map(|etag| ("etag", etag)));
+            let response = headers.fold(Response::builder(), |it, (name, value)| it.header(name, value));
             Ok::<_, Infallible>(
                 response.status(status).body(Full::new(Bytes::from(body))).expect("the headers are valid"),
             )
@@ -125,10 +140,11 @@ impl DirectoryServer {
         builder.serve_connection(TokioIo::new(socket), service).await.map_err(io::Error::other)
     }
 
-    async fn handle_request(&self, request: Request<Incoming>) -> Result<Vec<u8>, StatusCode> {
+    async fn handle_request(&self, request: Request<Incoming>) -> Result<ChunkResponse, StatusCode> {
         let (head, body) = request.into_parts();
         let method = match head.method {
-            Method::OPTIONS => return Ok(Vec::new()),
+            Method::OPTIONS => return Ok(ChunkResponse::default()),
+            Method::HEAD => ObjectMethod::Head,
             Method::GET => ObjectMethod::Get,
             Method::PUT => ObjectMethod::Put,
             Method::DELETE => ObjectMethod::Delete,
@@ -139,12 +155,16 @@ impl DirectoryServer {
         let body = body.map_err(|_| StatusCode::REQUEST_TIMEOUT)?.map_err(|_| StatusCode::BAD_REQUEST)?.to_bytes();
         let chunk = self.signer.verify_uri(&head.uri, method, body.len()).ok_or(StatusCode::FORBIDDEN)?;
         let result = match method {
-            ObjectMethod::Get => self.directory.read_chunk(chunk).await,
-            ObjectMethod::Put => self.directory.write_chunk(chunk, body).await.map(|()| Vec::new()),
-            ObjectMethod::Delete => self.directory.delete_chunks(vec![chunk]).await.map(|()| Vec::new()),
+            ObjectMethod::Get => self.directory.read_chunk(chunk).await.map(|body| ChunkResponse { body, etag: None }),
+            ObjectMethod::Head => self.directory.read_chunk(chunk).await.map(|it| ChunkResponse::describe(chunk, &it)),
+            ObjectMethod::Put => {
+                let response = ChunkResponse::describe(chunk, &body);
+                self.directory.write_chunk(chunk, body).await.map(|()| response)
+            }
+            ObjectMethod::Delete => self.directory.delete_chunks(vec![chunk]).await.map(|()| ChunkResponse::default()),
         };
         result.map_err(|error| match error.kind() {
-            ErrorKind::NotFound if method == ObjectMethod::Get => StatusCode::NOT_FOUND,
+            ErrorKind::NotFound if matches!(method, ObjectMethod::Get | ObjectMethod::Head) => StatusCode::NOT_FOUND,
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => StatusCode::INSUFFICIENT_STORAGE,
             _ => {
                 tracing::warn!(%error, method = %head.method, "cannot access the object directory");

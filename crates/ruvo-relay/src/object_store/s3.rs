@@ -116,6 +116,7 @@ impl UrlSigner for S3Store {
             (Timestamp::from_millisecond(time_ms as i64).unwrap_or_default(), grant.lifetime + CLOCK_MARGIN);
         let url = match grant.method {
             ObjectMethod::Get => self.bucket.get_object(Some(&credentials), &key).sign_with_time(lifetime, &time),
+            ObjectMethod::Head => self.bucket.head_object(Some(&credentials), &key).sign_with_time(lifetime, &time),
             ObjectMethod::Delete => self.bucket.delete_object(Some(&credentials), &key).sign_with_time(lifetime, &time),
             ObjectMethod::Put => {
                 let mut action = self.bucket.put_object(Some(&credentials), &key);

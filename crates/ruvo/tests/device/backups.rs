@@ -221,6 +221,44 @@ fn damaged_segment_leaves_a_gap_until_a_complete_device_replaces_it() {
 }
 
 #[test]
+fn writer_replaces_its_own_segments_after_the_store_has_lost_or_changed_them() {
+    let cluster = TestCluster::start();
+    let owner = Owner::create(&cluster);
+    let (phone, id, texts) = (&owner.phone, owner.notes_id, ["deleted", "intact", "changed"]);
+    let paths = texts.map(|text| {
+        phone.send(id, text);
+        back_up(&cluster, phone).remove(0)
+    });
+    let bytes = fs::read(&paths[2]).unwrap();
+    fs::write(&paths[2], [&[!bytes[0]], &bytes[1..]].concat()).unwrap();
+    assert_eq!(back_up(&cluster, phone).len(), 1);
+    fs::remove_file(&paths[0]).unwrap();
+    assert_eq!(back_up(&cluster, phone).len(), 1);
+    let recovered = owner.recover_and_sync(&cluster);
+    assert_eq!(recovered.read_texts(id), texts);
+
+    // A device with a gap removes no segment, and adds what it has.
+    fs::remove_file(&paths[1]).unwrap();
+    assert_eq!(back_up(&cluster, &recovered).len(), 1);
+    let last_device = SdkDevice::recover_account(&cluster, &owner.key);
+    assert_eq!(last_device.sync(TIMEOUT).unwrap_err().code(), "backup_damaged");
+    assert_eq!(last_device.read_texts(id), texts);
+}
+
+#[test]
+fn increment_downloads_a_segment_only_if_its_etag_is_new_or_missing() {
+    let (store, cluster) = MockObjectStore::start_with_cluster();
+    let owner = Owner::create(&cluster);
+    for (etag_seed, is_download_expected) in [(Some(1), false), (Some(1), false), (Some(2), true), (Some(2), false), (None, true)] {
+        store.lock_state().etag_seed = etag_seed;
+        owner.phone.send(owner.notes_id, "note");
+        back_up(&cluster, &owner.phone);
+        assert_eq!(!store.take_indexes("GET").is_empty(), is_download_expected, "{etag_seed:?}");
+    }
+    assert_eq!(store.lock_state().chunks.len(), 5);
+}
+
+#[test]
 fn older_backup_shows_a_gap_also_with_a_deleted_correspondent() {
     let cluster = TestCluster::start();
     let (owner, friend) = (Owner::create(&cluster), SdkDevice::create_account(&cluster));

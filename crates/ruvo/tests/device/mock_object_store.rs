@@ -1,6 +1,7 @@
 //! An S3 endpoint in memory, whose requests a test counts, stalls and fails. It checks no signature.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
@@ -22,6 +23,8 @@ pub struct State {
     pub stalled_count: usize,
     /// The answer to every request.
     pub failure_status: Option<u16>,
+    /// It is part of each `ETag`. Without it, responses have none.
+    pub etag_seed: Option<u64>,
     /// A request that was stalled before this last increased is dropped.
     generation: u64,
 }
@@ -102,12 +105,13 @@ fn serve_connection(mut socket: &TcpStream, (state, change): &(Mutex<State>, Con
             (_, "DELETE") => (200, state.chunks.remove(path).map(|_| Vec::new()).unwrap_or_default()),
             _ => state.chunks.get(path).map_or((404, Vec::new()), |chunk| (200, chunk.clone())),
         };
+        let etag = state.etag_seed.zip(state.chunks.get(path)).map(|it| BuildHasherDefault::<DefaultHasher>::default().hash_one(it));
+        let etag_line = etag.map(|etag| format!("etag: \"{etag}\"\r\n")).unwrap_or_default();
+        let head = format!("HTTP/1.1 {status} -\r\n{etag_line}content-length: {}\r\n\r\n", body.len());
         if status == 200 {
             state.requests.push((method.to_owned(), index));
         }
         drop(state);
-        socket.write_all(
-            &[format!("HTTP/1.1 {status} -\r\ncontent-length: {}\r\n\r\n", body.len()).into_bytes(), body].concat(),
-        )?;
+        socket.write_all(&[head.as_bytes(), if method == "HEAD" { &[] } else { &body }].concat())?;
     }
 }

@@ -71,7 +71,7 @@ impl Client {
     }
 
     /// Returns once the backup has everything that this device has, apart from held operations, and no text of a deleted
-    /// message. It uploads the outbox, and then only what the backup lacks. It does not read the mailbox.
+    /// message. It uploads the outbox, and then only what the backup lacks or the store has damaged. It does not read the mailbox.
     ///
     /// Call it regularly: the client never backs up by itself. Whatever is done when it fails stays done. It fails with
     /// [`Error::BackupDisabled`] without [`Self::enable_backup`].

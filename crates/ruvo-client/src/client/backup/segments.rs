@@ -4,10 +4,12 @@ use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
 use ruvo_protocol::limits::OBJECT_CHUNK_BYTES;
 use ruvo_protocol::wire::{ObjectKind, ObjectMethod};
+use sha2::{Digest, Sha256};
 
 use super::revisions::Revision;
 use crate::client::connection::{Call, StartMode};
@@ -89,7 +91,16 @@ impl Client {
         let (_, transfer) = self.start_transfer(&segment, ObjectMethod::Put, deadline)?;
         let chunks = bytes.chunks(OBJECT_CHUNK_BYTES).enumerate();
         let uploads = Vec::from_iter(chunks.map(|(index, chunk)| transfer.upload_chunk(index, bytes.slice_ref(chunk))));
-        try_join_all(uploads).await.map(|_| segment)
+        Ok(Segment { etag_hash: hash_etags(try_join_all(uploads).await?), ..segment })
+    }
+
+    /// Returns the current `etag_hash` of `segment`, or `None` if it is damaged. Only a segment whose `ETag`s are missing or
+    /// have changed is downloaded, since a copy to another store also changes them.
+    pub(super) async fn verify_segment(&self, segment: &Segment, deadline: &Deadline) -> Result<Option<Bytes>> {
+        let (object, transfer) = self.start_transfer(segment, ObjectMethod::Head, deadline)?;
+        let etag_hash = hash_etags(try_join_all((0..object.count_chunks()).map(|it| transfer.fetch_etag(it))).await?);
+        let is_unchanged = !etag_hash.is_empty() && etag_hash == segment.etag_hash;
+        Ok((is_unchanged || self.download_segment(segment, deadline).await?.is_some()).then_some(etag_hash))
     }
 
     async fn download_indexed(
@@ -119,6 +130,11 @@ impl Client {
         let connection = self.open_connection(StartMode::Unsubscribed, Some(deadline))?;
         Ok((object, ObjectTransfer::new(connection, object, method, deadline.clone(), Retries::Limited)))
     }
+}
+
+fn hash_etags(etags: Vec<Option<String>>) -> Bytes {
+    let text = Option::<String>::from_iter(etags.into_iter().map(|etag| Some(etag? + "\n")));
+    text.map(|text| Bytes::copy_from_slice(&Sha256::digest(text)[..8])).unwrap_or_default()
 }
 
 /// Returns each segment with the numbers of those that it replaces, and its own.

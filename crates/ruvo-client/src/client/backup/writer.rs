@@ -1,5 +1,8 @@
 //! Brings the backup up to date. Each segment is a revision of its own, so an interrupted call loses at most one.
 
+use std::collections::BTreeSet;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ruvo_history::MAX_OPERATION_BYTES;
 
 use super::compaction::{MAX_SEGMENT_BYTES, select_replaced_segments};
@@ -10,6 +13,9 @@ use crate::client::{Client, Deadline};
 use crate::device::{Device, NewSegment};
 use crate::wire::{Segment, SegmentContents};
 use crate::{Error, Result};
+
+/// The segments that are verified at once. Each may need a download of [`MAX_SEGMENT_BYTES`].
+const CONCURRENT_CHECK_COUNT: usize = 8;
 
 /// Its methods return `None` if the backup has changed meanwhile, or must be imported again.
 pub struct BackupWriter<'a> {
@@ -22,9 +28,15 @@ impl BackupWriter<'_> {
     pub async fn write_backup(&mut self) -> Result<Option<Revision>> {
         let mut revision = self.editor.fetch_revision().await?.ok_or(Error::BackupDisabled)?;
         self.client.import_segments(&revision, false, self.deadline).await?;
-        let (damaged_numbers, has_open_gap) = self
+        let (mut damaged_numbers, has_open_gap) = self
             .client
             .query_device(|device| Ok((device.load_backup_position()?.damaged_numbers, device.has_open_gap()?)))?;
+        let known_damage_count = damaged_numbers.len();
+        let has_new_etags = self.verify_segments(&mut revision.manifest.segments, &mut damaged_numbers).await?;
+        if damaged_numbers.len() > known_damage_count && has_open_gap {
+            // The tables still list the operations of those segments, so the device would not add them again.
+            return self.client.change_device(Device::forget_segments).map(|()| None);
+        }
         if !damaged_numbers.is_empty() && !has_open_gap {
             // Other devices must not rely on what those segments had, so the new revision has no ancestor.
             revision.manifest.segments.retain(|segment| !damaged_numbers.contains(&segment.number));
@@ -40,7 +52,24 @@ impl BackupWriter<'_> {
             let Some(next_revision) = self.put_revision(revision).await? else { return Ok(None) };
             revision = next_revision;
         }
-        if revision.has_current_readers { Ok(Some(revision)) } else { self.put_revision(revision).await }
+        if revision.has_current_readers && !has_new_etags { Ok(Some(revision)) } else { self.put_revision(revision).await }
+    }
+
+    /// Extends `damaged_numbers` by the segments that the store has lost or changed. Returns whether it has updated the
+    /// `etag_hash` of any other.
+    async fn verify_segments(&self, segments: &mut [Segment], damaged_numbers: &mut BTreeSet<u64>) -> Result<bool> {
+        let segments = Vec::from_iter(segments.iter_mut().filter(|it| !damaged_numbers.contains(&it.number)));
+        let checks = Vec::from_iter(segments.iter().map(|it| self.client.verify_segment(it, self.deadline)));
+        let etag_hashes: Vec<_> = stream::iter(checks).buffered(CONCURRENT_CHECK_COUNT).try_collect().await?;
+        let mut has_new_etags = false;
+        for (segment, etag_hash) in segments.into_iter().zip(etag_hashes) {
+            match etag_hash {
+                None => drop(damaged_numbers.insert(segment.number)),
+                Some(hash) if hash.is_empty() || hash == segment.etag_hash => {}
+                Some(hash) => (segment.etag_hash, has_new_etags) = (hash, true),
+            }
+        }
+        Ok(has_new_etags)
     }
 
     /// Adds the operations that the backup lacks.

@@ -22,7 +22,7 @@ use super::{HttpRequest, HttpResponse};
                     part = part.subarray(0, maxLength - length);
                     bytes.set(part, length);
                 }
-                return [response.status, bytes.subarray(0, length)];
+                return [response.status, bytes.subarray(0, length), response.headers.get("etag")];
             } catch (error) {
                 const hint = "the store may be unreachable, or CORS or the page's Content-Security-Policy may forbid it";
                 throw `${url.split("/", 3).join("/")}: ${error.message}; ${hint}`;
@@ -38,7 +38,7 @@ extern "C" {
 
     #[wasm_bindgen(constructor)]
     fn new() -> Exchange;
-    /// Resolves to the status and the body, or rejects with a text.
+    /// Resolves to the status, the body and the `ETag`, or rejects with a text.
     #[wasm_bindgen(method)]
     fn send(this: &Exchange, method: &str, url: &str, body: Option<Uint8Array>, max_length: usize) -> Promise;
     #[wasm_bindgen(method)]
@@ -66,6 +66,7 @@ impl HttpClient {
         SendWrapper::new(async move {
             let (method, body) = match request.method {
                 ObjectMethod::Get => ("GET", None),
+                ObjectMethod::Head => ("HEAD", None),
                 ObjectMethod::Put => ("PUT", Some(request.body[..].into())),
                 ObjectMethod::Delete => ("DELETE", None),
             };
@@ -74,7 +75,7 @@ impl HttpClient {
                 JsFuture::from(exchange.0.send(method, &request.url, body, request.max_response_bytes)).await;
             let fields = Array::from(&response.map_err(|reason| reason.as_string().unwrap_or_default())?);
             let status = fields.get(0).as_f64().unwrap_or_default() as u16;
-            Ok(HttpResponse { status, body: Uint8Array::new(&fields.get(1)).to_vec() })
+            Ok(HttpResponse { status, body: Uint8Array::new(&fields.get(1)).to_vec(), etag: fields.get(2).as_string() })
         })
         .await
     }

@@ -4,6 +4,7 @@ use std::error::Error;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use reqwest::header::ETAG;
 use reqwest::{Certificate, Method};
 use ruvo_protocol::wire::ObjectMethod;
 
@@ -47,6 +48,7 @@ async fn exchange(client: reqwest::Client, request: HttpRequest) -> reqwest::Res
     let HttpRequest { method, url, body, max_response_bytes } = request;
     let request = match method {
         ObjectMethod::Get => client.request(Method::GET, url),
+        ObjectMethod::Head => client.request(Method::HEAD, url),
         ObjectMethod::Put => client.request(Method::PUT, url).body(body),
         ObjectMethod::Delete => client.request(Method::DELETE, url),
     };
@@ -57,7 +59,8 @@ async fn exchange(client: reqwest::Client, request: HttpRequest) -> reqwest::Res
     {
         body.extend_from_slice(&part[..part.len().min(max_response_bytes - body.len())]);
     }
-    Ok(HttpResponse { status: response.status().as_u16(), body })
+    let etag = response.headers().get(ETAG).and_then(|etag| etag.to_str().ok()).map(str::to_owned);
+    Ok(HttpResponse { status: response.status().as_u16(), body, etag })
 }
 
 /// Names the store and the innermost cause. The rest of the URL is a credential.
