@@ -6,7 +6,7 @@ use ruvo_session::DisconnectReason;
 
 use crate::{Error, FailedOperation, HoldReason};
 
-/// A notification from [`Client::subscribe`](crate::Client::subscribe). Whatever it reports is already stored.
+/// A notification from [`Client::subscribe`](crate::Client::subscribe). Whatever it reports is already stored, apart from a signal.
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub enum Event {
@@ -60,6 +60,8 @@ pub enum Event {
         /// `None` if the hold has ended.
         reason: Option<HoldReason>,
     },
+    /// Another device has sent a signal, which is not stored.
+    Signal(crate::Signal),
     /// This device has uploaded or downloaded another chunk of a file.
     TransferProgress {
         /// The message's conversation.

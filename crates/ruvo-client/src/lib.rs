@@ -48,6 +48,7 @@ pub use device::{
     Conversation, Delivery, DeviceInfo, FailedOperation, FailureReason, HeldOperation, HoldReason, Message,
     MessageState, Receipt, SyncProgress, Upload,
 };
+pub use device::{MAX_SIGNAL_CONTENT_BYTES, Signal};
 pub use error::{Error, Result, TimeoutCause};
 pub use event::Event;
 pub use gap::{Gap, GapCause};

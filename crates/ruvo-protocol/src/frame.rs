@@ -13,7 +13,9 @@ const CLIENT_FRAME: Schema =
 const SEND: Schema = Schema(&[(4, RECIPIENT), (10, Schema(&[(4, RECIPIENT)]))]);
 const RECIPIENT: Schema = Schema(&[(3, Schema::LEAF)]);
 const LOGIN: Schema = Schema(&[(8, Schema(&[(4, Schema::LEAF)]))]);
-const REQUEST: Schema = Schema(&[(4, Schema(&[(2, Schema::LEAF)]))]);
+const REQUEST: Schema =
+    Schema(&[(4, Schema(&[(2, Schema::LEAF)])), (40, SEND_SIGNAL), (41, Schema(&[(1, Schema::LEAF)]))]);
+const SEND_SIGNAL: Schema = Schema(&[(1, Schema(&[(2, Schema::LEAF)]))]);
 
 /// Decodes `frame`. An empty message takes two bytes on the wire and up to 400 in memory, so they are counted first.
 pub fn decode_client_frame(frame: Bytes) -> Result<ClientFrame, Error> {

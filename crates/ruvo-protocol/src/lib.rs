@@ -60,5 +60,8 @@ pub const BRANCH_FEATURE_VERSION: u32 = 2;
 /// The feature version from which a shard answers a `RequestBatch`, and a claim leaves the stored one-time keys unchanged.
 pub const BATCH_FEATURE_VERSION: u32 = 4;
 
+/// The feature version that has `SendSignal` and `SetMutes`.
+pub const SIGNAL_FEATURE_VERSION: u32 = 4;
+
 /// The path of the relay's WebSocket endpoint.
 pub const WEBSOCKET_PATH: &str = "/v1";

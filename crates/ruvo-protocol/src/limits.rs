@@ -44,6 +44,16 @@ pub const MAX_RECOVERY_RECORD_BYTES: usize = 512 << 10;
 pub const MAX_PUSH_TOKEN_BYTES: usize = 2 << 10;
 /// The accounts that one account blocks.
 pub const MAX_BLOCKED_ACCOUNT_COUNT: usize = 1_000;
+/// The conversations that one account mutes.
+pub const MAX_MUTE_COUNT: usize = 1_024;
+/// The size of a signal's shared body.
+pub const MAX_SIGNAL_BYTES: usize = 16 << 10;
+/// The size of a signal's header for one device.
+pub const MAX_SIGNAL_HEADER_BYTES: usize = 128;
+/// The recipient accounts of one signal.
+pub const MAX_SIGNAL_RECIPIENT_COUNT: usize = 1_024;
+/// How long after its sending a call offer can reach a device.
+pub const CALL_OFFER_LIFETIME: std::time::Duration = std::time::Duration::from_secs(30);
 /// The members of one group, so that one send reaches all of them.
 pub const MAX_GROUP_MEMBER_COUNT: usize = MAX_RECIPIENT_COUNT;
 /// The encoded size of one change of a group.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use ruvo_protocol::DeviceAddress;
+use ruvo_protocol::limits::CALL_OFFER_LIFETIME;
 
 use crate::{Priority, PushConfig, Token, WakeUp};
 
@@ -23,7 +24,7 @@ pub struct Statistics {
     pub cancelled_count: u64,
     /// Dropped because the queue was full.
     pub overflow_count: u64,
-    /// Dropped at `max_age`.
+    /// Dropped at `max_age`, or when their call offer expired.
     pub expired_count: u64,
     /// Dropped because the gateway refused a request with only this wake-up, or named the token as invalid.
     pub rejected_count: u64,
@@ -36,6 +37,8 @@ pub struct Entry {
     pub wake_up: WakeUp,
     /// When the latest of the merged wake-ups was submitted.
     submitted_at: Instant,
+    /// When the latest call offer among them expires.
+    pub call_deadline: Option<Instant>,
     /// Identifies it in [`Queue::in_flight_wake_ups`].
     serial_number: u64,
 }
@@ -83,15 +86,15 @@ impl Queue {
 
     pub fn submit(&mut self, mut wake_up: WakeUp, now: Instant) {
         self.statistics.submitted_count += 1;
-        let mut key = None;
+        let (mut key, mut call_deadline) = (None, (wake_up.sequence == 0).then(|| now + CALL_OFFER_LIFETIME));
         if let Some((earlier, earlier_key)) = self.remove_entry(wake_up.device) {
             self.statistics.collapsed_count += 1;
             // A busy device keeps its turn.
             key = Some(earlier_key).filter(|_| earlier.wake_up.priority >= wake_up.priority);
-            wake_up = wake_up.merge(earlier.wake_up);
+            (wake_up, call_deadline) = (wake_up.merge(earlier.wake_up), call_deadline.or(earlier.call_deadline));
         }
         let key = key.unwrap_or_else(|| self.allocate_key(self.compute_due_time(&wake_up, now)));
-        self.insert_entry(Entry { wake_up, submitted_at: now, serial_number: key.1 }, key);
+        self.insert_entry(Entry { wake_up, submitted_at: now, call_deadline, serial_number: key.1 }, key);
     }
 
     /// The device's interval continues: a device that is woken normally connects.
@@ -117,7 +120,8 @@ impl Queue {
         for mut entry in batch {
             if let Some((later, _)) = self.remove_entry(entry.wake_up.device) {
                 self.statistics.collapsed_count += 1;
-                entry = Entry { wake_up: later.wake_up.merge(entry.wake_up), ..later };
+                let call_deadline = later.call_deadline.or(entry.call_deadline);
+                entry = Entry { wake_up: later.wake_up.merge(entry.wake_up), call_deadline, ..later };
             }
             let key = self.allocate_key(now);
             self.insert_entry(entry, key);
@@ -164,8 +168,11 @@ impl Queue {
                 && let Some((&(due_at, _), &device)) = self.schedules[priority as usize].first_key_value()
                 && due_at <= now
             {
-                let (entry, _) = self.remove_entry(device).expect("a scheduled device has an entry");
-                if now.saturating_duration_since(entry.submitted_at) >= self.config.max_age {
+                let (mut entry, _) = self.remove_entry(device).expect("a scheduled device has an entry");
+                entry.call_deadline.take_if(|deadline| *deadline <= now);
+                if (entry.wake_up.sequence == 0 && entry.call_deadline.is_none())
+                    || now.saturating_duration_since(entry.submitted_at) >= self.config.max_age
+                {
                     self.statistics.expired_count += 1;
                 } else {
                     self.record_send(device, priority, now);
@@ -182,6 +189,7 @@ impl Queue {
     fn cancel_earlier_retries(&mut self, wake_up: &WakeUp) {
         let is_absorbed = |earlier: &WakeUp| {
             earlier.priority <= wake_up.priority
+                && (earlier.sequence == 0) == (wake_up.sequence == 0)
                 && (earlier.epoch != wake_up.epoch || earlier.sequence <= wake_up.sequence)
         };
         let keys = (wake_up.device, 0)..=(wake_up.device, u64::MAX);

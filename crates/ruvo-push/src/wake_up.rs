@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use ruvo_protocol::DeviceAddress;
 
-/// A request to wake one device, because an envelope reached its mailbox.
+/// A request to wake one device, because an envelope reached its mailbox or another device calls it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WakeUp {
     /// The mailbox. It is not sent to the gateway.
@@ -18,7 +18,7 @@ pub struct WakeUp {
     pub collapse_id: Option<NonZeroU64>,
     /// The epoch of the mailbox. A new one can reuse sequences. It is not sent to the gateway.
     pub epoch: u64,
-    /// The envelope's sequence in the mailbox.
+    /// The envelope's sequence in the mailbox, or 0 for a call offer.
     pub sequence: u64,
 }
 

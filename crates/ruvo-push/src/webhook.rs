@@ -46,6 +46,8 @@ struct RequestItem<'a> {
     priority: Priority,
     collapse_id: Option<String>,
     sequence: u64,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_call: bool,
 }
 
 #[derive(Deserialize)]
@@ -111,11 +113,12 @@ impl Webhook {
 }
 
 fn encode_batch(batch: &[Entry]) -> Vec<u8> {
-    let items = batch.iter().map(|Entry { wake_up, .. }| RequestItem {
+    let items = batch.iter().map(|Entry { wake_up, call_deadline, .. }| RequestItem {
         token: wake_up.token.as_str(),
         priority: wake_up.priority,
         collapse_id: wake_up.collapse_id.map(|id| format!("{id:016x}")),
         sequence: wake_up.sequence,
+        is_call: call_deadline.is_some(),
     });
     serde_json::to_vec(&RequestBody { wake_ups: items.collect() }).expect("the body has only strings and integers")
 }

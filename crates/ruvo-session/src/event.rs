@@ -79,6 +79,8 @@ pub enum Event {
     },
     /// The relay's record of one of the account's groups has changed.
     GroupHeadChanged(Box<wire::GroupHeadChanged>),
+    /// Another device has sent a signal.
+    Signal(Box<wire::Signal>),
 }
 
 /// Why a connection ended.

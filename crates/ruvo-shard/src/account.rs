@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 use crate::envelope_log::EnvelopeLog;
 use crate::format::{AccountRecord, AccountState, DeviceRecord, MailboxRecord, SendState};
 use crate::mailbox::{LoggedOperation, Mailbox, Tail};
+use crate::mutes::Mutes;
 use crate::recipients::RecipientView;
 
 /// The capacity that a device's list of pending sends keeps when it becomes empty.
@@ -26,6 +27,7 @@ pub struct Account {
     pub(crate) devices: SmallVec<[Device; 3]>,
     /// Ascending.
     pub(crate) blocked_account_ids: Vec<AccountId>,
+    pub(crate) mutes: Mutes,
     pub(crate) state_change_id: u64,
     pub(crate) backlog_bytes: u64,
     pub(crate) group_sequence: u64,
@@ -97,7 +99,13 @@ impl Account {
         self.blocked_account_ids.len()
     }
 
-    pub(crate) fn blocks(&self, sender_account_id: &[u8]) -> bool {
+    /// Whether it mutes the group `group_id` or, if that is empty, the direct conversation with `sender_account_id`.
+    pub fn mutes(&self, sender_account_id: &[u8], group_id: &[u8]) -> bool {
+        self.mutes.contains(sender_account_id, group_id)
+    }
+
+    /// Whether it blocks `sender_account_id`.
+    pub fn blocks(&self, sender_account_id: &[u8]) -> bool {
         self.blocked_account_ids.binary_search_by(|account_id| account_id.0[..].cmp(sender_account_id)).is_ok()
     }
 
@@ -143,8 +151,9 @@ impl Account {
         let devices: Option<_> = record.devices.into_iter().map(parse_device).collect();
         let blocked_account_ids: Option<_> =
             record.blocked_account_ids.iter().map(|id| id[..].try_into().ok()).collect();
-        let (devices, blocked_account_ids) = devices
+        let ((devices, blocked_account_ids), mutes) = devices
             .zip(blocked_account_ids)
+            .zip(Mutes::default().merge(&record.mutes).ok())
             .ok_or_else(|| StorageError::corrupt(format!("account {account_id} is malformed")))?;
         Ok(Self {
             device_list_version: record.device_list_version,
@@ -153,6 +162,7 @@ impl Account {
             group_sequence: record.group_sequence,
             devices,
             blocked_account_ids,
+            mutes,
             is_suspended: record.is_suspended,
             state_change_id: record.state_change_id,
         })
@@ -189,6 +199,7 @@ impl Account {
             group_sequence: self.group_sequence,
             devices,
             blocked_account_ids: self.blocked_account_ids.iter().map(|account_id| account_id.to_bytes()).collect(),
+            mutes: self.mutes.to_wire(),
             is_suspended: self.is_suspended,
             state_change_id: self.state_change_id,
         }

@@ -1,9 +1,9 @@
-//! Requests about what an account receives: push tokens and blocked accounts.
+//! Requests about what an account receives: push tokens, mutes and blocked accounts.
 
 use std::sync::Arc;
 
 use ruvo_protocol::limits::MAX_BLOCKED_ACCOUNT_COUNT;
-use ruvo_protocol::wire::{BlockedAccounts, Error, ErrorCode, SetBlocked, response};
+use ruvo_protocol::wire::{BlockedAccounts, Error, ErrorCode, SetBlocked, SetMutes, response};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use crate::account::Account;
@@ -32,6 +32,12 @@ impl Shard {
         if let Some(device) = account.and_then(|account| account.find_device_mut(address.device_index)) {
             device.push_token.take_if(|current_token| **current_token == token);
         }
+        Ok(())
+    }
+
+    pub(crate) fn set_mutes(&mut self, origin: DeviceAddress, incarnation: u64, set: &SetMutes) -> RequestResult<()> {
+        let account = self.authorize_change(origin, incarnation)?;
+        account.mutes = account.mutes.merge(&set.mutes)?;
         Ok(())
     }
 

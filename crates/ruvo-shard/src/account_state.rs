@@ -66,7 +66,7 @@ impl Shard {
     /// still forwarded.
     pub(crate) fn delete_account(&mut self, account_id: AccountId) -> Result<(), StorageError> {
         let account = self.accounts.modify(account_id)?.expect("the caller has found the account");
-        account.blocked_account_ids = Vec::new();
+        (account.blocked_account_ids, account.mutes) = Default::default();
         let devices = std::mem::take(&mut account.devices);
         if account.group_sequence > 0 {
             self.delete_group_heads(account_id);

@@ -198,6 +198,7 @@ impl Shard {
             }
             Kind::SetPushToken(set) => self.set_push_token(device?, origin.incarnation, set.token)?,
             Kind::RemovePushToken(remove) => self.remove_push_token(device?, &remove.token)?,
+            Kind::SetMutes(set) => self.set_mutes(device?, origin.incarnation, &set)?,
             Kind::SetBlocked(set) => {
                 let node_time_ms = Some(request.node_time_ms).filter(|&time_ms| has_block_times && time_ms > 0);
                 return self.set_blocked(device?, origin.incarnation, &set, has_account_log, node_time_ms);

@@ -33,6 +33,7 @@ mod login_reads;
 mod mailbox;
 mod mailbox_reader;
 mod mailbox_senders;
+mod mutes;
 mod objects;
 mod outbox;
 mod page;

@@ -230,9 +230,10 @@ impl Shard {
                     TraceStep::Blocked { account_id }
                 }
                 Some(account) => {
-                    let is_suspended = account.is_suspended;
+                    let group_id = operation.group_authorization.split_last().map_or(&[][..], |(_, id)| id);
+                    let may_wake = !account.is_suspended && !account.mutes(operation.sender_account_id, group_id);
                     let report = |device: &Device| {
-                        report_envelope(&mut self.events, self.epoch, trace_id, &recipient, device, is_suspended)
+                        report_envelope(&mut self.events, self.epoch, trace_id, &recipient, device, may_wake)
                     };
                     if account.append_operation(&mut self.envelope_log, logged, &recipient, sender_index, report) {
                         self.events.push(ShardEvent::MailboxesExtended { account_id, is_bulk });
@@ -266,8 +267,8 @@ impl Shard {
     }
 }
 
-/// Adds the events for the envelope that was just appended to the mailbox of `device`. The device of an account that
-/// `is_suspended` cannot fetch it, and is not woken.
+/// Adds the events for the envelope that was just appended to the mailbox of `device`. `may_wake` is false
+/// if its account is suspended or mutes the conversation.
 #[inline]
 fn report_envelope(
     events: &mut Vec<ShardEvent>,
@@ -275,7 +276,7 @@ fn report_envelope(
     trace_id: u64,
     recipient: &RecipientView<'_>,
     device: &Device,
-    is_suspended: bool,
+    may_wake: bool,
 ) {
     let address = DeviceAddress { account_id: recipient.account_id, device_index: device.index };
     let sequence = device.mailbox.last_sequence();
@@ -283,7 +284,7 @@ fn report_envelope(
         events.push(ShardEvent::Traced { trace_id, step: TraceStep::Appended { device: address, sequence } });
     }
     if recipient.push_priority != PushPriority::None
-        && !is_suspended
+        && may_wake
         && let Some(token) = device.push_token.clone()
     {
         let (priority, collapse_id) = (recipient.push_priority, recipient.push_collapse_id);

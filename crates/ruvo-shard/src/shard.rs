@@ -123,7 +123,7 @@ pub struct WakeUp {
     pub device: DeviceAddress,
     /// The shard's epoch.
     pub epoch: u64,
-    /// The envelope's sequence.
+    /// The envelope's sequence, or 0 for a call offer.
     pub sequence: u64,
     /// The device's push token.
     pub token: Arc<String>,

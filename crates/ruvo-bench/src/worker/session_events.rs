@@ -67,7 +67,7 @@ impl Worker<'_> {
                     device.shard_index
                 )
             }
-            Event::DeviceListChanged { .. } | Event::GroupHeadChanged(_) => {}
+            Event::DeviceListChanged { .. } | Event::GroupHeadChanged(_) | Event::Signal(_) => {}
         }
         Ok(())
     }

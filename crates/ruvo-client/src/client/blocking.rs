@@ -5,7 +5,7 @@ use std::path::Path;
 use super::runtime::block_on;
 use super::{BackupStatus, Client, Deadline, PendingAccount, PendingRecovery, SyncReport};
 use crate::{
-    AccountId, ClientConfig, ConversationId, DeviceId, FileOptions, HoldReason, Identity, LinkCode, Receipt,
+    AccountId, ClientConfig, Content, ConversationId, DeviceId, FileOptions, HoldReason, Identity, LinkCode, Receipt,
     RecoveryKey, Result, SafetyNumber, StoreOptions, SyncProgress,
 };
 
@@ -70,6 +70,13 @@ define_blocking_calls! {
     download_stream = download_stream_async(
         &self; conversation_id: ConversationId, message: Identity, timeout: impl Into<Deadline>,
         write: impl FnMut(bytes::Bytes) -> Result<()>
+    ) -> Result<()>;
+
+    send_signal = send_signal_async(
+        &self; conversation_id: ConversationId, content: Content, timeout: impl Into<Deadline>
+    ) -> Result<()>;
+    send_call_offer = send_call_offer_async(
+        &self; conversation_id: ConversationId, content: Content, timeout: impl Into<Deadline>
     ) -> Result<()>;
 
     approve_link = approve_link_async(&self; code: &LinkCode, timeout: impl Into<Deadline>) -> Result<()>;

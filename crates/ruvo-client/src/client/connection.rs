@@ -36,6 +36,8 @@ pub enum Call {
     Login,
     /// The device has repeated the blocks that the relay has lost.
     CurrentBlocks,
+    /// The device knows the members of its groups.
+    CurrentGroups,
     Acknowledgement(Receipt),
     UploadIdle,
     /// The same, and every send is complete.
@@ -379,7 +381,8 @@ impl Worker {
     }
 
     /// Returns when the next step is due without an input.
-    fn step_device(&mut self, input: StepInput) -> Result<Option<Instant>> {
+    fn step_device(&mut self, mut input: StepInput) -> Result<Option<Instant>> {
+        self.report_signals(&mut input.session_events)?;
         input.session_events.iter().for_each(|event| self.observe_event(event));
         self.record_refusals();
         self.awaited_sequence = None;
@@ -416,13 +419,42 @@ impl Worker {
         let replies =
             if result.is_ok() { self.take_completed_calls(&device, has_due_attachment_task) } else { Vec::new() };
         shared.is_connected.store(result.is_ok() && self.session.is_established(), Ordering::Relaxed);
-        let events = shared.queue_events(device.take_events());
+        let mut events = device.take_events();
+        let result = result.and_then(|timeout_at| {
+            events.extend(self.open_signals(&mut device, Vec::new(), true)?);
+            Ok(timeout_at)
+        });
+        let events = shared.queue_events(events);
         parking_lot::MappedMutexGuard::unlock_fair(device);
         shared.call_listener(events);
         for (reply, result) in replies {
             let _ = reply.send(result.map(|()| None));
         }
         result
+    }
+
+    /// Removes the signals from `session_events`, and reports them ahead of the step.
+    fn report_signals(&self, session_events: &mut Vec<SessionEvent>) -> Result<()> {
+        let mut signals = Vec::new();
+        session_events.retain_mut(|event| {
+            let SessionEvent::Signal(signal) = event else { return true };
+            signals.push(std::mem::take(&mut **signal));
+            false
+        });
+        if !signals.is_empty()
+            && let Some(mut device) = self.shared.lock_session_device(self.session_number)
+        {
+            let events = self.shared.queue_events(self.open_signals(&mut device, signals, false)?);
+            drop(device);
+            self.shared.call_listener(events);
+        }
+        Ok(())
+    }
+
+    fn open_signals(&self, device: &mut Device, signals: Vec<wire::Signal>, is_after_step: bool) -> Result<Vec<Event>> {
+        let now = Instant::now();
+        let relay_time_ms = self.session.estimate_relay_time_ms(now).unwrap_or(device.relay_time_ms());
+        device.open_signals(signals, is_after_step, relay_time_ms, now)
     }
 
     fn end_session(&mut self) -> Result<()> {
@@ -501,6 +533,7 @@ impl Worker {
                 }
                 Call::Login => Ok(self.session.is_established()),
                 Call::CurrentBlocks => Ok(self.session.is_established() && device.has_current_blocks()),
+                Call::CurrentGroups => Ok(self.session.is_established() && device.has_current_groups(Instant::now())),
                 Call::Acknowledgement(receipt) => device.is_acknowledged(receipt),
                 Call::UploadIdle => device.is_flushed(&self.session),
                 Call::UploadComplete => device.is_upload_complete(&self.session),
@@ -526,6 +559,7 @@ fn start_call(session: &mut Session, call: &Call) -> u64 {
         Call::Sync | Call::SyncWithFiles | Call::Cutoffs => session.check_mailbox(),
         Call::Login
         | Call::CurrentBlocks
+        | Call::CurrentGroups
         | Call::Acknowledgement(_)
         | Call::UploadIdle
         | Call::UploadComplete

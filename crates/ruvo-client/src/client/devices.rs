@@ -247,7 +247,7 @@ impl Client {
     }
 
     /// Fetches the relay's list from the last stored entry on, or whole if it lacks that entry.
-    async fn fetch_new_entries(&self, account_id: AccountId, deadline: &Deadline) -> Result<ListFetch> {
+    pub(super) async fn fetch_new_entries(&self, account_id: AccountId, deadline: &Deadline) -> Result<ListFetch> {
         let stored_list = self.shared.lock_device()?.load_device_list(account_id)?;
         let mut fetch = ListFetch::new(account_id, stored_list.version().saturating_sub(1));
         loop {
@@ -442,8 +442,8 @@ impl<A: ListAccess> ListEditor<A> {
 
 /// Collects the pages of a device list.
 pub(super) struct ListFetch {
-    account_id: AccountId,
-    known_version: u32,
+    pub account_id: AccountId,
+    pub known_version: u32,
     /// The unverified entries after `known_version`.
     pub entries: Vec<DeviceListEntry>,
 }

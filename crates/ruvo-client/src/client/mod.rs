@@ -17,6 +17,7 @@ mod peek;
 mod progress;
 mod retirement;
 pub mod runtime;
+mod signals;
 mod single_request;
 mod subscription;
 mod uploader;

@@ -116,6 +116,7 @@ impl Drop for Subscriber {
 fn compute_weight(event: &Event) -> usize {
     match event {
         Event::MessagesChanged { messages, .. } => 1 + messages.len(),
+        Event::Signal(signal) => 1 + signal.content.body.len() / size_of::<crate::Identity>(),
         _ => 1,
     }
 }

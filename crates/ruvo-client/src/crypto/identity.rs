@@ -94,15 +94,19 @@ impl Identity {
         ruvo_session::Identity { account_id: address.account_id, device_index: address.device_index.0, signer }
     }
 
-    /// Returns the private identity key, which vodozemac reveals only in its serialized state.
     pub fn derive_reader_key(&self) -> ReaderKey {
+        ReaderKey::new(&Zeroizing::new(*self.extract_identity_secret().to_bytes()))
+    }
+
+    /// Returns the private identity key, which vodozemac reveals only in its serialized state.
+    pub fn extract_identity_secret(&self) -> Curve25519SecretKey {
         #[derive(Deserialize)]
         struct Pickle {
             diffie_hellman_key: Curve25519SecretKey,
         }
         let pickle: Pickle =
             decode_json(STATE_NAME, &encode_json(&self.account.pickle())).expect("a pickle has that key");
-        ReaderKey::new(&Zeroizing::new(*pickle.diffie_hellman_key.to_bytes()))
+        pickle.diffie_hellman_key
     }
 
     pub fn sign_fallback_key(&self) -> Prekey {

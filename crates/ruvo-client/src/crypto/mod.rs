@@ -8,3 +8,4 @@ pub mod inbound_megolm;
 pub mod olm;
 pub mod outbound_megolm;
 pub mod sealing;
+pub mod signal;

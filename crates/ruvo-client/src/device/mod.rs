@@ -40,6 +40,7 @@ mod recovery_record;
 mod registration;
 mod requests;
 mod retired_keys;
+mod signals;
 mod step;
 mod sync;
 #[cfg(test)]
@@ -73,6 +74,7 @@ pub use recovery_record::extend_record;
 use ruvo_history::LocalDevice;
 use ruvo_protocol::wire::DeviceListEntry;
 use ruvo_protocol::{AccountId, ClientConfig, DeviceList, Now};
+pub use signals::{MAX_SIGNAL_CONTENT_BYTES, Signal, check_signal_content};
 pub use step::{Counters, StepInput};
 use sync::HistorySync;
 pub use sync::open_enrollment_gap;
@@ -94,6 +96,7 @@ pub struct Device {
     has_erasures: bool,
     registration: registration::Registration,
     attachments: attachments::AttachmentState,
+    signals: signals::SignalState,
     /// Whether a new group gets no log, although the relay has logs. Only tests of such groups set it.
     creates_unlogged_groups: bool,
 
@@ -144,6 +147,7 @@ impl Device {
             transaction: None,
             registration: registration::Registration::default(),
             attachments: Default::default(),
+            signals: Default::default(),
             creates_unlogged_groups: false,
             inbox: Inbox::default(),
             outbox: Outbox::default(),

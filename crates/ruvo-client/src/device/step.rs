@@ -303,6 +303,8 @@ impl Device {
             SessionEvent::GroupHeadChanged(change) => {
                 self.group_logs.handle_head_change(&mut self.context, *change, now)?
             }
+            // The caller gives it to `open_signals`.
+            SessionEvent::Signal(_) => {}
             SessionEvent::DeviceListChanged { version } => {
                 self.sync.invalidate_blocked_accounts();
                 self.handle_own_list_version(version)?;

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use rand::RngExt;
 use ruvo_protocol::wire::client_message::Kind;
-use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, server_message};
+use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, Signal, server_message};
 use ruvo_protocol::{DeviceAddress, NodeId, PROTOCOL_VERSION, ShardId, copy_message};
 use ruvo_shard::format::{Fence, Origin};
 use ruvo_shard::{Device, RecordPins};
@@ -26,6 +26,9 @@ use crate::timing::LOGIN_TIMEOUT;
 
 /// The messages that wait for one connection's next frame. A device that provokes more is disconnected.
 const MAX_QUEUED_MESSAGE_COUNT: usize = 1_024;
+/// The signals for one frame, or for all frames while the socket is full. Further ones are dropped. They are fewer messages
+/// than half of [`MAX_QUEUED_MESSAGE_COUNT`].
+const MAX_UNREAD_SIGNAL_BYTES: u32 = 128 << 10;
 /// A round writes to this many recipients of large groups, or to as many as other connections if that is more.
 const MIN_BULK_WRITES_PER_ROUND: usize = 32;
 /// The connections that are prefetched together before their frames are built.
@@ -48,6 +51,7 @@ pub struct Connection {
     is_bulk_scheduled: bool,
     /// The socket's buffer is full, so nothing is delivered.
     pub is_blocked: bool,
+    unread_signal_bytes: u32,
     pub pending_request_count: usize,
     pub last_frame_at: Instant,
 }
@@ -199,6 +203,15 @@ impl Connections {
         }
     }
 
+    pub fn queue_signal(&mut self, connection_id: ConnectionId, signal: Signal) {
+        if let Some(connection) = self.schedule_write(connection_id)
+            && connection.unread_signal_bytes < MAX_UNREAD_SIGNAL_BYTES
+        {
+            connection.unread_signal_bytes += super::signals::count_signal_bytes(&signal) as u32;
+            connection.messages.push(server_message::Kind::Signal(signal));
+        }
+    }
+
     /// Returns the matching connections in a deterministic order.
     pub fn find_all(&self, is_selected: impl Fn(&Connection) -> bool) -> Vec<ConnectionId> {
         let mut ids: Vec<_> =
@@ -235,6 +248,7 @@ impl DevicesView<'_> {
             is_scheduled: false,
             is_bulk_scheduled: false,
             is_blocked: false,
+            unread_signal_bytes: 0,
             pending_request_count: 0,
             last_frame_at: self.context.now.instant,
         };
@@ -305,6 +319,7 @@ impl DevicesView<'_> {
             self.context.output.write_device_message(connection_id, message);
         }
         if !connection.is_blocked {
+            connection.unread_signal_bytes = 0;
             self.write_send_ack(connection_id)?;
             self.write_deliveries(connection_id)?;
         }

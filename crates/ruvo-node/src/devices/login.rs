@@ -368,6 +368,7 @@ impl DevicesView<'_> {
         self.context.counters.login_count += 1;
         if is_primary {
             self.register_device(shard_id, device, connection_id);
+            self.deliver_retained_signals(shard_id, device, connection_id)?;
             if let Some(subscribe) = subscribe {
                 self.subscribe_at_login(connection_id, subscribe)?;
             }

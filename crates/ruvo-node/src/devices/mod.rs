@@ -24,6 +24,7 @@ mod send_queue;
 mod sends;
 mod shedding;
 mod shutdown;
+mod signals;
 mod standby_offers;
 mod standbys;
 mod timeouts;
@@ -51,6 +52,7 @@ use self::requests::Requests;
 use self::send_queue::SendQueue;
 use self::shedding::Shedding;
 use self::shutdown::Drain;
+use self::signals::RetainedSignals;
 use self::standbys::Standbys;
 use self::traces::Traces;
 pub use self::traces::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
@@ -88,6 +90,7 @@ pub struct Devices {
     next_idle_sweep_at: Instant,
     rate_limiter: RateLimiter,
     deferred_wake_ups: DeferredWakeUps,
+    retained_signals: RetainedSignals,
     traces: Traces,
     is_shutting_down: bool,
     drain: Option<Drain>,
@@ -127,6 +130,7 @@ impl Devices {
             next_idle_sweep_at: now + IDLE_SWEEP_INTERVAL,
             rate_limiter: RateLimiter::new(context.options.rate_limits, now),
             deferred_wake_ups: DeferredWakeUps::new(),
+            retained_signals: RetainedSignals::default(),
             traces: Traces::new(),
             is_shutting_down: false,
             drain: None,

@@ -24,6 +24,7 @@ use super::connection::MessageError;
 use super::group_requests::{compute_append_usage, compute_change_usage};
 use super::object_requests::{ObjectStep, count_urls};
 use super::rate_limits::Usage;
+use super::signals::compute_signal_usage;
 use super::unresponsive_shards::UnresponsiveShards;
 use crate::effect::ConnectionId;
 use crate::peer_wire::peer_message;
@@ -145,7 +146,8 @@ impl DevicesView<'_> {
             return Err(Error::new(ErrorCode::PermissionDenied, message).into());
         }
         let is_key_replaced = session.as_ref().is_some_and(|session| session.is_key_replaced);
-        let (account_id, origin) = session.map(|session| (session.device.account_id, session.build_origin())).unzip();
+        let (sender, origin) = session.map(|session| (session.device, session.build_origin())).unzip();
+        let account_id = sender.map(|sender| sender.account_id);
         if origin.is_none() && !matches!(request.kind, Some(request::Kind::GetLinkRecord(_))) {
             return Err(Error::new(ErrorCode::Unauthenticated, "the request needs a login").into());
         }
@@ -156,6 +158,13 @@ impl DevicesView<'_> {
         if is_key_replaced {
             // It must not use up the account's rate limits.
             self.answer_requester(connection_id, requester, Some(response::Kind::Error(build_replaced_key_error())));
+            return Ok(());
+        }
+        if let (Some(request::Kind::SendSignal(signal)), Some(sender)) = (&request.kind, sender) {
+            let result =
+                self.state.rate_limiter.charge_account(sender.account_id, compute_signal_usage(signal), self.context);
+            let error = result.and_then(|()| self.forward_signal(sender, signal.clone())).err();
+            self.answer_requester(connection_id, requester, error.map(response::Kind::Error));
             return Ok(());
         }
         let reads_mailbox = is_peek || matches!(request.kind, Some(request::Kind::ListMailboxSenders(_)));
@@ -363,6 +372,7 @@ impl DevicesView<'_> {
                 Some(Kind::Batch(_)) => Some(BATCH_FEATURE_VERSION),
                 Some(Kind::ClaimPrekeys(_)) => Some(BATCH_FEATURE_VERSION).filter(|&it| request.feature_version >= it),
                 Some(Kind::Object(_)) => Some(OBJECT_FEATURE_VERSION),
+                Some(Kind::SetMutes(_)) => Some(ruvo_protocol::SIGNAL_FEATURE_VERSION),
                 _ => None,
             };
             if let Some(version) = required_version {
@@ -445,6 +455,12 @@ impl DevicesView<'_> {
                 AccountId::try_from(&set.account_id[..])?;
                 Kind::SetBlocked(set)
             }
+            request::Kind::SetMutes(set) => {
+                self.require_signal_feature()?;
+                check_limit("mute count", set.mutes.len(), ruvo_protocol::limits::MAX_MUTE_COUNT)?;
+                Kind::SetMutes(set)
+            }
+            request::Kind::SendSignal(_) => unreachable!("handle_request answers it"),
             request::Kind::ListBlockedAccounts(list) => Kind::ListBlockedAccounts(list),
             request::Kind::ListMailboxSenders(_) | request::Kind::ListIncarnations(_)
                 if self.context.cluster_map.feature_version < ACCOUNT_LOG_FEATURE_VERSION =>

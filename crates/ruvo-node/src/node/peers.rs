@@ -96,6 +96,10 @@ impl Node {
             Kind::ForwardAck(ack) => self.handle_forward_ack(ack),
             Kind::Query(request) => self.shards().handle_query(source, request),
             Kind::Response(response) => self.devices().handle_shard_response(response),
+            Kind::Signal(signal) => {
+                let result = self.devices().deliver_signal(signal);
+                self.record_failure(result);
+            }
             Kind::PositionCheck(check) => self.shards().handle_position_check(source, check),
             Kind::TrimRequest(request) => self.shards().handle_trim_request(source, request),
             Kind::TrimPage(page) => {

@@ -329,6 +329,7 @@ impl Node {
         self.context.send_due_clock_readings();
         self.devices().close_expired_connections();
         self.devices.sweep_rate_limits(self.context.now.instant);
+        self.devices.expire_call_offers(self.context.now.instant);
         let result = self.devices().wake_unresponsive_devices();
         self.record_failure(result);
         self.devices().advance_shutdown();

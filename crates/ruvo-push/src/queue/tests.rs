@@ -135,3 +135,16 @@ fn random_calls_keep_memory_bounded_and_account_for_every_wake_up() {
     assert!(!outcomes.contains(&0), "{outcomes:?}");
     assert_eq!(outcomes.iter().sum::<u64>() + queue.statistics.waiting_count, queue.statistics.submitted_count);
 }
+
+#[test]
+fn call_offer_marks_its_wake_up_until_it_expires() {
+    let start = Instant::now();
+    for (delay_s, expected) in [(29, &[(7, true), (0, true)][..]), (30, &[(7, false)])] {
+        let mut queue = Queue::new(PushConfig::default());
+        for (device_index, sequence) in [(1, 0), (1, 7), (2, 0)] {
+            queue.submit(build_wake_up(device_index, High, sequence), start);
+        }
+        let batch = queue.take_batch(start + Duration::from_secs(delay_s));
+        assert_eq!(Vec::from_iter(batch.iter().map(|it| (it.wake_up.sequence, it.call_deadline.is_some()))), expected);
+    }
+}

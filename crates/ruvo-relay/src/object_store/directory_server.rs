@@ -127,8 +127,10 @@ impl DirectoryServer {
     async fn serve_connection(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let service = service_fn(|request| async {
-            let (status, ChunkResponse { body, etag }) =
-                self.handle_request(request).await.map_or_else(|it| (it, Default::default()), |it| (StatusCode::OK, it));
+            let (status, ChunkResponse { body, etag }) = self
+                .handle_request(request)
+                .await
+                .map_or_else(|it| (it, Default::default()), |it| (StatusCode::OK, it));
             let headers = RESPONSE_HEADERS.into_iter().chain(etag.as_deref().map(|etag| ("etag", etag)));
             let response = headers.fold(Response::builder(), |it, (name, value)| it.header(name, value));
             Ok::<_, Infallible>(

@@ -418,6 +418,7 @@ impl Session {
             }
             Kind::DeviceListChanged(change) => Some(Event::DeviceListChanged { version: change.version }),
             Kind::GroupHeadChanged(change) => Some(Event::GroupHeadChanged(Box::new(change))),
+            Kind::Signal(signal) => Some(Event::Signal(Box::new(signal))),
             Kind::Pong(pong) => {
                 self.relay_time = Some((pong.relay_time_ms, now));
                 None

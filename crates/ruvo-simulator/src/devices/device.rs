@@ -228,6 +228,7 @@ impl Device {
                 process.recipient_lists.is_enabled = welcome.stores_recipient_lists;
                 self.handle_welcome(&welcome, context)?
             }
+            Event::Signal(_) => return Err("the relay delivered a signal that no device has sent".to_owned()),
             Event::GroupHeadChanged(change) => {
                 let account_id = ledger.get_account_id(self.mailbox.account_index);
                 process.group_sequence = ledger.check_head_change(account_id, &change, process.group_sequence)?;

@@ -235,6 +235,7 @@ impl Device {
             Event::Stopped(_) | Event::Disconnected(DisconnectReason::Violation(_)) => panic!("{event:?}"),
             Event::Disconnected(reason) => println!("device {} was disconnected: {reason:?}", self.account_id()),
             Event::GroupHeadChanged(change) => self.group_changes.push(*change),
+            Event::Signal(signal) => panic!("unexpected {signal:?}"),
             Event::DeviceListChanged { .. } => {}
         }
     }

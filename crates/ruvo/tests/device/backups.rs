@@ -249,7 +249,9 @@ fn writer_replaces_its_own_segments_after_the_store_has_lost_or_changed_them() {
 fn increment_downloads_a_segment_only_if_its_etag_is_new_or_missing() {
     let (store, cluster) = MockObjectStore::start_with_cluster();
     let owner = Owner::create(&cluster);
-    for (etag_seed, is_download_expected) in [(Some(1), false), (Some(1), false), (Some(2), true), (Some(2), false), (None, true)] {
+    for (etag_seed, is_download_expected) in
+        [(Some(1), false), (Some(1), false), (Some(2), true), (Some(2), false), (None, true)]
+    {
         store.lock_state().etag_seed = etag_seed;
         owner.phone.send(owner.notes_id, "note");
         back_up(&cluster, &owner.phone);

@@ -59,6 +59,7 @@ mod restored_outbox;
 mod restores;
 mod retired_keys;
 mod sdk_device;
+mod signals;
 mod slow_links;
 mod sync;
 mod traces;

@@ -105,7 +105,10 @@ fn serve_connection(mut socket: &TcpStream, (state, change): &(Mutex<State>, Con
             (_, "DELETE") => (200, state.chunks.remove(path).map(|_| Vec::new()).unwrap_or_default()),
             _ => state.chunks.get(path).map_or((404, Vec::new()), |chunk| (200, chunk.clone())),
         };
-        let etag = state.etag_seed.zip(state.chunks.get(path)).map(|it| BuildHasherDefault::<DefaultHasher>::default().hash_one(it));
+        let etag = state
+            .etag_seed
+            .zip(state.chunks.get(path))
+            .map(|it| BuildHasherDefault::<DefaultHasher>::default().hash_one(it));
         let etag_line = etag.map(|etag| format!("etag: \"{etag}\"\r\n")).unwrap_or_default();
         let head = format!("HTTP/1.1 {status} -\r\n{etag_line}content-length: {}\r\n\r\n", body.len());
         if status == 200 {

@@ -18,7 +18,7 @@ use crate::sdk_device::{
     start_unfinalized_cluster,
 };
 
-fn start_cluster(gateway: &Gateway) -> TestCluster {
+pub fn start_cluster(gateway: &Gateway) -> TestCluster {
     let push = PushConfig {
         high_priority_interval: Duration::ZERO,
         normal_priority_interval: Duration::ZERO,
@@ -28,7 +28,7 @@ fn start_cluster(gateway: &Gateway) -> TestCluster {
 }
 
 /// Returns the next `count` wake-ups, ordered by token.
-fn receive_wake_ups(gateway: &Gateway, count: usize) -> Vec<Value> {
+pub fn receive_wake_ups(gateway: &Gateway, count: usize) -> Vec<Value> {
     let mut wake_ups = Vec::new();
     while wake_ups.len() < count {
         let request = gateway.receive_request();
@@ -43,13 +43,13 @@ fn list_priorities(wake_ups: &[Value]) -> Value {
     wake_ups.iter().map(|wake_up| json!([wake_up["token"], wake_up["priority"]])).collect()
 }
 
-fn count_submitted_wake_ups(cluster: &TestCluster) -> u64 {
+pub fn count_submitted_wake_ups(cluster: &TestCluster) -> u64 {
     let statuses = cluster.administrator().list_statuses().into_iter();
     statuses.map(|(_, status)| status.unwrap().push.unwrap().submitted_count).sum()
 }
 
 /// Returns when the relay has noticed that `devices` are disconnected.
-fn disconnect_devices(cluster: &TestCluster, devices: &[&SdkDevice]) {
+pub fn disconnect_devices(cluster: &TestCluster, devices: &[&SdkDevice]) {
     devices.iter().for_each(|device| device.disconnect());
     let statuses = || cluster.administrator().list_statuses().into_iter();
     wait_until("no connections", || statuses().all(|(_, status)| status.unwrap().node.connection_count == 0));

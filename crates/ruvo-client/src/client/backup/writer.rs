@@ -52,7 +52,11 @@ impl BackupWriter<'_> {
             let Some(next_revision) = self.put_revision(revision).await? else { return Ok(None) };
             revision = next_revision;
         }
-        if revision.has_current_readers && !has_new_etags { Ok(Some(revision)) } else { self.put_revision(revision).await }
+        if revision.has_current_readers && !has_new_etags {
+            Ok(Some(revision))
+        } else {
+            self.put_revision(revision).await
+        }
     }
 
     /// Extends `damaged_numbers` by the segments that the store has lost or changed. Returns whether it has updated the
