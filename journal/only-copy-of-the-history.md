@@ -27,10 +27,23 @@ Both checks run inside the device list's compare-and-set loop. Two copies that r
 
 The device simulator records the texts that only the revoked device had, and checks at the end that another device got them.
 
+## A copy in a mailbox, and a pruned copy
+
+Two losses remained. The answer, or a later note, could expire in the other device's mailbox. And a device that had pruned counted as a copy.
+
+| Option | Result |
+|---|---|
+| The other device confirms each self-revocation | Rejected on paper. It is the only option that also sees an offline pruning, but every self-revocation would fail once |
+| The other mailbox must have no unread envelope of the account | Rejected on paper. The revocation's own sync answers requests, and uploads messages of which correspondents have a copy |
+| It must have no unread envelope whose body has `is_own_history` | Chosen. `PeekEnvelope` returns the account's own envelopes in pages, and the call polls for 4 s |
+
+A pruning sends the own devices the timestamp of the last pruned message of each conversation, and so does each answer to one of them. A device that
+has pruned needs force to revoke one that has not, even if a third one has the messages: it cannot know who has supplied that one.
+
 ## What remains
 
-- The answer may still be in the other device's mailbox. If that device then stays offline beyond the retention, the history is lost, with a gap.
-- A node before 0.3.0 cannot check a mailbox, and the device then assumes that nothing has expired.
+- A pruning is unknown until its device connects.
+- A message to another account counts as copied once it is acknowledged. It is lost, with a gap, if it then expires in every mailbox.
+- A node before 0.3.0 cannot check a mailbox, and the device then assumes that everything is stored.
 - A recovered device revokes earlier devices that never answered without force, or every recovery would need it. A recovery of an account with
   16 devices replaces one of them unchecked.
-- A device that has pruned its history, or skipped a blocked account's envelopes, counts as a copy.

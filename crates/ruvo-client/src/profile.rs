@@ -90,6 +90,15 @@ pub struct Progress {
     pub relay_time_ms: u64,
     /// The sync clock at the last comparison of digests with the account's other devices.
     pub audited_at: Option<u64>,
+    /// The indexes of the own devices whose hash of the history has differed, until they are sent this device's.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub digest_reply_indexes: BTreeSet<u32>,
+    /// Whether an own device may not know what this one has pruned.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub must_report_pruning: bool,
+    /// The own device that sent the last delivery receipt, and so sends the next one first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub receipt_sender_index: Option<u32>,
     /// The sync clock when a deletion of the account first waited for answers about the present gaps, or 0.
     #[serde(default)]
     pub group_search_started_at: u64,

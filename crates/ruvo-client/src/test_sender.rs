@@ -13,7 +13,7 @@ use crate::crypto::olm::{OlmChannel, start_session};
 use crate::device::tests::ScriptedDevice;
 use crate::store::Store;
 use crate::store::tests::create_store;
-use crate::wire::{Body, CipherSuite, MegolmCiphertext, MegolmKey, OperationBatch, body, device_message};
+use crate::wire::{Body, MegolmCiphertext, MegolmKey, OperationBatch, body, device_message};
 
 pub struct TestSender {
     pub history: TestDevice,
@@ -94,7 +94,7 @@ impl TestSender {
         Envelope {
             sender_account_id: self.history.account_id().to_bytes(),
             sender_device_index: 1,
-            body: Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind }.encode_to_vec().into(),
+            body: Body::new(kind).encode_to_vec().into(),
             header: std::mem::take(&mut self.key_header),
             ..Envelope::default()
         }

@@ -46,6 +46,11 @@ impl VersionVector {
         }
     }
 
+    /// Adds the dots of `other`.
+    pub fn merge(&mut self, other: &Self) {
+        other.iter().for_each(|(stream, counters)| self.insert(stream, counters.clone()));
+    }
+
     /// Adds `dot`, unless its counter is 0. In a cutoff, that names no operation.
     pub fn insert_dot(&mut self, dot: Dot) {
         if dot.counter > 0 {

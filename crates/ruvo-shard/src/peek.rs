@@ -1,5 +1,6 @@
 //! Reads one envelope for a notification, with the earlier headers that may hold its key, or the whole earlier envelopes.
 
+use ruvo_protocol::limits::ENVELOPE_OVERHEAD_BYTES;
 use ruvo_protocol::wire::{Envelope, Error, ErrorCode, PeekEnvelope, PeekedEnvelopes};
 use ruvo_protocol::{ClusterId, DeviceAddress, DeviceIndex};
 use ruvo_storage::StorageError;
@@ -8,7 +9,8 @@ use crate::envelope_log::EnvelopeView;
 use crate::{MailboxReader, Page, PageRead, ReadStatus, Shard, build_revoked_error};
 
 const LOOK_BACK_COUNT: u64 = 256;
-const MAX_HEADER_COUNT: usize = 16;
+/// The envelopes that one check of another mailbox examines.
+const MAX_CHECKED_COUNT: u64 = 4_096;
 const MAX_PRECEDING_BYTES: usize = 256 << 10;
 const PAGE_BYTES: usize = 256 << 10;
 
@@ -77,7 +79,7 @@ impl Shard {
             return Ok(PeekStatus::Completed(Err(build_revoked_error(peek.device))));
         };
         if let Some(device_index) = peek.checked_index {
-            return self.check_mailbox_loss(peek, DeviceAddress { device_index, ..peek.device }, page);
+            return self.check_mailbox(peek, DeviceAddress { device_index, ..peek.device }, page);
         }
         if peek.preceding_count > LOOK_BACK_COUNT {
             return Ok(build_limit_error(format!(
@@ -121,7 +123,7 @@ impl Shard {
                     return Ok(PeekStatus::Completed(Ok(PeekedEnvelopes {
                         envelopes,
                         has_preceding_envelopes,
-                        has_lost_envelopes: false,
+                        ..PeekedEnvelopes::default()
                     })));
                 }
                 (None, ReadStatus::PageRequired { .. }) if peek.reader.next_sequence() <= peek.sequence => {
@@ -138,9 +140,9 @@ impl Shard {
         Ok(PeekStatus::Completed(Err(Error::new(ErrorCode::NotFound, message))))
     }
 
-    /// Continues `peek`, which asks whether the mailbox of `address` has lost an unacknowledged envelope. Envelopes expire
-    /// in order, so the first one decides.
-    fn check_mailbox_loss(
+    /// Continues `peek`, which asks whether the mailbox of `address` has lost an unacknowledged envelope, and for a page of
+    /// the unacknowledged ones that its own account has sent.
+    fn check_mailbox(
         &mut self,
         peek: &mut Peek,
         address: DeviceAddress,
@@ -149,20 +151,34 @@ impl Shard {
         let (epoch, account) = (self.epoch, self.accounts.get(address.account_id)?);
         let device = account.and_then(|account| account.find_device(address.device_index));
         let device = device.filter(|device| [device.mailbox.created_epoch(), device.sends.epoch].contains(&epoch));
-        let mut has_lost_envelopes = true;
-        if let Some(trimmed_sequence) = device.map(|device| device.mailbox.trimmed_sequence()) {
-            if page.is_none() || peek.reader.delivered_sequence() != trimmed_sequence {
-                peek.reader = open_reader(address, trimmed_sequence);
-            }
-            peek.reader.forget_log_addresses();
-            match self.read_mailbox(&mut peek.reader, page, |_| false)? {
-                ReadStatus::PageRequired { .. } => {
-                    return Ok(PeekStatus::PageRequired(self.prepare_page_read(&peek.reader, PAGE_BYTES)));
-                }
-                status => has_lost_envelopes = matches!(status, ReadStatus::Resync(_)),
-            }
+        let mut response = PeekedEnvelopes { has_lost_envelopes: true, ..PeekedEnvelopes::default() };
+        let Some(device) = device else { return Ok(PeekStatus::Completed(Ok(response))) };
+        let start_sequence = device.mailbox.trimmed_sequence().max(peek.sequence.min(device.mailbox.last_sequence()));
+        if page.is_none() || peek.reader.delivered_sequence() < start_sequence {
+            (peek.reader, peek.earlier_envelopes, peek.preceding_bytes) =
+                (open_reader(address, start_sequence), Vec::new(), 0);
         }
-        Ok(PeekStatus::Completed(Ok(PeekedEnvelopes { has_lost_envelopes, ..PeekedEnvelopes::default() })))
+        peek.reader.forget_log_addresses();
+        let mut examined_count = peek.reader.delivered_sequence() - start_sequence;
+        let status = self.read_mailbox(&mut peek.reader, page, |envelope| {
+            let is_full = examined_count >= MAX_CHECKED_COUNT || peek.preceding_bytes >= MAX_PRECEDING_BYTES;
+            if !is_full && *envelope.sender_account_id == address.account_id.0[..] {
+                peek.preceding_bytes += envelope.body.len() + ENVELOPE_OVERHEAD_BYTES as usize;
+                peek.earlier_envelopes.push(Envelope::from(EnvelopeView { header: &[], ..envelope }));
+            }
+            examined_count += 1;
+            !is_full
+        })?;
+        match status {
+            ReadStatus::PageRequired { .. } => {
+                return Ok(PeekStatus::PageRequired(self.prepare_page_read(&peek.reader, PAGE_BYTES)));
+            }
+            ReadStatus::Resync(_) => return Ok(PeekStatus::Completed(Ok(response))),
+            ReadStatus::Declined => response.next_sequence = peek.reader.delivered_sequence(),
+            ReadStatus::Drained => {}
+        }
+        let envelopes = std::mem::take(&mut peek.earlier_envelopes);
+        Ok(PeekStatus::Completed(Ok(PeekedEnvelopes { envelopes, has_lost_envelopes: false, ..response })))
     }
 }
 
@@ -180,5 +196,10 @@ fn retain_key_headers(envelopes: &mut Vec<Envelope>, requested: &Envelope) {
         envelope.sender_account_id == requested.sender_account_id
             && envelope.sender_device_index == requested.sender_device_index
     });
-    envelopes.drain(..envelopes.len().saturating_sub(MAX_HEADER_COUNT));
+    let mut byte_count = 0;
+    let last_excess_index = envelopes.iter().rposition(|envelope| {
+        byte_count += envelope.header.len();
+        byte_count > MAX_PRECEDING_BYTES
+    });
+    envelopes.drain(..last_excess_index.map_or(0, |index| index + 1));
 }

@@ -37,6 +37,8 @@ use views::describe_backup;
 use crate::output::{Failure, Output, TIMEOUT_EXIT_CODE};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long `prune` tries to tell the account's other devices.
+const MAX_PRUNING_REPORT_WAIT: Duration = Duration::from_secs(5);
 /// How long a command that has its acknowledgement still waits for the rest of the upload.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -109,7 +111,13 @@ impl Invocation {
                 json!({"delivery_receipts": is_enabled})
             }
             DeviceCommand::Prune { conversation_id, older_than } => {
-                json!({"pruned_count": prune_history(&self.open_client()?, conversation_id, older_than)?})
+                let client = self.open_client()?;
+                let pruned_count = prune_history(&client, conversation_id, older_than)?;
+                // Until the other devices know, each takes this one for a copy. The next online command tells them otherwise.
+                if pruned_count > 0 && !self.is_offline {
+                    _ = client.flush(self.compute_remaining_time().min(MAX_PRUNING_REPORT_WAIT));
+                }
+                json!({"pruned_count": pruned_count})
             }
             DeviceCommand::Release { conversation_id } => {
                 let client = self.open_client_with_warnings()?;

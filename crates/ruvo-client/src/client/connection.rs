@@ -349,6 +349,8 @@ impl Worker {
                 }
             }
             input.defers_own_answers = self.defers_own_answers;
+            input.delays_receipts =
+                self.is_long_lived && !self.calls.iter().any(|it| matches!(it.call, Call::Sync | Call::SyncWithFiles));
             timeout_at = catch_unwind(AssertUnwindSafe(|| self.step_device(input))).unwrap_or(Err(Error::Panicked))?;
         }
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use prost::Message;
 use ruvo_protocol::limits::MAX_DEVICE_COUNT;
 use ruvo_protocol::wire::{
     self, AppendDeviceList, DeviceListChange, DeviceListEntry, ErrorCode, GetDeviceList, GetLinkRecord,
@@ -14,18 +15,31 @@ use ruvo_session::Signer;
 
 use super::backup::fetch_backup;
 use super::connection::{Call, StartMode};
+use super::runtime::sleep;
 use super::{Client, Deadline};
 use crate::crypto::backup::{AccountKeys, hash_manifest};
 use crate::crypto::identity::PublicKeys;
 use crate::device::extend_record;
 use crate::profile::Membership;
 use crate::recovery::RecoverySecret;
+use crate::wire::Body;
 use crate::{DeviceInfo, Error, LinkCode, RecoveryKey, Result, SafetyNumber};
 
 /// The requests that [`Client::verify_accounts`] has in flight. The session batches them.
 const CONCURRENT_REQUEST_COUNT: usize = 1_024;
 /// How long a call that retires a key waits for its cutoffs. A correspondent's shard may be unavailable.
 const MAX_CUTOFF_WAIT: Duration = Duration::from_secs(5);
+/// How long a device that revokes itself waits for another to store its history. The relay applies an acknowledgement within 1 s.
+const MAX_HANDOVER_WAIT: Duration = Duration::from_secs(4);
+const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What has become of the operations in an own device's mailbox that no other account was sent.
+enum MailboxState {
+    Stored,
+    /// They may still expire.
+    Unread,
+    Lost,
+}
 
 impl Client {
     /// Returns every device that the account ever had, oldest first, as of the last connection. A linked device lists only
@@ -79,7 +93,8 @@ impl Client {
     /// call, and with [`Error::DeviceRevoked`] after its success.
     ///
     /// It fails with [`Error::OnlyCopy`] if the revocation would discard the only copy of a part of the history: no other
-    /// device has all that this one has, or this one has a gap that `device_id` has not answered.
+    /// device has stored all that this one has, or this one has a gap that `device_id` has not answered, or has pruned
+    /// messages that `device_id` may have.
     pub async fn revoke_device_async(&self, device_id: DeviceId, timeout: impl Into<Deadline>) -> Result<()> {
         self.run_revocation(device_id, false, &timeout.into()).await
     }
@@ -117,19 +132,44 @@ impl Client {
         self.shared.lock_device()?.awaits_history_of(device_id)
     }
 
-    /// Whether the account has other devices, and each of them lacks a part of this one's history.
+    /// Whether the account has other devices, and each of them lacks a part of this one's history. It gives a connected one
+    /// time to store what is in its mailbox.
     async fn has_only_copy(&self, deadline: &Deadline) -> Result<bool> {
-        let Some(device_indexes) = self.shared.lock_device()?.list_history_copies()? else { return Ok(false) };
-        for device_index in device_indexes {
-            let request = PeekEnvelope { checked_device_index: device_index.0, ..PeekEnvelope::default() };
-            match self.send_request(request::Kind::PeekEnvelope(request), deadline).await {
-                Ok(Some(response::Kind::PeekedEnvelopes(peeked))) if peeked.has_lost_envelopes => {}
-                // A node before version 0.3.0 cannot tell.
-                Err(Error::Refused(error)) if error.code() == ErrorCode::NotFound => return Ok(false),
-                result => return result.map(|_| false),
+        let Some(mut device_indexes) = self.shared.lock_device()?.list_history_copies()? else { return Ok(false) };
+        let handover_deadline = deadline.shorten(MAX_HANDOVER_WAIT.min(deadline.compute_remaining_time() / 2));
+        loop {
+            for device_index in std::mem::take(&mut device_indexes) {
+                match self.check_mailbox(device_index, deadline).await? {
+                    MailboxState::Stored => return Ok(false),
+                    MailboxState::Unread => device_indexes.push(device_index),
+                    MailboxState::Lost => {}
+                }
             }
+            if device_indexes.is_empty() || handover_deadline.has_passed() {
+                return Ok(true);
+            }
+            sleep(HANDOVER_POLL_INTERVAL).await;
         }
-        Ok(true)
+    }
+
+    async fn check_mailbox(&self, device_index: DeviceIndex, deadline: &Deadline) -> Result<MailboxState> {
+        let mut request = PeekEnvelope { checked_device_index: device_index.0, ..PeekEnvelope::default() };
+        loop {
+            let page = match self.send_request(request::Kind::PeekEnvelope(request), deadline).await {
+                Ok(Some(response::Kind::PeekedEnvelopes(page))) => page,
+                // A node before version 0.3.0 cannot tell.
+                Err(Error::Refused(error)) if error.code() == ErrorCode::NotFound => return Ok(MailboxState::Stored),
+                result => return result.and(Err(Error::InvalidResponse { name: "state of a mailbox" })),
+            };
+            if page.has_lost_envelopes {
+                return Ok(MailboxState::Lost);
+            } else if page.envelopes.into_iter().any(|it| Body::decode(it.body).is_ok_and(|it| it.is_own_history)) {
+                return Ok(MailboxState::Unread);
+            } else if page.next_sequence <= request.sequence {
+                return Ok(MailboxState::Stored);
+            }
+            request.sequence = page.next_sequence;
+        }
     }
 
     /// Whether an envelope that this device has not stored is lost. Call it after a login. It does not read the mailbox.

@@ -255,7 +255,7 @@ impl Client {
     }
 
     /// Sets whether this device tells authors that their messages have reached it. The setting is stored, and is off
-    /// at first. It applies to direct conversations, and to groups of at most 32 members.
+    /// at first. A connected device delays a receipt by 0.1 s per member of the conversation, or until a sync.
     pub fn set_delivery_receipts(&self, is_enabled: bool) -> Result<()> {
         self.change_device(|device| device.set_delivery_receipts(is_enabled))
     }

@@ -1,23 +1,44 @@
 //! Optional delivery receipts. A receipt is a version vector in an Olm message, not an operation: one covers any number
 //! of messages, replaces a lost predecessor, and adds nothing to the history.
+//!
+//! An account sends an author about one per message. One send has the receipts of all of the author's conversations, for all
+//! of its devices and for the account's own. Connected devices wait in turn, and skip what an earlier one has confirmed.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ruvo_history::{ConversationId, Identity, Lane, MAX_OPERATION_BYTES, OperationHandle, VersionVector};
+use prost::Message;
+use ruvo_history::{ConversationId, Dot, Identity, Lane, MAX_OPERATION_BYTES, OperationHandle, VersionVector};
 use ruvo_protocol::{AccountId, DeviceAddress};
+use web_time::{Duration, Instant};
 
 use super::context::Context;
 use super::sync::HistorySync;
-use super::uplink::Uplink;
-use crate::wire::{DeliveryReceipt, device_message};
+use super::uplink::{MAX_HEADER_MESSAGE_BYTES, Uplink};
+use crate::wire::{DeliveryReceipt, DeliveryReceipts, device_message};
 use crate::{Event, HistoryError, Result};
 
-/// A larger group has no receipts, because each message would cause one from every member's device.
-const MAX_MEMBER_COUNT: usize = 32;
+/// A connected device collects messages for this long per member of their conversation. An author thus gets about 10 receipts
+/// a second from the connected members of a group of any size.
+const DELAY_PER_MEMBER: Duration = Duration::from_millis(100);
+/// How much longer it waits for each own device that precedes it.
+const DELAY_PER_DEVICE: Duration = Duration::from_secs(2);
+/// The most that the framing of a `DeliveryReceipts` adds per receipt.
+const RECEIPT_OVERHEAD_BYTES: usize = 32;
 
-/// The receipts of one conversation, one per device.
+/// The receipts of one conversation, which are loaded by account when they are needed.
+pub struct Receipts {
+    conversation_id: ConversationId,
+    dots: BTreeMap<AccountId, VersionVector>,
+}
+
+/// When the session sends each due receipt.
 #[derive(Default)]
-pub struct Receipts(Vec<(AccountId, VersionVector)>);
+pub struct ReceiptSchedule {
+    deadlines: BTreeMap<(AccountId, ConversationId), Instant>,
+    /// That of the current step's input.
+    pub is_delay_allowed: bool,
+}
 
 /// For each author, the conversations of the receipts that it was sent since the device was opened.
 pub type SentReceipts = BTreeMap<AccountId, BTreeSet<ConversationId>>;
@@ -33,29 +54,92 @@ pub struct Delivery {
 }
 
 impl Receipts {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn new(conversation_id: ConversationId) -> Self {
+        Self { conversation_id, dots: BTreeMap::new() }
+    }
+
+    /// Evaluates the receipts for an own message. A version vector also covers the dots that were not addressed to its
+    /// account, so only those of the message's readers count.
+    pub fn find_delivery(&mut self, context: &mut Context, message: &ruvo_history::Message) -> Result<Delivery> {
+        let mut delivery = Delivery::default();
+        for account_id in list_other_readers(context, message.handle)? {
+            match self.contains(context, account_id, message.position.dot)? {
+                true => delivery.delivered_accounts.push(account_id),
+                false => delivery.unconfirmed_accounts.push(account_id),
+            }
+        }
+        Ok(delivery)
+    }
+
+    /// Whether an own message has other readers, and each has sent a receipt.
+    pub fn is_delivered(&mut self, context: &mut Context, message: &ruvo_history::Message) -> Result<bool> {
+        if self.dots.is_empty() && !context.store.receipts().has_received(self.conversation_id)? {
+            return Ok(false);
+        }
+        let readers = list_other_readers(context, message.handle)?;
+        for &account_id in &readers {
+            if !self.contains(context, account_id, message.position.dot)? {
+                return Ok(false);
+            }
+        }
+        Ok(!readers.is_empty())
+    }
+
+    fn contains(&mut self, context: &Context, account_id: AccountId, dot: Dot) -> Result<bool> {
+        Ok(match self.dots.entry(account_id) {
+            Entry::Occupied(entry) => entry.get().contains(dot),
+            Entry::Vacant(entry) => {
+                entry.insert(context.store.receipts().load_received(self.conversation_id, account_id)?).contains(dot)
+            }
+        })
+    }
+}
+
+impl ReceiptSchedule {
+    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
+        self.deadlines.values().copied().filter(|&deadline| deadline > now).min()
+    }
+
+    /// Sends all due receipts of each author for which the delay of one has ended. Those for a blocked account stay due,
+    /// since the device must look offline to it.
+    pub fn upload_receipts(
+        &mut self,
+        context: &mut Context,
+        uplink: &mut Uplink<'_>,
+        sync: &HistorySync,
+        now: Instant,
+    ) -> Result<()> {
+        if !context.progress.sends_delivery_receipts || !sync.is_ready() {
+            return Ok(());
+        }
+        let (old_deadlines, mut ids_by_author) = (std::mem::take(&mut self.deadlines), BTreeMap::<_, Vec<_>>::new());
+        for (id, author) in context.store.receipts().list_due()?.into_iter().filter(|it| !sync.is_blocked(it.1)) {
+            let deadline = match old_deadlines.get(&(author, id)) {
+                _ if !self.is_delay_allowed => now,
+                Some(&deadline) => deadline,
+                None => now + compute_delay(context, id)?,
+            };
+            self.deadlines.insert((author, id), deadline);
+            ids_by_author.entry(author).or_default().push(id);
+        }
+        for (author, ids) in ids_by_author {
+            if ids.iter().any(|&id| self.deadlines[&(author, id)] <= now)
+                && uplink.has_sync_capacity()
+                && send_receipts(context, uplink, author, &ids)?
+            {
+                for id in ids {
+                    self.deadlines.remove(&(author, id));
+                    context.store.receipts().delete_due(id, author)?;
+                }
+            }
+        }
+        Ok(())
     }
 }
 
 pub fn enable_receipts(context: &mut Context, is_enabled: bool) -> Result<()> {
     context.progress.sends_delivery_receipts = is_enabled;
     if is_enabled { Ok(()) } else { context.store.receipts().delete_all_due() }
-}
-
-pub fn load_receipts(context: &Context, conversation_id: ConversationId) -> Result<Receipts> {
-    context.store.receipts().load_received(conversation_id).map(Receipts)
-}
-
-/// Evaluates `receipts` for an own message. A version vector also covers the dots that were not addressed to its
-/// account, so only those of the message's readers count.
-pub fn find_delivery(context: &mut Context, receipts: &Receipts, message: &ruvo_history::Message) -> Result<Delivery> {
-    let has_receipt = |account_id: &AccountId| {
-        receipts.0.iter().any(|(sender, vector)| sender == account_id && vector.contains(message.position.dot))
-    };
-    let (delivered_accounts, unconfirmed_accounts) =
-        list_other_readers(context, message.handle)?.into_iter().partition(has_receipt);
-    Ok(Delivery { delivered_accounts, unconfirmed_accounts })
 }
 
 /// Plans receipts for the authors of `messages`.
@@ -75,8 +159,7 @@ pub fn schedule_delivery_receipts(context: &mut Context, id: ConversationId, mes
 pub fn repeat_delivery_receipts(context: &mut Context, author: AccountId) -> Result<()> {
     if context.progress.sends_delivery_receipts {
         for id in context.sent_receipts.remove(&author).unwrap_or_default() {
-            context.store.receipts().insert_due(id, author)?;
-            context.has_more_work = true;
+            schedule_repetition(context, id, author)?;
         }
     }
     Ok(())
@@ -89,32 +172,27 @@ pub fn repeat_lost_receipt(context: &mut Context, id: ConversationId, author: Ac
         && author != context.account_id()
         && !list_received_dots(context, id, author)?.is_empty()
     {
-        context.store.receipts().insert_due(id, author)?;
-        context.has_more_work = true;
+        schedule_repetition(context, id, author)?;
     }
     Ok(())
 }
 
-/// The receipts for a blocked account stay due, since the device must look offline to it.
-pub fn upload_delivery_receipts(context: &mut Context, uplink: &mut Uplink<'_>, sync: &HistorySync) -> Result<()> {
-    if !context.progress.sends_delivery_receipts || !sync.is_ready() {
-        return Ok(());
+/// Takes the receipts of another account, or those that another device of this account has sent.
+pub fn handle_delivery_receipts(context: &mut Context, peer: DeviceAddress, batch: DeliveryReceipts) -> Result<()> {
+    if peer.account_id != context.account_id() {
+        return batch.receipts.into_iter().try_for_each(|receipt| handle_delivery_receipt(context, peer, receipt));
     }
-    for (conversation_id, author) in context.store.receipts().list_due()? {
-        if !uplink.has_sync_capacity() {
-            break;
-        }
-        if !sync.is_blocked(author) && send_delivery_receipt(context, uplink, conversation_id, author)? {
-            context.store.receipts().delete_due(conversation_id, author)?;
-        }
+    context.progress.receipt_sender_index = Some(peer.device_index.0);
+    let Ok(author) = AccountId::try_from(&batch.author_account_id[..]) else { return Ok(()) };
+    for (id, mut vector) in batch.receipts.into_iter().filter_map(parse_receipt) {
+        vector.merge(&context.store.receipts().load_sent(id, author)?);
+        context.store.receipts().replace_sent(id, author, &vector)?;
     }
     Ok(())
 }
 
 pub fn handle_delivery_receipt(context: &mut Context, peer: DeviceAddress, receipt: DeliveryReceipt) -> Result<()> {
-    let (Ok(conversation_id), Ok(vector)) =
-        (ConversationId::try_from(&receipt.conversation_id[..]), VersionVector::decode(receipt.version_vector))
-    else {
+    let Some((conversation_id, vector)) = parse_receipt(receipt) else {
         context.report_invalid_envelope(peer, "the delivery receipt is malformed");
         return Ok(());
     };
@@ -123,28 +201,78 @@ pub fn handle_delivery_receipt(context: &mut Context, peer: DeviceAddress, recei
     Ok(())
 }
 
-/// Sends each device of `author` a receipt, and returns false if that must wait for a device list or a prekey.
-fn send_delivery_receipt(
+fn parse_receipt(receipt: DeliveryReceipt) -> Option<(ConversationId, VersionVector)> {
+    Some((receipt.conversation_id[..].try_into().ok()?, VersionVector::decode(receipt.version_vector).ok()?))
+}
+
+fn schedule_repetition(context: &mut Context, id: ConversationId, author: AccountId) -> Result<()> {
+    context.has_more_work = true;
+    context.store.receipts().replace_sent(id, author, &VersionVector::default())?;
+    context.store.receipts().insert_due(id, author)
+}
+
+/// Returns how long a connected device delays a receipt in the conversation `id`. The device that sent the last one is first,
+/// and the others follow by index.
+fn compute_delay(context: &mut Context, id: ConversationId) -> Result<Duration> {
+    let member_count = context.history.run(&context.store, |history| history.list_known_members(id))?.len();
+    let own_list = context.directory.load_list(&context.store, context.account_id())?;
+    let compute_order = |device: DeviceAddress| {
+        (Some(device.device_index.0) != context.progress.receipt_sender_index, device.device_index)
+    };
+    let mut devices = context.list_peers(&own_list);
+    devices.retain(|&device| compute_order(device) < compute_order(context.address()));
+    Ok(DELAY_PER_MEMBER * member_count as u32 + DELAY_PER_DEVICE * devices.len() as u32)
+}
+
+/// Sends `author` the receipts of the conversations `ids` that confirm a new dot, and returns false if that must wait for a
+/// device list or a prekey.
+fn send_receipts(
     context: &mut Context,
     uplink: &mut Uplink<'_>,
-    id: ConversationId,
     author: AccountId,
+    ids: &[ConversationId],
 ) -> Result<bool> {
-    let member_count = context.history.run(&context.store, |history| history.list_members(id))?.len();
-    let vector = list_received_dots(context, id, author)?;
-    let receipt = DeliveryReceipt { conversation_id: id.to_bytes(), version_vector: vector.encode() };
-    if member_count > MAX_MEMBER_COUNT || receipt.version_vector.len() > MAX_OPERATION_BYTES {
+    let mut vectors = Vec::new();
+    for &id in ids {
+        let (vector, sent_dots) =
+            (list_received_dots(context, id, author)?, context.store.receipts().load_sent(id, author)?);
+        let is_new = vector.iter().any(|(stream, counters)| !sent_dots.find_missing(stream, counters).is_empty());
+        vectors.extend(is_new.then_some((id, vector)));
+    }
+    if vectors.is_empty() {
         return Ok(true);
     }
-    let Some(list) = context.directory.resolve_list(&context.store, author, 1)? else { return Ok(false) };
-    let peers = context.list_peers(&list);
-    if !uplink.prepare_channels(context, &peers)? {
+    let own_devices = uplink.prepare_account(context, context.account_id())?;
+    let Some((author_devices, own_devices)) = uplink.prepare_account(context, author)?.zip(own_devices) else {
         return Ok(false);
+    };
+    let (mut batches, mut free_bytes) = (Vec::<Vec<_>>::new(), 0);
+    for (id, vector) in vectors {
+        context.store.receipts().replace_sent(id, author, &vector)?;
+        context.sent_receipts.entry(author).or_default().insert(id);
+        let receipt = DeliveryReceipt { conversation_id: id.to_bytes(), version_vector: vector.encode() };
+        let byte_count = receipt.encoded_len() + RECEIPT_OVERHEAD_BYTES;
+        // A device of version 0.2.0 reads a receipt only in a body, and may exist until the relay's upgrade is finalized.
+        if byte_count <= MAX_HEADER_MESSAGE_BYTES && context.progress.has_group_logs {
+            if let Some(batch) = batches.last_mut().filter(|_| byte_count <= free_bytes) {
+                batch.push(receipt);
+            } else {
+                batches.push(vec![receipt]);
+                free_bytes = MAX_HEADER_MESSAGE_BYTES;
+            }
+            free_bytes -= byte_count;
+        } else if byte_count <= MAX_OPERATION_BYTES {
+            for &device in &author_devices {
+                uplink.send_olm_message(context, device, device_message::Kind::DeliveryReceipt(receipt.clone()))?;
+            }
+        }
     }
-    for peer in peers {
-        uplink.send_olm_message(context, peer, device_message::Kind::DeliveryReceipt(receipt.clone()))?;
+    context.progress.receipt_sender_index = Some(context.address().device_index.0);
+    let devices = [author_devices, own_devices].concat();
+    for receipts in batches {
+        let batch = DeliveryReceipts { author_account_id: author.to_bytes(), receipts };
+        uplink.send_header_message(context, &devices, device_message::Kind::DeliveryReceipts(batch))?;
     }
-    context.sent_receipts.entry(author).or_default().insert(id);
     Ok(true)
 }
 

@@ -108,6 +108,7 @@ pub struct Device {
     uplink_state: UplinkState,
     overdue_work: overdue_work::OverdueWork,
     record_update: RecordUpdate,
+    receipt_schedule: delivery_receipts::ReceiptSchedule,
     backlog: progress::Backlog,
     last_step_at: Option<Now>,
     /// Why the transaction that held the session's envelopes was rolled back outside a step.
@@ -156,6 +157,7 @@ impl Device {
             uplink_state: UplinkState::default(),
             overdue_work: Default::default(),
             record_update: RecordUpdate::default(),
+            receipt_schedule: Default::default(),
             backlog: 0..0,
             last_step_at: None,
             failure: None,
@@ -280,7 +282,7 @@ impl Device {
     fn reset_session_state(&mut self) {
         (self.inbox, self.outbox, self.sync, self.uplink_state, self.record_update) = Default::default();
         (self.backlog, self.last_step_at, self.failure, self.overdue_work) = Default::default();
-        (self.context.prekeys, self.context.has_more_work, self.group_logs) = Default::default();
+        (self.context.prekeys, self.context.has_more_work, self.group_logs, self.receipt_schedule) = Default::default();
     }
 
     /// Reacts to what the history's calls in this transaction have changed.

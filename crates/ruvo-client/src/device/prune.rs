@@ -70,6 +70,7 @@ impl Device {
         let page = self.context.history.run(&self.context.store, |history| {
             history.prune_messages(conversation_id, pruning.before_ms, pruning.position, is_in_outbox)
         })?;
+        self.context.progress.must_report_pruning |= page.message_count > 0;
         pruning.message_count += page.message_count;
         pruning.position = page.next_position;
         pruning.conversation_ids.pop_if(|_| page.next_position.is_none());

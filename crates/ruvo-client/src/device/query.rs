@@ -10,7 +10,7 @@ use ruvo_history::{
 use ruvo_protocol::{AccountId, DeviceId};
 
 use super::Device;
-use super::delivery_receipts::{Delivery, Receipts, find_delivery, load_receipts};
+use super::delivery_receipts::{Delivery, Receipts};
 use super::sync::GapView;
 use crate::history_store::SqliteHistoryStore;
 use crate::store::tables::attachments::UploadRow;
@@ -208,8 +208,7 @@ impl Device {
         let message = self.context.history.run(&self.context.store, |history| {
             history.find_message(conversation_id, identity)?.ok_or(HistoryError::UnknownMessage { message_id })
         })?;
-        let receipts = load_receipts(&self.context, conversation_id)?;
-        find_delivery(&mut self.context, &receipts, &message)
+        Receipts::new(conversation_id).find_delivery(&mut self.context, &message)
     }
 
     pub fn get_state(
@@ -291,7 +290,7 @@ impl Device {
 
     fn describe_messages(&mut self, id: ConversationId, messages: Vec<ruvo_history::Message>) -> Result<Vec<Message>> {
         let has_own_message = messages.iter().any(|message| message.author == self.context.account_id());
-        let receipts = if has_own_message { load_receipts(&self.context, id)? } else { Receipts::default() };
+        let mut receipts = Receipts::new(id);
         let (hold_reason, failures) = if has_own_message {
             (self.find_hold_reason(Some(id))?, self.context.store.failures().list(Some(id))?)
         } else {
@@ -300,7 +299,7 @@ impl Device {
         let failure_reasons: BTreeMap<_, _> =
             failures.iter().map(|failure| (failure.operation_id, failure.reason)).collect();
         let describe_message = |message: ruvo_history::Message| {
-            let state = self.find_message_state(&receipts, &message)?;
+            let state = self.find_message_state(&mut receipts, &message)?;
             let is_held = hold_reason.is_some() && self.context.store.holds().contains_operation(message.handle)?;
             let (hold_reason, is_own) = (hold_reason.filter(|_| is_held), message.author == self.context.account_id());
             let failure_reason = failure_reasons
@@ -344,19 +343,14 @@ impl Device {
         }
     }
 
-    fn find_message_state(&mut self, receipts: &Receipts, message: &ruvo_history::Message) -> Result<MessageState> {
+    fn find_message_state(&mut self, receipts: &mut Receipts, message: &ruvo_history::Message) -> Result<MessageState> {
         if message.author != self.context.account_id() {
             return Ok(MessageState::Acknowledged);
         }
         if self.context.store.outbox().contains_operation(message.handle)? {
             return Ok(MessageState::Pending);
         }
-        let delivery = if receipts.is_empty() {
-            Delivery::default()
-        } else {
-            find_delivery(&mut self.context, receipts, message)?
-        };
-        let is_delivered = delivery.unconfirmed_accounts.is_empty() && !delivery.delivered_accounts.is_empty();
+        let is_delivered = receipts.is_delivered(&mut self.context, message)?;
         Ok(if is_delivered { MessageState::Delivered } else { MessageState::Acknowledged })
     }
 }

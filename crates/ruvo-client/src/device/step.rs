@@ -8,8 +8,8 @@ use ruvo_protocol::wire::ErrorCode;
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 use web_time::{Duration, Instant};
 
-use super::delivery_receipts::upload_delivery_receipts;
 use super::requests::Lookups;
+use super::sync::upload_pruning_report;
 use super::uplink::Uplink;
 use super::{DecryptedBatch, Device, outbox};
 use crate::store::Durability;
@@ -28,6 +28,8 @@ pub struct StepInput {
     pub waiting_caller_count: Arc<AtomicUsize>,
     /// Whether the requests of the account's other devices stay stored for a later step.
     pub defers_own_answers: bool,
+    /// Whether the app stays connected and waits for no sync, so that delivery receipts may wait for further messages.
+    pub delays_receipts: bool,
 }
 
 /// Totals since the device was opened.
@@ -112,6 +114,7 @@ impl Device {
             self.inbox.stall_deadline(),
             self.outbox.poll_timeout(now),
             self.group_logs.poll_timeout(now),
+            self.receipt_schedule.poll_timeout(now),
             review_at,
             overdue_at,
         ]
@@ -186,6 +189,7 @@ impl Device {
     fn run_step(&mut self, session: &mut Session, input: StepInput, now: Instant) -> Result<StepOutcome> {
         let mut outcome = StepOutcome { durability: Durability::Deferred, end: None };
         self.sync.defers_own_answers = input.defers_own_answers;
+        self.receipt_schedule.is_delay_allowed = input.delays_receipts;
         let mut lookups = Lookups::default();
         for event in input.session_events {
             self.handle_session_event(session, event, &mut lookups, &mut outcome, now)?;
@@ -245,8 +249,9 @@ impl Device {
                 context.has_more_work |= self.outbox.is_waiting_for_review() && self.sync.has_reviewed_gaps();
             }
             self.sync.publish_cutoffs(context, &mut uplink, self.inbox.passed_check_id())?;
-            upload_delivery_receipts(context, &mut uplink, &self.sync)?;
+            self.receipt_schedule.upload_receipts(context, &mut uplink, &self.sync, now)?;
         }
+        upload_pruning_report(context, &mut uplink)?;
         Ok(uplink.finish())
     }
 

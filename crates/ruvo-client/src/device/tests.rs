@@ -35,8 +35,8 @@ use crate::store::tables::sync_peers::RequestState;
 use crate::store::{StoreKey, StoreOptions};
 use crate::test_sender::TestSender;
 use crate::wire::{
-    Body, CipherSuite, ConversationVersion, DeviceMessage, MegolmKey, OlmCiphertext, OperationBatch, ReportedGaps,
-    SyncComplete, SyncRequest, SyncRequestFragment, body, device_message,
+    Body, ConversationVersion, DeviceMessage, MegolmKey, OlmCiphertext, OperationBatch, ReportedGaps, SyncComplete,
+    SyncRequest, SyncRequestFragment, body, device_message,
 };
 
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
@@ -295,7 +295,7 @@ fn group_operation_waits_for_a_check_of_the_mailbox_that_follows_its_creation() 
 fn unavailable_device_list_delays_the_mailbox_only_until_its_timeout() {
     let mut device = ScriptedDevice::new();
     device.log_in();
-    let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: None }.encode_to_vec().into();
+    let body = Body::new(None).encode_to_vec().into();
     let envelope =
         Envelope { sender_account_id: vec![9; 16].into(), sender_device_index: 1, body, ..Envelope::default() };
     device.receive(server_message::Kind::Deliver(Deliver {
@@ -319,7 +319,7 @@ fn start_catch_up() -> ScriptedDevice {
     let mut device = ScriptedDevice::new();
     device.log_in();
     device.answer_requests();
-    let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: None }.encode_to_vec().into();
+    let body = Body::new(None).encode_to_vec().into();
     let sender_account_id = device.device.context.account_id().to_bytes();
     let envelope = Envelope { sender_account_id, sender_device_index: 1, body, ..Envelope::default() };
     let envelopes = vec![envelope; ENVELOPE_COUNT as usize];
@@ -503,7 +503,7 @@ fn neither_a_sync_answer_nor_a_late_key_overtakes_earlier_envelopes() {
         if is_key_late {
             sender.rotate_key();
             let envelope = sender.encrypt(&last);
-            let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: None }.encode_to_vec().into();
+            let body = Body::new(None).encode_to_vec().into();
             envelopes
                 .extend([Envelope { header: Default::default(), ..envelope.clone() }, Envelope { body, ..envelope }]);
         } else {
@@ -599,7 +599,7 @@ fn mutated_envelopes_do_not_stop_the_mailbox() {
     device.send_text("text");
     let olm = OlmCiphertext { message_type: 1, ciphertext: vec![3; 100].into() };
     let headers = [olm.encode_to_vec()];
-    let olm_body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind: Some(body::Kind::Olm(olm)) };
+    let olm_body = Body::new(Some(body::Kind::Olm(olm)));
     let bodies: Vec<_> =
         device.log_in().iter().map(|send| send.body.to_vec()).chain([olm_body.encode_to_vec()]).collect();
     for sequence in 1..=500 {
@@ -664,7 +664,7 @@ fn envelope_with_an_unknown_cipher_suite_is_a_gap() {
     let mut device = ScriptedDevice::new();
     let account_id = TestSender::new(&mut device, true).history.account_id();
     device.log_in();
-    let body = Body { cipher_suite: 99, kind: None }.encode_to_vec().into();
+    let body = Body { cipher_suite: 99, ..Body::default() }.encode_to_vec().into();
     let envelope =
         Envelope { sender_account_id: account_id.to_bytes(), sender_device_index: 1, body, ..Envelope::default() };
     device.store_envelopes(Deliver { first_sequence: 1, envelopes: vec![envelope], position: None });

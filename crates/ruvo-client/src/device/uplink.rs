@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use prost::Message;
-use ruvo_protocol::limits::SEND_WINDOW;
+use ruvo_protocol::limits::{MAX_HEADER_BYTES, SEND_WINDOW};
 use ruvo_protocol::wire::{ClaimPrekeys, DeviceHeader, ErrorCode, Prekey, Recipient, Send, request};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceList, GroupAuthorization};
 use ruvo_session::Session;
@@ -34,6 +34,8 @@ const MAX_INCOMPLETE_BYTES: usize = 64 << 20;
 const SYNC_WINDOW_DIVISOR: usize = 4;
 /// The size of the incomplete sends for one account at which answers to it pause, so that an unavailable shard stops no others.
 const MAX_ACCOUNT_BYTES: usize = MAX_UNACCEPTED_BYTES / SYNC_WINDOW_DIVISOR;
+/// What fits in a header after encryption, with room for the fields of a new Olm session.
+pub const MAX_HEADER_MESSAGE_BYTES: usize = MAX_HEADER_BYTES - 1_024;
 /// The new Olm sessions that are in memory together.
 const MAX_STARTED_SESSION_COUNT: usize = 1_024;
 
@@ -66,6 +68,16 @@ pub struct SendOptions {
     pub authorization: Option<GroupAuthorization>,
     /// The conversation whose list of recipients the send may name or replace. The relay does not learn it.
     pub conversation_id: Option<ConversationId>,
+    /// Whether an Olm body has operations. A Megolm body is assumed to.
+    pub has_operations: bool,
+    /// The field of that name in [`Body`].
+    pub is_header_ordered: bool,
+}
+
+impl Body {
+    pub fn new(kind: Option<body::Kind>) -> Self {
+        Self { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind, ..Self::default() }
+    }
 }
 
 /// Why the device has made a request.
@@ -219,9 +231,11 @@ impl<'a> Uplink<'a> {
         recipients: Vec<Recipient>,
         kind: Option<body::Kind>,
         key: Option<&MegolmKey>,
-        SendOptions { trace_id, authorization, conversation_id }: SendOptions,
+        SendOptions { trace_id, authorization, conversation_id, has_operations, is_header_ordered }: SendOptions,
     ) -> Result<u64> {
-        let body = Body { cipher_suite: CipherSuite::OlmMegolmV1.into(), kind };
+        let is_own_history = (has_operations || matches!(kind, Some(body::Kind::Megolm(_))))
+            && recipients.iter().all(|recipient| recipient.account_id == context.account_id().0[..]);
+        let body = Body { is_own_history, is_header_ordered, ..Body::new(kind) };
         let mut send = Send {
             send_id: context.progress.incarnation.generate_send_id(),
             trace_id,
@@ -250,12 +264,51 @@ impl<'a> Uplink<'a> {
         peer: DeviceAddress,
         message: device_message::Kind,
     ) -> Result<()> {
+        let has_operations =
+            matches!(&message, device_message::Kind::Operations(batch) if !batch.operations.is_empty());
         let Some(ciphertext) = context.open_channel(peer).encrypt(message)? else { return Ok(()) };
         let header = DeviceHeader { device_index: peer.device_index.0, ..Default::default() };
         let list = context.directory.load_list(&context.store, peer.account_id)?;
         let recipient = build_recipient(&list, vec![header], true);
-        self.queue_send(context, vec![recipient], Some(body::Kind::Olm(ciphertext)), None, SendOptions::default())
+        let options = SendOptions { has_operations, ..SendOptions::default() };
+        self.queue_send(context, vec![recipient], Some(body::Kind::Olm(ciphertext)), None, options).map(drop)
+    }
+
+    /// Sends `message`, of at most [`MAX_HEADER_MESSAGE_BYTES`], in one send to those of `peers` that have an Olm session.
+    /// The devices of each account must be adjacent.
+    pub fn send_header_message(
+        &mut self,
+        context: &mut Context,
+        peers: &[DeviceAddress],
+        message: device_message::Kind,
+    ) -> Result<()> {
+        let mut recipients = Vec::new();
+        for peers in peers.chunk_by(|first, second| first.account_id == second.account_id) {
+            let mut headers = Vec::new();
+            for &peer in peers {
+                let header = context.open_channel(peer).encrypt(message.clone())?.map(|it| it.encode_to_vec().into());
+                headers.extend(header.map(|header| DeviceHeader { device_index: peer.device_index.0, header }));
+            }
+            let list = context.directory.load_list(&context.store, peers[0].account_id)?;
+            recipients.extend((!headers.is_empty()).then(|| build_recipient(&list, headers, true)));
+        }
+        if recipients.is_empty() {
+            return Ok(());
+        }
+        let is_header_ordered = !matches!(message, device_message::Kind::DeliveryReceipts(_));
+        self.queue_send(context, recipients, None, None, SendOptions { is_header_ordered, ..SendOptions::default() })
             .map(drop)
+    }
+
+    /// Returns the other active devices of `account_id` once [`Self::prepare_channels`] holds for them.
+    pub fn prepare_account(
+        &mut self,
+        context: &mut Context,
+        account_id: AccountId,
+    ) -> Result<Option<Vec<DeviceAddress>>> {
+        let Some(list) = context.directory.resolve_list(&context.store, account_id, 1)? else { return Ok(None) };
+        let peers = context.list_peers(&list);
+        Ok(self.prepare_channels(context, &peers)?.then_some(peers))
     }
 
     /// Releases the capacity of a completed send, and returns whether an earlier one is incomplete.

@@ -98,3 +98,11 @@ CREATE INDEX megolm_audiences_by_session ON megolm_audiences (session_id);
 
 -- The relay or the recovery record has named the account, so it may have started a conversation that the device lacks.
 ALTER TABLE correspondents ADD COLUMN is_named INTEGER NOT NULL DEFAULT 0;
+
+-- The dots of each author for which a device of this account has sent a DeliveryReceipt.
+CREATE TABLE sent_receipts (
+    conversation_id BLOB NOT NULL,
+    account_id BLOB NOT NULL,
+    version_vector BLOB NOT NULL,
+    PRIMARY KEY (conversation_id, account_id)
+) WITHOUT ROWID;

@@ -3,10 +3,14 @@
 //! Pruning erases contents and keeps headers. The version vector and the digest depend on headers alone, so they do not
 //! change, and a later edit or delete still finds its target.
 
+use std::collections::BTreeMap;
+
 use super::History;
+use super::state::decode_state;
 use crate::merge::Subject;
 use crate::{
-    ConversationId, Direction, HistoryError, Lane, OperationHandle, Position, Record, Resolution, Status, StoreError,
+    Action, ConversationId, Direction, HistoryError, Lane, OperationHandle, Position, Record, Resolution, Status,
+    StoreError, wire,
 };
 
 /// The messages that one call examines.
@@ -58,6 +62,30 @@ impl History<'_> {
         }
         self.flush()?;
         Ok(PrunedPage { message_count, next_position })
+    }
+
+    /// Returns each conversation of which this device has pruned a message, with the timestamp of the last such message.
+    pub fn list_pruned_conversations(&self) -> Result<BTreeMap<ConversationId, u64>, HistoryError> {
+        let mut timestamps = BTreeMap::new();
+        for (id, state) in self.store.list_conversations()? {
+            let state: wire::ConversationState = decode_state(state)?;
+            timestamps.extend(state.find_pruned_timestamp().map(|timestamp| (id, timestamp)));
+        }
+        Ok(timestamps)
+    }
+
+    /// Whether the conversation `id` shows a message that is not deleted and has at most `timestamp`.
+    pub fn has_message_through(&self, id: ConversationId, timestamp: u64) -> Result<bool, HistoryError> {
+        let mut after = None;
+        loop {
+            let mut messages = self.store.list_displayed(id, Direction::Forward, after, PAGE_LENGTH)?;
+            messages.retain(|record| record.timestamp <= timestamp);
+            let has_message = messages.iter().any(|record| record.resolution.status.is_readable());
+            if has_message || messages.len() < PAGE_LENGTH {
+                return Ok(has_message);
+            }
+            after = messages.last().map(Record::position);
+        }
     }
 
     /// Erases the revisions among a subject's resolved `records` that a pruned one hides, such as an edit that arrives late.
@@ -123,10 +151,20 @@ impl History<'_> {
 
     /// Erases the content of a message or an edit, without asking for it again. Resolve its subject afterwards.
     fn prune_record(&mut self, record: &Record) -> Result<(), StoreError> {
-        self.edit_conversation(record.header.payload.conversation_id)?.has_pruned = true;
+        let state = self.edit_conversation(record.header.payload.conversation_id)?;
+        let timestamp = if record.header.payload.action == Action::Message { record.timestamp } else { 1 };
+        state.last_pruned_timestamp = state.find_pruned_timestamp().unwrap_or(0).max(timestamp);
+        state.has_pruned = true;
         if record.has_content {
             self.erase_message_content(record)?;
         }
         self.store.put_resolution(record.handle, Resolution { is_pruned: true, ..record.resolution })
+    }
+}
+
+impl wire::ConversationState {
+    fn find_pruned_timestamp(&self) -> Option<u64> {
+        let is_unknown = self.last_pruned_timestamp == 0;
+        self.has_pruned.then_some(if is_unknown { self.last_timestamp } else { self.last_pruned_timestamp })
     }
 }

@@ -698,7 +698,7 @@ fn expiry_during_a_link_makes_the_device_read_the_correspondents_again() {
     phone.sync_once();
     let id = laptop.open_conversation(&friend);
     laptop.send(id, "the only copy");
-    laptop.revoke_device(laptop.device_id(), TIMEOUT).unwrap();
+    laptop.force_revoke_device(laptop.device_id(), TIMEOUT).unwrap();
     wait_for_expiry();
     run_sync_rounds(&[&phone]);
 

@@ -47,6 +47,7 @@ mod mock_object_store;
 mod omitted_members;
 mod only_copies;
 mod outbox;
+mod own_traffic;
 mod privacy;
 mod push;
 mod push_changes;

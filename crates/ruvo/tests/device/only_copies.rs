@@ -2,9 +2,9 @@
 
 use ruvo_client::{ConversationId, Error};
 
-use crate::fixture::{TIMEOUT, TestCluster};
+use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::sdk_device::{
-    SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry,
+    SdkDevice, assert_converged, run_sync_rounds, start_cluster_with_short_retention, wait_for_expiry, wait_for_trim,
 };
 
 fn create_account_with_note(cluster: &TestCluster) -> (SdkDevice, ConversationId) {
@@ -21,8 +21,18 @@ fn assert_revocation_is_refused(revoker: &SdkDevice, device: &SdkDevice) {
     revoker.disconnect();
 }
 
+/// Revokes `device` on itself while `successor` is connected, and so stores what that call sends.
+pub fn hand_over_history(device: &SdkDevice, successor: &SdkDevice) {
+    successor.connect().unwrap();
+    wait_until("the revocation", || match device.revoke_device(device.device_id(), TIMEOUT) {
+        Err(Error::OnlyCopy { .. }) => false,
+        result => result.map(|()| true).unwrap(),
+    });
+    successor.disconnect();
+}
+
 #[test]
-fn old_phone_revokes_itself_only_once_the_new_one_has_asked_for_the_history() {
+fn old_phone_revokes_itself_only_once_the_new_one_has_stored_the_history() {
     let cluster = TestCluster::start();
     let (old_phone, notes_id) = create_account_with_note(&cluster);
     let new_phone = old_phone.link_device(&cluster);
@@ -30,9 +40,61 @@ fn old_phone_revokes_itself_only_once_the_new_one_has_asked_for_the_history() {
     old_phone.send(notes_id, "still usable");
 
     new_phone.sync_once();
-    old_phone.revoke_device(old_phone.device_id(), TIMEOUT).unwrap();
-    run_sync_rounds(&[&new_phone]);
+    // The answer could expire in the new phone's mailbox.
+    assert_revocation_is_refused(&old_phone, &old_phone);
+    hand_over_history(&old_phone, &new_phone);
     assert_converged(&[&new_phone], notes_id, &["note", "still usable"]);
+}
+
+#[test]
+fn device_does_not_revoke_itself_while_its_note_is_only_in_a_mailbox() {
+    let cluster = TestCluster::start();
+    let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let (notes_id, direct_id) = (phone.open_conversation(&phone), phone.open_conversation(&friend));
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone]);
+    // The note is on the second page of the relay's answer.
+    phone.send_all(direct_id, &vec!["x".repeat(90_000); 4]);
+    phone.send(notes_id, "note");
+    assert_revocation_is_refused(&phone, &phone);
+    hand_over_history(&phone, &laptop);
+    assert_eq!(laptop.read_texts(notes_id), ["note"]);
+}
+
+#[test]
+fn device_that_has_pruned_is_no_copy_until_the_other_has_pruned_too() {
+    let cluster = TestCluster::start();
+    for revokes_itself in [false, true] {
+        let (phone, notes_id) = create_account_with_note(&cluster);
+        let laptop = phone.link_device(&cluster);
+        run_sync_rounds(&[&laptop, &phone]);
+        assert_eq!(laptop.prune_history(None, u64::MAX).unwrap(), 1);
+        laptop.flush(TIMEOUT).unwrap();
+        assert_revocation_is_refused(if revokes_itself { &phone } else { &laptop }, &phone);
+
+        assert_eq!(phone.prune_history(notes_id, u64::MAX).unwrap(), 1);
+        if revokes_itself {
+            hand_over_history(&phone, &laptop);
+        } else {
+            phone.flush(TIMEOUT).unwrap();
+            laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
+        }
+    }
+}
+
+#[test]
+fn answer_tells_a_new_device_what_its_supplier_has_pruned() {
+    let cluster = TestCluster::start();
+    let (laptop, _) = create_account_with_note(&cluster);
+    let old_phone = laptop.link_device(&cluster);
+    run_sync_rounds(&[&old_phone, &laptop]);
+    laptop.prune_history(None, u64::MAX).unwrap();
+    laptop.flush(TIMEOUT).unwrap();
+    let new_phone = old_phone.link_device(&cluster);
+    run_sync_rounds(&[&new_phone, &old_phone, &laptop]);
+    hand_over_history(&old_phone, &new_phone);
+    run_sync_rounds(&[&new_phone, &laptop]);
+    assert_revocation_is_refused(&new_phone, &new_phone);
 }
 
 #[test]
@@ -80,7 +142,7 @@ fn later_device_that_has_inherited_the_only_copy_is_not_revoked() {
     let (old_phone, notes_id) = create_account_with_note(&cluster);
     let [tablet, new_phone] = [(); 2].map(|()| old_phone.link_device(&cluster));
     run_sync_rounds(&[&new_phone, &old_phone]);
-    old_phone.revoke_device(old_phone.device_id(), TIMEOUT).unwrap();
+    hand_over_history(&old_phone, &new_phone);
     assert_revocation_is_refused(&tablet, &new_phone);
 
     new_phone.sync_once();
@@ -131,6 +193,7 @@ fn two_copies_that_revoke_themselves_at_once_leave_one() {
     let (phone, _) = create_account_with_note(&cluster);
     let laptop = phone.link_device(&cluster);
     run_sync_rounds(&[&laptop, &phone]);
+    wait_for_trim(&cluster, &phone);
     let _unused = phone.link_device(&cluster);
     let results = std::thread::scope(|scope| {
         let threads = [&phone, &laptop].map(|it| scope.spawn(|| it.revoke_device(it.device_id(), TIMEOUT)));
@@ -153,8 +216,7 @@ fn device_whose_request_for_expired_envelopes_has_expired_is_no_copy() {
     assert_revocation_is_refused(&phone, &phone);
 
     laptop.sync_once();
-    phone.revoke_device(phone.device_id(), TIMEOUT).unwrap();
-    laptop.sync_once();
+    hand_over_history(&phone, &laptop);
     assert_eq!(laptop.read_texts(notes_id), ["note", "expired"]);
 }
 
@@ -169,8 +231,7 @@ fn device_whose_envelopes_have_expired_is_no_copy() {
     assert_revocation_is_refused(&phone, &phone);
 
     laptop.sync_once();
-    phone.revoke_device(phone.device_id(), TIMEOUT).unwrap();
-    laptop.sync_once();
+    hand_over_history(&phone, &laptop);
     assert_eq!(laptop.read_texts(notes_id), ["note", "expired"]);
 }
 
@@ -189,7 +250,8 @@ fn forced_revocation_and_one_without_an_only_copy_need_no_other_device_online() 
     let cluster = TestCluster::start();
     let (old_phone, _) = create_account_with_note(&cluster);
     let [new_phone, unused] = [(); 2].map(|()| old_phone.link_device(&cluster));
-    unused.send(unused.open_conversation(&unused), "in the other mailboxes");
+    let friend = SdkDevice::create_account(&cluster);
+    unused.send(unused.open_conversation(&friend), "in the mailboxes of both accounts");
     unused.revoke_device(unused.device_id(), TIMEOUT).unwrap();
     old_phone.force_revoke_device(old_phone.device_id(), TIMEOUT).unwrap();
     assert!(matches!(old_phone.sync(TIMEOUT), Err(Error::DeviceRevoked)));

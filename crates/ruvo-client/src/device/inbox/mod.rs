@@ -30,8 +30,8 @@ use web_time::{Duration, Instant};
 use super::accept;
 use super::context::Context;
 use super::decryption::{DecryptedBatch, DecryptedMessage, DecryptionJob, DecryptionTask};
-use super::delivery_receipts::handle_delivery_receipt;
-use super::sync::{HistorySync, store_supplied_branch, verify_state_keys};
+use super::delivery_receipts::{handle_delivery_receipt, handle_delivery_receipts};
+use super::sync::{HistorySync, store_pruning_report, store_supplied_branch, verify_state_keys};
 use crate::crypto::identity::PublicKeys;
 use crate::crypto::olm::{OlmChannel, read_identity_key};
 use crate::directory::forks::keep_supplied_list;
@@ -325,7 +325,7 @@ impl Inbox {
             let sender_keys = list.as_ref().and_then(|list| find_sender_keys(list, envelope.sender));
             self.is_draining = list.is_some()
                 && (has_earlier_messages || !tasks.is_empty())
-                && may_change_history(context, &envelope, body_kind)?
+                && may_change_history(context, &envelope, body.as_ref().ok())?
                 && !(sender_keys.is_some() && accept_receipt(context, &envelope, body_kind)?);
             if self.is_draining {
                 self.envelopes.push_front((position, envelope));
@@ -378,13 +378,23 @@ impl Inbox {
         let has_olm_message = !header.is_empty() || matches!(body.kind, Some(body::Kind::Olm(_)));
         if has_olm_message && is_new {
             context.progress.olm_sequence = sequence;
-            // An undecryptable header needs no reaction: the bodies that need its key start a sync.
             if !header.is_empty()
                 && let Ok(ciphertext) = OlmCiphertext::decode(header)
-                && let Some(device_message::Kind::MegolmKey(key)) =
-                    self.decrypt_olm(context, sender, sender_keys, &ciphertext)?.and_then(|message| message.kind)
             {
-                self.install_key(context, sync, sender, &key)?;
+                use device_message::Kind;
+                match self.decrypt_olm(context, sender, sender_keys, &ciphertext)?.map(|message| message.kind) {
+                    Some(
+                        kind @ Some(
+                            Kind::MegolmKey(_)
+                            | Kind::DeliveryReceipts(_)
+                            | Kind::HistoryDigest(_)
+                            | Kind::PrunedHistory(_),
+                        ),
+                    ) => self.handle_device_message(context, sync, sender, sequence, kind)?,
+                    // The bodies that need a lost key start a sync, and a later receipt replaces a lost one.
+                    None if body.is_header_ordered => sync.handle_undecryptable_sync_message(context, sender)?,
+                    _ => {}
+                }
             }
             if let Some(body::Kind::Olm(ciphertext)) = &body.kind {
                 match self.decrypt_olm(context, sender, sender_keys, ciphertext)?.map(|message| message.kind) {
@@ -451,6 +461,9 @@ impl Inbox {
             Some(device_message::Kind::SyncComplete(complete)) => sync.handle_sync_complete(context, peer, complete),
             Some(device_message::Kind::MegolmKey(key)) => self.install_key(context, sync, peer, &key),
             Some(device_message::Kind::DeliveryReceipt(receipt)) => handle_delivery_receipt(context, peer, receipt),
+            Some(device_message::Kind::DeliveryReceipts(batch)) => handle_delivery_receipts(context, peer, batch),
+            Some(device_message::Kind::HistoryDigest(digest)) => sync.handle_history_digest(context, peer, &digest),
+            Some(device_message::Kind::PrunedHistory(report)) => store_pruning_report(context, peer, &report),
             None => sync.handle_undecryptable_sync_message(context, peer),
         }
     }
@@ -481,10 +494,10 @@ fn find_sender_keys(list: &DeviceList, sender: DeviceAddress) -> Option<PublicKe
     list.find_device(sender.device_index).map(PublicKeys::from)
 }
 
-/// Whether the Olm messages of `envelope` may apply operations or close a gap.
-fn may_change_history(context: &Context, envelope: &QueuedEnvelope, body_kind: Option<&body::Kind>) -> Result<bool> {
+/// Whether the Olm messages of `envelope` may apply operations, close a gap or be compared with the history.
+fn may_change_history(context: &Context, envelope: &QueuedEnvelope, body: Option<&Body>) -> Result<bool> {
     Ok(envelope.sequence > context.progress.olm_sequence
-        && (matches!(body_kind, Some(body::Kind::Olm(_)))
+        && (body.is_some_and(|body| body.is_header_ordered || matches!(body.kind, Some(body::Kind::Olm(_))))
             || (!envelope.header.is_empty() && context.store.undecryptable().has_messages(envelope.sender)?)))
 }
 

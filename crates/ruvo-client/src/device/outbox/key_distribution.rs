@@ -151,7 +151,7 @@ impl PreparedAudience {
         }
         let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));
         let authorization = headers.clone().find_map(find_needed_authorization);
-        let options = SendOptions { trace_id, authorization, conversation_id: self.group_id };
+        let options = SendOptions { trace_id, authorization, conversation_id: self.group_id, ..SendOptions::default() };
         self.send_batch(context, uplink, recipients, &OperationBatch::from_operations(operations), options)
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use ruvo_protocol::{DeviceAddress, DeviceId, DeviceIndex};
 
+use super::pruning_reports::{has_pruned_shown_message, may_keep_pruned_message};
 use crate::device::Device;
 use crate::device::context::Context;
 use crate::{GapCause, Result};
@@ -21,8 +22,8 @@ pub(super) fn record_supplied_device(context: &Context, peer: DeviceAddress) -> 
 }
 
 impl Device {
-    /// Returns the account's other devices that have all of this device's history, unless their mailboxes have lost
-    /// envelopes. It is `None` if there is no history or no other device. Call it right after a sync.
+    /// Returns the account's other devices that have all of this device's history, once they have read their
+    /// mailboxes. It is `None` if there is no history or no other device. Call it right after a sync.
     pub fn list_history_copies(&mut self) -> Result<Option<Vec<DeviceIndex>>> {
         let context = &mut self.context;
         let own_list = context.directory.load_list(&context.store, context.account_id())?;
@@ -46,11 +47,15 @@ impl Device {
                 && !unfinished_peers.contains(device)
                 && mailbox_gap.is_none_or(|gap| gap.find_answer(&peers, *device).is_some())
         };
-        Ok(Some(devices.into_iter().filter(has_copy).map(|device| device.device_index).collect()))
+        let mut indexes = Vec::new();
+        for DeviceAddress { device_index, .. } in Vec::from_iter(devices.into_iter().filter(has_copy)) {
+            indexes.extend((!has_pruned_shown_message(context, device_index)?).then_some(device_index));
+        }
+        Ok(Some(indexes))
     }
 
-    /// Whether this device has a gap or a hole that the active device `device_id` has not answered since it opened. No
-    /// other device has supplied those operations, so that one may have their only copy.
+    /// Whether this device has a gap or a hole that the active device `device_id` has not answered since it opened, or has
+    /// pruned a message that it may still have. That device may then have the only copy.
     pub fn awaits_history_of(&mut self, device_id: DeviceId) -> Result<bool> {
         let (own_address, context) = (self.context.address(), &mut self.context);
         let list = context.directory.load_list(&context.store, own_address.account_id)?;
@@ -61,6 +66,9 @@ impl Device {
         let is_recovered = list.find_device(own_address.device_index).is_some_and(|device| device.is_recovered);
         if is_recovered && device.index < own_address.device_index && answered_at == 0 {
             return Ok(false);
+        }
+        if may_keep_pruned_message(context, address.device_index)? {
+            return Ok(true);
         }
         // A block withholds envelopes from all devices of the account.
         let is_withheld = |cause| matches!(cause, GapCause::Block | GapCause::EndedBlock);

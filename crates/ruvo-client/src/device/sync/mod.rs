@@ -19,8 +19,13 @@
 //!   `cutoff_waits` bounds the wait for one that may never arrive.
 //! - `group_answers` updates the answers that have become outdated, and `logged_groups` adds what concerns a group's log.
 //! - `damage` adds the dots of damaged headers to that, which become holes on the requester.
+//!
+//! Between the devices of one account:
+//! - `audit` compares their histories daily.
+//! - `history_copies` decides whether a revocation discards an only copy, with the evidence of `pruning_reports`.
 
 mod answers;
+mod audit;
 mod block_changes;
 mod blocked_accounts;
 mod cutoff_waits;
@@ -41,6 +46,7 @@ mod logged_groups;
 mod member_changes;
 mod membership_merge;
 mod own_gap;
+mod pruning_reports;
 mod report;
 mod requester;
 mod responder;
@@ -60,6 +66,7 @@ pub(super) use gap_view::GapView;
 pub use gaps::open_enrollment_gap;
 pub(super) use late_groups::Source;
 pub(super) use logged_groups::{build_branch_batches, store_supplied_branch, verify_state_keys};
+pub(super) use pruning_reports::{store_pruning_report, upload_pruning_report};
 use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 pub(super) use send_counts::{check_replacement_delay, record_replaced_copy};
@@ -145,6 +152,9 @@ impl HistorySync {
             self.review_unconfirmed_suppliers(context)?;
             self.schedule_cutoffs();
             self.must_review = false;
+        }
+        if is_inbox_drained {
+            self.upload_digests(context, uplink)?;
         }
         // An answer reports the own gap, which the counts may be about to close.
         if context.progress.stored_sequence() >= self.last_request_sequence && !self.send_counts.is_awaited() {

@@ -13,6 +13,7 @@ use super::group_answers::estimate_request_time_ms;
 use super::group_suppliers::select_filter;
 use super::history_copies::record_supplied_device;
 use super::logged_groups::refresh_requested_logs;
+use super::pruning_reports::send_pruning_report;
 use super::report::report_gaps;
 use super::{HistorySync, Reachability, check_reachability};
 use crate::crypto::outbound_megolm;
@@ -99,6 +100,9 @@ impl HistorySync {
                 named_group_ids.extend(transfer.asks_all_authors.then_some(id));
                 context.store.sync_transfers().insert_conversation(peer, &transfer)?;
             }
+        }
+        if peer.account_id == context.account_id() {
+            send_pruning_report(context, uplink, &[peer])?;
         }
         self.queue_missing_cutoffs(context, peer, request)?;
         if !request.has_no_gap {

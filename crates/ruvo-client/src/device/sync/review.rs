@@ -14,12 +14,6 @@ use crate::store::tables::sync_peers::{Peer, Peers, RequestState};
 use crate::{GapCause, Result};
 
 impl HistorySync {
-    /// Makes the next sync compare version vectors and digests with the account's other devices.
-    pub(in crate::device) fn schedule_audit(&mut self, context: &mut Context) {
-        self.next_review_at = None;
-        context.progress.audited_at = Some(0);
-    }
-
     /// Runs after the first catch-up of a session, and then at intervals.
     pub(super) fn run_periodic_tasks(&mut self, context: &mut Context, is_inbox_drained: bool) -> Result<()> {
         self.distant_requests = Default::default();
@@ -84,12 +78,6 @@ impl HistorySync {
         }
         if asks_other_accounts {
             self.review_group_suppliers(context, &mut peers)?;
-        }
-
-        let now = compute_past_time(context, 0);
-        if *context.progress.audited_at.get_or_insert(now) < compute_past_time(context, RETRY_INTERVAL_MS) {
-            context.progress.audited_at = Some(now);
-            self.start_idle_exchanges(context, &mut peers, &own_devices, u64::MAX)?;
         }
         Ok(())
     }

@@ -1,4 +1,5 @@
-//! `delivery_receipts` and `due_receipts`: the receipts that other devices sent, and those that this device owes.
+//! `delivery_receipts`, `due_receipts` and `sent_receipts`: the receipts that other accounts sent, those that this device owes,
+//! and those that this account has sent.
 
 use ruvo_history::{ConversationId, VersionVector};
 use ruvo_protocol::{AccountId, DeviceAddress};
@@ -21,13 +22,36 @@ impl ReceiptTable<'_> {
         self.0.execute(sql, (id.0, sender.account_id.0, sender.device_index.0, &vector.encode()[..])).map(drop)
     }
 
-    /// Returns the latest receipt of each device, with its account.
-    pub fn load_received(&self, id: ConversationId) -> Result<Vec<(AccountId, VersionVector)>> {
-        let sql = "SELECT account_id, version_vector FROM delivery_receipts WHERE conversation_id = ?";
-        let rows: Vec<(_, Vec<u8>)> = self.0.query_all(sql, [id.0], |row| Ok((read_account_id(row)?, row.get(1)?)))?;
-        let decode_row = |(account_id, vector): (_, Vec<u8>)| Ok((account_id, VersionVector::decode(vector.into())?));
-        let receipts = rows.into_iter().map(decode_row).collect::<Result<_, ruvo_history::OperationError>>();
-        receipts.map_err(|error| Error::build_corruption("delivery receipt", error))
+    pub fn has_received(&self, id: ConversationId) -> Result<bool> {
+        self.0.query_value("SELECT EXISTS (SELECT 1 FROM delivery_receipts WHERE conversation_id = ?)", [id.0])
+    }
+
+    /// Returns the dots that any device of `account_id` has confirmed.
+    pub fn load_received(&self, id: ConversationId, account_id: AccountId) -> Result<VersionVector> {
+        let sql = "SELECT version_vector FROM delivery_receipts WHERE conversation_id = ? AND account_id = ?";
+        self.merge_vectors(sql, id, account_id)
+    }
+
+    pub fn load_sent(&self, id: ConversationId, author: AccountId) -> Result<VersionVector> {
+        let sql = "SELECT version_vector FROM sent_receipts WHERE conversation_id = ? AND account_id = ?";
+        self.merge_vectors(sql, id, author)
+    }
+
+    pub fn replace_sent(&self, id: ConversationId, author: AccountId, vector: &VersionVector) -> Result<()> {
+        let sql = "REPLACE INTO sent_receipts (conversation_id, account_id, version_vector) VALUES (?, ?, ?)";
+        self.0.execute(sql, (id.0, author.0, &vector.encode()[..])).map(drop)
+    }
+
+    fn merge_vectors(&self, sql: &str, id: ConversationId, account_id: AccountId) -> Result<VersionVector> {
+        let (rows, mut dots): (Vec<Vec<u8>>, _) =
+            (self.0.query_all(sql, (id.0, account_id.0), |row| row.get(0))?, VersionVector::default());
+        for row in rows {
+            dots.merge(
+                &VersionVector::decode(row.into())
+                    .map_err(|error| Error::build_corruption("delivery receipt", error))?,
+            );
+        }
+        Ok(dots)
     }
 
     pub fn insert_due(&self, id: ConversationId, author: AccountId) -> Result<()> {
