@@ -54,6 +54,10 @@ pub struct NodeOptions {
     /// The real devices that one connection stands for in a simulation. It divides the rates at which devices move.
     #[serde(skip)]
     pub connection_weight: u32,
+    /// The connections that one round redirects, or whose trims it repeats, after an event that concerns all of a replica's.
+    /// A sweep examines a multiple of it.
+    #[serde(skip)]
+    pub connection_batch_count: usize,
     /// The memory of the sends that wait for admission. Above half of it, new sends are refused and keep their turn.
     pub max_queued_send_bytes: usize,
     /// The free disk space below which the node withdraws, or a fifth of the disk if that is less. Shards whose quorum needs
@@ -137,6 +141,7 @@ impl Default for NodeOptions {
             page_bytes: 128 << 10,
             send_burst_count: 4_096,
             connection_weight: 1,
+            connection_batch_count: 256,
             max_queued_send_bytes: 128 << 20,
             min_free_disk_bytes: 2 << 30,
             backlog_start_bytes: 4 << 20,

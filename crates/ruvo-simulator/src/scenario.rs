@@ -333,6 +333,7 @@ impl Scenario {
             ..default_options
         };
         options.max_queued_send_bytes = options.send_burst_count << 10;
+        options.connection_batch_count = 1 + options.page_bytes % 5;
         options.merge_fan_in = 2 + options.page_bytes % 7;
         let replication = &mut options.replication;
         replication.max_cached_bytes = random.draw_size(256..=1 << 20);

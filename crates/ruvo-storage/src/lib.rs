@@ -35,6 +35,7 @@ mod metadata;
 mod options;
 mod owner;
 mod prefetch;
+mod segmented_map;
 mod simulation;
 mod storage;
 mod store;
@@ -48,6 +49,7 @@ pub use local_disk::{is_on_tmpfs, read_store_size};
 pub use options::StorageOptions;
 pub use owner::{DiskClaim, DiskOwner, OwnerFinder};
 pub use prefetch::prefetch;
+pub use segmented_map::SegmentedMap;
 pub use simulation::{DiskImage, MachineImage, SimulatedDisk};
 pub use storage::{DiskCondition, Storage};
 pub use store::{

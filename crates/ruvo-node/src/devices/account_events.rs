@@ -17,6 +17,7 @@ pub fn build_reverted_error(account_id: AccountId) -> Error {
 impl DevicesView<'_> {
     /// Makes the account's connections deliver their new envelopes.
     pub fn schedule_deliveries(&mut self, shard_id: ShardId, account_id: AccountId, is_bulk: bool) {
+        self.prioritize_takeovers(account_id);
         for &(_, connection_id) in self.state.registry.get(shard_id).by_account.get(&account_id).into_iter().flatten() {
             if is_bulk {
                 self.state.connections.schedule_bulk_write(connection_id);

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use rand::RngExt;
 use ruvo_protocol::wire::client_message::Kind;
 use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, Signal, server_message};
@@ -14,6 +13,7 @@ use ruvo_shard::{Device, RecordPins};
 use ruvo_storage::{StorageError, prefetch};
 use smallvec::SmallVec;
 
+use super::connection_table::{ConnectionTable, ListEntry};
 use super::delivery::Delivery;
 use super::held_logins::HeldLogin;
 use super::login::PendingLogin;
@@ -37,7 +37,7 @@ const PREFETCH_COUNT: usize = 16;
 /// All device connections, and those with something to write.
 #[derive(Default)]
 pub struct Connections {
-    pub by_id: HashMap<ConnectionId, Box<Connection>>,
+    pub by_id: ConnectionTable,
     scheduled_ids: Vec<ConnectionId>,
     /// The recipients of operations to large groups. Writing to all in one round would delay every other conversation.
     bulk_ids: VecDeque<ConnectionId>,
@@ -54,6 +54,7 @@ pub struct Connection {
     unread_signal_bytes: u32,
     pub pending_request_count: usize,
     pub last_frame_at: Instant,
+    pub list_entry: Option<ListEntry>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every connection is logged in")]
@@ -162,7 +163,7 @@ impl Connections {
     }
 
     pub fn prefetch(&self, connection_ids: impl Iterator<Item = ConnectionId>) {
-        connection_ids.filter_map(|id| self.by_id.get(&id)).for_each(|connection| prefetch(&**connection));
+        connection_ids.filter_map(|id| self.by_id.get(&id)).for_each(prefetch);
     }
 
     /// Makes the next flush write whatever the connection has to send.
@@ -211,14 +212,6 @@ impl Connections {
             connection.messages.push(server_message::Kind::Signal(signal));
         }
     }
-
-    /// Returns the matching connections in a deterministic order.
-    pub fn find_all(&self, is_selected: impl Fn(&Connection) -> bool) -> Vec<ConnectionId> {
-        let mut ids: Vec<_> =
-            self.by_id.iter().filter(|(_, connection)| is_selected(connection)).map(|(&id, _)| id).collect();
-        ids.sort_unstable();
-        ids
-    }
 }
 
 impl Devices {
@@ -251,8 +244,9 @@ impl DevicesView<'_> {
             unread_signal_bytes: 0,
             pending_request_count: 0,
             last_frame_at: self.context.now.instant,
+            list_entry: None,
         };
-        self.state.connections.by_id.insert(connection_id, Box::new(connection));
+        self.state.connections.by_id.insert(connection_id, connection);
         self.state.login_deadlines.push_back((self.context.now.instant + LOGIN_TIMEOUT, connection_id));
         let challenge = Challenge {
             nonce: Bytes::copy_from_slice(&nonce),
@@ -303,7 +297,7 @@ impl DevicesView<'_> {
 
     /// The first pass loads the connections and the second their accounts, so that the cache misses of a pass overlap.
     fn prefetch_mailboxes(&self, connection_ids: &[ConnectionId]) {
-        let connections = connection_ids.iter().filter_map(|id| self.state.connections.by_id.get(id)).map(Box::as_ref);
+        let connections = connection_ids.iter().filter_map(|id| self.state.connections.by_id.get(id));
         let connections: SmallVec<[_; PREFETCH_COUNT]> = connections.inspect(|&it| prefetch(it)).collect();
         for connection in connections {
             if let ConnectionState::LoggedIn(session) = &connection.state {
@@ -384,17 +378,10 @@ impl DevicesView<'_> {
 
     fn remove_connection(&mut self, connection_id: ConnectionId) -> Option<Box<Connection>> {
         self.state.request_logins.remove(connection_id);
-        let mut connection = self.state.connections.by_id.remove(&connection_id)?;
+        self.unregister_connection(connection_id);
+        let connection = self.state.connections.by_id.remove(&connection_id)?;
         if let ConnectionState::Standby(standby) = &connection.state {
             self.state.standbys.remove(connection_id, standby.device, standby.primary_node_id);
-        }
-        if let ConnectionState::LoggedIn(session) = &mut connection.state {
-            let devices = self.state.registry.get_mut(session.shard_id);
-            session.sends.release_sends(connection_id, &mut self.state.admission, &mut self.state.send_queue);
-            devices.remove_connection(session.device.account_id, connection_id);
-            if devices.by_account.is_empty() {
-                self.context.replication.set_commit_notification(session.shard_id, false);
-            }
         }
         Some(connection)
     }

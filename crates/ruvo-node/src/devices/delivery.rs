@@ -10,7 +10,7 @@ use ruvo_storage::StorageError;
 use super::connection::Session;
 use super::{Devices, DevicesView};
 use crate::effect::{ConnectionId, Effect, FileReader, JobOutput};
-use crate::shards::ReadWaiter;
+use crate::shards::{ReadWaiter, Shards};
 
 /// How long a trim waits for other commands to share its entry. The device's own cursor decides where it resumes.
 /// A busy shard has such a command within milliseconds. On a quiet one, an entry per trim would be most of its packets.
@@ -29,6 +29,8 @@ pub struct Delivery {
     /// The highest sequence that the device may acknowledge.
     delivered_sequence: u64,
     acknowledged_sequence: u64,
+    /// Whether [`super::unconfirmed_trims::UnconfirmedTrims`] has the connection.
+    pub has_unconfirmed_trim: bool,
     running_check: Option<MailboxCheck>,
     /// The latest `check_id` that arrived after `running_check` started.
     next_check_id: Option<u64>,
@@ -53,6 +55,13 @@ enum Subscription {
     /// Waits for the read-index check.
     Requested(Box<Subscribe>),
     Active(MailboxReader),
+}
+
+impl Session {
+    /// Whether the device has acknowledged more than its shard has trimmed.
+    pub fn has_unapplied_trim(&self, shards: &mut Shards) -> Result<bool, StorageError> {
+        Ok(self.load_device(shards)?.mailbox.applied_trim_sequence() < self.delivery.acknowledged_sequence)
+    }
 }
 
 impl Devices {
@@ -169,7 +178,7 @@ impl DevicesView<'_> {
     /// Submits the connection's acknowledged sequence, unless the shard has applied it.
     pub(super) fn resubmit_trim(&mut self, connection_id: ConnectionId) -> Result<(), StorageError> {
         let Some(session) = self.state.connections.get_session(connection_id) else { return Ok(()) };
-        if session.load_device(self.shards)?.mailbox.applied_trim_sequence() < session.delivery.acknowledged_sequence {
+        if session.has_unapplied_trim(self.shards)? {
             self.submit_trim(connection_id, TRIM_DELAY);
         }
         Ok(())
@@ -265,6 +274,9 @@ impl DevicesView<'_> {
 
     fn submit_trim(&mut self, connection_id: ConnectionId, delay: Duration) {
         let Some(session) = self.state.connections.get_session(connection_id) else { return };
+        if !std::mem::replace(&mut session.delivery.has_unconfirmed_trim, true) {
+            self.state.unconfirmed_trims.insert(connection_id, session.device.account_id, self.context.now.instant);
+        }
         let replica = self.shards.get_replica(session.shard_id);
         let (epoch, sequence) = (replica.shard().epoch(), session.delivery.acknowledged_sequence);
         let trim = Trim {

@@ -18,14 +18,18 @@ pub struct Handover {
 
 impl DevicesView<'_> {
     /// Gives the parent's connections to its new replica, and sets aside those of the child.
-    pub(super) fn divide_connections(&mut self, shard_id: ShardId, split: CompletedSplit) {
+    pub(super) fn divide_connections(
+        &mut self,
+        shard_id: ShardId,
+        split: CompletedSplit,
+        connection_ids: impl Iterator<Item = ConnectionId>,
+    ) {
         let CompletedSplit { child_id, index } = split;
         let waiters = self.shards.take_read_waiters(shard_id);
         let range = self.shards.get_replica(shard_id).shard().range();
-        let connection_ids = self.state.connections.find_all(|connection| connection.get_shard_id() == Some(shard_id));
         let is_in_parent = |hash: Option<u64>| hash.is_some_and(|hash| range.contains(hash));
         let get_hash = |connection_id: &ConnectionId| self.state.connections.by_id.get(connection_id)?.get_shard_hash();
-        let (parent_ids, child_ids) = connection_ids.into_iter().partition(|id| is_in_parent(get_hash(id)));
+        let (parent_ids, child_ids) = connection_ids.partition(|id| is_in_parent(get_hash(id)));
         let (parent_waiters, child_waiters) = waiters.into_iter().partition(|waiter| {
             is_in_parent(match waiter {
                 ReadWaiter::Login(connection_id)
@@ -73,11 +77,16 @@ impl DevicesView<'_> {
             let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) else { continue };
             match &mut connection.state {
                 ConnectionState::Challenged { .. } | ConnectionState::Held(_) | ConnectionState::Standby(_) => {}
-                ConnectionState::LoggingIn(login) => login.shard_id = shard_id,
+                ConnectionState::LoggingIn(login) => {
+                    login.shard_id = shard_id;
+                    self.state.join_replica(connection_id, shard_id);
+                }
                 ConnectionState::LoggedIn(session) => {
                     session.shard_id = shard_id;
                     session.delivery.forget_log_addresses();
-                    if !session.is_requests_only() {
+                    if session.is_requests_only() {
+                        self.state.join_replica(connection_id, shard_id);
+                    } else {
                         let device = session.device;
                         self.register_device(shard_id, device, connection_id);
                     }

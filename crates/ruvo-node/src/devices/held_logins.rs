@@ -77,6 +77,7 @@ impl DevicesView<'_> {
         }
         let deadline = self.context.now.instant + leader_wait;
         let encoded_login = Login { leader_wait_ms: 0, ..login.clone() }.encode_to_vec();
+        self.state.leave_replica(connection_id);
         let connection = self.state.connections.by_id.get_mut(&connection_id).expect("the login's connection is open");
         connection.state = ConnectionState::Held(HeldLogin { origin, encoded_login });
         self.state.held_logins.entry(shard_id).or_default().insert((deadline, connection_id));

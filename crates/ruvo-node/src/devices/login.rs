@@ -183,6 +183,7 @@ impl DevicesView<'_> {
             next_request: None,
             pins: self.shards.get_shard_mut(shard_id).prefetch_login_keys(device),
         }));
+        self.state.join_replica(connection_id, shard_id);
         self.shards.request_read_check(shard_id, ReadWaiter::Login(connection_id));
         Ok(())
     }

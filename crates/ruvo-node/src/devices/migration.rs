@@ -15,6 +15,8 @@ use crate::timing::{MIGRATION_START_DELAY, TICK_INTERVAL};
 /// The bounds of the time between two redirects. At the lower one, they take 3% of a core of their receiver.
 const MIN_INTERVAL: Duration = Duration::from_micros(12_500);
 const MAX_INTERVAL: Duration = Duration::from_secs(1);
+/// The connections of one replica that a tick examines. Nearly all of them may have closed.
+const MAX_EXAMINED_COUNT: usize = 4_096;
 
 /// The connections that a replica had when the preferred one began to take devices. A device that then fails to reach that
 /// one has a new connection, and stays.
@@ -48,7 +50,7 @@ impl DevicesView<'_> {
             let cause = (replica.term(), node_id, shedding_count.unwrap_or(0));
             let migration =
                 devices.migration.take().filter(|migration| migration.cause == cause).unwrap_or_else(|| {
-                    let connection_ids = devices.list_connections();
+                    let connection_ids = devices.list_connections().to_vec();
                     let weight = self.context.options.connection_weight;
                     let interval = (RETURN_DURATION / connection_ids.len().max(1) as u32)
                         .clamp(MIN_INTERVAL * weight, MAX_INTERVAL * weight);
@@ -61,9 +63,10 @@ impl DevicesView<'_> {
             if now > migration.next_redirect_at + TICK_INTERVAL {
                 migration.next_redirect_at = now;
             }
-            while migration.next_redirect_at <= now
-                && let Some(connection_id) = migration.connection_ids.pop()
-            {
+            for _ in 0..MAX_EXAMINED_COUNT {
+                let Some(connection_id) = migration.connection_ids.pop_if(|_| migration.next_redirect_at <= now) else {
+                    break;
+                };
                 if self.state.connections.by_id.contains_key(&connection_id) {
                     redirects.push((connection_id, shard_id, node_id));
                     migration.next_redirect_at += migration.interval;

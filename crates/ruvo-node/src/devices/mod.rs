@@ -1,10 +1,12 @@
 //! Everything that concerns a device's connection: its login, sends, requests, deliveries and redirects.
 
 mod account_events;
+mod activity_queue;
 mod admission;
 mod capacity;
 mod catch_up;
 mod connection;
+mod connection_table;
 mod delivery;
 mod group_requests;
 mod handovers;
@@ -20,6 +22,7 @@ mod registry;
 mod request_batches;
 mod request_logins;
 mod requests;
+mod retirements;
 mod send_queue;
 mod sends;
 mod shedding;
@@ -27,15 +30,16 @@ mod shutdown;
 mod signals;
 mod standby_offers;
 mod standbys;
+mod takeovers;
 mod timeouts;
 mod traces;
+mod unconfirmed_trims;
 mod unresponsive_shards;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Instant;
 
 use rand::RngExt;
-use ruvo_storage::StorageError;
 
 use self::admission::Admission;
 use self::catch_up::CatchUpQueue;
@@ -49,24 +53,29 @@ use self::rate_limits::RateLimiter;
 use self::registry::Registry;
 use self::request_logins::RequestLogins;
 use self::requests::Requests;
+use self::retirements::Retirement;
 use self::send_queue::SendQueue;
 use self::shedding::Shedding;
 use self::shutdown::Drain;
 use self::signals::RetainedSignals;
 use self::standbys::Standbys;
+use self::takeovers::Takeovers;
+use self::timeouts::Sweep;
 use self::traces::Traces;
 pub use self::traces::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
+use self::unconfirmed_trims::UnconfirmedTrims;
 use crate::context::Context;
 use crate::control::Control;
 use crate::effect::ConnectionId;
 use crate::routing::{RouteKey, Routes, RoutingView};
 use crate::shards::{Shards, ShardsView};
-use crate::timing::IDLE_SWEEP_INTERVAL;
 
 pub struct Devices {
     connections: Connections,
     registry: Registry,
+    retirements: VecDeque<Retirement>,
     standbys: Standbys,
+    takeovers: Takeovers,
     request_logins: RequestLogins,
     /// Empty outside the handling of a split's events.
     handovers: Vec<Handover>,
@@ -87,7 +96,8 @@ pub struct Devices {
     requests: Requests,
     object_store: Option<ObjectStore>,
     catch_up: CatchUpQueue,
-    next_idle_sweep_at: Instant,
+    unconfirmed_trims: UnconfirmedTrims,
+    sweep: Sweep,
     rate_limiter: RateLimiter,
     deferred_wake_ups: DeferredWakeUps,
     retained_signals: RetainedSignals,
@@ -112,7 +122,9 @@ impl Devices {
         Self {
             connections: Connections::default(),
             registry: Registry::default(),
+            retirements: VecDeque::new(),
             standbys: Standbys::new(context.options.connection_weight, now),
+            takeovers: Takeovers::default(),
             request_logins: RequestLogins::default(),
             handovers: Vec::new(),
             login_deadlines: VecDeque::new(),
@@ -127,7 +139,8 @@ impl Devices {
             requests: Requests::new(context.rng.random()),
             object_store: None,
             catch_up: CatchUpQueue::new(now),
-            next_idle_sweep_at: now + IDLE_SWEEP_INTERVAL,
+            unconfirmed_trims: UnconfirmedTrims::default(),
+            sweep: Sweep::new(now),
             rate_limiter: RateLimiter::new(context.options.rate_limits, now),
             deferred_wake_ups: DeferredWakeUps::new(),
             retained_signals: RetainedSignals::default(),
@@ -155,7 +168,10 @@ impl Devices {
 
     /// Whether the next round has work without any input.
     pub fn has_work(&self) -> bool {
-        self.connections.has_scheduled_writes() || !self.checked_logins.is_empty()
+        self.connections.has_scheduled_writes()
+            || !self.checked_logins.is_empty()
+            || !self.retirements.is_empty()
+            || self.unconfirmed_trims.has_repetitions()
     }
 
     /// Returns when a round must start the next page of a catch-up.
@@ -166,15 +182,16 @@ impl Devices {
 
 impl DevicesView<'_> {
     /// Repeats the requests, sends and trims that the shard with `key` may have lost.
-    pub fn repeat_unanswered_commands(&mut self, key: RouteKey) -> Result<(), StorageError> {
+    pub fn repeat_unanswered_commands(&mut self, key: RouteKey) {
         self.retransmit_requests(key);
         let replica = self.shards.list_replicas().find(|(_, replica)| replica.get_route_key() == key);
-        let Some((shard_id, _)) = replica else { return Ok(()) };
-        for connection_id in self.state.registry.get(shard_id).list_connections() {
-            self.abandon_unaccepted_sends(connection_id, None);
-            self.resubmit_trim(connection_id)?;
+        let Some((shard_id, replica)) = replica else { return };
+        self.state.unconfirmed_trims.repeat_range(replica.shard().range());
+        for connection_id in self.state.sending_connections.clone() {
+            if self.state.connections.get_session(connection_id).is_some_and(|session| session.shard_id == shard_id) {
+                self.abandon_unaccepted_sends(connection_id, None);
+            }
         }
-        Ok(())
     }
 
     fn shards(&mut self) -> ShardsView<'_> {

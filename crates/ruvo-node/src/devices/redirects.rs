@@ -81,15 +81,6 @@ impl DevicesView<'_> {
         }
     }
 
-    /// Ends every connection that relies on this replica's state.
-    pub fn redirect_shard_connections(&mut self, shard_id: ShardId) {
-        self.shards.take_read_waiters(shard_id);
-        let avoids_self = !self.shards.get_replica(shard_id).is_forwarding();
-        for connection_id in self.state.connections.find_all(|connection| connection.get_shard_id() == Some(shard_id)) {
-            self.redirect_connection(connection_id, shard_id, avoids_self);
-        }
-    }
-
     pub fn redirect_from_unavailable_replicas(&mut self) {
         let now = self.context.now.instant;
         let logins = self.shards.take_stalled_logins(ELECTION_TIMEOUT, self.context);

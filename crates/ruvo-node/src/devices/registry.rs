@@ -1,12 +1,13 @@
-//! The logged-in devices of each local replica.
+//! The connections of each local replica.
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
 use ruvo_protocol::wire::{Error, ErrorCode};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, ShardId};
+use ruvo_storage::SegmentedMap;
 use smallvec::SmallVec;
 
+use super::connection_table::{ConnectionList, ConnectionTable};
 use super::migration::Migration;
 use super::{Devices, DevicesView};
 use crate::effect::ConnectionId;
@@ -18,7 +19,11 @@ pub struct Registry(BTreeMap<ShardId, ShardDevices>);
 
 pub struct ShardDevices {
     /// The logged-in devices, without the logins that only make requests.
-    pub by_account: HashMap<AccountId, SmallVec<[(DeviceIndex, ConnectionId); 2]>>,
+    pub by_account: SegmentedMap<AccountId, SmallVec<[(DeviceIndex, ConnectionId); 2]>, 64>,
+    /// The connections in `by_account`.
+    device_list: ConnectionList,
+    /// The logins in progress, and those that only make requests.
+    login_list: ConnectionList,
     pub migration: Option<Migration>,
 }
 
@@ -37,18 +42,31 @@ impl Registry {
 }
 
 impl ShardDevices {
+    pub fn new(shard_id: ShardId, table: &mut ConnectionTable) -> Self {
+        let (device_list, login_list) = (table.create_list(shard_id), table.create_list(shard_id));
+        Self { by_account: SegmentedMap::default(), device_list, login_list, migration: None }
+    }
+
     pub fn find_connection(&self, device: DeviceAddress) -> Option<ConnectionId> {
         let connections = self.by_account.get(&device.account_id)?;
         connections.iter().find(|(index, _)| *index == device.device_index).map(|&(_, connection_id)| connection_id)
     }
 
-    pub fn list_connections(&self) -> Vec<ConnectionId> {
-        let mut connection_ids: Vec<_> = self.by_account.values().flatten().map(|&(_, id)| id).collect();
-        connection_ids.sort_unstable();
-        connection_ids
+    /// Returns the connections of the logged-in devices. Copying them is fast, but a round must not look all of them up.
+    pub fn list_connections(&self) -> &[ConnectionId] {
+        self.device_list.connection_ids()
     }
 
-    pub fn remove_connection(&mut self, account_id: AccountId, connection_id: ConnectionId) {
+    /// Like [`Self::list_connections`], followed by the other connections that rely on the replica.
+    pub fn list_all_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.list_connections().iter().chain(self.login_list.connection_ids()).copied()
+    }
+
+    pub fn list_lists_mut(&mut self) -> [&mut ConnectionList; 2] {
+        [&mut self.login_list, &mut self.device_list]
+    }
+
+    fn remove_connection(&mut self, account_id: AccountId, connection_id: ConnectionId) {
         if let Some(connections) = self.by_account.get_mut(&account_id) {
             connections.retain(|&mut (_, id)| id != connection_id);
             if connections.is_empty() {
@@ -63,15 +81,36 @@ impl Devices {
         // A replica whose new state failed to load stays detached until the process exits.
         self.registry.0.get(&shard_id).map_or(0, |devices| devices.by_account.len())
     }
+
+    /// Records that the connection relies on the replica of `shard_id`. Call it when its login starts there.
+    pub(super) fn join_replica(&mut self, connection_id: ConnectionId, shard_id: ShardId) {
+        self.leave_replica(connection_id);
+        self.connections.by_id.add_to_list(connection_id, &mut self.registry.get_mut(shard_id).login_list);
+    }
+
+    /// Removes the connection from its replica's list, if it is in one.
+    pub(super) fn leave_replica(&mut self, connection_id: ConnectionId) {
+        let table = &mut self.connections.by_id;
+        let Some(entry) = table.get_mut(&connection_id).and_then(|it| it.list_entry.take()) else { return };
+        // A split replaces the lists.
+        let mut lists = self.registry.0.get_mut(&entry.shard_id).into_iter().flat_map(ShardDevices::list_lists_mut);
+        if let Some(list) = lists.find(|list| list.contains(entry)) {
+            table.remove_from_list(entry, list);
+        }
+    }
 }
 
 impl DevicesView<'_> {
     /// Starts to serve a replica that was just loaded. If it is one half of a split, it gets that half's connections.
     /// `split` is given for the parent.
     pub fn attach_replica(&mut self, shard_id: ShardId, split: Option<CompletedSplit>) {
-        self.state.registry.0.insert(shard_id, ShardDevices { by_account: HashMap::default(), migration: None });
+        let devices = ShardDevices::new(shard_id, &mut self.state.connections.by_id);
+        let parent_devices = self.state.registry.0.insert(shard_id, devices);
         match split {
-            Some(split) => self.divide_connections(shard_id, split),
+            Some(split) => {
+                let connection_ids = parent_devices.iter().flat_map(ShardDevices::list_all_connections);
+                self.divide_connections(shard_id, split, connection_ids)
+            }
             None => self.complete_handover(shard_id),
         }
     }
@@ -89,11 +128,25 @@ impl DevicesView<'_> {
                 Error::new(ErrorCode::Unavailable, "the device opened another connection"),
             );
         }
-        let devices = &mut self.state.registry.get_mut(shard_id).by_account;
-        let is_first_device = devices.is_empty();
-        devices.entry(device.account_id).or_default().push((device.device_index, connection_id));
-        if is_first_device {
+        self.state.leave_replica(connection_id);
+        let devices = self.state.registry.get_mut(shard_id);
+        if devices.by_account.is_empty() {
             self.context.replication.set_commit_notification(shard_id, true);
+        }
+        devices.by_account.get_or_insert_default(device.account_id).push((device.device_index, connection_id));
+        self.state.connections.by_id.add_to_list(connection_id, &mut devices.device_list);
+    }
+
+    /// Reverses [`Self::register_device`] and [`Devices::join_replica`], and frees what the connection's sends hold. A hidden
+    /// connection has none of that.
+    pub(super) fn unregister_connection(&mut self, connection_id: ConnectionId) {
+        self.state.leave_replica(connection_id);
+        let Some(session) = self.state.connections.get_session(connection_id) else { return };
+        let devices = self.state.registry.get_mut(session.shard_id);
+        session.sends.release_sends(connection_id, &mut self.state.admission, &mut self.state.send_queue);
+        devices.remove_connection(session.device.account_id, connection_id);
+        if devices.by_account.is_empty() {
+            self.context.replication.set_commit_notification(session.shard_id, false);
         }
     }
 }

@@ -7,6 +7,7 @@ use ruvo_protocol::{AccountId, ShardId};
 use ruvo_replication::DeviceLoad;
 
 use super::DevicesView;
+use super::activity_queue::ActivityQueue;
 use crate::effect::ConnectionId;
 use crate::timing::TICK_INTERVAL;
 
@@ -35,8 +36,7 @@ pub struct Shedding {
 
 /// The remaining connections of those that the node had when it began to shed.
 struct Plan {
-    /// The most recently active one is last, and leaves first.
-    connection_ids: Vec<ConnectionId>,
+    connection_ids: ActivityQueue,
     /// The connections that a whole share would keep.
     full_count: f64,
     interval: Duration,
@@ -93,6 +93,7 @@ impl DevicesView<'_> {
                 Some(now + PLAN_LIFETIME);
         }
         if let Some(plan) = &mut plan {
+            plan.connection_ids.rank_connections(&self.state.connections.by_id);
             while plan.next_redirect_at < now + TICK_INTERVAL
                 && plan.exceeds_share(share)
                 && let Some(connection_id) = plan.connection_ids.pop()
@@ -111,9 +112,8 @@ impl DevicesView<'_> {
 
     /// Plans for the connections of `shard_ids`, which are the `share` of the node's load.
     fn plan_redirects(&self, shard_ids: &[ShardId], share: f64) -> Plan {
-        let mut connection_ids =
-            Vec::from_iter(shard_ids.iter().flat_map(|&id| self.state.registry.get(id).list_connections()));
-        connection_ids.sort_by_cached_key(|id| self.state.connections.by_id.get(id).map(|it| it.last_frame_at));
+        let lists = Vec::from_iter(shard_ids.iter().map(|&id| self.state.registry.get(id).list_connections()));
+        let connection_ids = ActivityQueue::new(lists.concat());
         let duration = if share.is_finite() { Duration::ZERO } else { WITHDRAWAL_DURATION };
         Plan {
             full_count: connection_ids.len() as f64 / share,

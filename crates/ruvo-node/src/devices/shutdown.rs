@@ -25,7 +25,7 @@ impl Devices {
     }
 
     pub fn is_drained(&self) -> bool {
-        self.drain.as_ref().is_some_and(|drain| drain.connection_ids.is_empty())
+        self.drain.as_ref().is_some_and(|drain| drain.connection_ids.is_empty()) && self.retirements.is_empty()
     }
 }
 
@@ -39,7 +39,8 @@ impl DevicesView<'_> {
             return;
         }
         let mut drain = self.state.drain.take().unwrap_or_else(|| {
-            let connection_ids = self.state.connections.find_all(|connection| connection.get_shard_id().is_some());
+            let replicas = self.state.registry.iter_mut();
+            let connection_ids = Vec::from_iter(replicas.flat_map(|(_, devices)| devices.list_all_connections()));
             let tick_count = self.context.options.max_drain_duration.div_duration_f64(TICK_INTERVAL) as usize;
             let redirects_per_tick = connection_ids.len().div_ceil(tick_count.max(1)).max(MIN_REDIRECTS_PER_TICK);
             Drain { connection_ids, redirects_per_tick }

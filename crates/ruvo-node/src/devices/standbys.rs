@@ -1,26 +1,17 @@
-//! Standby connections: it offers them, keeps them, and tells their devices to take over when the node of the primary
-//! connection is withdrawn. See `journal/standby-connections.md`.
+//! Standby connections: it offers them and keeps them. See `journal/standby-connections.md`.
 //!
 //! A standby connection relies on no replica's state, so it outlasts elections, splits and epochs. Its takeover is a login.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::wire::{Error, ErrorCode, StandbyOffer, StandbyReady, TakeOver, server_message};
+use ruvo_protocol::wire::{Error, ErrorCode, StandbyOffer, StandbyReady, server_message};
 use ruvo_protocol::{DeviceAddress, HashRange, NodeId, ShardId};
-use ruvo_shard::Shard;
 
 use super::connection::ConnectionState;
 use super::standby_offers::OfferSchedule;
 use super::{Devices, DevicesView};
 use crate::effect::{ConnectionId, Effect};
-use crate::timing::OVERDUE_FOLLOWER_SILENCE;
-
-/// The takeovers per tick of devices with unacknowledged envelopes.
-const MAX_URGENT_TAKEOVERS_PER_TICK: usize = 256;
-/// Those of the other devices are this many, or one in `IDLE_TAKEOVER_DIVISOR` of the remaining ones if that is more.
-const MIN_IDLE_TAKEOVERS_PER_TICK: usize = 64;
-const IDLE_TAKEOVER_DIVISOR: usize = 32;
 
 /// An authenticated connection that waits for its takeover.
 #[derive(Clone, Copy)]
@@ -62,6 +53,26 @@ impl Standbys {
         }
     }
 
+    /// Returns the nodes that have the primary connection of a device which was not told to take over.
+    pub fn list_primary_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.groups.keys().flatten().copied()
+    }
+
+    /// Returns the standbys of those devices of `primary_node_id` whose accounts are in `range`, by ascending hash.
+    pub fn list_range(
+        &self,
+        primary_node_id: NodeId,
+        range: HashRange,
+    ) -> impl Iterator<Item = (ConnectionId, DeviceAddress)> {
+        self.groups.get(&Some(primary_node_id)).into_iter().flat_map(move |group| list_range(group, range))
+    }
+
+    /// Records that the device was told to take over.
+    pub fn mark_notified(&mut self, connection_id: ConnectionId, device: DeviceAddress, primary_node_id: NodeId) {
+        self.remove(connection_id, device, primary_node_id);
+        self.insert(connection_id, device, None);
+    }
+
     fn insert(&mut self, connection_id: ConnectionId, device: DeviceAddress, primary_node_id: Option<NodeId>) {
         self.groups.entry(primary_node_id).or_default().insert((device.account_id.shard_hash(), connection_id), device);
     }
@@ -77,12 +88,6 @@ impl Standbys {
 fn list_range(group: &StandbysByHash, range: HashRange) -> impl Iterator<Item = (ConnectionId, DeviceAddress)> {
     let entries = group.range((range.first, ConnectionId(0))..=(range.last, ConnectionId(u64::MAX)));
     entries.map(|(&(_, connection_id), &device)| (connection_id, device))
-}
-
-/// Does not read the store: an account with a recent envelope is cached.
-fn has_unacknowledged_envelopes(shard: &Shard, device: DeviceAddress) -> bool {
-    let device = shard.find_cached_account(device.account_id).and_then(|it| it.find_device(device.device_index));
-    device.is_some_and(|device| device.mailbox.last_sequence() > device.mailbox.trimmed_sequence())
 }
 
 impl Devices {
@@ -120,6 +125,7 @@ impl DevicesView<'_> {
             let error = Error::new(ErrorCode::Unavailable, "the device opened another standby connection");
             self.close_with_error(previous_id, error);
         }
+        self.state.leave_replica(connection_id);
         let connection = self.state.connections.by_id.get_mut(&connection_id).expect("the login's connection is open");
         connection.state = ConnectionState::Standby(standby);
         self.state.standbys.insert(connection_id, standby.device, Some(standby.primary_node_id));
@@ -136,57 +142,5 @@ impl DevicesView<'_> {
         self.state.standbys.remove(connection_id, standby.device, previous_node_id);
         self.state.standbys.insert(connection_id, standby.device, Some(node_id));
         Ok(())
-    }
-
-    /// Sends `TakeOver` to this tick's share of the devices whose primary connection is on a withdrawn or silent replica.
-    pub fn request_takeovers(&mut self) {
-        let (mut urgent, mut idle) = (Vec::new(), Vec::new());
-        for (shard_id, replica) in self.shards.list_replicas() {
-            let is_withdrawn = |node_id| self.context.replication.must_lose_devices(shard_id, node_id);
-            if self.state.is_shutting_down || !replica.is_available() || is_withdrawn(self.context.node_id) {
-                continue;
-            }
-            for (node_id, group) in &self.state.standbys.groups {
-                let Some(node_id) = node_id.filter(|&node_id| is_withdrawn(node_id)) else { continue };
-                if self.may_be_isolated_leader(shard_id) {
-                    break;
-                }
-                for (connection_id, device) in list_range(group, replica.shard().range()) {
-                    let is_urgent = has_unacknowledged_envelopes(replica.shard(), device);
-                    if is_urgent { &mut urgent } else { &mut idle }.push((connection_id, device, node_id));
-                }
-            }
-        }
-        let weight = self.context.options.connection_weight as usize;
-        urgent.truncate(MAX_URGENT_TAKEOVERS_PER_TICK.div_ceil(weight));
-        idle.truncate(MIN_IDLE_TAKEOVERS_PER_TICK.div_ceil(weight).max(idle.len() / IDLE_TAKEOVER_DIVISOR));
-        for (connection_id, device, node_id) in urgent.into_iter().chain(idle) {
-            self.state.standbys.remove(connection_id, device, node_id);
-            self.state.standbys.insert(connection_id, device, None);
-            let message = server_message::Kind::TakeOver(TakeOver { primary_node_id: node_id.0 });
-            self.state.connections.queue_message(connection_id, message);
-        }
-    }
-
-    /// An isolated leader withdraws one follower slightly before it loses the others, and must not attract its devices.
-    fn may_be_isolated_leader(&self, shard_id: ShardId) -> bool {
-        let replication = &self.context.replication;
-        let is_overdue = |voter: &NodeId| {
-            replication
-                .list_follower_silences()
-                .any(|(node_id, silence)| node_id == *voter && silence >= OVERDUE_FOLLOWER_SILENCE)
-        };
-        let list_voters = || replication.configuration(shard_id).list_voters();
-        self.shards.get_replica(shard_id).is_leader()
-            && 2 * list_voters().filter(is_overdue).count() >= list_voters().count()
-    }
-
-    /// Redirects the standby connections whose shard no longer has a replica on this node.
-    pub(super) fn redirect_standbys_of_moved_shards(&mut self) {
-        let keys = self.state.standbys.groups.values().flat_map(BTreeMap::keys);
-        let moved: Vec<_> = keys.filter(|&&(hash, _)| self.shards.find_local_shard(hash).is_none()).copied().collect();
-        for (hash, connection_id) in moved {
-            self.redirect_to_route(connection_id, self.shards.find_route_key(hash, &self.context.cluster_map), true);
-        }
     }
 }

@@ -1,9 +1,37 @@
-//! Closes the connections that do not log in, or that stay silent.
+//! Closes the connections that do not log in, that stay silent, or whose shard has left the node.
+
+use std::time::{Duration, Instant};
 
 use ruvo_protocol::wire::{Error, ErrorCode};
 
 use super::DevicesView;
+use super::connection::{Connection, ConnectionState};
+use super::connection_table::SEGMENT_COUNT;
 use crate::timing::{IDLE_SWEEP_INTERVAL, IDLE_TIMEOUT, LOGIN_TIMEOUT};
+
+const SEGMENT_INTERVAL: Duration = IDLE_SWEEP_INTERVAL.checked_div(SEGMENT_COUNT as u32).expect("the divisor is not 0");
+/// A late tick visits no further segment after this many batches of connections.
+const MAX_SWEPT_BATCH_COUNT: usize = 16;
+
+/// Visits each segment of the table of connections once per [`IDLE_SWEEP_INTERVAL`].
+pub struct Sweep {
+    segment_index: usize,
+    segment_due_at: Instant,
+}
+
+impl Sweep {
+    pub fn new(now: Instant) -> Self {
+        Self { segment_index: 0, segment_due_at: now }
+    }
+
+    /// Returns the next segment, if it is due. After a pause, no segment is due twice.
+    fn pop_due_segment(&mut self, now: Instant) -> Option<usize> {
+        let lag = now.checked_duration_since(self.segment_due_at)?;
+        self.segment_due_at = now - lag.min(IDLE_SWEEP_INTERVAL) + SEGMENT_INTERVAL;
+        self.segment_index = (self.segment_index + 1) % SEGMENT_COUNT;
+        Some(self.segment_index)
+    }
+}
 
 impl DevicesView<'_> {
     pub fn close_expired_connections(&mut self) {
@@ -16,15 +44,63 @@ impl DevicesView<'_> {
                 self.close_with_error(connection_id, Error::new(ErrorCode::Unavailable, message));
             }
         }
-        if now >= self.state.next_idle_sweep_at {
-            self.state.next_idle_sweep_at = now + IDLE_SWEEP_INTERVAL;
-            self.redirect_standbys_of_moved_shards();
-            for connection_id in
-                self.state.connections.find_all(|connection| now >= connection.last_frame_at + IDLE_TIMEOUT)
-            {
+        let mut swept_count = 0;
+        while swept_count < MAX_SWEPT_BATCH_COUNT * self.context.options.connection_batch_count
+            && let Some(segment_index) = self.state.sweep.pop_due_segment(now)
+        {
+            swept_count += self.sweep_segment(segment_index);
+        }
+    }
+
+    /// Returns the number of connections in the segment.
+    fn sweep_segment(&mut self, segment_index: usize) -> usize {
+        let (mut ended_connections, mut connection_count) = (Vec::new(), 0);
+        for (connection_id, connection) in self.state.connections.by_id.list_segment(segment_index) {
+            connection_count += 1;
+            let moved_hash = self.find_moved_standby_hash(connection);
+            if moved_hash.is_some() || self.context.now.instant >= connection.last_frame_at + IDLE_TIMEOUT {
+                ended_connections.push((connection_id, moved_hash));
+            }
+        }
+        ended_connections.sort_unstable();
+        for (connection_id, moved_hash) in ended_connections {
+            if let Some(hash) = moved_hash {
+                let key = self.shards.find_route_key(hash, &self.context.cluster_map);
+                self.redirect_to_route(connection_id, key, true);
+            } else {
                 let message = format!("the connection was silent for {IDLE_TIMEOUT:?}");
                 self.close_with_error(connection_id, Error::new(ErrorCode::Unavailable, message));
             }
+        }
+        connection_count
+    }
+
+    /// Returns the hash of the account, if `connection` is a standby whose shard no longer has a replica on this node.
+    fn find_moved_standby_hash(&self, connection: &Connection) -> Option<u64> {
+        let ConnectionState::Standby(standby) = &connection.state else { return None };
+        Some(standby.device.account_id.shard_hash()).filter(|&hash| self.shards.find_local_shard(hash).is_none())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::timing::TICK_INTERVAL;
+
+    #[test]
+    fn sweep_visits_each_segment_once_per_interval_whatever_the_ticks() {
+        for tick_interval in [TICK_INTERVAL, IDLE_SWEEP_INTERVAL / 3, IDLE_SWEEP_INTERVAL * 10] {
+            let mut now = Instant::now();
+            let (mut sweep, end) = (Sweep::new(now), now + IDLE_SWEEP_INTERVAL);
+            let mut segment_indexes = Vec::new();
+            while now < end {
+                now += tick_interval;
+                segment_indexes.extend(std::iter::from_fn(|| sweep.pop_due_segment(now)));
+            }
+            assert_eq!(segment_indexes.len(), SEGMENT_COUNT + 1, "with ticks of {tick_interval:?}");
+            assert_eq!(BTreeSet::from_iter(segment_indexes).len(), SEGMENT_COUNT);
         }
     }
 }

@@ -216,11 +216,12 @@ impl Node {
     /// The step of [`Self::run_round`] that applies entries and builds frames. A test may call it instead.
     pub fn flush(&mut self, now: Now) -> Result<(), NodeError> {
         self.begin_flush(now)?;
+        self.devices().repeat_lost_trims()?;
         self.propose_and_apply()?;
         self.propose_follow_up_commands()?;
         self.advance_logins()?;
         self.shards().start_record_loads()?;
-        self.write_peer_frames()?;
+        self.write_peer_frames();
         Ok(self.write_device_frames()?)
     }
 
@@ -256,14 +257,14 @@ impl Node {
         self.handle_replication_events()
     }
 
-    fn write_peer_frames(&mut self) -> Result<(), StorageError> {
-        self.repeat_lost_messages()?;
+    fn write_peer_frames(&mut self) {
+        self.repeat_lost_messages();
         self.routing().send_probes();
         self.context.output.finish_peer_frames(self.context.now.instant);
-        Ok(())
     }
 
     fn write_device_frames(&mut self) -> Result<(), StorageError> {
+        self.devices().advance_retirements();
         self.devices().write_scheduled_connections()?;
         self.devices().advance_catch_up()
     }
@@ -275,7 +276,7 @@ impl Node {
         self.reconcile_with_map();
         self.control().send_control_messages();
         self.control().advance_controller();
-        self.repeat_lost_messages()?;
+        self.repeat_lost_messages();
         self.devices().admit_waiting_sends()?;
         self.shards().flush_submissions();
         self.shards().start_read_checks();
@@ -294,12 +295,11 @@ impl Node {
     }
 
     /// Sends again whatever is unanswered by a shard whose leader changed or reconnected.
-    fn repeat_lost_messages(&mut self) -> Result<(), StorageError> {
+    fn repeat_lost_messages(&mut self) {
         while let Some(key) = self.routes.pop_changed_shard() {
             self.shards().rewind_streams_to(key);
-            self.devices().repeat_unanswered_commands(key)?;
+            self.devices().repeat_unanswered_commands(key);
         }
-        Ok(())
     }
 
     fn run_tick(&mut self) {
@@ -330,7 +330,7 @@ impl Node {
         self.devices().close_expired_connections();
         self.devices.sweep_rate_limits(self.context.now.instant);
         self.devices.expire_call_offers(self.context.now.instant);
-        let result = self.devices().wake_unresponsive_devices();
+        let result = self.devices().wake_unresponsive_devices().and(self.devices().confirm_trims());
         self.record_failure(result);
         self.devices().advance_shutdown();
         self.control().run_control_timers();
