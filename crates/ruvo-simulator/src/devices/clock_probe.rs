@@ -28,6 +28,12 @@ impl Devices {
         self.send_probe_requests(requests, cluster, scheduler)
     }
 
+    /// Lets the last device store one link record, which makes one shard read its store.
+    #[cfg(test)]
+    pub fn store_link_record(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
+        self.send_probe_requests(vec![requests::build_link_record(scheduler.random.draw_id())], cluster, scheduler)
+    }
+
     /// Reads the link records that the probe has stored.
     pub fn read_link_records(&mut self, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
         let requests = self.ledger.link_ids.iter().map(requests::build_link_query).collect();

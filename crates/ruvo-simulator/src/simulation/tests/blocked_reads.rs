@@ -23,22 +23,23 @@ fn sends_need_no_read() {
 
 #[test]
 fn miss_delays_only_its_shard_until_the_node_withdraws() {
-    let mut simulation = start_activities(0, &[(Activity::Send, 20), (Activity::Request, 1)]);
+    let mut simulation = start_activities(0, &[(Activity::Send, 1)]);
     simulation.cluster.hosts[0].blocked_queues = &[JobQueue::StoreRead];
     let get_status = |simulation: &Simulation| simulation.list_nodes().next().unwrap().status();
     let list_indexes = |simulation: &Simulation| {
         let shards = get_status(simulation).shards.into_iter().filter(|shard| shard.range.is_some());
         Vec::from_iter(shards.map(|ShardStatus { replica, .. }| (replica.applied_index, replica.commit_index)))
     };
-    let mut has_applied_beside_a_miss = false;
-    for _ in 0..100 {
-        let previous_indexes = list_indexes(&simulation);
-        simulation.run_for(Duration::from_millis(50));
-        let changes = Vec::from_iter(previous_indexes.into_iter().zip(list_indexes(&simulation)));
-        let is_waiting = changes.iter().any(|&((applied, committed), later)| applied < committed && applied == later.0);
-        has_applied_beside_a_miss |= is_waiting && changes.iter().any(|(earlier, later)| earlier.0 < later.0);
-    }
-    assert!(has_applied_beside_a_miss);
+    simulation.devices.store_link_record(&mut simulation.cluster, &mut simulation.scheduler).unwrap();
+    simulation.run_for(Duration::from_millis(250));
+    let previous_indexes = list_indexes(&simulation);
+    simulation.run_for(Duration::from_millis(500));
+    let changes = Vec::from_iter(previous_indexes.into_iter().zip(list_indexes(&simulation)));
+    let waiting = changes.iter().filter(|&&((applied, committed), later)| applied < committed && applied == later.0);
+    let applying = changes.iter().filter(|(earlier, later)| earlier.0 < later.0);
+    assert_eq!((waiting.count(), applying.count()), (1, 2), "{changes:?}");
+
+    simulation.run_for(Duration::from_millis(4_250));
     let status = get_status(&simulation);
     assert_eq!((status.withdrawal_reason, status.leader_count), (Some(WithdrawalReason::SlowDisk), 0));
     let stall = simulation.measure_outbox_stall(&[], Duration::from_secs(1));
