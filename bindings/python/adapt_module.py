@@ -62,8 +62,12 @@ def replace_reader(source: str) -> str:
 def convert_to_dataclass(node: ast.ClassDef) -> None:
     """Replaces the generated methods by the fields that `__init__` takes."""
     (initializer,) = (item for item in node.body if isinstance(item, Function) and item.name == "__init__")
-    parameters = initializer.args.args[1:] + initializer.args.kwonlyargs
-    fields = ast.parse("\n".join(ast.unparse(parameter) for parameter in parameters)).body
+    signature = initializer.args
+    lines = [ast.unparse(parameter) for parameter in signature.args[1:]]
+    for parameter, default in zip(signature.kwonlyargs, signature.kw_defaults, strict=True):
+        suffix = f" = {ast.unparse(default).replace('_DEFAULT', 'None')}" if default else ""
+        lines.append(ast.unparse(parameter) + suffix)
+    fields = ast.parse("\n".join(lines)).body
     node.decorator_list = [ast.parse("dataclass(frozen=True)", mode="eval").body]
     node.body = get_docstring(node) + fields
 

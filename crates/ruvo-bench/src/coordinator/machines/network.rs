@@ -27,8 +27,8 @@ const MISMATCHED_MAC_ADDRESS: &str = "02:00:00:00:00:02";
 const DELAY_RULE_PRIORITY: usize = 30_000;
 /// Host N has the routing table with this number plus N. Lower numbers include the kernel's own.
 const FIRST_DELAY_TABLE: usize = 1_000;
-/// The packets that may wait for the thread of a delay device.
-const DELAY_QUEUE_LENGTH: usize = 100_000;
+/// The packets that may wait for the thread of a delay device. Recent kernels refuse a longer queue.
+const DELAY_QUEUE_LENGTH: usize = 32_767;
 /// A limited link queues packets for this latency, and drops further ones.
 const TOKEN_BUCKET_SETTINGS: &str = "burst 16k latency 200ms";
 
