@@ -53,8 +53,14 @@ impl TestCluster {
 
     /// Waits until `ruvo admin status` reports a problem that contains `text`.
     pub fn wait_for_advice(&self, text: &str) {
+        let mut previous_health = String::new();
         wait_until(&format!("status to say {text}"), || {
-            self.run_admin(&["status"])["health"].to_string().contains(text)
+            let health = self.run_admin(&["status"])["health"].to_string();
+            if health != previous_health {
+                println!("{health}");
+            }
+            previous_health = health;
+            previous_health.contains(text)
         });
     }
 
