@@ -310,10 +310,11 @@ impl<'a> RecoveryAdvisor<'a> {
         let rank_side = |history_id: Option<u64>, is_stopped: bool| {
             let statuses = || self.statuses.values().filter(|it| history_id.is_some() && it.history_id == history_id);
             let replicas = || statuses().flat_map(|it| &it.shards).filter(|it| has_entries(it));
-            // A voter that has not answered may be on this side.
+            // A voter that has not answered may be on this side. A log-only voter counts toward a majority.
             let has_copy = |shard_id, node_id: &NodeId| match self.statuses.get(node_id) {
                 Some(status) => {
-                    status.history_id == history_id && self.find_replica(shard_id, *node_id).is_some_and(has_entries)
+                    status.history_id == history_id
+                        && status.list_replicas().any(|it| it.shard_id == shard_id && has_entries(it))
                 }
                 None => self.map.has_member(*node_id) || self.map.find_node(*node_id).is_none(),
             };

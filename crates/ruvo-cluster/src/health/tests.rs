@@ -354,6 +354,23 @@ fn the_side_that_knows_the_other_is_kept_although_it_has_stopped() {
 }
 
 #[test]
+fn the_side_whose_majorities_include_log_only_voters_is_kept() {
+    let description = describe_conflicts(&[0, 1, 2], |survey| {
+        let shard = get_status(survey, 0).node.shards[0].clone();
+        for id in 0..6 {
+            let node = &mut get_status(survey, id).node;
+            node.bootstrap_conflict.as_mut().unwrap().has_unknown_node = id < 3;
+            let voter_ids = if id < 3 { 0..3 } else { 1..6 };
+            node.shards = vec![ShardStatus { voters: voter_ids.map(NodeId).collect(), ..shard.clone() }];
+            if id > 3 {
+                node.log_only_shards = std::mem::take(&mut node.shards);
+            }
+        }
+    });
+    assert!(description.contains("discard-history 0 1 2`"), "{description}");
+}
+
+#[test]
 fn no_discard_is_advised_while_a_voter_is_unreachable() {
     let description = describe_conflicts(&[0, 1, 2], |survey| {
         (0..3).for_each(|id| get_status(survey, id).node.bootstrap_conflict.as_mut().unwrap().nodes = vec![NodeId(3)]);
