@@ -37,8 +37,8 @@ impl HistorySync {
         id: ConversationId,
         version: &ConversationVersion,
     ) -> Result<Vec<OperationBatch>> {
-        // The account's own devices must also exclude the members that a branch has removed.
-        let needs_branches = version.lacks_log_entries || (account_id == context.account_id() && !request.has_no_gap);
+        // The answer's operations can name a branch, and the account's own devices must exclude the members that one has removed.
+        let needs_branches = version.lacks_log_entries || !request.has_no_gap;
         let mut batches = if needs_branches { build_branch_batches(context, account_id, id)? } else { Vec::new() };
         let version = version.awaited_state_version;
         if version > 0
