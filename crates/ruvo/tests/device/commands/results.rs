@@ -67,7 +67,7 @@ fn watch_prints_a_backlog_that_overflows_its_subscription_and_precedes_an_own_me
     let [bot, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let (id, texts) = (friend.open_conversation(&bot), generate_texts("text", 40_000));
     bot.sync_once();
-    friend.send_all(id, &texts);
+    texts.chunks(5_000).for_each(|batch| _ = friend.send_all(id, batch));
     let bot = convert_device(bot, &cluster);
     bot.run(&["--timeout", "1m", "send", &id.to_string(), "own"]);
     let watch = Watch::start(&bot);
