@@ -61,3 +61,9 @@ A test on real processes repeats its trigger up to five times if a stall of the 
 | A merged `salvage` counts two directories of one node as two disks | Review | Not reproduced or attempted |
 | A node of an earlier release that is restored from before a split starts a needless epoch | Tester | It needs that release's executable. Without the epoch, that node never caught up |
 | A backup that is taken from a test cluster's directory while a node is down repeats the test's deletions | Tester | Found after the last fixes. A silent node [may have waiting changes](account-changes-of-other-backups.md), so that backup marks none |
+
+## A small disk reached 0 bytes before its replicas were suspended
+
+`disk_that_its_own_backlog_fills_recovers_when_the_other_replicas_trim_it` timed out once with 32 tests on four busy cores, and passed 24 repetitions. The disk of 256 MB became full with 26 MB
+left, its replicas were suspended 2.6 s later, and a write of 940 KiB then waited for space for good. The other two nodes served. The budget does not count a running merge's output or the next WAL
+segment, and a merge's commit queues behind a waiting checkpoint. Neither cause is confirmed.
