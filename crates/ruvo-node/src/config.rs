@@ -98,6 +98,9 @@ pub struct NodeOptions {
     /// The `host:port` through which devices reach all nodes, if they cannot reach the nodes' own addresses.
     #[serde(skip)]
     pub load_balancer_address: Option<String>,
+    /// Whether the node has a push gateway, through which it wakes the devices with a push token.
+    #[serde(skip)]
+    pub is_push_enabled: bool,
     /// Raft's timeouts and limits.
     #[serde(skip)]
     pub replication: ruvo_replication::Options,
@@ -156,6 +159,7 @@ impl Default for NodeOptions {
             trace_capacity: 1 << 18,
             rate_limits: RateLimits::default(),
             load_balancer_address: None,
+            is_push_enabled: false,
             replication: ruvo_replication::Options::default(),
         }
     }

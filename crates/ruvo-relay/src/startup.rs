@@ -109,6 +109,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
     options.max_connection_count = max_connection_count;
     options.load_balancer_address.clone_from(&config.load_balancer.address);
     options.rate_limits = config.rate_limits;
+    options.is_push_enabled = config.push.is_some();
     let cache_bytes =
         options.cache_bytes.map_or_else(compute_default_cache_bytes, Ok).map_err(RelayError::MemorySize)?;
     options.cache_bytes = Some(cache_bytes);

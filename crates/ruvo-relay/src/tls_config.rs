@@ -1,4 +1,4 @@
-//! The rustls configurations of the three listeners and their clients. All use TLS 1.3 without resumption.
+//! The rustls configurations of the three listeners and their clients. All use TLS 1.3, and only devices resume sessions.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -116,23 +116,26 @@ impl TlsIdentity {
     }
 
     /// Returns the configuration of the device listener, which asks for no client certificate.
+    ///
+    /// Its ticket key exists only in memory, is replaced every 6 hours, and decrypts for 6 more. It accepts no early data.
     pub fn build_device_server_config(&self, relay: &RelayConfig) -> Result<Arc<ServerConfig>, TlsConfigError> {
         let mut config = self.build_server_config(WebPkiClientVerifier::no_client_auth())?;
+        (config.ticketer, config.send_tls13_tickets) = (aws_lc_rs::Ticketer::new()?, 1);
         if let (Some(certificate), Some(private_key)) = (&relay.browsers.certificate, &relay.browsers.private_key) {
             let (server_name, node_name) =
                 (relay.server_name.clone(), build_node_name(relay.node_id, &relay.server_name));
             let public_key =
                 read_public_certificate([certificate, private_key], [&server_name, &node_name], &self.provider)?;
             let selector = CertificateSelector { node_key: config.cert_resolver.clone(), public_key, server_name };
-            Arc::make_mut(&mut config).cert_resolver = Arc::new(selector);
+            config.cert_resolver = Arc::new(selector);
         }
-        Ok(config)
+        Ok(Arc::new(config))
     }
 
     /// Returns the configuration of a listener that requires a certificate from the cluster's authority. The caller
     /// must still check the certificate's name with [`verify_peer_name`].
     pub fn build_mutual_server_config(&self) -> Result<Arc<ServerConfig>, TlsConfigError> {
-        self.build_server_config(self.build_client_verifier()?)
+        self.build_server_config(self.build_client_verifier()?).map(Arc::new)
     }
 
     /// Returns the verifier of the certificates that the cluster's authorities signed.
@@ -151,17 +154,16 @@ impl TlsIdentity {
         Ok(Arc::new(config))
     }
 
-    fn build_server_config(&self, verifier: Arc<dyn ClientCertVerifier>) -> Result<Arc<ServerConfig>, TlsConfigError> {
+    fn build_server_config(&self, verifier: Arc<dyn ClientCertVerifier>) -> Result<ServerConfig, TlsConfigError> {
         let mut config = ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(self.chain.clone(), self.private_key.clone_key())?;
         config.enable_secret_extraction = true;
         config.ignore_client_order = true;
-        // Resumption would save 15% of a handshake, and cost a packet and a cache entry for every connection.
         config.send_tls13_tickets = 0;
         config.session_storage = Arc::new(NoServerSessionStorage {});
-        Ok(Arc::new(config))
+        Ok(config)
     }
 }
 

@@ -40,11 +40,11 @@ pub struct SessionOptions {
     /// The silence after which an idle session without a standby connection sends a ping. It bounds how long such a
     /// device stays on a machine that lost power, and is below the 60 s after which some proxies close a connection.
     pub keepalive_interval: Duration,
-    /// Replaces `keepalive_interval`, for both connections, while the standby connection is ready. It is below the idle
-    /// timeouts of common TCP load balancers, which start at 3 minutes.
+    /// Replaces `keepalive_interval`, for both connections while the standby connection is ready, and for a device that
+    /// push can wake. It is below the idle timeouts of common TCP load balancers, which start at 3 minutes.
     pub standby_keepalive_interval: Duration,
     /// The time from a login to the opening of the standby connection, to which the relay adds a delay of its own.
-    /// `None` disables standby connections.
+    /// It is 1 to 2 minutes after an online period of less than a minute. `None` disables standby connections.
     pub standby_delay: Option<Duration>,
     /// If present, the keepalive interval starts at this after each login or message other than a pong, and doubles with
     /// the idle time. Recently active devices then leave a silent machine sooner. It is off because it does nothing for

@@ -19,7 +19,7 @@ pub mod transport;
 pub use config::{Credentials, Identity, SessionConfig, SessionOptions, Signer};
 pub use event::{Action, DisconnectReason, Event, ProtocolViolation, StopReason};
 pub use outbox::{MAX_QUEUED_SEND_COUNT, SendError};
-pub use session::Session;
+pub use session::{ReconnectState, Session};
 
 /// No shard has this epoch, so a cursor with it gets `ResyncRequired`. After a rollback, a cursor without a position
 /// needs that, because the shard may have reused its sequence.

@@ -77,10 +77,33 @@ struct LoginState {
     position: Option<HistoryPosition>,
     sign_up: Option<Box<SignUp>>,
     is_peek_only: bool,
+    token: Option<Arc<LoginToken>>,
+}
+
+/// A `Welcome.login_token`, and the address of the node that has issued it.
+struct LoginToken {
+    address: String,
+    token: Vec<u8>,
+}
+
+/// How a login proves that it is from the device.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Authentication {
+    Signature,
+    Token,
+    /// The connection was the standby one.
+    Takeover,
+}
+
+/// What makes the next session of the same device and process cheaper. It has a secret, and is never stored.
+#[derive(Clone, Default)]
+pub struct ReconnectState {
+    token: Option<Arc<LoginToken>>,
+    was_online_briefly: bool,
 }
 
 impl LoginState {
-    /// Returns the fields of a login that identify the device. A takeover has no `challenge`, and so no signature.
+    /// Returns the fields of a login that identify the device. Only with a `challenge` do they have a signature.
     fn build_identification(&self, cluster_id: ClusterId, challenge: Option<&Challenge>) -> Login {
         let Identity { account_id, device_index, ref signer } = self.identity;
         let text = challenge.map(|challenge| build_login_text(cluster_id, &challenge.nonce, account_id, device_index));
@@ -114,8 +137,7 @@ enum State {
         leader_wait: Duration,
         timer: Timer,
         login_frame: Option<Bytes>,
-        /// Whether the connection was the standby one.
-        is_takeover: bool,
+        authentication: Authentication,
     },
     Established {
         since: Instant,
@@ -139,6 +161,7 @@ impl Session {
                 position,
                 sign_up,
                 is_peek_only,
+                token: None,
             }),
             outbox: Outbox::new(credentials.confirmed_sequence, credentials.confirmed_send_id),
             inbox: Inbox::new(credentials.cursor, credentials.subscribe),
@@ -175,6 +198,20 @@ impl Session {
             requests: Box::default(),
             events: VecDeque::new(),
             config,
+        }
+    }
+
+    /// Returns the argument for [`Self::set_reconnect_state`] of the device's next session.
+    pub fn build_reconnect_state(&self) -> ReconnectState {
+        let token = self.login.as_ref().and_then(|login| login.token.clone());
+        ReconnectState { token, was_online_briefly: self.standby.is_online_period_short() }
+    }
+
+    /// Adopts `state`. Call it before the first login.
+    pub fn set_reconnect_state(&mut self, state: ReconnectState) {
+        self.standby.was_online_briefly = state.was_online_briefly;
+        if let Some(login) = &mut self.login {
+            login.token = state.token;
         }
     }
 
@@ -246,6 +283,7 @@ impl Session {
             self.failure_count = 0;
         }
         (self.is_failing_over, self.leaderless_attempt_count) = (false, 0);
+        self.standby.end_online_period();
         if !self.is_stopped() {
             self.leave_connection(State::Offline);
         }
@@ -291,8 +329,11 @@ impl Session {
 
     /// Queues a request and returns the ID of its [`Event::Response`]. The caller bounds their number and size.
     pub fn send_request(&mut self, kind: request::Kind) -> u64 {
-        self.inbox.has_set_push_token |= matches!(kind, request::Kind::SetPushToken(_));
-        self.requests.push(kind)
+        let request::Kind::SetPushToken(request) = &kind else { return self.requests.push(kind) };
+        let (has_token, request_id) = (!request.token.is_empty(), self.requests.push(kind));
+        self.inbox.has_set_push_token = true;
+        self.standby.push_token_request = Some((request_id, has_token));
+        request_id
     }
 
     /// Ends the retries of a request, and suppresses its response. The relay may still apply one that was transmitted.

@@ -1,10 +1,13 @@
 //! The standby connection: an authenticated, idle connection to a second replica, which replaces a failed primary
 //! connection without a handshake. See `journal/standby-connections.md`.
+//!
+//! It costs as much as the primary connection. So a device that push can wake has none, and one whose last online period
+//! (from its first login to [`crate::Session::disconnect`]) was short opens it only once the current one has lasted.
 
 use bytes::Bytes;
 use rand::RngExt;
 use ruvo_protocol::wire::client_message::Kind;
-use ruvo_protocol::wire::{self, Login, Ping, Welcome};
+use ruvo_protocol::wire::{self, Login, Ping, Response, Welcome, response};
 use web_time::{Duration, Instant};
 
 use crate::addresses::MAX_REPLICA_COUNT;
@@ -20,6 +23,8 @@ const MAX_OFFER_DELAY: Duration = Duration::from_secs(600);
 const FIRST_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// That delay quadruples this many times, to 32 minutes, at which retries cost about one packet per minute.
 const MAX_RETRY_EXPONENT: u32 = 3;
+/// An online period below this is short. After one, the connection opens after one to two times this duration.
+const MIN_LONG_PERIOD: Duration = Duration::from_secs(60);
 
 /// The state of the standby connection, and when and where the next one opens.
 pub(crate) struct Standby {
@@ -34,12 +39,24 @@ pub(crate) struct Standby {
     primary_node_id: u32,
     /// Whether the primary connection has logged in since the standby's node was told `primary_node_id`.
     must_report_primary: bool,
-    /// The earliest time to connect by the last offer, and by the backoff.
+    /// The earliest time to connect by the last offer, by the backoff, and after a short online period.
     offered_at: Instant,
     retry_at: Instant,
+    deferred_until: Instant,
     /// The failures since a standby connection last answered a ping or took over. Behind a proxy whose idle timeout is
     /// below `standby_keepalive_interval`, it only grows, so the device mostly has one connection with frequent pings.
     failure_count: u32,
+    /// Whether the last online period was short, and the current one has not lasted `MIN_LONG_PERIOD` yet.
+    pub was_online_briefly: bool,
+    /// The start of the current online period, if there is one, and whether that is still short.
+    online_period: Option<(Instant, bool)>,
+    /// As in the last `StandbyOffer`. A response to `push_token_request` changes the second.
+    is_push_enabled: bool,
+    is_woken_by_push: bool,
+    /// The ID of the latest `SetPushToken`, and whether it has a token.
+    pub push_token_request: Option<(u64, bool)>,
+    /// Whether a primary connection was closed after more silence than `keepalive_interval`, as a proxy does.
+    pub has_lost_idle_connection: bool,
 }
 
 enum State {
@@ -72,7 +89,58 @@ impl Standby {
             must_report_primary: false,
             offered_at: now,
             retry_at: now,
+            deferred_until: now,
             failure_count: 0,
+            was_online_briefly: false,
+            online_period: None,
+            is_push_enabled: false,
+            is_woken_by_push: false,
+            push_token_request: None,
+            has_lost_idle_connection: false,
+        }
+    }
+
+    /// Records a login. It does nothing during an online period.
+    pub fn start_online_period(&mut self, backoff: &mut Backoff, now: Instant) {
+        if self.online_period.is_none() {
+            let delay_factor = if self.was_online_briefly { backoff.rng.random_range(1.0..2.0) } else { 0.0 };
+            (self.online_period, self.deferred_until) =
+                (Some((now, true)), now + MIN_LONG_PERIOD.mul_f64(delay_factor));
+        }
+    }
+
+    pub fn extend_online_period(&mut self, now: Instant) {
+        if let Some((start, is_short @ true)) = &mut self.online_period
+            && now >= *start + MIN_LONG_PERIOD
+        {
+            (*is_short, self.was_online_briefly) = (false, false);
+        }
+    }
+
+    pub fn end_online_period(&mut self) {
+        (self.was_online_briefly, self.online_period) = (self.is_online_period_short(), None);
+    }
+
+    /// Whether the current online period is short or, without one, the last.
+    pub fn is_online_period_short(&self) -> bool {
+        self.online_period.map_or(self.was_online_briefly, |(_, is_short)| is_short)
+    }
+
+    /// Whether something other than its own pings takes the device off a silent node.
+    pub fn allows_long_keepalive(&self) -> bool {
+        self.find_ready_address().is_some() || (self.is_woken_by_push && !self.has_lost_idle_connection)
+    }
+
+    /// Closes the connection if `response` confirms a push token. After a token's removal, the next login gets an offer.
+    pub fn handle_response(&mut self, response: &Response) {
+        if let Some((request_id, has_token)) = self.push_token_request
+            && request_id == response.request_id
+            && !matches!(response.kind, Some(response::Kind::Error(_)))
+        {
+            self.is_woken_by_push = has_token && self.is_push_enabled;
+            if self.is_woken_by_push && !self.is_moving {
+                self.replace_addresses(Vec::new());
+            }
         }
     }
 
@@ -90,7 +158,7 @@ impl Standby {
     }
 
     pub fn skip_offer_delay(&mut self, now: Instant) {
-        self.offered_at = now;
+        (self.offered_at, self.deferred_until) = (now, now);
     }
 
     pub fn primary_node_id(&self) -> u32 {
@@ -110,6 +178,7 @@ impl Standby {
             indexes.filter_map(|&index| welcome.replica_addresses.get(index as usize).cloned()).collect(),
         );
         (self.primary_node_id, self.must_report_primary, self.is_moving) = (offer.node_id, true, false);
+        (self.is_push_enabled, self.is_woken_by_push) = (offer.is_push_enabled, offer.is_woken_by_push);
         let delay = Duration::from_millis(offer.delay_ms.into()).min(MAX_OFFER_DELAY);
         self.offered_at = now + delay + options.standby_delay.unwrap_or_default();
     }
@@ -120,7 +189,7 @@ impl Standby {
         self.replace_addresses(addresses);
         self.addresses.extend(other_addresses);
         self.addresses.truncate(MAX_REPLICA_COUNT);
-        (self.is_moving, self.offered_at, self.retry_at) = (true, now, now);
+        (self.is_moving, self.offered_at, self.retry_at, self.deferred_until) = (true, now, now, now);
     }
 
     /// Whether the connection is ready for the takeover that a `Move` has asked for.
@@ -216,7 +285,8 @@ impl Standby {
     /// Returns when [`Self::poll_action`] is due next. A connection opens only if `may_open`.
     pub fn poll_timeout(&self, may_open: bool) -> Option<Instant> {
         match self.state {
-            State::Closed => (may_open && !self.addresses.is_empty()).then(|| self.offered_at.max(self.retry_at)),
+            State::Closed => (may_open && !self.addresses.is_empty())
+                .then(|| self.offered_at.max(self.retry_at).max(self.deferred_until)),
             State::Ready { ping_at } => Some(ping_at),
             State::AwaitingChallenge { deadline }
             | State::LoggingIn { deadline, .. }

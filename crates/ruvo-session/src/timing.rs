@@ -94,6 +94,11 @@ impl FailureDetector {
         *self = Self { latency_estimate: self.latency_estimate, estimated_at: self.estimated_at, ..Self::new(now) };
     }
 
+    /// Returns the time since the last input from the relay, or since the start of the wait for one.
+    pub fn measure_silence(&self, now: Instant) -> Duration {
+        now.saturating_duration_since(self.silent_since)
+    }
+
     pub fn scale_timeout(&self, minimum: Duration) -> Duration {
         minimum.max(self.latency_estimate * LATENCY_MULTIPLIER)
     }

@@ -9,6 +9,10 @@ mod driver;
 mod open_link;
 #[cfg(not(target_family = "wasm"))]
 mod socket;
+#[cfg(not(target_family = "wasm"))]
+mod tickets;
+#[cfg(not(target_family = "wasm"))]
+mod upgrade;
 
 #[cfg(target_family = "wasm")]
 pub use browser::{Connection, Connector, TransportError, sleep};
@@ -20,7 +24,11 @@ pub use driver::Driver;
 #[cfg(not(target_family = "wasm"))]
 use open_link::{OpenLink, Timer};
 #[cfg(not(target_family = "wasm"))]
-pub use socket::Socket;
+use socket::Socket;
+#[cfg(not(target_family = "wasm"))]
+pub use tickets::TicketCache;
+#[cfg(not(target_family = "wasm"))]
+pub use upgrade::UpgradeStream;
 
 /// Tells the owner of a connection attempt that the node has queued the handshake. Clones share their state.
 #[derive(Clone, Debug, Default)]
@@ -46,4 +54,6 @@ enum Input {
     Bytes,
     /// The node has queued the handshake.
     HandshakeQueued,
+    /// The connection accepts frames.
+    Opened,
 }

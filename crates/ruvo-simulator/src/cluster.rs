@@ -466,6 +466,7 @@ fn add_node_counters(node: &Node, scheduler: &mut Scheduler) {
     scheduler.add_count("merges", status.counters.merge_count);
     scheduler.add_count("backlog_pages", status.counters.backlog_page_count);
     scheduler.add_count("takeovers", status.counters.takeover_count);
+    scheduler.add_count("token_logins", status.counters.token_login_count);
     let counters = status.replication;
     scheduler.add_count("elections", counters.won_election_count);
     scheduler.add_count("snapshots", counters.installed_snapshot_count);

@@ -418,6 +418,9 @@ impl Devices {
                 Action::Connect(address) => {
                     device.record_connect(ledger, scheduler.now);
                     cluster.open_device_connection(index, Role::Primary, &address, scheduler);
+                    if let Some(process) = device.process.as_mut().filter(|_| cluster.completes_handshake(index)) {
+                        process.session.handle_connection_opened(scheduler.instant());
+                    }
                 }
                 Action::Transmit(frame) => cluster.send_from_device(index, Role::Primary, frame, scheduler),
                 Action::Close => cluster.close_device_connection(index, Role::Primary, scheduler),

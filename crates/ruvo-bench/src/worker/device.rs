@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use ruvo_checker::{DeviceNumber, OperationId};
 use ruvo_protocol::wire::request;
 use ruvo_session::Session;
+use ruvo_session::transport::TicketCache;
 use serde::{Deserialize, Serialize};
 
-use super::link::Link;
+use super::link::{Link, LinkInput};
 
 /// A device that speaks the real protocol, with stand-ins for ciphertext.
 pub struct Device {
@@ -18,6 +19,7 @@ pub struct Device {
     /// The home shard.
     pub shard_index: u32,
     pub session: Session,
+    pub tickets: TicketCache,
     pub link: Link,
     pub waker: Waker,
     pub standby_link: Link,
@@ -86,6 +88,7 @@ impl Device {
             shard_index,
             retired_sequence: session.completed_sequence(),
             session,
+            tickets: TicketCache::default(),
             link: Link::Closed,
             waker,
             standby_link: Link::Closed,
@@ -119,8 +122,9 @@ impl Device {
     pub fn poll_standby(&mut self) {
         loop {
             let (link, waker) = (&mut self.standby_link, &self.standby_waker);
-            match link.write_frames(waker).and_then(|()| link.poll_frame(waker)) {
-                Ok(Some(frame)) => self.session.handle_standby_frame(frame, Instant::now()),
+            match link.write_frames(waker).and_then(|()| link.poll_input(waker)) {
+                Ok(Some(LinkInput::Opened)) => {}
+                Ok(Some(LinkInput::Frame(frame))) => self.session.handle_standby_frame(frame, Instant::now()),
                 Ok(None) => return,
                 Err(_) => {
                     self.standby_link = Link::Closed;

@@ -17,7 +17,7 @@ use super::account_keys::AccountKeys;
 use super::device::Device;
 use super::journal::Journal;
 use super::ledger::{Ledger, Record};
-use super::link::{Link, ReadyQueue, STANDBY_FLAG};
+use super::link::{Link, LinkInput, ReadyQueue, STANDBY_FLAG};
 use super::phase::PhaseState;
 use super::push::PushReceiver;
 use super::storage::Storage;
@@ -320,12 +320,17 @@ impl<'a> Worker<'a> {
     }
 
     fn read_frames(&mut self, index: usize) -> anyhow::Result<()> {
-        let device = &mut self.devices[index];
         let mut now = Instant::now();
         let mut byte_count = 0;
-        while device.find_read_delay(now).is_none() {
-            match device.link.poll_frame(&device.waker) {
-                Ok(Some(frame)) => {
+        while self.devices[index].find_read_delay(now).is_none() {
+            let device = &mut self.devices[index];
+            match device.link.poll_input(&device.waker) {
+                Ok(Some(LinkInput::Opened)) => {
+                    now = Instant::now();
+                    device.session.handle_connection_opened(now);
+                    self.execute_actions(index, now);
+                }
+                Ok(Some(LinkInput::Frame(frame))) => {
                     now = Instant::now();
                     byte_count += frame.len();
                     if let Some(reader) = device.slow_reader.as_mut().filter(|_| device.session.is_established()) {
@@ -345,7 +350,7 @@ impl<'a> Worker<'a> {
                 }
             }
             if byte_count >= MAX_READ_BYTES_PER_TURN {
-                device.waker.wake_by_ref();
+                self.devices[index].waker.wake_by_ref();
                 break;
             }
         }
@@ -397,7 +402,8 @@ impl<'a> Worker<'a> {
         let device = &mut self.devices[index];
         let mut open_link = |address| {
             self.connect_count += 1;
-            Link::open(self.connectors[self.connect_count % self.connectors.len()].clone(), address)
+            let connector = self.connectors[self.connect_count % self.connectors.len()].clone();
+            Link::open(connector.with_tickets(device.tickets.clone()), address)
         };
         match device.session.poll_action(now) {
             Some(Action::Connect(address)) => device.link = open_link(address),

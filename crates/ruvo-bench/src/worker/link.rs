@@ -72,6 +72,13 @@ pub enum Link {
     Open(Box<OpenLink>),
 }
 
+/// What a link has received.
+pub enum LinkInput {
+    /// The end of the TLS handshake.
+    Opened,
+    Frame(Bytes),
+}
+
 /// An established connection.
 pub struct OpenLink {
     connection: Connection,
@@ -81,7 +88,7 @@ pub struct OpenLink {
 }
 
 impl Link {
-    /// Starts to connect to `address`. Nothing happens before the first [`Self::poll_frame`].
+    /// Starts to connect to `address`. Nothing happens before the first [`Self::poll_input`].
     pub fn open(connector: Connector, address: String) -> Self {
         let [notice, sender] = std::array::repeat(QueueNotice::default());
         Self::Connecting(Box::pin(async move { connector.connect_with_notice(&address, sender).await }), notice)
@@ -92,8 +99,8 @@ impl Link {
         matches!(self, Self::Connecting(_, notice) if notice.take())
     }
 
-    /// Returns the next frame from the relay, if one has arrived, or the cause of the connection's end.
-    pub fn poll_frame(&mut self, waker: &Waker) -> Result<Option<Bytes>, String> {
+    /// Returns the next input from the relay, if one has arrived, or the cause of the connection's end.
+    pub fn poll_input(&mut self, waker: &Waker) -> Result<Option<LinkInput>, String> {
         let mut context = Context::from_waker(waker);
         loop {
             match self {
@@ -103,10 +110,11 @@ impl Link {
                     let connection = result.map_err(|error| error.to_string())?;
                     let link = OpenLink { connection, unsent_frames: VecDeque::new(), needs_flush: false };
                     *self = Self::Open(Box::new(link));
+                    return Ok(Some(LinkInput::Opened));
                 }
                 Self::Open(link) => match link.connection.poll_next_unpin(&mut context) {
                     Poll::Pending => return Ok(None),
-                    Poll::Ready(Some(Ok(Message::Binary(frame)))) => return Ok(Some(frame)),
+                    Poll::Ready(Some(Ok(Message::Binary(frame)))) => return Ok(Some(LinkInput::Frame(frame))),
                     Poll::Ready(Some(Ok(_))) => {}
                     Poll::Ready(Some(Err(error))) => return Err(error.to_string()),
                     Poll::Ready(None) => return Err("the relay closed the connection".to_owned()),

@@ -48,10 +48,11 @@ pub fn select_push_priority(spec: Option<&PushSpec>, operation: Operation, is_ow
 }
 
 impl Worker<'_> {
-    /// Registers a token for the device at `index`, if it is online and has not done so.
+    /// Registers a token for the device at `index`, if it is an online phone and has not done so.
     pub fn register_push_token(&mut self, index: usize) {
         let device = &mut self.devices[index];
         if let Some(receiver) = &self.push_receiver
+            && self.workload.is_phone(device.number)
             && device.online_from_us.is_some()
             && device.push_token_request_id.is_none()
         {

@@ -94,6 +94,8 @@ impl Worker<'_> {
         credentials.sign_up = Some(test_account.build_sign_up(token.clone()));
         let index = self.find_own_index(devices.start);
         self.devices[index] = self.build_device(devices.start, credentials);
+        // As in the SDK, a connection for one call is no online period.
+        self.devices[index].session.set_standby_enabled(false);
         let link_requests = devices.skip(1).map(|_| Ok(test_account.add_device(Some(FIRST_DEVICE_INDEX))?.1));
         Ok((index, Task::SignUp(link_requests.collect::<anyhow::Result<Vec<_>>>()?.into_iter())))
     }
@@ -191,6 +193,7 @@ impl Worker<'_> {
     /// Ends the task of the device at `index`.
     pub fn complete_task(&mut self, index: usize) {
         self.devices[index].task = None;
+        self.devices[index].session.set_standby_enabled(true);
         self.devices[index].last_activity_us = self.clock.read_us();
         self.last_progress_at = Instant::now();
     }

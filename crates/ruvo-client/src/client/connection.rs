@@ -10,10 +10,10 @@ use std::task::{Context, Poll};
 use futures_util::FutureExt;
 use futures_util::future::{Either, select, try_join};
 use parking_lot::Mutex;
-use ruvo_protocol::Now;
 use ruvo_protocol::wire::{self, request, response};
+use ruvo_protocol::{ClientConfig, Now};
 use ruvo_session::transport::Connector;
-use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
+use ruvo_session::{DisconnectReason, Event as SessionEvent, ReconnectState, Session};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::{Notify, oneshot};
 use web_time::{Duration, Instant};
@@ -95,6 +95,24 @@ pub struct ConnectionHandle {
     object_store: Arc<ObjectStoreClient>,
 }
 
+/// What a connection thread leaves to the next one, for a shorter login.
+#[derive(Default)]
+pub struct ReconnectCache {
+    /// It has the TLS tickets, which are valid only under its configuration.
+    connector: Option<(ClientConfig, Connector)>,
+    session_state: ReconnectState,
+}
+
+impl ReconnectCache {
+    fn get_connector(&mut self, config: &ClientConfig) -> Result<Connector> {
+        let entry = match self.connector.take().filter(|(cached_config, _)| cached_config == config) {
+            Some(entry) => entry,
+            None => (config.clone(), Connector::new(config)?),
+        };
+        Ok(self.connector.insert(entry).1.clone())
+    }
+}
+
 #[derive(Default)]
 struct Status {
     /// Why the session is not logged in.
@@ -123,7 +141,9 @@ impl Connection {
     pub fn start(shared: Arc<Shared>, mode: StartMode) -> Result<Self> {
         let is_subscribed = mode == StartMode::Subscribed;
         let mut device = shared.lock_device()?;
-        let (connector, mut session) = (Connector::new(device.config())?, device.start_session(Instant::now())?);
+        let connector = shared.reconnect_cache.lock().get_connector(device.config())?;
+        let mut session = device.start_session(Instant::now())?;
+        session.set_reconnect_state(shared.reconnect_cache.lock().session_state.clone());
         let (session_number, membership) = (device.session_number(), device.membership());
         let (account_id, device_id) = (membership.address.account_id, device.identity().public_keys().device_id());
         let object_store = Arc::new(ObjectStoreClient::new(&device.config().ca_certificate));
@@ -290,7 +310,11 @@ impl Worker {
             Either::Right((Err(_), _)) => Err(Error::Panicked),
         };
         match result {
-            Ok(()) => self.transport.close(&mut self.session).await,
+            Ok(()) => {
+                let closing = self.transport.close(&mut self.session);
+                self.shared.reconnect_cache.lock().session_state = self.session.build_reconnect_state();
+                closing.await
+            }
             // The session may hold sends that were rolled back, so it must not transmit again.
             Err(error) => {
                 // Erasures wait for the end of a session's catch-up. The first error is the one to report.

@@ -87,6 +87,7 @@ struct Shared {
     /// Whether the session was logged in at the last step.
     is_connected: AtomicBool,
     backup_lock: tokio::sync::Mutex<()>,
+    reconnect_cache: Mutex<connection::ReconnectCache>,
 }
 
 impl Client {
@@ -103,6 +104,7 @@ impl Client {
             progress: Mutex::new(progress),
             is_connected: AtomicBool::new(false),
             backup_lock: Default::default(),
+            reconnect_cache: Mutex::default(),
         };
         Ok(Self::from_parts(Arc::new(shared), None, membership, device_id))
     }

@@ -119,6 +119,10 @@ pub struct SimulatedTransport {
 impl SimulatedTransport {
     fn execute_actions(&mut self, session: &mut Session) {
         while let Some(action) = session.poll_action(Instant::now()) {
+            // The TLS handshake takes no simulated time, so a login with a token directly follows the new connection.
+            if matches!(action, Action::Connect(_)) {
+                session.handle_connection_opened(Instant::now());
+            }
             access(|world| match action {
                 Action::Connect(address) => self.set_primary_connection(Self::connect(&address, world), world),
                 Action::Transmit(frame) => Self::transmit(self.connection_id, frame, world),

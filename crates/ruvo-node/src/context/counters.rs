@@ -10,6 +10,9 @@ pub struct Counters {
     /// Those of them that made a standby connection the primary one.
     #[serde(default)]
     pub takeover_count: u64,
+    /// Those of them that had a token instead of a signature.
+    #[serde(default)]
+    pub token_login_count: u64,
     /// Standby connections, and connections without a login, that were closed at `max_connection_count`.
     #[serde(default)]
     pub evicted_connection_count: u64,

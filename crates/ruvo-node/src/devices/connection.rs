@@ -6,8 +6,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use rand::RngExt;
 use ruvo_protocol::wire::client_message::Kind;
-use ruvo_protocol::wire::{Challenge, Error, ErrorCode, Pong, Signal, server_message};
-use ruvo_protocol::{DeviceAddress, NodeId, PROTOCOL_VERSION, ShardId, copy_message};
+use ruvo_protocol::wire::{Error, ErrorCode, Pong, Signal, server_message};
+use ruvo_protocol::{DeviceAddress, NodeId, ShardId, copy_message};
 use ruvo_shard::format::{Fence, Origin};
 use ruvo_shard::{Device, RecordPins};
 use ruvo_storage::{StorageError, prefetch};
@@ -127,6 +127,11 @@ pub fn build_origin(device: DeviceAddress, incarnation: u64) -> Origin {
 }
 
 impl Connection {
+    /// Omits a `Challenge` that is not written yet.
+    pub fn cancel_challenge(&mut self) {
+        self.messages.retain(|message| !matches!(message, server_message::Kind::Challenge(_)));
+    }
+
     pub fn has_completed_login(&self) -> bool {
         match &self.state {
             ConnectionState::Challenged { .. } => false,
@@ -248,14 +253,7 @@ impl DevicesView<'_> {
         };
         self.state.connections.by_id.insert(connection_id, connection);
         self.state.login_deadlines.push_back((self.context.now.instant + LOGIN_TIMEOUT, connection_id));
-        let challenge = Challenge {
-            nonce: Bytes::copy_from_slice(&nonce),
-            cluster_id: self.context.cluster_map.cluster_id.to_bytes(),
-            min_protocol_version: PROTOCOL_VERSION,
-            max_protocol_version: PROTOCOL_VERSION,
-            relay_time_ms: self.context.estimate_cluster_time_ms(),
-        };
-        self.state.connections.queue_message(connection_id, server_message::Kind::Challenge(challenge));
+        self.queue_challenge(connection_id, &nonce, false);
     }
 
     pub fn handle_frame(&mut self, connection_id: ConnectionId, frame: Bytes) -> Result<(), StorageError> {

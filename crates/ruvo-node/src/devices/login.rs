@@ -4,11 +4,12 @@
 use std::sync::LazyLock;
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use bytes::Bytes;
 use curve25519_dalek::constants::EIGHT_TORSION;
 use prost::Message;
 use ruvo_protocol::limits::MAX_LOGIN_FRAME_BYTES;
 use ruvo_protocol::wire::{
-    AppendDeviceList, Error, ErrorCode, Login, ReplacedIncarnation, SignUp, Welcome, server_message,
+    AppendDeviceList, Challenge, Error, ErrorCode, Login, ReplacedIncarnation, SignUp, Welcome, server_message,
 };
 use ruvo_protocol::{
     AccountId, DeviceAddress, DeviceIndex, DeviceList, NodeId, PROTOCOL_VERSION, ShardId, build_login_text,
@@ -25,6 +26,7 @@ use super::account_events::build_reverted_error;
 use super::connection::{ConnectionState, MessageError, Session, build_origin};
 use super::delivery::Delivery;
 use super::held_logins::LoginOrigin;
+use super::login_tokens::TokenSubject;
 use super::requests::{Requester, check_prekey};
 use super::sends::{SendTracker, select_send_window};
 use super::standbys::Standby;
@@ -39,12 +41,12 @@ const LOGINS_PER_ROUND: usize = 16;
 pub struct PendingLogin {
     pub shard_id: ShardId,
     pub device: DeviceAddress,
-    /// What the device had to sign, or `None` in the takeover of a standby connection.
+    /// What the device had to sign, or `None` with a token and in the takeover of a standby connection.
     signed_text: Option<Vec<u8>>,
     /// What the connection was before a takeover.
     standby: Option<Standby>,
     login: Login,
-    /// The key whose signature the connection has presented.
+    /// The key whose signature or token the connection has presented.
     verified_key: Option<[u8; 32]>,
     replaced_incarnations: Vec<ReplacedIncarnation>,
     /// Whether its request replaces the incarnation that the shard had, whichever that was.
@@ -102,9 +104,21 @@ impl Devices {
 }
 
 impl DevicesView<'_> {
+    pub(super) fn queue_challenge(&mut self, connection_id: ConnectionId, nonce: &[u8; 32], is_token_refused: bool) {
+        let challenge = Challenge {
+            nonce: Bytes::copy_from_slice(nonce),
+            cluster_id: self.context.cluster_map.cluster_id.to_bytes(),
+            min_protocol_version: PROTOCOL_VERSION,
+            max_protocol_version: PROTOCOL_VERSION,
+            relay_time_ms: self.context.estimate_cluster_time_ms(),
+            is_token_refused,
+        };
+        self.state.connections.queue_message(connection_id, server_message::Kind::Challenge(challenge));
+    }
+
     pub(super) fn handle_login(&mut self, connection_id: ConnectionId, login: Login) -> Result<(), Error> {
         let Some(connection) = self.state.connections.by_id.get(&connection_id) else { return Ok(()) };
-        let (origin, nonce, standby) = match connection.state {
+        let (origin, mut nonce, standby) = match connection.state {
             ConnectionState::Challenged { nonce } => (LoginOrigin::Challenge { nonce }, Some(nonce), None),
             ConnectionState::Standby(standby) if login.standby.is_none() => {
                 (LoginOrigin::Standby(standby), None, Some(standby))
@@ -171,13 +185,24 @@ impl DevicesView<'_> {
         }
         let cluster_id = self.context.cluster_map.cluster_id;
         let connection = self.state.connections.by_id.get_mut(&connection_id).expect("it was found above");
+        let mut verified_key = standby.map(|standby| standby.verified_key);
+        if let Some(nonce) = nonce.take_if(|_| !login.token.is_empty()) {
+            connection.cancel_challenge();
+            let subject = TokenSubject { device, incarnation: login.incarnation };
+            verified_key = self.state.login_tokens.verify_token(&login.token, subject, self.context.now.instant);
+            // The takeover of a standby connection gets a new token, so that connection needs a signature.
+            if verified_key.is_none() || login.standby.is_some() {
+                self.queue_challenge(connection_id, &nonce, true);
+                return Ok(());
+            }
+        }
         connection.state = ConnectionState::LoggingIn(Box::new(PendingLogin {
             shard_id,
             device,
             signed_text: nonce.map(|nonce| build_login_text(cluster_id, &nonce, account_id, login.device_index)),
             login: copy_message(&login),
             standby,
-            verified_key: standby.map(|standby| standby.verified_key),
+            verified_key,
             replaced_incarnations: Vec::new(),
             is_replacing_any_incarnation: false,
             next_request: None,
@@ -272,7 +297,7 @@ impl DevicesView<'_> {
             ..Welcome::default()
         };
 
-        let mut accepted_sequence = 0;
+        let (mut accepted_sequence, mut has_push_token) = (0, false);
         let mut fence = Fence { login_id: self.state.requests.allocate_id(), replaced_login_id: 0 };
         if device.device_index.0 == 0 {
             let missing_key = || Error::new(ErrorCode::Unauthenticated, "the account has no recovery key");
@@ -306,7 +331,8 @@ impl DevicesView<'_> {
                 });
             }
             welcome.replaced_incarnations = pending.replaced_incarnations.clone();
-            welcome.ack_interval_ms = if listed_device.push_token.is_some() { 0 } else { super::push::ACK_INTERVAL_MS };
+            has_push_token = listed_device.push_token.is_some();
+            welcome.ack_interval_ms = if has_push_token { 0 } else { super::push::ACK_INTERVAL_MS };
             welcome.mailbox_sequence = listed_device.mailbox.last_sequence();
             accepted_sequence = if is_peek_only { 0 } else { sends.accepted_sequence };
             let keys = shard.read_login_keys(device, incarnation)?;
@@ -327,6 +353,11 @@ impl DevicesView<'_> {
             welcome.one_time_key_count = keys.one_time_key_count;
             welcome.publication_sequence = keys.publication_sequence;
             fence.replaced_login_id = keys.change_login_id;
+            if !is_peek_only && pending.login.token.is_empty() {
+                let (subject, now) = (TokenSubject { device, incarnation }, self.context.now.instant);
+                welcome.login_token =
+                    self.state.login_tokens.issue_token(subject, &keys.signing_key, now, &mut self.context.rng);
+            }
         }
 
         let supports_group_logs = pending.login.supports_group_logs;
@@ -338,6 +369,7 @@ impl DevicesView<'_> {
         welcome.send_window = select_send_window(uses_partial_acks);
         let (opens_standby, is_takeover) = (pending.login.opens_standby, pending.is_takeover());
         self.context.counters.takeover_count += u64::from(is_takeover);
+        self.context.counters.token_login_count += u64::from(!pending.login.token.is_empty());
         connection.state = ConnectionState::LoggedIn(Session {
             shard_id,
             device,
@@ -362,8 +394,10 @@ impl DevicesView<'_> {
             welcome.accepts_request_batches = feature_version >= ruvo_protocol::BATCH_FEATURE_VERSION;
             welcome.stores_recipient_lists = feature_version >= ruvo_protocol::RECIPIENT_LIST_FEATURE_VERSION;
         }
-        welcome.standby_offer =
-            is_primary.then(|| self.build_standby_offer(shard_id, &replicas, opens_standby, is_takeover));
+        welcome.standby_offer = is_primary.then(|| match has_push_token && self.context.options.is_push_enabled {
+            true => self.build_push_offer(),
+            false => self.build_standby_offer(shard_id, &replicas, opens_standby, is_takeover),
+        });
         self.state.connections.queue_message(connection_id, server_message::Kind::Welcome(welcome));
         self.context.output.effects.push_back(Effect::DeviceLoggedIn { connection_id });
         self.context.counters.login_count += 1;

@@ -12,6 +12,7 @@ mod group_requests;
 mod handovers;
 mod held_logins;
 mod login;
+mod login_tokens;
 mod migration;
 mod object_requests;
 mod push;
@@ -46,6 +47,7 @@ use self::catch_up::CatchUpQueue;
 use self::connection::Connections;
 use self::handovers::Handover;
 use self::held_logins::HeldLogins;
+use self::login_tokens::LoginTokens;
 use self::object_requests::ObjectStore;
 pub use self::object_requests::UnusedChunkHandler;
 use self::push::DeferredWakeUps;
@@ -77,6 +79,7 @@ pub struct Devices {
     standbys: Standbys,
     takeovers: Takeovers,
     request_logins: RequestLogins,
+    login_tokens: LoginTokens,
     /// Empty outside the handling of a split's events.
     handovers: Vec<Handover>,
     login_deadlines: VecDeque<(Instant, ConnectionId)>,
@@ -126,6 +129,7 @@ impl Devices {
             standbys: Standbys::new(context.options.connection_weight, now),
             takeovers: Takeovers::default(),
             request_logins: RequestLogins::default(),
+            login_tokens: LoginTokens::default(),
             handovers: Vec::new(),
             login_deadlines: VecDeque::new(),
             examined_deadline_count: 0,

@@ -116,7 +116,19 @@ impl DevicesView<'_> {
             false => Duration::ZERO,
         };
         let replica_indexes = candidates.into_iter().map(|(index, _)| index).collect();
-        StandbyOffer { node_id: node_id.0, replica_indexes, delay_ms: delay.as_millis() as u32 }
+        StandbyOffer {
+            node_id: node_id.0,
+            replica_indexes,
+            delay_ms: delay.as_millis() as u32,
+            is_push_enabled: self.context.options.is_push_enabled,
+            is_woken_by_push: false,
+        }
+    }
+
+    /// Returns the offer for a device that push can wake. It has no replica, since a wake-up replaces a dead connection.
+    pub(super) fn build_push_offer(&self) -> StandbyOffer {
+        let node_id = self.context.node_id.0;
+        StandbyOffer { node_id, is_push_enabled: true, is_woken_by_push: true, ..StandbyOffer::default() }
     }
 
     /// Completes the login of a standby connection, and closes an earlier one of the same device.

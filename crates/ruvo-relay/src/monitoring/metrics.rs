@@ -130,6 +130,7 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
     for (name, help, value) in [
         ("logins", "Completed logins", node.login_count),
         ("takeovers", "Logins that made a standby connection the primary one", node.takeover_count),
+        ("token_logins", "Logins with a token instead of a signature", node.token_login_count),
         ("evicted_connections", "Standby and silent connections closed at the limit", node.evicted_connection_count),
         ("shed_connections", "Redirected because the node was slow or withdrawn", node.shed_connection_count),
         ("accepted_sends", "Sends that consumed their sequence", node.accepted_send_count),

@@ -118,7 +118,7 @@ impl RecordLayer {
         Ok(consumed_bytes)
     }
 
-    /// No other handshake message can arrive: servers issue no tickets and request no certificate after the handshake.
+    /// No other handshake message can arrive: the peer listener issues no tickets, and requests no certificate after the handshake.
     fn handle_key_update_fragment(&mut self, fragment: &[u8]) -> Result<(), RecordError> {
         let missing_prefix = &KEY_UPDATE_PREFIX[self.key_update_bytes.into()..];
         if !fragment.is_empty() && missing_prefix.starts_with(fragment) {

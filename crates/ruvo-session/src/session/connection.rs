@@ -1,13 +1,15 @@
 //! The transport's side of a session: login, dispatch of the relay's messages, timeouts and reconnects.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::PROTOCOL_VERSION;
 use ruvo_protocol::wire::server_message::Kind;
-use ruvo_protocol::wire::{Challenge, Login, Ping, ServerFrame, Welcome, client_message};
+use ruvo_protocol::wire::{Challenge, ErrorCode, Login, Ping, ServerFrame, Welcome, client_message};
 use web_time::{Duration, Instant};
 
-use super::{Session, State};
+use super::{Authentication, LoginToken, Session, State};
 use crate::event::Failure;
 use crate::frame::FrameBuilder;
 use crate::timing::Timer;
@@ -29,6 +31,20 @@ const TAKEOVER_LEADER_WAIT: Duration = Duration::from_secs(3);
 const QUEUED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Session {
+    /// Handles the end of the current attempt's TLS handshake, after which the transport accepts frames. With a token of
+    /// that node, the login is then due at once. Otherwise the timeout restarts, for the round trip to the `Challenge`.
+    pub fn handle_connection_opened(&mut self, now: Instant) {
+        let has_token = self.find_token().is_some();
+        let State::AwaitingChallenge(timer) = &mut self.state else { return };
+        if has_token {
+            let timer = *timer;
+            self.record_handshake(timer, now);
+            self.start_login(Authentication::Token, None, now);
+        } else if !self.is_handshake_queued {
+            timer.timeout += now.saturating_duration_since(timer.start);
+        }
+    }
+
     /// Handles one binary WebSocket message of the current connection.
     pub fn handle_frame(&mut self, frame: Bytes, now: Instant) {
         if self.has_connection()
@@ -43,6 +59,9 @@ impl Session {
     /// either direction, behind which every answer waits.
     pub fn handle_partial_input(&mut self, now: Instant) {
         match &mut self.state {
+            // The input may be the upgrade response, which precedes the time for which the relay holds the login.
+            State::AwaitingWelcome { authentication: Authentication::Token, leader_wait, .. }
+                if !leader_wait.is_zero() => {}
             State::AwaitingWelcome { timer, leader_wait, .. } => {
                 // The relay no longer holds the login.
                 *timer = Timer { start: now, timeout: timer.timeout - std::mem::take(leader_wait) };
@@ -63,6 +82,9 @@ impl Session {
 
     /// Handles the end of the current connection, or the failure to open it.
     pub fn handle_connection_lost(&mut self, cause: String, now: Instant) {
+        if self.is_established() && self.detector.measure_silence(now) > self.config.options.keepalive_interval {
+            self.standby.has_lost_idle_connection = true;
+        }
         if self.has_connection() {
             self.handle_failure(Failure::Reconnect(DisconnectReason::Transport(cause)), now);
         }
@@ -128,6 +150,7 @@ impl Session {
 
     /// Returns what the transport must do next.
     pub fn poll_action(&mut self, now: Instant) -> Option<Action> {
+        self.standby.extend_online_period(now);
         (self.standby.take_close_action())
             .or_else(|| self.poll_primary_action(now))
             .or_else(|| self.standby.poll_action(self.may_open_standby(), &mut self.backoff, now))
@@ -177,7 +200,7 @@ impl Session {
             return None;
         };
         if self.standby_address() == Some(&address) {
-            self.start_login(None, now);
+            self.start_login(Authentication::Takeover, None, now);
             return Some(self.standby.promote());
         }
         let options = &self.config.options;
@@ -198,9 +221,9 @@ impl Session {
 
     fn compute_ping_time(&self) -> Option<Instant> {
         let options = &self.config.options;
-        let keepalive_interval = match self.standby_address() {
-            Some(_) => options.standby_keepalive_interval,
-            None => options.keepalive_interval,
+        let keepalive_interval = match self.standby.allows_long_keepalive() {
+            true => options.standby_keepalive_interval,
+            false => options.keepalive_interval,
         };
         self.detector.compute_ping_time(options, keepalive_interval)
     }
@@ -229,7 +252,7 @@ impl Session {
                 self.events.push_back(Event::Stopped(reason));
             }
             Failure::Reconnect(reason) => {
-                if matches!(self.state, State::AwaitingWelcome { is_takeover: true, .. }) {
+                if matches!(self.state, State::AwaitingWelcome { authentication: Authentication::Takeover, .. }) {
                     self.standby.handle_failure(&mut self.backoff, now);
                 } else if reason != DisconnectReason::Redirected {
                     self.prefer_standby();
@@ -362,30 +385,50 @@ impl Session {
             (Kind::Error(error), _) if error.code().is_retryable() => {
                 Err(Failure::Reconnect(DisconnectReason::Refused(error)))
             }
+            // The node has been downgraded, or the device's index has another key. Only a signed login gets the verdict.
+            (Kind::Error(error), State::AwaitingWelcome { authentication: Authentication::Token, .. })
+                if error.code() == ErrorCode::Unauthenticated =>
+            {
+                self.discard_token();
+                self.addresses.restart_at_current();
+                Err(Failure::Reconnect(DisconnectReason::Redirected))
+            }
             (Kind::Error(error), _) if self.login.as_ref().is_some_and(|login| login.is_rollback_proof(&error)) => {
                 Err(StopReason::RolledBack { current_incarnation: error.current_incarnation }.into())
             }
             (Kind::Error(error), _) => Err(StopReason::Refused(error).into()),
             (Kind::Challenge(challenge), &State::AwaitingChallenge(timer)) => {
-                if !self.is_handshake_queued {
-                    self.detector.record_handshake(timer, now);
-                    let handshake_ms = now.saturating_duration_since(timer.start).as_millis();
-                    self.inbox.handshake_ms = handshake_ms.try_into().unwrap_or(u16::MAX);
-                }
+                self.record_handshake(timer, now);
                 self.handle_challenge(&challenge, now)
             }
-            (Kind::Welcome(welcome), &State::AwaitingWelcome { is_takeover, .. }) => {
-                if is_takeover {
+            (Kind::Challenge(challenge), State::AwaitingWelcome { authentication: Authentication::Token, .. }) => {
+                if !challenge.is_token_refused {
+                    return self.check_challenge(&challenge);
+                }
+                self.discard_token();
+                self.inbox.reset_connection();
+                self.handle_challenge(&challenge, now)
+            }
+            (Kind::Welcome(welcome), &State::AwaitingWelcome { authentication, .. }) => {
+                if authentication == Authentication::Takeover {
                     self.standby.reset_backoff();
                 }
                 self.handle_welcome(welcome, now)
             }
-            (Kind::StandbyReady(_), State::AwaitingWelcome { is_takeover: true, leader_wait: Duration::ZERO, .. }) => {
-                self.await_welcome(TAKEOVER_LEADER_WAIT, None, true, now);
+            (
+                Kind::StandbyReady(_),
+                State::AwaitingWelcome {
+                    authentication: Authentication::Takeover, leader_wait: Duration::ZERO, ..
+                },
+            ) => {
+                self.await_welcome(TAKEOVER_LEADER_WAIT, None, Authentication::Takeover, now);
                 Ok(())
             }
             // The relay wrote these before it received the takeover.
-            (Kind::Pong(_) | Kind::TakeOver(_), State::AwaitingWelcome { is_takeover: true, .. }) => Ok(()),
+            (
+                Kind::Pong(_) | Kind::TakeOver(_),
+                State::AwaitingWelcome { authentication: Authentication::Takeover, .. },
+            ) => Ok(()),
             (kind, &State::Established { epoch, .. }) => self.dispatch_established_message(kind, epoch, now),
             _ => Err(ProtocolViolation::UnexpectedMessage { name: "pre-login" }.into()),
         }
@@ -413,6 +456,7 @@ impl Session {
                 retransmit.refusal.map(Event::SendDeferred)
             }
             Kind::Response(response) => {
+                self.standby.handle_response(&response);
                 self.requests.handle_response(response, &mut self.backoff, now, &mut self.events);
                 None
             }
@@ -454,7 +498,7 @@ impl Session {
         self.check_challenge(challenge)?;
         self.challenge_time_ms = challenge.relay_time_ms;
         if self.login.is_some() {
-            self.start_login(Some(challenge), now);
+            self.start_login(Authentication::Signature, Some(challenge), now);
         } else {
             self.relay_time = Some((challenge.relay_time_ms, now));
             self.enter_established_state(0, now);
@@ -462,11 +506,32 @@ impl Session {
         Ok(())
     }
 
-    /// Without `challenge`, the login is a takeover of the standby connection.
-    fn start_login(&mut self, challenge: Option<&Challenge>, now: Instant) {
-        let leader_wait = if challenge.is_some() { self.draw_leader_wait() } else { TAKEOVER_LEADER_WAIT };
+    fn record_handshake(&mut self, timer: Timer, now: Instant) {
+        if !self.is_handshake_queued {
+            self.detector.record_handshake(timer, now);
+            let handshake_ms = now.saturating_duration_since(timer.start).as_millis();
+            self.inbox.handshake_ms = handshake_ms.try_into().unwrap_or(u16::MAX);
+        }
+    }
+
+    /// Returns the token of the current address. A sign-up needs the time in the `Challenge`, and so uses none.
+    fn find_token(&self) -> Option<&[u8]> {
+        let token = self.login.as_ref().filter(|login| login.sign_up.is_none())?.token.as_ref()?;
+        (self.addresses.current() == Some(&token.address)).then_some(&token.token)
+    }
+
+    fn discard_token(&mut self) {
+        self.login.iter_mut().for_each(|login| login.token = None);
+    }
+
+    /// Only [`Authentication::Signature`] has a `challenge`.
+    fn start_login(&mut self, authentication: Authentication, challenge: Option<&Challenge>, now: Instant) {
+        let is_takeover = authentication == Authentication::Takeover;
+        let leader_wait = if is_takeover { TAKEOVER_LEADER_WAIT } else { self.draw_leader_wait() };
+        let token = self.find_token().filter(|_| authentication == Authentication::Token).map(Bytes::copy_from_slice);
         let login = self.login.as_ref().expect("only a session with credentials logs in");
         let login_frame = FrameBuilder::encode_message(client_message::Kind::Login(Login {
+            token: token.unwrap_or_default(),
             incarnation: login.incarnation,
             replaced_incarnation: login.replaced_incarnation,
             position: login.position,
@@ -476,19 +541,24 @@ impl Session {
             leader_wait_ms: leader_wait.as_millis().try_into().unwrap_or(u32::MAX),
             sign_up: login.sign_up.as_deref().cloned(),
             subscribe: self.inbox.start_subscription(&self.config.options, now),
-            opens_standby: self.needs_standby(),
+            opens_standby: self.needs_standby() && !self.standby.was_online_briefly,
             accepts_moves: self.needs_standby(),
             ..login.build_identification(self.config.cluster_id, challenge)
         }));
         // The timeout of a takeover covers that wait only once the relay has reported it.
-        let is_takeover = challenge.is_none();
-        self.await_welcome(if is_takeover { Duration::ZERO } else { leader_wait }, login_frame, is_takeover, now);
+        self.await_welcome(if is_takeover { Duration::ZERO } else { leader_wait }, login_frame, authentication, now);
     }
 
-    fn await_welcome(&mut self, leader_wait: Duration, login_frame: Option<Bytes>, is_takeover: bool, now: Instant) {
+    fn await_welcome(
+        &mut self,
+        leader_wait: Duration,
+        login_frame: Option<Bytes>,
+        authentication: Authentication,
+        now: Instant,
+    ) {
         let timeout = leader_wait + self.detector.scale_timeout(self.config.options.login_timeout);
         let timer = Timer { start: now, timeout };
-        self.state = State::AwaitingWelcome { leader_wait, timer, login_frame, is_takeover };
+        self.state = State::AwaitingWelcome { leader_wait, timer, login_frame, authentication };
     }
 
     fn handle_welcome(&mut self, mut welcome: Welcome, now: Instant) -> Result<(), Failure> {
@@ -504,6 +574,10 @@ impl Session {
             welcome.is_rolled_back &= std::mem::take(&mut login.replaced_incarnation) == 0;
             login.sign_up = None;
             login.position = welcome.position;
+            let token = std::mem::take(&mut welcome.login_token);
+            if let Some(address) = self.addresses.current().filter(|_| !token.is_empty()) {
+                login.token = Some(Arc::new(LoginToken { address: address.to_owned(), token: token.to_vec() }));
+            }
         }
         let send_state = welcome.send_state.take().unwrap_or_default();
         if welcome.is_rolled_back || send_state.accepted_sequence < self.outbox.accepted_sequence() {
@@ -516,6 +590,9 @@ impl Session {
         // A clone never sees `LoggedIn`, which nevertheless precedes the completions.
         let event_index = self.events.len();
         self.outbox.handle_send_ack(send_state, &mut self.events)?;
+        if self.needs_standby() {
+            self.standby.start_online_period(&mut self.backoff, now);
+        }
         self.standby.handle_offer(&welcome, &self.config.options, now);
         self.events.insert(event_index, Event::LoggedIn(Box::new(welcome)));
         self.enter_established_state(epoch, now);

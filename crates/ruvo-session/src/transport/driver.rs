@@ -72,10 +72,15 @@ impl Driver {
                 }
                 Poll::Ready(Ok(Input::Bytes)) => session.handle_partial_input(Instant::now()),
                 Poll::Ready(Ok(Input::HandshakeQueued)) => session.handle_queued_handshake(Instant::now()),
+                Poll::Ready(Ok(Input::Opened)) => {
+                    // The session may now log in, which a late attempt must not repeat.
+                    self.late_attempts.clear();
+                    session.handle_connection_opened(Instant::now());
+                }
                 Poll::Ready(Err(cause)) => self.handle_link_failure(session, cause),
                 Poll::Pending => match self.standby_link.poll_input(context) {
                     Poll::Ready(Ok(Input::Frame(frame))) => session.handle_standby_frame(frame, Instant::now()),
-                    Poll::Ready(Ok(Input::Bytes | Input::HandshakeQueued)) => {}
+                    Poll::Ready(Ok(Input::Bytes | Input::HandshakeQueued | Input::Opened)) => {}
                     Poll::Ready(Err(_)) => self.handle_standby_failure(session),
                     Poll::Pending => {
                         ready!(self.poll_timer(session, context));
@@ -157,6 +162,8 @@ impl Driver {
             self.late_attempts.clear();
             self.link = Link::Open(OpenLink::new(connection));
             session.handle_late_connection(address, Instant::now());
+            session.handle_connection_opened(Instant::now());
+            self.execute_actions(session);
         }
     }
 
@@ -205,25 +212,23 @@ impl Link {
 
     /// Connects, writes and reads until there is input or the connection fails.
     fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<Input, String>> {
-        loop {
-            match self {
-                Self::Closed => return Poll::Pending,
-                Self::Connecting { attempt, queue_notice, parallel_attempt, .. } => {
-                    let connection = match parallel_attempt.as_mut().map(|attempt| attempt.as_mut().poll(context)) {
-                        Some(Poll::Ready(Ok(connection))) => connection,
-                        Some(Poll::Ready(Err(_))) => {
-                            *parallel_attempt = None;
-                            continue;
-                        }
-                        _ => match attempt.as_mut().poll(context) {
+        match self {
+            Self::Closed => Poll::Pending,
+            Self::Connecting { attempt, queue_notice, parallel_attempt, .. } => {
+                let connection = match parallel_attempt.as_mut().map(|attempt| attempt.as_mut().poll(context)) {
+                    Some(Poll::Ready(Ok(connection))) => connection,
+                    parallel_result => {
+                        parallel_attempt.take_if(|_| parallel_result.is_some_and(|result| result.is_ready()));
+                        match attempt.as_mut().poll(context) {
                             Poll::Pending if queue_notice.take() => return Poll::Ready(Ok(Input::HandshakeQueued)),
                             result => ready!(result).map_err(|error| error.to_string())?,
-                        },
-                    };
-                    *self = Self::Open(OpenLink::new(connection));
-                }
-                Self::Open(link) => return link.poll_input(context),
+                        }
+                    }
+                };
+                *self = Self::Open(OpenLink::new(connection));
+                Poll::Ready(Ok(Input::Opened))
             }
+            Self::Open(link) => link.poll_input(context),
         }
     }
 }

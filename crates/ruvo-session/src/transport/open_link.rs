@@ -68,7 +68,7 @@ impl OpenLink {
     }
 
     fn socket(&self) -> &Socket {
-        self.connection.get_ref().get_ref().0
+        self.connection.get_ref().socket()
     }
 }
 

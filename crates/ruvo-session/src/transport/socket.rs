@@ -3,7 +3,7 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures_util::future::select_ok;
@@ -16,12 +16,17 @@ use super::QueueNotice;
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(150);
 
 /// Counts its input, which proves that a link works long before a large frame is complete.
+///
+/// It starts corked: output then waits for the next read, so that several writes share a packet.
 #[derive(Debug)]
 pub struct Socket {
     stream: TcpStream,
     received_bytes: u64,
     /// Until the first input has been read.
     queue_notice: Option<QueueNotice>,
+    is_corked: bool,
+    /// What was written while it was corked. It precedes later output.
+    deferred_output: Vec<u8>,
 }
 
 impl Socket {
@@ -51,7 +56,26 @@ impl Socket {
         // Each segment of the handshakes has an answer, which can carry its acknowledgement.
         #[cfg(any(target_os = "linux", target_os = "android"))]
         stream.set_quickack(false)?;
-        Ok(Self { stream, received_bytes: 0, queue_notice: Some(queue_notice) })
+        Ok(Self {
+            stream,
+            received_bytes: 0,
+            queue_notice: Some(queue_notice),
+            is_corked: true,
+            deferred_output: Vec::new(),
+        })
+    }
+
+    /// Makes the next read, write or flush send the deferred output, and later writes go out at once.
+    pub(super) fn uncork(&mut self) {
+        self.is_corked = false;
+    }
+
+    fn poll_deferred_output(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while !self.deferred_output.is_empty() {
+            let written_bytes = ready!(Pin::new(&mut self.stream).poll_write(context, &self.deferred_output))?;
+            self.deferred_output = self.deferred_output[written_bytes..].to_vec();
+        }
+        Poll::Ready(Ok(()))
     }
 
     pub(super) fn received_bytes(&self) -> u64 {
@@ -71,6 +95,8 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        // If the write fails, so does the read.
+        let _ = self.poll_deferred_output(context);
         let old_length = buffer.filled().len();
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
         self.received_bytes += (buffer.filled().len() - old_length) as u64;
@@ -83,8 +109,8 @@ impl AsyncRead for Socket {
 }
 
 impl AsyncWrite for Socket {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[io::IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -92,6 +118,10 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if self.is_corked {
+            return Poll::Ready(io::Write::write_vectored(&mut self.deferred_output, slices));
+        }
+        ready!(self.poll_deferred_output(context))?;
         Pin::new(&mut self.stream).poll_write_vectored(context, slices)
     }
 
@@ -100,10 +130,11 @@ impl AsyncWrite for Socket {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+        if self.is_corked { Poll::Ready(Ok(())) } else { self.poll_deferred_output(context) }
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_deferred_output(context))?;
         Pin::new(&mut self.stream).poll_shutdown(context)
     }
 }

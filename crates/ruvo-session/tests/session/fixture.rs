@@ -34,7 +34,7 @@ pub fn build_challenge() -> Challenge {
         cluster_id: CLUSTER_ID.to_bytes(),
         min_protocol_version: 1,
         max_protocol_version: 1,
-        relay_time_ms: 0,
+        ..Challenge::default()
     }
 }
 

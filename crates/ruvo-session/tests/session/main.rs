@@ -10,3 +10,4 @@ mod rollbacks;
 mod sends;
 mod slow_links;
 mod standby;
+mod tokens;

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use ruvo_protocol::wire::client_message::Kind as Client;
 use ruvo_protocol::wire::server_message::Kind as Server;
-use ruvo_protocol::wire::{CaughtUp, Move, Pong, Redirect, Standby, StandbyOffer, StandbyReady, TakeOver, Welcome};
+use ruvo_protocol::wire::{
+    CaughtUp, Error, ErrorCode, Move, Pong, Redirect, Response, SetPushToken, Standby, StandbyOffer, StandbyReady,
+    TakeOver, Welcome, request, response,
+};
 use ruvo_session::{Action, SessionOptions};
 
 use crate::fixture::{EPOCH, Fixture, INCARNATION, build_challenge, build_redirect, decode_frame, encode_frame};
@@ -14,7 +17,15 @@ const OFFER_DELAY: Duration = Duration::from_secs(4);
 /// Completes a login on node `node_id`. Nodes 0 to 2 have the addresses a to c.
 fn receive_welcome(fixture: &mut Fixture, node_id: u32) {
     let replica_indexes = (0..3).filter(|&index| index != node_id).collect();
-    let standby_offer = Some(StandbyOffer { node_id, replica_indexes, delay_ms: OFFER_DELAY.as_millis() as u32 });
+    let delay_ms = OFFER_DELAY.as_millis() as u32;
+    receive_offer(
+        fixture,
+        StandbyOffer { node_id, replica_indexes, delay_ms, is_push_enabled: true, is_woken_by_push: false },
+    );
+}
+
+fn receive_offer(fixture: &mut Fixture, offer: StandbyOffer) {
+    let standby_offer = Some(offer);
     let replica_addresses = ["a", "b", "c"].map(str::to_owned).into();
     fixture.receive(Server::Welcome(Welcome { epoch: EPOCH, replica_addresses, standby_offer, ..Welcome::default() }));
     fixture.receive(Server::CaughtUp(CaughtUp::default()));
@@ -247,4 +258,83 @@ fn failed_move_leaves_the_device_where_it_is() {
     receive_on_standby(&mut fixture, Server::StandbyReady(StandbyReady {}));
     assert!(fixture.session.is_established());
     assert_eq!((fixture.session.current_address(), fixture.session.standby_address()), (Some("a"), Some("b")));
+}
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+fn log_in_as_phone(fixture: &mut Fixture) {
+    fixture.wait_for_connect();
+    fixture.answer_challenge();
+    receive_offer(fixture, StandbyOffer { is_push_enabled: true, is_woken_by_push: true, ..StandbyOffer::default() });
+}
+
+#[test]
+fn phone_has_no_standby_and_pings_rarely_until_a_proxy_closes_its_idle_connection() {
+    let mut fixture = Fixture::new(|_| ());
+    log_in_as_phone(&mut fixture);
+    assert_eq!(run_idle(&mut fixture, HOUR, false), (3_600 / 170, 0));
+
+    fixture.receive(Server::Pong(Pong::default()));
+    fixture.now += Duration::from_secs(60);
+    fixture.lose_connection();
+    log_in_as_phone(&mut fixture);
+    assert_eq!(run_idle(&mut fixture, HOUR, false), (3_600 / 55, 0));
+}
+
+#[test]
+fn phone_leaves_a_silent_node_one_pong_timeout_after_its_wake_up() {
+    let mut fixture = Fixture::new(|_| ());
+    log_in_as_phone(&mut fixture);
+    fixture.now += Duration::from_secs(100);
+    fixture.session.probe_connection(fixture.now);
+    assert_eq!(fixture.wait_for_connect(), ("b".to_owned(), SessionOptions::default().pong_timeout));
+    assert!(fixture.answer_challenge().redirect_count > 0, "a follower must accept the login");
+}
+
+#[test]
+fn phone_moves_through_a_temporary_standby() {
+    let mut fixture = Fixture::new(|_| ());
+    log_in_as_phone(&mut fixture);
+    fixture.receive(Server::Move(Move { addresses: vec!["b".to_owned()] }));
+    assert_eq!(fixture.wait_for_action(), Action::ConnectStandby("b".to_owned()));
+    answer_standby_challenge(&mut fixture);
+    receive_on_standby(&mut fixture, Server::StandbyReady(StandbyReady {}));
+    assert_takeover(&mut fixture);
+}
+
+#[test]
+fn only_an_accepted_push_token_closes_the_standby() {
+    let refusal = response::Kind::Error(Error::new(ErrorCode::Malformed, "the token is invalid"));
+    for (token, kind, expected_address) in [("a", None, None), ("", None, Some("b")), ("a", Some(refusal), Some("b"))] {
+        let mut fixture = start_with_standby();
+        let request_id =
+            fixture.session.send_request(request::Kind::SetPushToken(SetPushToken { token: token.into() }));
+        fixture.wait_for_frame();
+        fixture.receive(Server::Response(Response { request_id, kind }));
+        assert_eq!(fixture.session.standby_address(), expected_address);
+        assert_eq!(run_idle(&mut fixture, HOUR, false).1, 0);
+    }
+}
+
+#[test]
+fn standby_is_deferred_only_after_a_short_online_period() {
+    let reconnect = |fixture: &mut Fixture| {
+        fixture.session.disconnect();
+        let state = fixture.session.build_reconnect_state();
+        *fixture = Fixture::new(|_| ());
+        fixture.session.set_reconnect_state(state);
+        fixture.wait_for_connect();
+        let login = fixture.answer_challenge();
+        receive_welcome(fixture, 0);
+        login.opens_standby
+    };
+    let mut fixture = start_without_standby();
+    assert!(!reconnect(&mut fixture));
+    assert_eq!(run_idle(&mut fixture, Duration::from_secs(50), false), (0, 0));
+
+    assert!(!reconnect(&mut fixture));
+    assert_eq!(run_idle(&mut fixture, Duration::from_secs(120), false).1, 1);
+
+    assert!(reconnect(&mut fixture));
+    assert_eq!(run_idle(&mut fixture, 2 * OFFER_DELAY, false).1, 1);
 }

@@ -67,6 +67,16 @@ impl Cluster {
         self.send_segment_to_node(device_index, role, Segment::Open, scheduler);
     }
 
+    /// Whether the node of the device's new connection answers its TLS handshake, which takes no simulated time. If the
+    /// node answers only later, the device waits for the `Challenge` and signs it.
+    pub fn completes_handshake(&self, device_index: usize) -> bool {
+        self.find_device_node(device_index).is_some_and(|NodeId(node_index)| {
+            let process = &self.hosts[node_index as usize].process;
+            process.as_ref().is_some_and(|process| !process.is_paused)
+                && self.device_partition_counts[node_index as usize] == 0
+        })
+    }
+
     pub fn send_from_device(&mut self, device_index: usize, role: Role, frame: Bytes, scheduler: &mut Scheduler) {
         scheduler.record_trace((device_index, &frame));
         self.send_segment_to_node(device_index, role, Segment::Frame(frame), scheduler);

@@ -16,5 +16,6 @@ mod raw_device;
 mod request_logins;
 mod requests;
 mod send_results;
+mod short_logins;
 mod stalled_connections;
 mod standbys;

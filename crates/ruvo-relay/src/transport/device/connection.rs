@@ -34,6 +34,8 @@ pub struct Connection {
     /// The transport's own output, which precedes the frames of the next flush.
     plaintext_output: Vec<u8>,
     is_blocked: bool,
+    /// Whether a frame has arrived with the upgrade request, and the node has yet to answer it.
+    has_early_frame: bool,
     /// Whether the device is a browser, which gets fragments instead of frames.
     uses_fragments: bool,
     /// The input so far, or `None` once the device is logged in.
@@ -81,6 +83,7 @@ impl Connection {
             phase,
             plaintext_output: Vec::new(),
             is_blocked: false,
+            has_early_frame: false,
             uses_fragments: false,
             login_input_bytes: Some(0),
             heartbeat_at: None,
@@ -120,9 +123,17 @@ impl Connection {
 
     /// Whether [`Self::flush`] has work.
     pub fn needs_flush(&self) -> bool {
-        !self.plaintext_output.is_empty()
-            || (self.stream.output_bytes() > 0 && self.stream.is_writable())
-            || matches!(self.phase, Phase::Closing)
+        let has_output =
+            !self.plaintext_output.is_empty() || (self.stream.output_bytes() > 0 && self.stream.is_writable());
+        (has_output && !self.is_output_deferred()) || matches!(self.phase, Phase::Closing)
+    }
+
+    /// The TLS ticket waits for the upgrade response, and that for the answer to an early frame, so that they share a packet.
+    fn is_output_deferred(&self) -> bool {
+        match self.phase {
+            Phase::Upgrading(_) => self.stream.handshake_state().is_some_and(|state| !state.is_handshaking()),
+            _ => self.has_early_frame && self.is_open(),
+        }
     }
 
     /// The input and output that this connection holds between rounds.
@@ -192,6 +203,7 @@ impl Connection {
     }
 
     fn handle_plaintext(&mut self, mut input: &[u8], events: &mut DeviceEvents) {
+        let is_early = self.is_upgrading();
         if let Phase::Upgrading(request) = &mut self.phase {
             let retained_bytes = request.len();
             request.extend_from_slice(input);
@@ -212,7 +224,10 @@ impl Connection {
         let mut last_ping = None;
         while let Phase::Open(decoder) = &mut self.phase {
             match decoder.decode(&mut input) {
-                Ok(Some(Message::Binary(frame))) => events.push((self.id, DeviceEvent::Frame(frame))),
+                Ok(Some(Message::Binary(frame))) => {
+                    self.has_early_frame |= is_early;
+                    events.push((self.id, DeviceEvent::Frame(frame)));
+                }
                 Ok(Some(Message::Ping(payload))) => last_ping = Some(payload),
                 Ok(Some(Message::Pong)) => {}
                 Ok(Some(Message::Close)) => self.close(events),
@@ -246,6 +261,7 @@ impl Connection {
 
     /// Queues a binary message, unless the connection is closing.
     fn queue_frame(&mut self, frame: &[u8]) {
+        self.has_early_frame = false;
         if self.is_open() && self.uses_fragments {
             for fragment in split_frame(frame) {
                 append_frame(&mut self.plaintext_output, OpCode::Data(Data::Binary), &fragment);
@@ -308,6 +324,10 @@ impl Connection {
             }
         }
         buffers.plaintext = std::mem::take(&mut self.plaintext_output);
+        if self.is_output_deferred() {
+            self.plaintext_output.clone_from(&buffers.plaintext);
+            return false;
+        }
         let has_written = self.write_output(buffers).inspect_err(|_| self.abort(events)).unwrap_or(false);
         let is_blocked = self.stream.output_bytes() > 0;
         if self.stream.output_bytes() > MAX_OUTPUT_BYTES {
