@@ -142,7 +142,10 @@ impl Replica {
         } else if leadership.overloaded_ticks >= STABLE_TICKS {
             list_candidates().find(|(_, follower)| follower.stable_ticks >= STABLE_TICKS)
         } else if context.fitness.damaged_shards.contains(&self.shard) {
-            let mut candidates = list_candidates().filter(|(_, follower)| !follower.is_node_catching_up);
+            // This replica cannot supply a snapshot, so a follower that needs one makes even a degraded node a better leader.
+            let blocks_snapshot = self.needs_rebuild(context) && self.count_snapshot_restarts().is_some();
+            let mut candidates = list_candidates()
+                .filter(|(_, follower)| !follower.is_node_catching_up || (blocks_snapshot && !follower.needs_rebuild));
             candidates.find(|&(node, follower)| follower.stable_ticks > 0 && context.is_fit(node))
         } else if self.count_snapshot_restarts().is_some() || active.list_next_voters().next().is_some() {
             // A new leader would start the snapshot again, or delay the change of voters.
