@@ -26,6 +26,7 @@ fn fixed_seeds_keep_every_promise_and_reach_every_recovery_path() {
         "refused_sends.NotMember",
         "refused_sends.PermissionDenied",
         "merges",
+        "token_logins",
         "relayed_messages",
         "resyncs.EpochChanged",
         "resyncs.Expired",

@@ -355,8 +355,7 @@ impl DevicesView<'_> {
             fence.replaced_login_id = keys.change_login_id;
             if !is_peek_only && pending.login.token.is_empty() {
                 let (subject, now) = (TokenSubject { device, incarnation }, self.context.now.instant);
-                welcome.login_token =
-                    self.state.login_tokens.issue_token(subject, &keys.signing_key, now, &mut self.context.rng);
+                welcome.login_token = self.state.login_tokens.issue_token(subject, &keys.signing_key, now);
             }
         }
 

@@ -9,11 +9,14 @@ use std::time::{Duration, Instant};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use aws_lc_rs::hmac;
 use bytes::Bytes;
-use rand::{CryptoRng, RngExt};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha12Rng;
 use ruvo_protocol::DeviceAddress;
 
 /// A key issues tokens for this long, and verifies them for twice as long.
 const KEY_ROTATION_INTERVAL: Duration = Duration::from_secs(60 * 60);
+/// The ChaCha stream of the keys. The node's nonces and IDs, which it publishes, are from stream 0.
+const KEY_STREAM: u64 = 1;
 /// A token is the signing key, followed by this prefix of the HMAC.
 const TAG_BYTES: usize = 16;
 
@@ -25,23 +28,24 @@ pub struct TokenSubject {
 }
 
 /// The HMAC keys of one node, with their creation times, newest first.
-#[derive(Default)]
 pub struct LoginTokens {
+    rng: ChaCha12Rng,
     keys: Vec<(Instant, hmac::Key)>,
 }
 
 impl LoginTokens {
+    /// `node_rng` must have a secret seed.
+    pub fn new(node_rng: &ChaCha12Rng) -> Self {
+        let mut rng = ChaCha12Rng::from_seed(node_rng.get_seed());
+        rng.set_stream(KEY_STREAM);
+        Self { rng, keys: Vec::new() }
+    }
+
     /// Returns a token for `subject`, which has signed a challenge with `signing_key`.
-    pub fn issue_token(
-        &mut self,
-        subject: TokenSubject,
-        signing_key: &[u8; 32],
-        now: Instant,
-        rng: &mut impl CryptoRng,
-    ) -> Bytes {
+    pub fn issue_token(&mut self, subject: TokenSubject, signing_key: &[u8; 32], now: Instant) -> Bytes {
         if self.keys.first().is_none_or(|&(created_at, _)| now >= created_at + KEY_ROTATION_INTERVAL) {
             self.keys.truncate(1);
-            self.keys.insert(0, (now, hmac::Key::new(hmac::HMAC_SHA256, &rng.random::<[u8; 32]>())));
+            self.keys.insert(0, (now, hmac::Key::new(hmac::HMAC_SHA256, &self.rng.random::<[u8; 32]>())));
         }
         [signing_key, &compute_tag(&self.keys[0].1, subject, signing_key)[..]].concat().into()
     }
@@ -67,8 +71,6 @@ fn compute_tag(key: &hmac::Key, subject: TokenSubject, signing_key: &[u8; 32]) -
 
 #[cfg(test)]
 mod tests {
-    use rand::SeedableRng;
-    use rand_chacha::ChaCha12Rng;
     use ruvo_protocol::{AccountId, DeviceIndex};
 
     use super::*;
@@ -83,9 +85,9 @@ mod tests {
 
     #[test]
     fn token_is_valid_only_unchanged_for_its_subject_and_node() {
-        let (now, mut rng, subject) = (Instant::now(), ChaCha12Rng::seed_from_u64(1), build_subject(1, 1, 1));
-        let (mut tokens, mut other_tokens) = (LoginTokens::default(), LoginTokens::default());
-        let token = tokens.issue_token(subject, &SIGNING_KEY, now, &mut rng);
+        let (now, subject) = (Instant::now(), build_subject(1, 1, 1));
+        let [mut tokens, mut other_tokens] = [1, 2].map(|seed| LoginTokens::new(&ChaCha12Rng::seed_from_u64(seed)));
+        let token = tokens.issue_token(subject, &SIGNING_KEY, now);
         assert_eq!(tokens.verify_token(&token, subject, now), Some(SIGNING_KEY));
 
         for other_subject in [build_subject(2, 1, 1), build_subject(1, 0, 1), build_subject(1, 1, 2)] {
@@ -98,22 +100,22 @@ mod tests {
             assert_eq!(tokens.verify_token(&token[..index], subject, now), None, "length {index}");
         }
         assert_eq!(tokens.verify_token(&[&token[..], &[0]].concat(), subject, now), None);
-        other_tokens.issue_token(subject, &SIGNING_KEY, now, &mut rng);
+        other_tokens.issue_token(subject, &SIGNING_KEY, now);
         assert_eq!(other_tokens.verify_token(&token, subject, now), None);
     }
 
     #[test]
     fn token_outlasts_one_rotation_and_expires_with_or_without_another() {
-        let (start, mut rng, subject) = (Instant::now(), ChaCha12Rng::seed_from_u64(1), build_subject(1, 1, 1));
+        let (start, subject) = (Instant::now(), build_subject(1, 1, 1));
         let [rotation_time, expiry_time] = [1, 2].map(|count| start + count * KEY_ROTATION_INTERVAL);
-        let mut tokens = LoginTokens::default();
-        let first_token = tokens.issue_token(subject, &SIGNING_KEY, start, &mut rng);
-        let second_token = tokens.issue_token(subject, &SIGNING_KEY, rotation_time, &mut rng);
+        let mut tokens = LoginTokens::new(&ChaCha12Rng::seed_from_u64(1));
+        let first_token = tokens.issue_token(subject, &SIGNING_KEY, start);
+        let second_token = tokens.issue_token(subject, &SIGNING_KEY, rotation_time);
         assert_ne!(first_token, second_token);
         assert!(tokens.verify_token(&first_token, subject, expiry_time - Duration::from_secs(1)).is_some());
         assert!(tokens.verify_token(&first_token, subject, expiry_time).is_none());
 
-        tokens.issue_token(subject, &SIGNING_KEY, expiry_time, &mut rng);
+        tokens.issue_token(subject, &SIGNING_KEY, expiry_time);
         assert!(tokens.verify_token(&first_token, subject, expiry_time).is_none());
         assert!(tokens.verify_token(&second_token, subject, expiry_time).is_some());
     }

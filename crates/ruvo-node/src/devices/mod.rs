@@ -129,7 +129,7 @@ impl Devices {
             standbys: Standbys::new(context.options.connection_weight, now),
             takeovers: Takeovers::default(),
             request_logins: RequestLogins::default(),
-            login_tokens: LoginTokens::default(),
+            login_tokens: LoginTokens::new(&context.rng),
             handovers: Vec::new(),
             login_deadlines: VecDeque::new(),
             examined_deadline_count: 0,
