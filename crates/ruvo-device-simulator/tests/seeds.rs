@@ -59,16 +59,6 @@ fn changes_of_members_survive_restores_of_the_relay() {
     assert!(summary["counters"]["activities.RestoreRelay"].as_u64() > Some(0));
 }
 
-mod known_issues {
-    use super::*;
-
-    #[test]
-    #[should_panic(expected = "divergence")]
-    fn members_converge_after_a_lost_removal_that_nobody_can_repeat() {
-        assert_no_violation(&format!("--seed 23 {RESTORE_OPTIONS}"));
-    }
-}
-
 #[test]
 fn groups_without_a_log_have_no_violation() {
     let counters = &assert_no_violation("--seed 0 --seed-count 20 --all-features --unlogged-groups")["counters"];

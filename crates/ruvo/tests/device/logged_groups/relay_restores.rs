@@ -57,6 +57,28 @@ fn ordinary_member_repeats_a_lost_removal_after_a_fork() {
     assert_eq!(removal.author.account_id, creator.account_id());
 }
 
+/// An open bug, which `journal/logged-groups.md` lists.
+#[test]
+#[should_panic(expected = "the removal's author and the other member list different members")]
+fn members_converge_after_a_lost_removal_that_nobody_can_repeat() {
+    let cluster = TestCluster::start();
+    let ([phone, admin, member], group_id) = create_group(&cluster, 3);
+    let laptop = phone.link_device(&cluster);
+    phone.publish(group_id, build_promotion(&admin));
+    run_sync_rounds(&[&laptop, &phone, &admin]);
+    back_up_relay(&cluster);
+    phone.publish(group_id, build_removal(&admin));
+    restore_relay(&cluster);
+    // The author's account returns without its role.
+    laptop.publish(group_id, build_removal(&laptop));
+    admin.sync_once();
+    admin.publish(group_id, build_add(&laptop));
+
+    (0..2).for_each(|_| run_sync_rounds(&[&phone, &laptop, &member, &admin]));
+    let [first, second] = [&phone, &member].map(|device| device.list_members(group_id).unwrap());
+    assert_eq!(first, second, "the removal's author and the other member list different members");
+}
+
 #[test]
 fn admin_repeats_a_lost_add_after_a_fork() {
     let cluster = TestCluster::start();
