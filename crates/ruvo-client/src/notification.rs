@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use prost::Message;
 use ruvo_history::{
-    Action, AuthenticOperation, Content, ConversationId, History, Identity, LocalDevice, MembershipCache, Operation,
+    Action, AuthenticOperation, Content, ConversationId, Header, History, Identity, LocalDevice, MembershipCache, Operation,
     Payload, Status,
 };
 use ruvo_protocol::wire::Envelope;
@@ -100,6 +100,16 @@ struct Reader<'a> {
     sessions: BTreeMap<InboundSessionId, InboundSession>,
 }
 
+/// Whether the relay's `authorization` is the one that the operation `header` needs. The device may lack the import that it
+/// names, and then trusts a current member.
+fn is_authorized(history: &mut History<'_>, header: &Header, authorization: Option<GroupAuthorization>) -> Result<bool> {
+    let Some(needed) = find_needed_authorization(history, header)? else { return Ok(true) };
+    let Payload { conversation_id, identity, .. } = header.payload;
+    Ok(authorization == Some(needed)
+        || (authorization.is_some_and(|it| it.group_id.is_import())
+            && history.has_current_right(conversation_id, identity.author, needed.right)?))
+}
+
 impl Reader<'_> {
     fn read_notification(&mut self, envelopes: &[Envelope]) -> Result<Result<Notification, Missing>> {
         let Some((envelope, earlier_envelopes)) = envelopes.split_last() else { return Ok(Ok(Notification::Silent)) };
@@ -174,10 +184,14 @@ impl Reader<'_> {
         let authenticate =
             |bytes| Operation::decode(bytes).ok()?.authenticate(own_account_id, id.sender.account_id, |_| None).ok();
         let authorization = GroupAuthorization::decode(&envelope.group_authorization);
-        let is_authorized = |operation: &AuthenticOperation| {
-            find_needed_authorization(&operation.operation().header).is_none_or(|needed| authorization == Some(needed))
-        };
-        Ok(Some(batch.operations.into_iter().filter_map(authenticate).filter(is_authorized).collect()))
+        let (mut store, mut cache) = (SqliteHistoryStore::new(&self.store), MembershipCache::default());
+        let (mut history, mut operations) = (History::new(&mut store, &mut cache, self.local_device), Vec::new());
+        for operation in batch.operations.into_iter().filter_map(authenticate) {
+            if is_authorized(&mut history, &operation.operation().header, authorization)? {
+                operations.push(operation);
+            }
+        }
+        Ok(Some(operations))
     }
 
     fn find_sender_keys(&self, sender: DeviceAddress) -> Result<Option<PublicKeys>> {

@@ -85,6 +85,9 @@ pub struct Progress {
     /// The logged groups in which it may have to repeat changes that the relay has lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lost_change_group_ids: BTreeSet<[u8; 16]>,
+    /// The imported groups whose choice of a log may still depend on its gaps.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub import_group_ids: BTreeSet<[u8; 16]>,
     /// The relay's time at the last change.
     #[serde(default)]
     pub relay_time_ms: u64,

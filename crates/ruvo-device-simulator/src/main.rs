@@ -56,6 +56,9 @@ struct Arguments {
     /// Create groups without a log, as version 0.2.0 does, and accept their holds and voided operations.
     #[arg(long)]
     unlogged_groups: bool,
+    /// Start with groups from before logs, and then upgrade all devices, which import those.
+    #[arg(long)]
+    imports: bool,
     /// Replace the actions and the checks: a member supplies what a thief signs with a revoked device's key.
     #[arg(long, conflicts_with_all = ["all_features", "churn", "departures", "only", "without"])]
     theft: bool,
@@ -127,6 +130,7 @@ fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome 
     let mut scenario = Scenario::generate(seed, arguments.all_features, is_allowed);
     scenario.has_churn |= arguments.churn;
     (scenario.has_departures, scenario.has_group_logs) = (arguments.departures, !arguments.unlogged_groups);
+    scenario.has_imports = arguments.imports;
     world::start(&scenario, Duration::from_secs(arguments.cpu_timeout));
     if arguments.theft || arguments.files {
         let result =

@@ -185,7 +185,7 @@ impl Oracle<'_> {
     /// Whether some device is certain to have `operation`, or to get it.
     fn is_durable(&self, operation: &Operation) -> bool {
         // Neither blocks nor the retention affect a group's log.
-        if self.has_group_logs && operation.action.is_log_entry() {
+        if self.has_group_logs && self.record.is_in_log(operation) {
             return operation.settled_at != lost_changes::UNBOUND
                 && (operation.acknowledged_at != NEVER || operation.discarded_at == NEVER);
         }

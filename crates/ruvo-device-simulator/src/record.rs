@@ -36,6 +36,8 @@ pub struct Record {
     /// When the relay was last restored.
     pub relay_restored_at: Option<Time>,
     pub relay_restores: Vec<RelayRestore>,
+    /// What was acknowledged before this time is in no group's log.
+    pub upgraded_at: Time,
     /// Those that need no oracle, such as an unexpected error.
     pub violations: Vec<Violation>,
 }
@@ -111,6 +113,8 @@ pub struct Conversation {
     pub id: ConversationId,
     /// The accounts of a direct conversation, or `None` for a group.
     pub direct_accounts: Option<[AccountNumber; 2]>,
+    /// Whether it was created before logs.
+    pub is_imported: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -277,6 +281,13 @@ impl Record {
         self.operations.iter().filter(move |operation| operation.conversation == conversation)
     }
 
+    /// Whether `operation` is an entry of its group's log.
+    pub fn is_in_log(&self, operation: &Operation) -> bool {
+        let is_imported = self.conversations[operation.conversation].is_imported;
+        operation.action.is_log_entry()
+            && !(is_imported && (operation.acknowledged_at <= self.upgraded_at || !operation.action.changes_members()))
+    }
+
     /// Returns the operations in the outbox of `device`, as far as its user knows.
     pub fn list_unsettled_operations(&mut self, device: DeviceNumber) -> impl Iterator<Item = &mut Operation> {
         self.operations.iter_mut().filter(move |it| it.device == device && it.settled_at == NEVER)
@@ -295,10 +306,15 @@ impl Record {
         for operation in &mut self.operations {
             operation.is_lost_by_relay |= operation.settled_at >= get_backup_time(self.account_ids[operation.account]);
         }
+        // An import's log may be on any shard.
+        let find_log_backup_time = |conversation: &Conversation| match conversation.is_imported {
+            true => (0..=u8::MAX).map(|byte| get_backup_time(AccountId([byte; 16]))).min().unwrap_or_default(),
+            false => get_backup_time(AccountId(conversation.id.0)),
+        };
         self.relay_restores.push(RelayRestore {
             time: system::get_time(),
             account_backup_times: self.account_ids.iter().copied().map(&get_backup_time).collect(),
-            log_backup_times: self.conversations.iter().map(|it| get_backup_time(AccountId(it.id.0))).collect(),
+            log_backup_times: self.conversations.iter().map(find_log_backup_time).collect(),
         });
         self.relay_restored_at = Some(system::get_time());
         self.last_loss_at = self.last_loss_at.max(system::get_time());

@@ -86,6 +86,8 @@ pub struct Scenario {
     pub has_departures: bool,
     /// Whether the groups are logged groups.
     pub has_group_logs: bool,
+    /// Whether the first groups are from before logs.
+    pub has_imports: bool,
 }
 
 impl Scenario {
@@ -106,6 +108,7 @@ impl Scenario {
             has_churn: random.random_bool(0.1) && features.contains(&Feature::Membership),
             has_departures: false,
             has_group_logs: true,
+            has_imports: false,
             features,
         }
     }

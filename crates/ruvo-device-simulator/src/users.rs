@@ -6,6 +6,7 @@ mod devices;
 mod ending;
 mod enrollment;
 mod files;
+mod imports;
 mod relay_faults;
 mod sequences;
 mod theft;
@@ -122,6 +123,10 @@ pub struct Users {
     /// With the time at which it began.
     relay_backup: Option<(Time, Backup)>,
     stage: Stage,
+    /// Whether the devices still write groups as version 0.2.0 does.
+    is_before_logs: bool,
+    /// Whether every operation stays in its outbox.
+    is_offline: bool,
 }
 
 impl Users {
@@ -131,6 +136,7 @@ impl Users {
         let last_loss_at = if scenario.has_feature(Feature::Expiry) { NEVER } else { Duration::ZERO };
         Self {
             random: Xoshiro256PlusPlus::seed_from_u64(scenario.seed.rotate_left(16) ^ 2),
+            is_before_logs: scenario.has_imports || !scenario.has_group_logs,
             scenario,
             directory: directory.to_owned(),
             config: world::access(|world| world.relay.build_client_config()),
@@ -139,11 +145,15 @@ impl Users {
             apps: Vec::new(),
             relay_backup: None,
             stage: Stage::Active,
+            is_offline: false,
         }
     }
 
     pub fn run(&mut self) {
         self.set_up();
+        if self.scenario.has_imports && self.scenario.has_group_logs {
+            self.run_phase_before_logs();
+        }
         let mut weights = Vec::new();
         for (activity, weight, feature) in ACTIVITIES {
             if feature.is_none_or(|feature| self.scenario.has_feature(feature)) {
@@ -155,7 +165,10 @@ impl Users {
         if self.scenario.has_departures {
             weights.extend([(Activity::SendAndVanish, 24), (Activity::StayAway, 4)]);
         }
-        for _ in 0..self.scenario.action_count {
+        for index in 0..self.scenario.action_count {
+            if self.scenario.has_imports && self.is_before_logs && index == self.scenario.action_count / 2 {
+                self.upgrade_devices();
+            }
             let (activity, _) =
                 *weights.choose_weighted(&mut self.random, |it| it.1).expect("the weights are positive");
             match self.list_active_devices().choose(&mut self.random) {

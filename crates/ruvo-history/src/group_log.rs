@@ -6,6 +6,7 @@
 
 mod branches;
 mod entry;
+mod imports;
 mod intent;
 mod roster;
 
@@ -14,6 +15,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use branches::{Branch, LostChanges};
+pub(crate) use entry::list_admin_ranks;
 pub use entry::{GroupLogEntry, RoleChanges};
 use foldhash::HashMap;
 pub(crate) use intent::{Intent, IntentAction};
@@ -38,6 +40,8 @@ pub(crate) struct GroupLog {
     roster: Roster,
     branches: Vec<Arc<Branch>>,
     lost_changes: LostChanges,
+    /// The version of its import, or 0.
+    import_version: u64,
 }
 
 /// One view of an audience.
@@ -45,13 +49,15 @@ struct ResolvedView<'a> {
     /// The relay's log or a branch.
     log: &'a GroupLog,
     version: u64,
-    exclusions: BTreeSet<&'a MembershipId>,
+    /// Its exclusions and inclusions.
+    accounts: BTreeSet<&'a MembershipId>,
 }
 
 impl ResolvedView<'_> {
     fn contains(&self, account_id: AccountId) -> bool {
-        self.log.is_member_at(account_id, self.version)
-            && !self.exclusions.contains(&MembershipId::from_exclusion(account_id))
+        (self.log.is_member_at(account_id, self.version)
+            || self.accounts.contains(&MembershipId::from_inclusion(account_id)))
+            && !self.accounts.contains(&MembershipId::from_exclusion(account_id))
     }
 }
 
@@ -63,6 +69,10 @@ impl GroupLog {
         update_terms(&mut self.admin_terms, version, &changes.promoted, &former_admin_ids);
         self.policies.extend(changes.policy.map(|policy| (version, policy)));
         self.roster.apply(changes);
+        if let Some(import) = &entry.import {
+            self.roster.set_imported_ranks(&list_admin_ranks(import));
+            self.import_version = version;
+        }
         self.versions.insert(entry.hash, version);
         self.entries.push(entry);
     }
@@ -96,15 +106,21 @@ impl GroupLog {
         View::from_iter(self.find_entry(version).map(|entry| entry.hash))
     }
 
-    /// Returns the view of the last version, without the accounts whose removal the relay has lost.
+    /// Returns the view of the last version, with the changes of members that the log still lacks.
     pub fn build_current_view(&self) -> View {
         let exclusions = self.lost_changes.removed.iter().copied().map(MembershipId::from_exclusion);
-        self.build_view(self.version()).into_iter().chain(exclusions).collect()
+        let inclusions = self.lost_changes.included.iter().copied().map(MembershipId::from_inclusion);
+        self.build_view(self.version()).into_iter().chain(exclusions).chain(inclusions).collect()
+    }
+
+    /// Returns the accounts of [`Self::build_current_view`], ascending.
+    pub fn list_current_members(&self) -> Arc<[AccountId]> {
+        self.list_audience(&[self.build_current_view()]).unwrap_or_default()
     }
 
     /// Whether views that have `id` can be resolved.
     pub fn contains(&self, id: &MembershipId) -> bool {
-        id.is_exclusion() || self.list_logs().any(|log| log.versions.contains_key(id))
+        id.is_account() || self.list_logs().any(|log| log.versions.contains_key(id))
     }
 
     /// Returns the version of the entry `hash`, unless that is unknown or only in a branch.
@@ -117,16 +133,14 @@ impl GroupLog {
         self.resolve_view(view).map(|view| view.version.min(self.count_common_entries(view.log)))
     }
 
-    /// Returns the versions of the views of `audience`, or `None` if one of them is unknown.
-    pub fn list_versions(&self, audience: &[View]) -> Option<Vec<u64>> {
-        audience.iter().map(|view| self.find_version(view)).collect()
-    }
-
     /// Returns the accounts that are members in all views of `audience`, ascending, or `None` if a view is unknown.
     pub fn list_audience(&self, audience: &[View]) -> Option<Arc<[AccountId]>> {
         let views = self.resolve_audience(audience)?;
-        let account_ids = views.first().map_or(self, |view| view.log).member_terms.keys().copied();
-        Some(account_ids.filter(|&id| views.iter().all(|view| view.contains(id))).collect())
+        let mut account_ids = Vec::from_iter(views.first().map_or(self, |view| view.log).member_terms.keys().copied());
+        account_ids.extend(views.first().iter().flat_map(|it| &it.accounts).filter_map(|id| id.find_included_account()));
+        account_ids.sort();
+        account_ids.dedup();
+        Some(account_ids.into_iter().filter(|&id| views.iter().all(|view| view.contains(id))).collect())
     }
 
     /// Like [`Self::list_audience`], for one account.
@@ -147,12 +161,12 @@ impl GroupLog {
 
     /// The first element of `view` names its entry. An empty view is that of version 0.
     fn resolve_view<'a>(&'a self, view: &'a View) -> Option<ResolvedView<'a>> {
-        let (log, version) = match view.first().filter(|id| !id.is_exclusion()) {
+        let (log, version) = match view.first().filter(|id| !id.is_account()) {
             Some(hash) => self.list_logs().find_map(|log| Some((log, *log.versions.get(hash)?)))?,
             None => (self, 0),
         };
-        let exclusions: BTreeSet<_> = view.iter().skip(1).collect();
-        exclusions.iter().all(|id| self.contains(id)).then_some(ResolvedView { log, version, exclusions })
+        let accounts: BTreeSet<_> = view.iter().skip(1).collect();
+        accounts.iter().all(|id| self.contains(id)).then_some(ResolvedView { log, version, accounts })
     }
 
     /// Returns this log and those of its branches.
@@ -175,6 +189,7 @@ impl GroupLog {
 
     pub fn was_added(&self, account_id: AccountId) -> bool {
         self.list_logs().any(|log| log.member_terms.contains_key(&account_id))
+            || self.lost_changes.included.contains(&account_id)
     }
 
     /// Returns the version that has added the current member `account_id`.

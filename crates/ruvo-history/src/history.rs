@@ -33,7 +33,7 @@ pub use change_tags::ChangeTag;
 pub use create::{Change, Created, Draft, StateScope};
 pub use first_copies::FirstCopyNeed;
 pub use holes::Hole;
-pub use imports::ImportVerdict;
+pub use imports::{Conversion, ConvertedOutbox, ImportStatus};
 pub use logged_groups::{GroupBranch, GroupLogStatus, IntentStep, StateRepeatNeed};
 pub use outbox::{Recipients, Sealed};
 pub use prune::PrunedPage;
@@ -96,6 +96,10 @@ pub struct Changes {
     pub extended_logs: Vec<(ConversationId, u64)>,
     /// The groups in which a new operation names an entry that the stored log lacks.
     pub incomplete_logs: BTreeSet<ConversationId>,
+    /// The imported groups that need a [`History::review_import`].
+    pub import_groups: BTreeSet<ConversationId>,
+    /// What the import of groups has done to their pending operations. Apply it to the outbox before any other call.
+    pub converted_outboxes: Vec<ConvertedOutbox>,
     /// The equivocations that were found.
     pub conflicts: Vec<Conflict>,
     /// The local account's sealed operations that a removal has voided, possibly with repetitions.

@@ -37,6 +37,11 @@ impl ConversationId {
     pub fn is_group(self) -> bool {
         self.0[15] & 1 == 1
     }
+
+    /// Whether this names the log of an import, and no conversation.
+    pub fn is_import_log(self) -> bool {
+        ruvo_protocol::GroupId(self.0).is_import()
+    }
 }
 
 impl OperationId {
@@ -67,14 +72,26 @@ pub struct Identity {
 pub struct MembershipId(pub [u8; 32]);
 
 impl MembershipId {
-    /// Returns the element of a logged group's view that excludes `account_id` from it. No hash starts with 128 zero bits.
+    /// Returns the element of a logged group's view that excludes `account_id` from it. No hash starts with 120 zero bits.
     pub(crate) fn from_exclusion(account_id: AccountId) -> Self {
         Self(std::array::from_fn(|index| index.checked_sub(16).map_or(0, |index| account_id.0[index])))
     }
 
-    /// Whether it is a result of [`Self::from_exclusion`].
-    pub(crate) fn is_exclusion(&self) -> bool {
-        self.0[..16] == [0; 16]
+    /// Returns the element of an imported group's view that adds `account_id` to it.
+    pub(crate) fn from_inclusion(account_id: AccountId) -> Self {
+        let mut id = Self::from_exclusion(account_id);
+        id.0[15] = 1;
+        id
+    }
+
+    /// Returns the account of a result of [`Self::from_inclusion`].
+    pub(crate) fn find_included_account(&self) -> Option<AccountId> {
+        (self.is_account() && self.0[15] == 1).then(|| AccountId(std::array::from_fn(|index| self.0[16 + index])))
+    }
+
+    /// Whether it excludes or includes an account.
+    pub(crate) fn is_account(&self) -> bool {
+        self.0[..15] == [0; 15]
     }
 }
 

@@ -48,7 +48,7 @@ pub use error::{HistoryError, OperationError, StoreError};
 pub use group_log::{GroupLogEntry, RoleChanges};
 pub use history::{
     Change, ChangeTag, Changes, Conflict, ConversationSummary, Created, Digest, Draft, FirstCopyNeed, GroupBranch,
-    GroupLogStatus, History, Hole, ImportVerdict, IntentStep, LocalDevice, Member, Message, PrunedPage, Recipients,
+    GroupLogStatus, History, Hole, ImportStatus, Conversion, ConvertedOutbox, IntentStep, LocalDevice, Member, Message, PrunedPage, Recipients,
     Sealed, StateRepeatNeed, StateScope, SyncCursor, SyncFilter, SyncPage, SyncRequest,
 };
 pub use ids::{ConversationId, Dot, Identity, Lane, MembershipId, OperationId, Position, Stream};

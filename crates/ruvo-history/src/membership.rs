@@ -4,7 +4,8 @@
 //! `evaluation` decides which of them count. Both read only payloads, so a view has the same members on every device,
 //! whichever copies of a reissued operation it stores.
 //!
-//! A logged group has no such operations. The methods that concern it delegate to its [`GroupLog`].
+//! A logged group has no such operations, and an imported one has them only from before its log. `logged` resolves the views of
+//! both, and `import` and `log_choice` decide which log an imported one follows.
 
 mod cache;
 mod changes;
@@ -13,6 +14,8 @@ mod deletions;
 mod evaluation;
 mod graph;
 mod import;
+mod log_choice;
+mod logged;
 mod omitted_members;
 mod rescan;
 mod resignations;
@@ -30,11 +33,12 @@ use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
 use graph::list_required_roles;
 pub(crate) use graph::{list_action_roles, list_new_roles};
+pub(crate) use log_choice::{ImportContext, LogChoice};
+use logged::LoggedPart;
 pub(crate) use omitted_members::CurrentAdd;
 pub(crate) use rescan::Rescan;
 use ruvo_protocol::AccountId;
 
-use crate::group_log::GroupLog;
 use crate::{Action, Header, Identity, Lane, MembershipId, Payload, Role, Stream, VersionVector, View};
 
 /// The grants of one role that an authorization names. An account gets one for each redundant add or promotion.
@@ -60,7 +64,7 @@ pub(crate) struct Membership {
     successor: Option<AccountId>,
     unconfirmed_grants: Vec<UnconfirmedGrant>,
     cached_views: Mutex<Vec<(View, Arc<Evaluation>)>>,
-    log: Option<Arc<GroupLog>>,
+    logged: Option<LoggedPart>,
 }
 
 #[derive(Debug)]
@@ -114,53 +118,48 @@ impl Membership {
         membership
     }
 
-    pub fn from_log(log: GroupLog) -> Self {
-        let members = log.roster().list_members().filter(|it| !log.lost_changes().removed.contains(it)).collect();
-        Self { heads: log.build_current_view(), members, log: Some(Arc::new(log)), ..Self::default() }
-    }
-
-    pub fn log(&self) -> Option<&GroupLog> {
-        self.log.as_deref()
-    }
-
-    pub fn share_log(&self) -> Option<Arc<GroupLog>> {
-        self.log.clone()
-    }
-
-    /// Evaluates only the published operations. Returns `None` if there are no others.
+    /// Evaluates only the published operations. Returns `None` if there are no others, or if the group has a log.
     pub fn exclude_pending_operations(&self) -> Option<Self> {
         let published_copies = self.nodes.iter().flat_map(|node| &node.copies).filter(|copy| copy.is_published());
-        (!self.nodes.iter().all(Node::is_published)).then(|| Self::build(published_copies))
+        (self.logged.is_none() && !self.nodes.iter().all(Node::is_published)).then(|| Self::build(published_copies))
     }
 
     /// The view that has the same members as the whole set of operations.
     pub fn heads(&self) -> &View {
-        &self.heads
+        self.logged.as_ref().map_or(&self.heads, |logged| &logged.view)
     }
 
     /// The current members, ascending.
     pub fn members(&self) -> &Arc<[AccountId]> {
-        &self.members
+        self.logged.as_ref().map_or(&self.members, |logged| &logged.members)
     }
 
     /// Whether the membership operation `id` is stored and not buffered.
     pub fn contains(&self, id: &MembershipId) -> bool {
-        self.log.as_ref().map_or_else(|| self.node_indexes.contains_key(id), |log| log.contains(id))
+        self.node_indexes.contains_key(id) || self.find_log(std::slice::from_ref(id)).is_some()
     }
 
     /// Whether `account_id` currently has `role`.
     pub fn has_role(&self, account_id: AccountId, role: Role) -> bool {
-        if let Some(log) = &self.log {
+        if let Some(log) = self.log() {
             return log.roster().is_admin(account_id) || role == Role::Member && log.roster().is_member(account_id);
         }
         self.list_live_grants(account_id, role, &self.current).next().is_some()
     }
 
-    /// Whether any valid operation that is not pending added `account_id`.
+    /// Whether `account_id` is a member, or acts as an admin, by the membership operations alone.
+    fn has_graph_role(&self, account_id: AccountId, role: Role) -> bool {
+        let has_grant = self.list_live_grants(account_id, role, &self.current).next().is_some();
+        self.is_member_in(account_id, &self.current) && (has_grant || self.successor == Some(account_id))
+    }
+
+    /// Whether the log or [an operation](Self::was_added_by_operation) has added `account_id`.
     pub fn was_added(&self, account_id: AccountId) -> bool {
-        if let Some(log) = &self.log {
-            return log.was_added(account_id);
-        }
+        self.was_added_by_operation(account_id) || self.log().is_some_and(|log| log.was_added(account_id))
+    }
+
+    /// Whether any valid operation that is not pending added `account_id`.
+    pub fn was_added_by_operation(&self, account_id: AccountId) -> bool {
         self.list_published_adds(account_id).next().is_some()
     }
 
@@ -185,7 +184,7 @@ impl Membership {
 
     /// Whether the admin `author` may remove `account_id` or end its role as an admin.
     pub fn may_remove(&self, author: AccountId, account_id: AccountId) -> bool {
-        if let Some(log) = &self.log {
+        if let Some(log) = self.log() {
             return log.roster().may_remove(author, account_id);
         }
         let author_grants = self.list_rank_grants(author);
@@ -214,7 +213,7 @@ impl Membership {
     /// both operations. An admin `observer` gets those whose add is voided. Another account gets those that it added, also
     /// while no confirmation has decided on the add.
     pub fn list_uninformed_accounts(&self, observer: AccountId) -> Vec<(AccountId, u64)> {
-        if self.heads.len() == 1 && self.current.is_effective.iter().all(|&is_effective| is_effective) {
+        if self.logged.is_some() || self.heads.len() == 1 && self.current.is_effective.iter().all(|&is_effective| is_effective) {
             return Vec::new();
         }
         let is_admin = self.is_admin(observer);
@@ -249,8 +248,12 @@ impl Membership {
     /// Whether `account_id` is in every audience that includes `other_id`: it was a member at each add of that account,
     /// and was never removed.
     pub fn is_in_all_audiences_of(&self, account_id: AccountId, other_id: AccountId) -> bool {
-        if let Some(log) = &self.log {
-            return log.covers_membership_of(account_id, other_id);
+        if let Some(logged) = &self.logged {
+            let mut logs = logged.list_logs().filter(|log| log.was_added(other_id)).chain([&*logged.log]);
+            let is_covered = logs.all(|log| log.covers_membership_of(account_id, other_id));
+            if !is_covered || !self.was_added_by_operation(other_id) {
+                return is_covered;
+            }
         }
         let is_member_at = |add| self.is_in_audience(&[vec![self.get_id(add)]], account_id) == Some(true);
         self.has_role(account_id, Role::Member)
@@ -260,7 +263,7 @@ impl Membership {
 
     /// Whether `view` or its ancestors include an operation through which `account_id` is currently a member.
     pub fn includes_current_add(&self, view: &View, account_id: AccountId) -> bool {
-        if let Some(log) = &self.log {
+        if let Some(log) = self.log() {
             return log.find_join_version(account_id).is_some_and(|version| Some(version) <= log.find_version(view));
         }
         let mut adds = self.list_live_grants(account_id, Role::Member, &self.current);
@@ -269,8 +272,8 @@ impl Membership {
 
     /// Whether `other_id` was added, and each of its adds includes a current add of `account_id`.
     pub fn precedes_all_adds_of(&self, account_id: AccountId, other_id: AccountId) -> bool {
-        if let Some(log) = &self.log {
-            return log.was_added(other_id) && log.covers_membership_of(account_id, other_id);
+        if self.logged.is_some() {
+            return self.was_added(other_id) && self.is_in_all_audiences_of(account_id, other_id);
         }
         let mut views = self.list_published_adds(other_id).map(|add| vec![self.get_id(add)]).peekable();
         views.peek().is_some() && views.all(|view| self.includes_current_add(&view, account_id))
@@ -284,7 +287,7 @@ impl Membership {
 
     /// Whether `account_id` acts as the admin because no member has that role.
     pub fn is_successor(&self, account_id: AccountId) -> bool {
-        self.successor == Some(account_id)
+        self.logged.is_none() && self.successor == Some(account_id)
     }
 
     /// Whether a successor has ever claimed the admin role.
@@ -369,8 +372,8 @@ impl Membership {
         let payload = &header.payload;
         if payload.direct_peer.is_some() || payload.lane == Lane::Private {
             Authority::Granted
-        } else if let Some(log) = &self.log {
-            check_logged_authority(log, header)
+        } else if self.logged.as_ref().is_some_and(|it| it.choice.is_none() || payload.has_logged_views()) {
+            self.check_logged_authority(header)
         } else if !payload.authorization.iter().all(|id| self.contains(id)) {
             Authority::Unknown
         } else if self.is_authorized(header) {
@@ -382,22 +385,26 @@ impl Membership {
 
     /// The accounts that are members in all views of `audience`, ascending, or `None` if a view is incomplete.
     pub fn list_audience(&self, audience: &[View]) -> Option<Arc<[AccountId]>> {
-        if audience.iter().all(|view| *view == self.heads) {
-            return Some(self.members.clone());
-        } else if let Some(log) = &self.log {
-            return log.list_audience(audience);
+        if audience.iter().all(|view| view == self.heads()) {
+            return Some(self.members().clone());
         }
-        let evaluations: Vec<_> = audience.iter().map(|view| self.evaluate_view(view)).collect::<Option<_>>()?;
-        Some(self.collect_members(&evaluations))
+        let list_accounts = |view: &View| match self.find_log(view) {
+            Some(log) => log.list_audience(std::slice::from_ref(view)),
+            None => Some(self.collect_members(&[self.evaluate_view(view)?])),
+        };
+        let (first, others) = (list_accounts(&audience[0])?, audience[1..].iter().map(list_accounts));
+        let others: Vec<_> = others.collect::<Option<_>>()?;
+        Some(first.iter().copied().filter(|id| others.iter().all(|ids| ids.binary_search(id).is_ok())).collect())
     }
 
     /// Whether `account_id` is a member in all views of `audience`, or `None` if a view is incomplete.
     pub fn is_in_audience(&self, audience: &[View], account_id: AccountId) -> Option<bool> {
-        if let Some(log) = &self.log {
-            return log.is_in_audience(audience, account_id);
-        }
         audience.iter().try_fold(!audience.is_empty(), |is_included, view| {
-            Some(self.is_member_in(account_id, &*self.evaluate_view(view)?) && is_included)
+            let is_member = match self.find_log(view) {
+                Some(log) => log.is_in_audience(std::slice::from_ref(view), account_id)?,
+                None => self.is_member_in(account_id, &*self.evaluate_view(view)?),
+            };
+            Some(is_member && is_included)
         })
     }
 
@@ -406,6 +413,13 @@ impl Membership {
     /// is excluded.
     pub fn may_read_control(&self, header: &Header, account_id: AccountId) -> bool {
         let is_member = self.list_published_adds(account_id).any(|add| self.is_live(add, &self.current));
+        // An account that an entry has added again needs the ancestors of the confirmation of its removal.
+        if header.payload.is_membership_operation()
+            && self.was_added_by_operation(account_id)
+            && self.log().is_some_and(|log| log.roster().is_member(account_id))
+        {
+            return true;
+        }
         // A removed admin must not be able to keep state from a member.
         let is_omitted = |(omitted, is_effective): (&VersionVector, _)| {
             (is_effective || !is_member) && omitted.contains(header.dot())
@@ -551,18 +565,6 @@ impl Membership {
 
     fn get_id(&self, grant: &Grant) -> MembershipId {
         self.nodes[grant.node_index].id
-    }
-}
-
-/// An operation counts if its author has the right for it in its last view. A pending one is checked before it is sealed.
-fn check_logged_authority(log: &GroupLog, header: &Header) -> Authority {
-    let payload = &header.payload;
-    let Some(right) = payload.find_group_right() else { return Authority::Denied };
-    match log.has_right_in(&payload.audience, payload.identity.author, right) {
-        _ if header.is_pending() => Authority::Granted,
-        Some(true) => Authority::Granted,
-        Some(false) => Authority::Denied,
-        None => Authority::Unknown,
     }
 }
 

@@ -558,7 +558,8 @@ impl Payload {
             (None, Action::CreateGroup { members }) => Some(ConversationId::derive_group(self.identity, members)),
             (None, _) => None,
         };
-        let is_valid_id = derived_id.map_or(self.conversation_id.is_group(), |id| id == self.conversation_id);
+        let is_valid_id = derived_id.map_or(self.conversation_id.is_group(), |id| id == self.conversation_id)
+            && !self.conversation_id.is_import_log();
         check_field(is_valid_id, "conversation_id", "the hash of the two accounts, or of the group's creation")?;
         if derived_id.is_some() || self.lane == Lane::Private {
             check_field(!has_references, "audience", "no membership operations")

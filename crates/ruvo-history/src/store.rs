@@ -171,6 +171,8 @@ pub enum GroupRecordKind {
     StateKey = 4,
     /// An entry that the relay has lost, by hash.
     BranchEntry = 5,
+    /// The ID and the state of an import's log, by that ID. All of them are under one placeholder for a conversation.
+    ImportLog = 6,
 }
 
 /// A stored operation on this device. It is positive, and survives sealing and reissue.

@@ -47,9 +47,16 @@ pub struct Context {
     pub change_tags: super::sync::ReceivedChangeTags,
     /// The logged groups and accounts of the sends that this step has received with the relay's authorization.
     pub group_senders: BTreeSet<(ruvo_history::ConversationId, AccountId)>,
+    /// Whether the device starts no log, although the relay has logs. Only tests of groups from before those set it.
+    pub keeps_groups_unlogged: bool,
 }
 
 impl Context {
+    /// Whether the device creates its groups with a log, and imports the earlier ones.
+    pub fn uses_group_logs(&self) -> bool {
+        self.progress.has_group_logs && !self.keeps_groups_unlogged
+    }
+
     /// Whether the store's files are other ones than at the last login. A restore in place keeps them.
     pub fn is_copied_store(&self) -> crate::Result<bool> {
         let file_identity = self.store.read_file_identity()?;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use ruvo_history::{ConversationId, Header, VersionVector};
+use ruvo_history::{Action, ConversationId, Header, History, HistoryError, VersionVector};
 use ruvo_protocol::wire::GroupRight;
 use ruvo_protocol::{AccountId, DeviceAddress, GroupAuthorization, GroupId};
 
@@ -23,14 +23,17 @@ enum Verdict {
     Admitted,
     /// It may be genuine. Its dot becomes a hole, which a current member can fill.
     Unproven,
-    /// Its author was never a member.
+    /// Its author was never a member of the log.
     Refused,
 }
 
 /// Returns what the relay must check for a send of the operation `header`.
-pub fn find_needed_authorization(header: &Header) -> Option<GroupAuthorization> {
-    let payload = &header.payload;
-    payload.find_group_right().map(|right| GroupAuthorization { group_id: GroupId(payload.conversation_id.0), right })
+pub fn find_needed_authorization(
+    history: &mut History<'_>,
+    Header { payload, .. }: &Header,
+) -> Result<Option<GroupAuthorization>, HistoryError> {
+    let Some(right) = payload.find_group_right() else { return Ok(None) };
+    Ok(Some(GroupAuthorization { group_id: GroupId(history.find_log_id(payload.conversation_id)?.0), right }))
 }
 
 impl GroupAdmission {
@@ -61,18 +64,24 @@ impl GroupAdmission {
         authorization: Option<GroupAuthorization>,
     ) -> Result<bool> {
         let (id, author) = (header.payload.conversation_id, header.payload.identity.author);
-        context.group_senders.extend(authorization.filter(|it| it.group_id.0 == id.0).map(|_| (id, supplier)));
-        let needed = find_needed_authorization(header).filter(|&needed| authorization != Some(needed));
-        let Some(GroupAuthorization { right, .. }) =
-            needed.filter(|_| ![supplier, author].contains(&context.account_id()))
-        else {
+        let needed = context.history.run(&context.store, |history| find_needed_authorization(history, header))?;
+        if needed.is_some() && needed == authorization {
+            context.group_senders.insert((id, supplier));
+            return Ok(true);
+        }
+        let right = needed.map_or_else(|| find_right_after_import(context, header), |it| Ok(Some(it.right)))?;
+        let Some(right) = right.filter(|_| ![supplier, author].contains(&context.account_id())) else {
             return Ok(true);
         };
         let key = (id, supplier, author, right);
         let verdict = self.0.get(&key).map_or_else(|| judge_supplier(context, key), |&verdict| Ok(verdict))?;
         self.0.insert(key, verdict);
-        if verdict != Verdict::Unproven {
-            return Ok(verdict == Verdict::Admitted);
+        match verdict {
+            Verdict::Admitted => return Ok(true),
+            // The membership operations decide on an account that was removed before the import.
+            Verdict::Refused if needed.is_none() => return Ok(true),
+            Verdict::Unproven if !header.payload.is_membership_operation() => {}
+            _ => return Ok(false),
         }
         context.history.run(&context.store, |history| {
             let mut dots = VersionVector::default();
@@ -82,6 +91,20 @@ impl GroupAdmission {
             Ok(history.has_header(header)? || history.precedes_damage(header)?)
         })
     }
+}
+
+/// If `header` has the format from before logs, and its group has followed a log since the mailbox was applied, returns the right
+/// that its author needs there. The relay checks no such send.
+fn find_right_after_import(context: &mut Context, Header { payload, .. }: &Header) -> Result<Option<GroupRight>> {
+    let right = match payload.action {
+        _ if payload.authorization.is_empty() => return Ok(None),
+        Action::Message | Action::Edit { .. } => GroupRight::Post,
+        Action::SetState { .. } => GroupRight::WriteState,
+        Action::ChangeMembers { .. } => GroupRight::Member,
+        _ => return Ok(None),
+    };
+    let status = context.history.run(&context.store, |history| history.find_import_status(payload.conversation_id))?;
+    Ok(status.filter(|status| status.is_reviewed).map(|_| right))
 }
 
 fn judge_supplier(
@@ -96,10 +119,9 @@ fn judge_supplier(
         let is_known = !history.has_unknown_members(id)? && !history.get_group_log_status(id)?.is_outdated();
         let is_trusted = history.has_current_right(id, author, right)?
             || (supplier != author && history.has_current_right(id, supplier, GroupRight::Member)?);
-        // The merge rules deny it in a group without a log.
-        Ok(if has_gap || is_trusted || (is_known && !history.has_group_log(id)?) {
+        Ok(if has_gap || is_trusted {
             Verdict::Admitted
-        } else if is_known && !history.is_shared(id, author)? {
+        } else if is_known && !history.is_in_group_log(id, author)? {
             Verdict::Refused
         } else {
             Verdict::Unproven

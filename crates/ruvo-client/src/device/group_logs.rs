@@ -1,5 +1,7 @@
 //! Keeps the logs of logged groups equal to the relay's: it lists the account's heads, fetches the missing entries, gives
 //! back those that the relay has lost, follows it after a fork, and appends own ones. It calls no other component.
+//!
+//! An ID here is that of a log, which for an imported group is [`find_log_id`].
 
 mod heads;
 
@@ -117,6 +119,13 @@ impl GroupLogs {
         self.unconfirmed_heads.contains(&id)
     }
 
+    /// Whether the log of any import may lack entries that the relay has. With `deadline`, only those count whose shard still has
+    /// time to answer then.
+    pub fn is_fetching_import(&self, deadline: Option<Instant>) -> bool {
+        let is_awaited = |id: &ConversationId| self.outdated_groups.get(id).copied() > deadline && !self.has_lost_data(*id);
+        self.unconfirmed_heads.iter().any(|id| id.is_import_log() && is_awaited(id))
+    }
+
     pub fn has_lost_data(&self, id: ConversationId) -> bool {
         self.logs.get(&id).is_some_and(|log| log.has_lost_data)
     }
@@ -165,7 +174,7 @@ impl GroupLogs {
                 && !context.history.run(&context.store, has_right)?
                 && self.resent_heads.insert((id, account_id))
             {
-                request_head(uplink, id, account_id);
+                request_head(uplink, find_log_id(context, id)?, account_id);
             }
         }
         Ok(())
@@ -280,7 +289,7 @@ impl GroupLogs {
     fn handle_heads(&mut self, context: &mut Context, page: wire::GroupHeads, now: Instant) -> Result<()> {
         if self.heads.add_page(&page) {
             let stored_ids = context.history.run(&context.store, |history| {
-                let ids = history.list_logged_groups()?;
+                let ids = history.list_log_ids()?;
                 ids.iter().try_for_each(|&id| history.set_group_head(id, &GroupHead::default())).map(|()| ids)
             })?;
             for id in stored_ids {
@@ -439,8 +448,8 @@ impl GroupLogs {
                     self.refresh_log(id, now);
                 }
             }
-            // No other log can follow a creation that the relay refuses.
-            Err(ErrorCode::PermissionDenied) if version == 0 => {
+            // No other log can follow a creation that the relay refuses. Any member can import a group again.
+            Err(ErrorCode::PermissionDenied) if version == 0 && !id.is_import_log() => {
                 let log = self.logs.entry(id).or_default();
                 (log.has_lost_data, log.is_unrepairable) = (true, true);
                 self.due_fetches.remove(&id);
@@ -499,6 +508,11 @@ impl GroupLogs {
 
 pub fn load_status(context: &mut Context, id: ConversationId) -> Result<GroupLogStatus> {
     context.history.run(&context.store, |history| Ok(history.get_group_log_status(id)?))
+}
+
+/// Returns the ID of the log that the group `id` follows, or `id` if it follows none.
+pub fn find_log_id(context: &mut Context, id: ConversationId) -> Result<ConversationId> {
+    context.history.run(&context.store, |history| Ok(history.find_log_id(id)?))
 }
 
 /// Whether `id` is known to be a logged group.

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_history::{
-    AuthenticOperation, Conflict, ConversationId, History, HistoryError, Identity, LocalDevice, MembershipCache,
+    AuthenticOperation, Conflict, ConversationId, Conversion, ConvertedOutbox, History, HistoryError, Identity, LocalDevice, MembershipCache,
     OperationHandle, OperationId,
 };
 
-use crate::Result;
+use crate::{FailedOperation, FailureReason, Result};
 use crate::history_store::SqliteHistoryStore;
 use crate::store::Store;
+use crate::store::tables::outbox::Prerequisite;
 
 /// What the merge engine keeps between calls.
 pub struct HistoryAccess {
@@ -40,6 +41,7 @@ pub struct HistoryChanges {
     pub has_control_operation: bool,
     pub state_repeat_groups: BTreeSet<ConversationId>,
     pub lost_change_groups: BTreeSet<ConversationId>,
+    pub import_groups: BTreeSet<ConversationId>,
     pub extended_logs: Vec<(ConversationId, u64)>,
     pub incomplete_logs: BTreeSet<ConversationId>,
 }
@@ -80,6 +82,8 @@ impl HistoryAccess {
         self.changes.has_control_operation |= !changes.memberships.is_empty();
         self.changes.state_repeat_groups.extend(changes.state_repeat_groups);
         self.changes.lost_change_groups.extend(changes.lost_change_groups);
+        self.changes.import_groups.extend(changes.import_groups);
+        changes.converted_outboxes.iter().try_for_each(|outbox| convert_outbox(store, outbox))?;
         self.changes.extended_logs.extend(changes.extended_logs);
         self.changes.incomplete_logs.extend(changes.incomplete_logs);
         self.damaged_handles.extend(changes.damaged_handles);
@@ -150,4 +154,24 @@ impl HistoryAccess {
         self.take_changes();
         self.unplaced_handles.clear();
     }
+}
+
+/// Gives the positions of an imported group's pending membership operations to their intents, and appends their no-ops.
+fn convert_outbox(store: &Store, &ConvertedOutbox { conversation_id, ref operations }: &ConvertedOutbox) -> Result<()> {
+    let outbox = store.outbox();
+    store.holds().delete(conversation_id)?;
+    for &(handle, conversion) in operations {
+        let Some(position) = outbox.find_entry(handle)?.map(|entry| entry.position) else { continue };
+        match conversion {
+            Conversion::Intent(intent_id) => outbox.replace_with_intent(position, intent_id)?,
+            Conversion::Undone(operation_id) => {
+                let failure = FailedOperation { conversation_id, operation_id, reason: FailureReason::Cancelled };
+                store.failures().insert(&failure, Some(position))?;
+                outbox.delete_entry(position)?;
+            }
+            Conversion::Dropped => outbox.delete_entry(position)?,
+        }
+        outbox.append(handle, conversation_id, Prerequisite::None, true)?;
+    }
+    Ok(())
 }

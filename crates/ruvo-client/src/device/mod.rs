@@ -97,8 +97,6 @@ pub struct Device {
     registration: registration::Registration,
     attachments: attachments::AttachmentState,
     signals: signals::SignalState,
-    /// Whether a new group gets no log, although the relay has logs. Only tests of such groups set it.
-    creates_unlogged_groups: bool,
 
     // The rest belongs to the current session. A new one starts again from the store.
     inbox: Inbox,
@@ -142,6 +140,7 @@ impl Device {
                 refusals: Default::default(),
                 change_tags: Default::default(),
                 group_senders: Default::default(),
+                keeps_groups_unlogged: false,
             },
             config,
             session_number: 0,
@@ -149,7 +148,6 @@ impl Device {
             registration: registration::Registration::default(),
             attachments: Default::default(),
             signals: Default::default(),
-            creates_unlogged_groups: false,
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             sync: HistorySync::default(),
@@ -245,7 +243,7 @@ impl Device {
     }
 
     pub fn set_unlogged_groups(&mut self, is_enabled: bool) {
-        self.creates_unlogged_groups = is_enabled;
+        self.context.keeps_groups_unlogged = is_enabled;
     }
 
     /// Whether the relay had group logs at the last login, or at the device's enrollment.
@@ -303,7 +301,9 @@ impl Device {
             self.sync.record_group_entries(&mut self.context, id, old_version)?;
         }
         if let Some(clocks) = self.last_step_at {
-            changes.incomplete_logs.iter().for_each(|&id| self.group_logs.refresh_log(id, clocks.instant));
+            for &id in &changes.incomplete_logs {
+                self.group_logs.refresh_log(group_logs::find_log_id(&mut self.context, id)?, clocks.instant);
+            }
         }
         self.outbox.record_changes(&mut self.context, &changes);
         self.sync.open_unconfirmed_gaps(&mut self.context)?;

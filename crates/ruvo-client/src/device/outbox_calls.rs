@@ -16,7 +16,7 @@ impl Device {
                     return Ok(receipt);
                 }
                 let draft = match draft {
-                    Draft::CreateGroup { members } if device.has_group_logs() && !device.creates_unlogged_groups => {
+                    Draft::CreateGroup { members } if device.context.uses_group_logs() => {
                         Draft::CreateLoggedGroup { members }
                     }
                     draft => draft,

@@ -13,7 +13,7 @@ pub fn postpone_lost_changes(record: &mut Record) {
         let binding_times: Vec<_> = record
             .operations
             .iter()
-            .filter(|change| is_lost(change, restore))
+            .filter(|change| record.is_in_log(change) && is_lost(change, restore))
             .map(|change| (change.number, find_binding_time(record, change, restore)))
             .collect();
         for (number, time) in binding_times {

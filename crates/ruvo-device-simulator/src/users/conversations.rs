@@ -102,16 +102,21 @@ impl Users {
     pub(super) fn change_members(&mut self, device: DeviceNumber) {
         // Most changes need an admin.
         for device in [device].into_iter().chain(self.list_active_devices().sample(&mut self.random, 3).copied()) {
-            let mut is_chosen = false;
-            self.complete_action(device, |this, account, view| {
-                let action = this.choose_member_change(account, view);
-                is_chosen = action.is_some();
-                action
-            });
-            if is_chosen {
+            if self.try_member_change(device) {
                 return;
             }
         }
+    }
+
+    /// Returns whether `device` has found a change that it may make.
+    pub(super) fn try_member_change(&mut self, device: DeviceNumber) -> bool {
+        let mut is_chosen = false;
+        self.complete_action(device, |this, account, view| {
+            let action = this.choose_member_change(account, view);
+            is_chosen = action.is_some();
+            action
+        });
+        is_chosen
     }
 
     /// Cancels a held operation, or releases those of its group.
@@ -259,7 +264,7 @@ impl Users {
 
     /// Waits for the acknowledgement, or leaves the operation in the outbox.
     fn finish_action(&mut self, device: DeviceNumber, receipt: Option<Receipt>) {
-        let Some(receipt) = receipt.filter(|_| self.random.random_bool(0.6)) else { return };
+        let Some(receipt) = receipt.filter(|_| !self.is_offline && self.random.random_bool(0.6)) else { return };
         let timeout = self.draw_timeout();
         self.wait_for_acknowledgement(device, &receipt, timeout);
         self.end_call(device);
@@ -349,7 +354,7 @@ impl Users {
         let record = &mut *self.record.borrow_mut();
         record.find_conversation(id).unwrap_or_else(|| {
             tracing::info!("c{} is {id}, with direct_accounts {direct_accounts:?}", record.conversations.len());
-            record.conversations.push(Conversation { id, direct_accounts });
+            record.conversations.push(Conversation { id, direct_accounts, is_imported: self.is_before_logs });
             record.conversations.len() - 1
         })
     }

@@ -54,7 +54,7 @@ impl Users {
     }
 
     pub(super) fn attach_client(&mut self, device: DeviceNumber, client: Client) {
-        client.set_unlogged_groups(!self.scenario.has_group_logs).expect("the client belongs to this process");
+        client.set_unlogged_groups(self.is_before_logs).expect("the client belongs to this process");
         let client = Rc::new(client);
         Monitor::attach(device, &client, &self.record, &self.directory);
         if self.apps[device].id.replace(client.device_id()).is_none() {

@@ -28,29 +28,37 @@ pub(crate) struct LostChanges {
     pub promoted: BTreeSet<AccountId>,
     pub demoted: BTreeSet<AccountId>,
     pub policy: Option<GroupPolicy>,
+    /// The part of `added` that an imported group has outside its log. Any admin repeats it, and senders address it meanwhile.
+    pub included: BTreeSet<AccountId>,
 }
 
 impl GroupLog {
     /// Replaces the branches on a device of `local_account_id`. Call it again after a [`Self::push`].
     pub fn set_branches(&mut self, branches: Vec<Arc<Branch>>, local_account_id: AccountId) {
-        let mut all = LostChanges::default();
-        for branch in branches.iter().filter(|branch| branch.is_witnessed) {
-            let LostChanges { removed, added, promoted, demoted, policy } =
-                self.compare_branch(&branch.log, local_account_id);
+        self.lost_changes = LostChanges::default();
+        let witnessed_branches = branches.iter().filter(|branch| branch.is_witnessed);
+        self.add_lost_changes(witnessed_branches.map(|it| self.compare_branch(&it.log, local_account_id)).collect());
+        self.branches = branches;
+    }
+
+    /// Adds those of `changes` to the lost ones that would have an effect. A removal overrides any other.
+    pub fn add_lost_changes(&mut self, changes: Vec<LostChanges>) {
+        let (all, roster) = (&mut self.lost_changes, &self.roster);
+        for LostChanges { removed, added, promoted, demoted, policy, included } in changes {
             all.removed.extend(removed);
-            all.added.extend(added);
+            all.added.extend(added.iter().chain(&included));
+            all.included.extend(included);
             all.promoted.extend(promoted);
             all.demoted.extend(demoted);
             all.policy = policy.or(all.policy);
         }
-        let roster = &self.roster;
         all.added.retain(|it| !roster.is_member(*it) && !all.removed.contains(it));
+        all.included.retain(|it| all.added.contains(it));
         all.promoted.retain(|it| roster.is_member(*it) && !roster.is_admin(*it));
         all.promoted.retain(|it| !all.removed.contains(it) && !all.demoted.contains(it));
         all.demoted.retain(|it| roster.is_admin(*it) && !all.removed.contains(it));
         all.removed.retain(|it| roster.is_member(*it));
         all.policy = all.policy.filter(|&policy| policy != roster.policy);
-        (self.branches, self.lost_changes) = (branches, all);
     }
 
     pub fn branches(&self) -> &[Arc<Branch>] {
@@ -76,7 +84,7 @@ impl GroupLog {
         let (fork_version, mut lost) = (self.count_common_entries(branch), LostChanges::default());
         let lost_entries = branch.list_entries_after(fork_version);
         // A restore can revert a deletion too, and members report any other again.
-        for entry in lost_entries.iter().filter(|entry| !entry.is_deletion) {
+        for entry in lost_entries.iter().filter(|entry| !entry.is_deletion && entry.import.is_none()) {
             lost.removed.extend(entry.changes.removed.iter().filter(|&&it| !branch.roster.is_member(it)));
             lost.demoted.extend(entry.changes.demoted.iter().filter(|&&it| !branch.roster.is_admin(it)));
             // Another account's grant may be from a former admin or a stolen key, which a repetition would make valid.
@@ -87,7 +95,7 @@ impl GroupLog {
             }
         }
         let lost_intent_ids: BTreeSet<_> = lost_entries.iter().filter_map(|entry| entry.intent_id).collect();
-        for entry in self.list_entries_after(fork_version) {
+        for entry in self.list_entries_after(fork_version.max(self.import_version)) {
             let changes = &entry.changes;
             changes.removed.iter().for_each(|it| _ = lost.added.remove(it));
             changes.removed.iter().chain(&changes.demoted).for_each(|it| _ = lost.promoted.remove(it));

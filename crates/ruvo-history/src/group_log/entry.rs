@@ -1,9 +1,12 @@
 //! What one entry of a group's log has done, and its stored form.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use prost::Message;
 use ruvo_protocol::wire::group_change::Action;
-use ruvo_protocol::wire::{GroupPolicy, GroupPosition};
+use ruvo_protocol::wire::{GroupPolicy, GroupPosition, ImportGroup};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, GroupEffect, decode_account_ids, encode_account_ids};
 
 use crate::{MembershipId, OperationId, StoreError, wire};
@@ -29,6 +32,8 @@ pub struct GroupLogEntry {
     pub(crate) author_lacks_state: bool,
     /// Whether it removes a deleted account.
     pub(crate) is_deletion: bool,
+    /// Set if it continues a group from before logs.
+    pub(crate) import: Option<Arc<ImportGroup>>,
 }
 
 /// A change of a group's members, admins and policy.
@@ -63,7 +68,36 @@ impl GroupLogEntry {
             awaits_state: matches!(&change.action, Some(Action::Update(update)) if update.awaits_state),
             author_lacks_state: matches!(&change.action, Some(Action::Update(update)) if update.author_lacks_state),
             is_deletion: matches!(change.action, Some(Action::RemoveDeleted(_))),
+            import: if let Some(Action::Import(import)) = change.action { Some(import.into()) } else { None },
         }
+    }
+
+    /// Returns the unsigned entry that stands for `import` while its group follows no log.
+    pub(crate) fn from_import(import: ImportGroup) -> Self {
+        let added = decode_account_ids(&import.account_ids).unwrap_or_default();
+        let promoted = list_admin_ranks(&import).into_keys().collect();
+        Self {
+            version: 1,
+            author: DeviceAddress { account_id: AccountId([0; 16]), device_index: DeviceIndex(0) },
+            time_ms: 0,
+            changes: RoleChanges { added, promoted, ..RoleChanges::default() },
+            hash: MembershipId([0xff; 32]),
+            intent_id: None,
+            awaits_state: false,
+            author_lacks_state: false,
+            is_deletion: false,
+            import: Some(import.into()),
+        }
+    }
+
+    /// Whether it is a leave or the removal of a deleted account, neither of which needs an admin.
+    pub(crate) fn is_departure(&self) -> bool {
+        self.is_deletion || self.changes.removed == [self.author.account_id]
+    }
+
+    /// Whether only an admin can have signed it.
+    pub(crate) fn is_update(&self) -> bool {
+        self.import.is_none() && !self.is_departure() && self.changes != RoleChanges::default()
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
@@ -83,6 +117,7 @@ impl GroupLogEntry {
             awaits_state: self.awaits_state,
             is_deletion: self.is_deletion,
             author_lacks_state: self.author_lacks_state,
+            import: self.import.as_ref().map(|import| import.encode_to_vec().into()),
         };
         message.encode_to_vec()
     }
@@ -107,6 +142,13 @@ impl GroupLogEntry {
             awaits_state: message.awaits_state,
             is_deletion: message.is_deletion,
             author_lacks_state: message.author_lacks_state,
+            import: message.import.map(ImportGroup::decode).transpose().map_err(StoreError::new)?.map(Arc::new),
         })
     }
+}
+
+/// Returns the admins of `import`, each with its rank.
+pub(crate) fn list_admin_ranks(import: &ImportGroup) -> BTreeMap<AccountId, u32> {
+    let account_ids = decode_account_ids(&import.account_ids).unwrap_or_default().into_iter();
+    account_ids.zip(import.admin_ranks.iter().copied()).filter(|&(_, rank)| rank != 0).collect()
 }

@@ -86,6 +86,14 @@ impl Roster {
         }
     }
 
+    /// Gives the admins of an import their `ranks`, which [`Self::apply`] has made equal.
+    pub fn set_imported_ranks(&mut self, ranks: &BTreeMap<AccountId, u32>) {
+        for (&account_id, &rank) in ranks {
+            self.set_admin_rank(&[account_id], Some(self.last_rank + u64::from(rank)));
+        }
+        self.last_rank += u64::from(u32::MAX);
+    }
+
     /// Returns what `action` of `author` changes in the group `id`. It leaves out what is already the case.
     pub fn plan(
         &self,

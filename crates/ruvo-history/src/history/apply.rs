@@ -242,12 +242,16 @@ impl History<'_> {
             self.edit_conversation(conversation_id)?.must_update_pending |=
                 records[old_records.len()..].iter().any(|record| !record.header.is_pending());
             self.register_omitted_state(conversation_id, &new_membership)?;
-            if let Some(timestamp) = new_membership.find_earliest_new_add(&old_membership)
+            if new_membership.log().is_none()
+                && let Some(timestamp) = new_membership.find_earliest_new_add(&old_membership)
                 && timestamp < self.load_conversation(conversation_id)?.state.last_timestamp
             {
                 self.schedule_supplements(conversation_id, timestamp)?;
             }
             self.rescan(conversation_id, &old_membership, &new_membership)?;
+            if new_membership.log_choice().is_some() {
+                self.complete_log_choice(conversation_id)?;
+            }
         }
         Ok(records)
     }

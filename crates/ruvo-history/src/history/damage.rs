@@ -161,7 +161,7 @@ impl History<'_> {
     }
 
     /// Resolves every operation of the group `id`, whose previous membership is no longer available for a comparison.
-    fn resolve_group(&mut self, id: ConversationId) -> Result<(), StoreError> {
+    pub(super) fn resolve_group(&mut self, id: ConversationId) -> Result<(), StoreError> {
         self.clear_membership(id)?;
         self.resolve_subject(&Subject::Members(id))?;
         let streams = self.store.list_streams(id, None)?;

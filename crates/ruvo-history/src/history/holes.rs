@@ -47,6 +47,7 @@ impl History<'_> {
         if self.lacks_lost_entries(conversation_id)? {
             add_hole(self.local_account_id(), 1, true);
         }
+        self.list_unchecked_importers(conversation_id)?.into_iter().for_each(|account_id| add_hole(account_id, 1, true));
         self.list_state_witnesses(conversation_id)?.into_iter().for_each(|account_id| add_hole(account_id, 1, false));
         let (membership, mut unusable_ids) = (self.load_membership(conversation_id)?, BTreeSet::new());
         self.scan_waiting(conversation_id, |_, Record { header, resolution, .. }| {
@@ -97,6 +98,9 @@ impl History<'_> {
     /// current state for the local account. Their authors may be unable to reveal them to a member whose adder lacked them.
     pub fn report_named_dots(&mut self, Header { payload, placement, .. }: &Header) -> Result<(), HistoryError> {
         let (id, account_id, mut dots) = (payload.conversation_id, self.local_account_id(), VersionVector::default());
+        if payload.lane == Lane::Control && self.has_joined_after_import(id)? {
+            return Ok(());
+        }
         let membership = self.load_membership(id)?;
         let is_addressed = || match &payload.action {
             Action::ChangeMembers { add_members, .. } if !add_members.contains(&account_id) => false,

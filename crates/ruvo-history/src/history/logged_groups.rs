@@ -27,7 +27,7 @@ use super::History;
 use super::state::decode_state;
 use crate::group_log::GroupLog;
 use crate::membership::Membership;
-use crate::{ConversationId, GroupLogEntry, GroupRecordKind, HistoryError, StoreError};
+use crate::{ConversationId, GroupLogEntry, GroupRecordKind, HistoryError, Role, StoreError};
 
 /// How far a device has a group's log.
 #[derive(Clone, Debug)]
@@ -55,17 +55,18 @@ impl History<'_> {
         Ok(id.is_group() && self.load_conversation(id)?.state.log.is_some())
     }
 
-    /// Returns the known logged groups, ascending.
-    pub fn list_logged_groups(&mut self) -> Result<Vec<ConversationId>, HistoryError> {
-        let mut ids = Vec::new();
+    /// Returns the IDs of all known logs.
+    pub fn list_log_ids(&mut self) -> Result<Vec<ConversationId>, HistoryError> {
+        let mut ids = self.list_import_log_ids()?;
         for id in self.list_conversation_ids()? {
-            ids.extend(self.has_group_log(id)?.then_some(id));
+            ids.extend((self.has_group_log(id)? && !self.is_imported(id)?).then_some(id));
         }
         Ok(ids)
     }
 
-    /// Returns the status of the group `id`, which may be unknown.
+    /// Returns the status of the log `id` or of the one that the group `id` follows, which may be unknown.
     pub fn get_group_log_status(&mut self, id: ConversationId) -> Result<GroupLogStatus, StoreError> {
+        let id = self.find_log_id(id)?;
         let state = self.load_conversation(id)?.state.log.clone().unwrap_or_default();
         let position = GroupPosition { version: state.version, hash: state.hash };
         let head: GroupHead = decode_state(state.head)?;
@@ -79,12 +80,15 @@ impl History<'_> {
         Ok(GroupLogStatus { position, head, contains_head, is_head_lost })
     }
 
-    /// Stores the account's record of the group `id`. The group has a gap until its log has that entry.
+    /// Stores the account's record of the log `id`. Its group has a gap until its log has that entry.
     pub fn set_group_head(&mut self, id: ConversationId, head: &GroupHead) -> Result<(), HistoryError> {
+        self.discard_imports(id)?;
         if self.get_group_log_status(id)?.head != *head {
             let state = self.edit_log_state(id)?;
             (state.head, state.head_missing_since_ms, state.is_head_abandoned) =
                 (head.encode_to_vec().into(), 0, false);
+            let group_id = self.find_group_id(id)?;
+            self.changes.conversations.extend((group_id != id).then_some(group_id));
             self.flush()?;
         }
         Ok(())
@@ -98,6 +102,7 @@ impl History<'_> {
         relay_time_ms: u64,
         timeout_ms: u64,
     ) -> Result<(), HistoryError> {
+        let id = self.find_log_id(id)?;
         let since_ms = self.load_conversation(id)?.state.log.as_ref().map_or(0, |log| log.head_missing_since_ms);
         let is_first = since_ms == 0 || since_ms > relay_time_ms;
         let since_ms = if is_first { relay_time_ms } else { since_ms };
@@ -105,13 +110,16 @@ impl History<'_> {
         if is_first || is_abandoned {
             let state = self.edit_log_state(id)?;
             (state.head_missing_since_ms, state.is_head_abandoned) = (since_ms, is_abandoned);
-            self.changes.lost_change_groups.extend(is_abandoned.then_some(id));
+            if let Some(group_id) = Some(self.find_group_id(id)?).filter(|it| !it.is_import_log()) {
+                self.changes.lost_change_groups.extend(is_abandoned.then_some(group_id));
+                self.changes.conversations.insert(group_id);
+            }
             self.flush()?;
         }
         Ok(())
     }
 
-    /// Verifies and stores `entries`, which follow the stored log of the group `id`, and releases the operations that
+    /// Verifies and stores `entries`, which follow the stored log `id`, and releases the operations that
     /// name them. It stops at the first invalid entry, and returns why it is invalid.
     pub fn append_group_entries(
         &mut self,
@@ -132,8 +140,11 @@ impl History<'_> {
             return Ok(error);
         }
         self.save_group_state(id, &state)?;
-        self.changes.extended_logs.push((id, old_version));
         self.replace_group_log(id, &old_membership, log)?;
+        let group_id = self.find_group_id(id)?;
+        if !group_id.is_import_log() && self.find_log_id(group_id)? == id {
+            self.changes.extended_logs.push((group_id, old_version));
+        }
         Ok(error)
     }
 
@@ -146,14 +157,25 @@ impl History<'_> {
     /// Makes `log`, with the stored branches, the current one of the group `id`, and releases the operations that name it.
     fn replace_group_log(&mut self, id: ConversationId, old: &Membership, mut log: GroupLog) -> Result<(), StoreError> {
         self.attach_branches(id, &mut log)?;
-        if *log.lost_changes() != Default::default() {
-            self.changes.lost_change_groups.insert(id);
-        }
+        let has_lost_changes = *log.lost_changes() != Default::default();
         let (cache_key, membership) = (self.edit_log_state(id)?.build_cache_key(), Arc::new(Membership::from_log(log)));
         self.set_membership(id, cache_key, membership.clone())?;
-        self.changes.state_repeat_groups.insert(id);
-        self.rescan(id, old, &membership)?;
+        if id.is_import_log() {
+            self.attach_import_log(id)?;
+        } else {
+            self.changes.lost_change_groups.extend(has_lost_changes.then_some(id));
+            self.changes.state_repeat_groups.insert(id);
+            self.rescan(id, old, &membership)?;
+        }
         self.flush()
+    }
+
+    /// Forgets the versions that the group `id` has recorded about its intents and its conversation state, since it now
+    /// follows another log.
+    pub(super) fn reset_log_progress(&mut self, id: ConversationId) -> Result<(), StoreError> {
+        self.edit_log_state(id)?.verified_state_version = 0;
+        self.limit_intent_versions(id, 0)?;
+        self.resolve_subject(&state_repeats::build_marker_subject(id))
     }
 
     /// Returns the stored position of the group `id` at `version`, if the log has reached that.
@@ -179,21 +201,30 @@ impl History<'_> {
         version: u64,
         limit: usize,
     ) -> Result<Vec<GroupLogEntry>, HistoryError> {
-        let log = self.load_group_log(id)?;
+        let log_id = self.find_log_id(id)?;
+        let log = self.load_group_log(log_id)?;
+        let limit = if self.is_imported(log_id)? { 0 } else { limit };
         Ok(log.list_entries_after(version).iter().take(limit).map(|entry| GroupLogEntry::clone(entry)).collect())
     }
 
-    /// Whether `account_id` has `right` in the logged group `id`, and no missing entry may have ended that.
+    /// Whether `account_id` has `right` in the group `id`, and no missing entry may have ended that.
     pub fn has_current_right(
         &mut self,
         id: ConversationId,
         account_id: AccountId,
         right: GroupRight,
     ) -> Result<bool, HistoryError> {
-        let log = self.load_group_log(id)?;
+        let membership = self.load_membership(id)?;
+        let has_right = |log: &GroupLog| log.roster().policy.permits(right, log.roster().is_admin(account_id));
         Ok(!self.get_group_log_status(id)?.is_outdated()
-            && log.has_right_at(account_id, right, log.version())
-            && !log.lost_changes().removed.contains(&account_id))
+            && membership.members().binary_search(&account_id).is_ok()
+            && membership.log().is_none_or(has_right))
+    }
+
+    /// Whether the log of the group `id`, or one of its branches, has had `account_id`. Without a log, it must be a member.
+    pub fn is_in_group_log(&mut self, id: ConversationId, account_id: AccountId) -> Result<bool, HistoryError> {
+        let membership = self.load_membership(id)?;
+        Ok(membership.log().map_or_else(|| membership.has_role(account_id, Role::Member), |it| it.was_added(account_id)))
     }
 
     /// If `id` is a logged group without any operation, returns the account that has last added the local one.
@@ -208,6 +239,7 @@ impl History<'_> {
 
     /// Whether the device waits for entries of the group `id` that the relay lacks too.
     pub(super) fn lacks_lost_entries(&mut self, id: ConversationId) -> Result<bool, StoreError> {
+        let id = self.find_log_id(id)?;
         let is_missing = self.load_conversation(id)?.state.log.as_ref().is_some_and(|it| it.head_missing_since_ms > 0);
         Ok(is_missing && self.get_group_log_status(id)?.is_outdated())
     }
@@ -226,11 +258,12 @@ impl History<'_> {
     }
 
     /// Returns an empty log for any conversation that has none.
-    fn load_group_log(&mut self, id: ConversationId) -> Result<Arc<GroupLog>, StoreError> {
+    pub(super) fn load_group_log(&mut self, id: ConversationId) -> Result<Arc<GroupLog>, StoreError> {
         Ok(self.load_membership(id)?.share_log().unwrap_or_default())
     }
 
-    fn load_group_state(&self, id: ConversationId) -> Result<GroupState, StoreError> {
+    pub(super) fn load_group_state(&mut self, id: ConversationId) -> Result<GroupState, StoreError> {
+        let id = self.find_log_id(id)?;
         match self.store.get_group_record(id, GroupRecordKind::State, &[])? {
             Some(record) => GroupState::from_record(decode_state(record)?).map_err(StoreError::new),
             None => Ok(GroupState::new(GroupId(id.0))),

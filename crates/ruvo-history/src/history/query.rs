@@ -232,6 +232,7 @@ impl History<'_> {
                 && !self.lacks_only_unreadable_operations(id)?
                 || self.has_unknown_members(id)?
                 || (state.log.is_some() && self.get_group_log_status(id)?.is_outdated())
+                || (state.imports.is_some() && !self.list_unchecked_importers(id)?.is_empty())
                 || self.may_lack_omitted_value(id)?,
             has_private_gap: private_count > 0,
         })

@@ -9,6 +9,7 @@ use prost::Message;
 use ruvo_protocol::AccountId;
 
 use super::History;
+use super::imports::{get_import_log_state, put_import_log_state};
 use crate::codec::decode_optional_account;
 use crate::membership::Membership;
 use crate::merge::Subject;
@@ -27,6 +28,8 @@ pub(super) struct WorkingSet {
     dirty_streams: Vec<(ConversationId, Stream)>,
     /// The records that [`History::update_restored_copies`] starts from.
     pub unplaced_handles: Vec<OperationHandle>,
+    /// Whether the last [`History::choose_log`] has chosen another log.
+    pub has_switched_log: bool,
 }
 
 /// What the engine keeps per conversation.
@@ -34,7 +37,7 @@ pub(super) struct Conversation {
     pub state: wire::ConversationState,
     /// Whether the conversation has an operation.
     pub exists: bool,
-    membership: Option<Arc<Membership>>,
+    pub membership: Option<Arc<Membership>>,
     is_dirty: bool,
 }
 
@@ -64,7 +67,10 @@ impl History<'_> {
         Ok(match self.working_set.conversations.entry(id) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let stored = self.store.get_conversation(id)?;
+                let stored = match id.is_import_log() {
+                    true => get_import_log_state(self.store, id)?,
+                    false => self.store.get_conversation(id)?,
+                };
                 let exists = stored.is_some();
                 let state = decode_state(stored.unwrap_or_default())?;
                 entry.insert(Conversation { state, exists, membership: None, is_dirty: false })
@@ -128,6 +134,9 @@ impl History<'_> {
         if let Some(membership) = &conversation.membership {
             return Ok(membership.clone());
         }
+        if conversation.state.imports.is_some() {
+            return self.load_imported_membership(id);
+        }
         let log_hash = conversation.state.log.as_ref().map(wire::GroupLogState::build_cache_key);
         let has_log = log_hash.is_some();
         let membership_hash = log_hash.unwrap_or_else(|| conversation.state.membership_hash.clone());
@@ -139,7 +148,7 @@ impl History<'_> {
             let membership = if has_log {
                 self.build_logged_membership(id)?
             } else {
-                build_membership(&self.load_subject(&Subject::Members(id))?, self.local_account_id())
+                Arc::new(build_membership(&self.load_subject(&Subject::Members(id))?, self.local_account_id()))
             };
             self.membership_cache.insert(id, membership_hash, membership.clone());
             membership
@@ -154,13 +163,18 @@ impl History<'_> {
         id: ConversationId,
         records: &[Record],
     ) -> Result<Arc<Membership>, StoreError> {
-        if self.has_group_log(id)? {
+        let is_imported = self.is_imported(id)?;
+        if self.has_group_log(id)? && !is_imported {
             return self.load_membership(id);
         }
         let membership = build_membership(records, self.local_account_id());
         let hashes: Vec<_> = records.iter().map(|record| record.header.compute_hash()).collect();
         let membership_hash = Bytes::from_owner(compute_short_hash([&id.0[..], hashes.as_flattened()]));
         self.edit_conversation(id)?.membership_hash = membership_hash.clone();
+        if is_imported {
+            return self.choose_log(id, membership);
+        }
+        let membership = Arc::new(membership);
         self.set_membership(id, membership_hash, membership.clone()).map(|()| membership)
     }
 
@@ -173,7 +187,7 @@ impl History<'_> {
     ) -> Result<(), StoreError> {
         self.load_conversation(id)?.membership = Some(membership.clone());
         self.membership_cache.insert(id, hash, membership);
-        self.changes.memberships.insert(id);
+        self.changes.memberships.extend((!id.is_import_log()).then_some(id));
         Ok(())
     }
 
@@ -253,8 +267,12 @@ impl History<'_> {
             let conversation = self.load_conversation(id)?;
             conversation.is_dirty = false;
             let encoded = conversation.state.encode_to_vec();
-            self.store.put_conversation(id, &encoded)?;
-            self.changes.conversations.insert(id);
+            if id.is_import_log() {
+                put_import_log_state(self.store, id, &encoded)?;
+            } else {
+                self.store.put_conversation(id, &encoded)?;
+                self.changes.conversations.insert(id);
+            }
         }
         self.store.flush()
     }
@@ -355,9 +373,9 @@ pub(super) fn decode_state<M: Message + Default>(bytes: Bytes) -> Result<M, Stor
     M::decode(bytes).map_err(StoreError::new)
 }
 
-fn build_membership(records: &[Record], local_account_id: AccountId) -> Arc<Membership> {
+pub(super) fn build_membership(records: &[Record], local_account_id: AccountId) -> Membership {
     let headers = records.iter().map(|record| &record.header);
     let mut membership = Membership::build(headers.clone());
     membership.link_buffered_confirmations(local_account_id, headers);
-    Arc::new(membership)
+    membership
 }

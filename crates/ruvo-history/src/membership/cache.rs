@@ -7,7 +7,6 @@ use bytes::Bytes;
 
 use super::Membership;
 use crate::ConversationId;
-use crate::group_log::GroupLog;
 
 /// The sum of the cached groups' accounts and membership operations: a few tens of MiB at most.
 const MAX_WEIGHT: usize = 32_768;
@@ -50,7 +49,7 @@ impl MembershipCache {
         let mut weight = 0;
         let is_within_limit = |entry: &&Entry| {
             weight += entry.membership.nodes.len() + entry.membership.grants.len();
-            weight += entry.membership.log().map_or(0, GroupLog::compute_weight);
+            weight += entry.membership.logged.iter().flat_map(|it| it.list_logs()).map(|log| log.compute_weight()).sum::<usize>();
             weight <= MAX_WEIGHT
         };
         let kept_count = self.entries.iter().take(MAX_ENTRY_COUNT - 1).take_while(is_within_limit).count();

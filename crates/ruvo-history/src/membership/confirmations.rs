@@ -148,8 +148,9 @@ impl Membership {
 
     /// Returns the accounts that have had a role and are no members, ascending.
     pub fn list_former_members(&self) -> impl Iterator<Item = AccountId> {
-        let account_ids = self.grants.keys().copied().filter(|id| self.members.binary_search(id).is_err());
-        account_ids.chain(self.log.iter().flat_map(|log| log.list_former_members()))
+        let account_ids = self.grants.keys().copied().filter(|id| self.members().binary_search(id).is_err());
+        let logged_ids = self.log().into_iter().flat_map(|log| log.list_former_members());
+        std::collections::BTreeSet::from_iter(account_ids.chain(logged_ids)).into_iter()
     }
 
     /// Returns the members, and the former members whose messages no complete cutoff limits yet, ascending.

@@ -58,7 +58,7 @@ impl Membership {
     /// An edit names its view, since a supplement addresses further members.
     pub fn find_widest_copy<'a>(&self, copies: impl IntoIterator<Item = &'a Header>) -> Option<&'a Header> {
         let count_members = |copy: &'a Header| {
-            Some((copy, self.list_readers(copy)?.iter().filter(|id| self.members.binary_search(id).is_ok()).count()))
+            Some((copy, self.list_readers(copy)?.iter().filter(|id| self.members().binary_search(id).is_ok()).count()))
         };
         copies.into_iter().filter_map(count_members).max_by_key(|entry| entry.1).map(|entry| entry.0)
     }

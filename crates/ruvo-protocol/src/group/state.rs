@@ -70,7 +70,7 @@ struct Transition {
 }
 
 impl GroupState {
-    /// Creates the state at version 0, to which only an entry with the values of [`GroupId::derive`] can be applied.
+    /// Creates the state at version 0, to which only an entry from which `group_id` is derived can be applied.
     pub fn new(group_id: GroupId) -> Self {
         let (head, policy, members) = Default::default();
         Self { group_id, head, is_created: false, policy, last_rank: 0, members }
@@ -182,9 +182,12 @@ impl GroupState {
 
     fn check_position(&self, change: &GroupChange, author: AccountId) -> Result<(), GroupError> {
         let base_version = change.base_version();
-        if change.group_id != self.group_id.0[..]
-            || (base_version == 0 && GroupId::derive(author, &change.change_id) != self.group_id)
-        {
+        let derive_id = || match &change.action {
+            Some(Action::Import(import)) => GroupId::derive_import(import),
+            _ if self.group_id.is_import() => GroupId::derive(author, &change.change_id).to_import(),
+            _ => GroupId::derive(author, &change.change_id),
+        };
+        if change.group_id != self.group_id.0[..] || (base_version == 0 && derive_id() != self.group_id) {
             return Err(GroupError::WrongGroup { group_id: self.group_id });
         }
         let follows_head = change.base.clone().unwrap_or_default() == self.head;
@@ -202,8 +205,9 @@ impl GroupState {
         match (&change.action, self.is_created) {
             (None, _) => malformed("change has no known action"),
             (Some(Action::ProveKeys(_)), _) => Ok(Transition::default()),
-            (Some(Action::Create(create)), false) => validate_creation(create, author),
-            (Some(Action::Import(import)), false) => validate_import(import, author),
+            (Some(Action::Create(create)), false) if !self.group_id.is_import() => validate_creation(create, author),
+            (Some(Action::Import(import)), false) if self.group_id.is_import() => validate_import(import, author),
+            (Some(Action::Create(_) | Action::Import(_)), false) => malformed("group_id is of the other kind of log"),
             (Some(Action::Create(_) | Action::Import(_)), true) => malformed("the group is already created"),
             (Some(_), false) => malformed("the group is not created yet"),
             (Some(Action::Update(update)), true) => {

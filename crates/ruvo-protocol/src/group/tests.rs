@@ -66,7 +66,10 @@ impl TestDevice {
     }
 
     fn start_log(&self, action: Action) -> Result<GroupState, GroupError> {
-        let mut state = GroupState::new(GroupId::derive(self.account_id(), &[]));
+        let mut state = GroupState::new(match &action {
+            Action::Import(import) => GroupId::select_for_import(self.build_author(), import).0,
+            _ => GroupId::derive(self.account_id(), &[]),
+        });
         self.apply_action(&mut state, action).map(|_| state)
     }
 }
@@ -192,7 +195,10 @@ fn each_import_has_its_own_log_and_keeps_the_ranks() {
         ..ImportGroup::default()
     };
     let mut state = ACCOUNTS[1].start_log(Action::Import(import.clone())).unwrap();
-    assert_ne!(state.group_id(), ACCOUNTS[0].start_log(Action::Import(import.clone())).unwrap().group_id());
+    assert_eq!(state.group_id(), ACCOUNTS[0].start_log(Action::Import(import.clone())).unwrap().group_id());
+    let other_import = Action::Import(ImportGroup { admin_ranks: vec![1, 0, 0], ..import.clone() });
+    let result = ACCOUNTS[0].apply_action(&mut GroupState::new(state.group_id()), other_import);
+    assert_eq!(result, Err(GroupError::WrongGroup { group_id: state.group_id() }));
     assert!(matches!(ACCOUNTS[3].start_log(Action::Import(import)), Err(GroupError::Malformed { .. })));
     assert!(!state.is_admin(ACCOUNTS[1].account_id()));
     let result = ACCOUNTS[0].apply_action(&mut state, build_update([&[], &[2], &[], &[]]));

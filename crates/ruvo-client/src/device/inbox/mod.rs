@@ -309,7 +309,10 @@ impl Inbox {
         {
             let body = Body::decode(envelope.body.clone());
             let body_kind = body.as_ref().ok().and_then(|body| body.kind.as_ref());
-            self.is_waiting_for_logs = !self.has_group_logs && matches!(body_kind, Some(body::Kind::Olm(_)));
+            // Only its first entry tells the group of an import's log.
+            let names_import = envelope.authorization.is_some_and(|it| it.group_id.is_import());
+            self.is_waiting_for_logs =
+                !self.has_group_logs && (names_import || matches!(body_kind, Some(body::Kind::Olm(_))));
             if self.is_waiting_for_logs {
                 self.envelopes.push_front((position, envelope));
                 break;

@@ -150,7 +150,10 @@ impl PreparedAudience {
             recipient.writes_state = writes_state;
         }
         let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));
-        let authorization = headers.clone().find_map(find_needed_authorization);
+        let authorization = match headers.clone().find(|header| header.payload.find_group_right().is_some()) {
+            Some(header) => context.history.run(&context.store, |it| find_needed_authorization(it, header))?,
+            None => None,
+        };
         let options = SendOptions { trace_id, authorization, conversation_id: self.group_id, ..SendOptions::default() };
         self.send_batch(context, uplink, recipients, &OperationBatch::from_operations(operations), options)
     }

@@ -5,18 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use ruvo_history::{ConversationId, History, HistoryError, IntentStep, OperationHandle};
+use ruvo_history::{ConversationId, History, HistoryError, ImportStatus, IntentStep, OperationHandle};
 use ruvo_protocol::wire::{self, GroupChange};
 use ruvo_protocol::{AccountId, GroupAuthor};
 use web_time::{Duration, Instant};
 
 use super::failures::{FailureReason, classify_failure, record_entry_failure, record_undone_operation};
+use super::imports::{ImportProgress, Imports, find_import_status};
 use super::load_header;
 use super::lost_changes::LostChanges;
 use super::mailbox_checks::MailboxChecks;
 use super::state_repeats::StateRepeats;
 use crate::device::context::Context;
-use crate::device::group_logs::{GroupLogs, Readiness, load_status};
+use crate::device::group_logs::{GroupLogs, Readiness, find_log_id, load_status};
 use crate::device::sync::HistorySync;
 use crate::device::uplink::Uplink;
 use crate::directory::load_entries;
@@ -25,7 +26,7 @@ use crate::{Event, Result};
 
 /// How long an operation waits for entries or a head that the relay has lost, while the device is logged in. It then fails,
 /// because it delays the operations of all other conversations. An intent then continues the relay's log.
-const LOG_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const LOG_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What the outbox keeps about logged groups during one session.
 #[derive(Default)]
@@ -34,6 +35,7 @@ pub struct LoggedGroups {
     /// When each group's waiting operations fail.
     deadlines: BTreeMap<ConversationId, Instant>,
     pub state_repeats: StateRepeats,
+    pub imports: Imports,
     lost_changes: LostChanges,
     /// Whether the last step left an entry that waits for the relay.
     is_waiting: bool,
@@ -59,6 +61,7 @@ impl LoggedGroups {
 
     pub fn handle_disconnection(&mut self) {
         self.deadlines.clear();
+        self.imports.handle_disconnection();
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -70,15 +73,20 @@ impl LoggedGroups {
     }
 
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
-        self.deadlines.values().copied().chain(self.state_repeats.poll_timeout()).filter(|&it| it > now).min()
+        let deadlines = self.deadlines.values().copied().chain(self.imports.list_deadlines());
+        deadlines.chain(self.state_repeats.poll_timeout()).filter(|&it| it > now).min()
     }
 
     /// Returns whether the stored log has every entry that was acknowledged before `entry` was created.
     pub fn has_current_log(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
-        Ok(self.check_heads(step, entry)? && !is_log_unsettled(step, entry.conversation_id)?)
+        Ok(self.check_heads(step, entry)?
+            && !is_log_unsettled(step, entry.conversation_id)?
+            && self.imports.has_log(step, entry.conversation_id)?)
     }
 
-    pub fn repeat_lost_changes(&mut self, step: &mut GroupStep<'_, '_>) -> Result<()> {
+    /// Chooses the logs of imported groups, and appends what the relay's logs lack.
+    pub fn repair_logs(&mut self, step: &mut GroupStep<'_, '_>) -> Result<()> {
+        self.is_waiting |= self.imports.review_groups(step)?;
         self.lost_changes.upload(step).map(|is_waiting| self.is_waiting |= is_waiting)
     }
 
@@ -93,8 +101,17 @@ impl LoggedGroups {
             let is_informed = !is_restored || (self.check_mailbox(step, entry)? && step.sync.has_reviewed_gaps());
             self.is_waiting_for_review |= !is_informed && step.mailbox_checks.covers(entry.position);
             self.is_waiting |= !is_informed;
-            if !self.check_heads(step, entry)? || !is_informed || !self.wait_for_log(step, entry)? {
+            if !self.check_heads(step, entry)? || !is_informed {
                 return Ok(false);
+            }
+            let needs_log = load_header(step.context, handle)?.payload.find_group_right().is_some();
+            match if needs_log { self.wait_for_import(step, entry)? } else { ImportProgress::Complete } {
+                ImportProgress::Complete if self.wait_for_log(step, entry)? => {}
+                ImportProgress::Refused(error) => {
+                    undo_operation(step.context, entry, FailureReason::Refused)?;
+                    step.context.store.outbox().insert_refusal(entry.position, &error)?;
+                }
+                _ => return Ok(false),
             }
             has_own_operations = is_restored && step.sync.has_own_operations(step.context, id)?;
         }
@@ -112,16 +129,22 @@ impl LoggedGroups {
     /// accepted the earlier ones.
     pub fn upload_intent(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
         let (id, address) = (entry.conversation_id, step.context.address());
+        match self.wait_for_import(step, entry)? {
+            ImportProgress::Complete => {}
+            ImportProgress::Waiting => return Ok(false),
+            ImportProgress::Refused(error) => return refuse_intent(step.context, entry, error).map(|()| true),
+        }
+        let log_id = find_log_id(step.context, id)?;
         if is_log_unsettled(step, id)? {
-            if self.has_timed_out(step, id) && load_status(step.context, id)?.is_outdated() {
+            if self.has_timed_out(step, log_id) && load_status(step.context, id)?.is_outdated() {
                 let Context { history, store, relay_time_ms, .. } = step.context;
                 history.run(store, |history| history.record_missing_head(id, *relay_time_ms, 0))?;
-                step.logs.refresh_log(id, step.now);
+                step.logs.refresh_log(log_id, step.now);
             }
             self.is_waiting = true;
             return Ok(false);
         }
-        self.deadlines.remove(&id);
+        self.deadlines.remove(&log_id);
         let is_add = step.context.history.run(&step.context.store, |history| history.is_next_intent_an_add(id))?;
         // An add tells its accounts whether there is conversation state.
         let knows_state = !is_add || (self.check_mailbox(step, entry)? && step.sync.is_ready());
@@ -129,7 +152,7 @@ impl LoggedGroups {
         let context = &mut *step.context;
         let is_next = !self.state_repeats.is_checking_group(id) && find_next_repeat(context, id)?.is_none();
         let knows_keys = context.directory.resolve_device(&context.store, address)?.is_some();
-        match step.logs.prepare_append(context, id)? {
+        match step.logs.prepare_append(context, log_id)? {
             Readiness::Refused(error) => return refuse_intent(context, entry, error).map(|()| true),
             Readiness::Ready if knows_state && knows_heads && knows_keys && is_next => {}
             _ => {
@@ -168,8 +191,12 @@ impl LoggedGroups {
             // The entry may have moved to a branch, and a later one may repeat it.
             let has_branch = step.context.history.run(&step.context.store, |history| history.has_group_branch(id))?;
             let version = if has_branch { load_status(step.context, id)?.position.version } else { version };
+            let is_delivered = match find_import_status(step.context, id)? {
+                Some(ImportStatus { log_id: None, needs_import, .. }) => !needs_import,
+                _ => step.logs.await_delivery(find_log_id(step.context, id)?, version),
+            };
             let outbox = step.context.store.outbox();
-            if step.logs.await_delivery(id, version)
+            if is_delivered
                 && !step.context.progress.lost_change_group_ids.contains(&id.0)
                 && !self.state_repeats.is_checking_group(id)
                 && !outbox.has_automatic_operation(id)?
@@ -182,6 +209,20 @@ impl LoggedGroups {
             }
         }
         Ok(())
+    }
+
+    /// Makes an imported group follow a log before `entry` is uploaded. The heads and the mailbox may show one, or a change of
+    /// members that an own import must include.
+    fn wait_for_import(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<ImportProgress> {
+        let id = entry.conversation_id;
+        let Some(status) = find_import_status(step.context, id)? else { return Ok(ImportProgress::Complete) };
+        let has_mailbox = status.is_reviewed || self.check_mailbox(step, entry)?;
+        let progress = match self.check_heads(step, entry)? && has_mailbox {
+            true => self.imports.continue_import(step, id)?,
+            false => ImportProgress::Waiting,
+        };
+        self.is_waiting |= matches!(progress, ImportProgress::Waiting);
+        Ok(progress)
     }
 
     fn check_heads(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
@@ -205,28 +246,24 @@ impl LoggedGroups {
     fn wait_for_log(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
         let (id, context) = (entry.conversation_id, &mut *step.context);
         let Some(right) = load_header(context, entry.handle)?.payload.find_group_right() else { return Ok(true) };
-        let (status, account_id) = (load_status(context, id)?, context.account_id());
+        let (status, account_id, log_id) = (load_status(context, id)?, context.account_id(), find_log_id(context, id)?);
         let awaits_head = !status.head.has_right(right)
             && status.head.version() < status.position.version
             && context.history.run(&context.store, |history| history.has_current_right(id, account_id, right))?;
         if awaits_head {
-            step.logs.await_head(context, step.uplink, id, status.position.version);
+            step.logs.await_head(context, step.uplink, log_id, status.position.version);
         }
         if !awaits_head && !is_log_unsettled(step, id)? {
-            self.deadlines.remove(&id);
+            self.deadlines.remove(&log_id);
             return Ok(true);
-        } else if !self.has_timed_out(step, id) {
+        } else if !self.has_timed_out(step, log_id) {
             self.is_waiting = true;
             return Ok(false);
         }
-        let context = &mut *step.context;
-        if context.history.run(&context.store, |history| history.replace_with_no_op(entry.handle))? {
-            record_undone_operation(context, entry.handle, FailureReason::MembersChanged)?;
-        }
-        Ok(true)
+        undo_operation(step.context, entry, FailureReason::MembersChanged).map(|()| true)
     }
 
-    /// Whether the relay has lacked data of the group `id` for [`LOG_TIMEOUT`].
+    /// Whether the relay has lacked data of the log `id` for [`LOG_TIMEOUT`].
     fn has_timed_out(&mut self, step: &GroupStep<'_, '_>, id: ConversationId) -> bool {
         if step.logs.has_lost_data(id) {
             return *self.deadlines.entry(id).or_insert(step.now + LOG_TIMEOUT) <= step.now;
@@ -236,9 +273,16 @@ impl LoggedGroups {
     }
 }
 
+fn undo_operation(context: &mut Context, entry: &OutboxEntry, reason: FailureReason) -> Result<()> {
+    if context.history.run(&context.store, |history| history.replace_with_no_op(entry.handle))? {
+        record_undone_operation(context, entry.handle, reason)?;
+    }
+    Ok(())
+}
+
 /// Whether the stored log of the group `id` may lack entries of the relay's, or that may lack changes which this device repeats.
 fn is_log_unsettled(step: &mut GroupStep<'_, '_>, id: ConversationId) -> Result<bool> {
-    Ok(step.logs.is_unconfirmed(id)
+    Ok(step.logs.is_unconfirmed(find_log_id(step.context, id)?)
         || step.context.progress.lost_change_group_ids.contains(&id.0)
         || load_status(step.context, id)?.is_outdated())
 }
@@ -269,21 +313,28 @@ fn list_unusable_successors(context: &mut Context, id: ConversationId) -> Result
     Ok(Some(account_ids))
 }
 
-/// Signs and sends the change that `prepare` builds from this device and the relay's time.
+/// Signs and sends the change of the group `id` that `prepare` builds from this device and the relay's time.
 pub fn append_change(
     step: &mut GroupStep<'_, '_>,
     id: ConversationId,
     prepare: impl FnOnce(&mut History<'_>, GroupAuthor<'_>, u64) -> Result<GroupChange, HistoryError>,
 ) -> Result<()> {
-    let context = &mut *step.context;
-    step.sync.record_published_group(context, id)?;
+    let (log_id, time_ms) = (find_log_id(step.context, id)?, step.context.relay_time_ms);
+    step.sync.record_published_group(step.context, id)?;
+    let change = run_as_author(step.context, |history, author| prepare(history, author, time_ms))?;
+    let entry = change.sign(|text| step.context.identity.sign_text(text));
+    step.logs.append_entry(step.context, step.uplink, log_id, entry)
+}
+
+/// Calls the history with this device as the author of an entry.
+pub fn run_as_author<T>(
+    context: &mut Context,
+    call: impl FnOnce(&mut History<'_>, GroupAuthor<'_>) -> Result<T, HistoryError>,
+) -> Result<T> {
     let device_list_entries = &load_entries(&context.store, context.account_id())?;
     let signing_key = context.identity.public_keys().signing_key;
-    let (author, time_ms) =
-        (GroupAuthor { device: context.address(), signing_key, device_list_entries }, context.relay_time_ms);
-    let change = context.history.run(&context.store, |history| prepare(history, author, time_ms))?;
-    let entry = change.sign(|text| context.identity.sign_text(text));
-    step.logs.append_entry(context, step.uplink, id, entry)
+    let author = GroupAuthor { device: context.address(), signing_key, device_list_entries };
+    context.history.run(&context.store, |history| call(history, author))
 }
 
 fn refuse_intent(context: &mut Context, entry: &OutboxEntry, error: wire::Error) -> Result<()> {

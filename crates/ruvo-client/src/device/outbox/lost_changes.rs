@@ -6,9 +6,10 @@ use ruvo_history::ConversationId;
 use ruvo_protocol::wire::GroupChange;
 use ruvo_protocol::wire::group_change::Action;
 
+use super::imports::find_import_status;
 use super::logged_groups::{GroupStep, append_change};
 use crate::Result;
-use crate::device::group_logs::Readiness;
+use crate::device::group_logs::{Readiness, find_log_id};
 
 /// The attempts of one session, for the groups of `Progress::lost_change_group_ids`.
 #[derive(Default)]
@@ -29,7 +30,7 @@ impl LostChanges {
                 step.context.progress.lost_change_group_ids.remove(&id.0);
                 self.0.remove(&id);
             } else {
-                is_waiting |= !step.logs.has_lost_data(id);
+                is_waiting |= !step.logs.has_lost_data(find_log_id(step.context, id)?);
             }
         }
         Ok(is_waiting)
@@ -41,7 +42,14 @@ impl LostChanges {
         if context.directory.resolve_device(&context.store, context.address())?.is_none() {
             return Ok(false);
         }
-        match step.logs.prepare_append(context, id)? {
+        // The mailbox may still show that the log is not the one to follow.
+        match find_import_status(context, id)? {
+            Some(status) if status.log_id.is_none() => return Ok(true),
+            Some(status) if !status.is_reviewed => return Ok(false),
+            _ => {}
+        }
+        let log_id = find_log_id(context, id)?;
+        match step.logs.prepare_append(context, log_id)? {
             Readiness::Waiting => return Ok(false),
             Readiness::Refused(error) => {
                 tracing::warn!(group_id = %id, %error, "the relay refuses the repetition of a lost change");

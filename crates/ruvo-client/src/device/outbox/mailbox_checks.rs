@@ -23,6 +23,10 @@ impl MailboxChecks {
         }
     }
 
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up
+    }
+
     pub fn covers(&self, position: i64) -> bool {
         self.has_caught_up && position <= self.checked_position
     }

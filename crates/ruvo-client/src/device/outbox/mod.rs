@@ -2,7 +2,7 @@
 //!
 //! - `upload` decides which operations are sealed now, with `mailbox_checks`, `holds` and `key_waits`.
 //! - `logged_groups` has its rules for groups with a log, `state_repeats` supplies their new members, and `lost_changes`
-//!   repeats what a restored relay has lost.
+//!   repeats what a restored relay has lost. `imports` gives a log to a group from before those.
 //! - `sealing` and `key_distribution` encrypt them, and `backfills` supplies the devices that got no key with them.
 //! - `completion`, `failures`, `unknown_accounts` and `receipt` record and report their outcome.
 
@@ -10,6 +10,7 @@ mod backfills;
 mod completion;
 mod failures;
 mod holds;
+mod imports;
 mod key_distribution;
 mod key_waits;
 mod logged_groups;
@@ -104,6 +105,7 @@ impl Outbox {
         for id in &changes.lost_change_groups {
             context.has_more_work |= context.progress.lost_change_group_ids.insert(id.0);
         }
+        changes.import_groups.iter().for_each(|&id| self.logged_groups.imports.record_change(context, id));
         for &id in &changes.conversations {
             context.has_more_work |= self.logged_groups.state_repeats.end_timer(id);
         }
@@ -193,6 +195,11 @@ fn append_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resul
             | Draft::SendAttachment { .. }
             | Draft::Change { .. }
     );
+    if let Draft::Change { conversation_id, .. } | Draft::SendAttachment { conversation_id, .. } = draft
+        && prerequisite == Prerequisite::Membership
+    {
+        imports::start_import(context, conversation_id)?;
+    }
     let (created, refusal) = context
         .history
         .run(&context.store, |history| Ok(history.create_until_refused(draft, wall_time_ms, &mut rand::rng())?))?;

@@ -10,6 +10,7 @@ use ruvo_history::{ConversationId, FirstCopyNeed, Recipients};
 use ruvo_protocol::AccountId;
 use web_time::Instant;
 
+use super::imports::start_import;
 use super::key_waits::AwaitedAccounts;
 use super::logged_groups::{GroupStep, LoggedGroups, find_next_repeat};
 use super::sealing::Sealer;
@@ -85,7 +86,7 @@ impl<'a, 'session> UploadPass<'a, 'session> {
     }
 
     pub fn run(mut self) -> Result<()> {
-        self.run_group_rule(|groups, step| groups.repeat_lost_changes(step))?;
+        self.run_group_rule(|groups, step| groups.repair_logs(step))?;
         let (mut position, mut sent_count) = (0, 0);
         while self.uplink.has_operation_capacity()
             && let Some(entry) = self.context.store.outbox().find_unsent_entry(position)?
@@ -93,6 +94,9 @@ impl<'a, 'session> UploadPass<'a, 'session> {
             if sent_count == MAX_STEP_OPERATION_COUNT {
                 self.context.has_more_work = true;
                 return self.sealer.finish(self.context);
+            }
+            if self.import_group(&entry)? {
+                continue;
             }
             position = entry.position;
             let lane = (entry.conversation_id, entry.prerequisite == Prerequisite::None);
@@ -106,6 +110,15 @@ impl<'a, 'session> UploadPass<'a, 'session> {
         self.outbox.must_bypass_overdue_accounts &= self.has_postponed_operation;
         self.run_group_rule(|groups, step| groups.acknowledge_intents(step))?;
         self.sealer.finish(self.context)
+    }
+
+    /// Imports the group of `entry` if that needs its members, and returns whether it did, which may replace the entry.
+    fn import_group(&mut self, &OutboxEntry { conversation_id: id, prerequisite, .. }: &OutboxEntry) -> Result<bool> {
+        if prerequisite != Prerequisite::Membership || !id.is_group() || has_log(self.context, id)? {
+            return Ok(false);
+        }
+        start_import(self.context, id)?;
+        has_log(self.context, id)
     }
 
     fn run_group_rule<T>(&mut self, rule: impl FnOnce(&mut LoggedGroups, &mut GroupStep<'_, '_>) -> T) -> T {

@@ -2,7 +2,7 @@
 //! and the names of the registers that no member can supply.
 
 use prost::Message;
-use ruvo_history::{ConversationId, GroupBranch, MAX_OPERATION_BYTES};
+use ruvo_history::{ConversationId, GroupBranch, MAX_OPERATION_BYTES, SyncFilter, VersionVector};
 use ruvo_protocol::wire::{GroupEntry, GroupPosition};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
@@ -11,6 +11,7 @@ use crate::Result;
 use crate::device::context::Context;
 use crate::device::group_logs::has_log;
 use crate::device::parse_ids;
+use crate::device::uplink::Uplink;
 use crate::wire::{self, ConversationVersion, GroupStateKeys, OperationBatch, SyncRequest};
 
 /// Leaves room for the other fields of a `GroupBranch`.
@@ -25,6 +26,32 @@ pub(super) fn refresh_requested_logs(context: &mut Context, peer: DeviceAddress,
         }
     }
     Ok(())
+}
+
+/// Sends `peer` the membership operations of the imported group `id`, if `version` asks for them. An account that only an entry
+/// has added gets them in no other way.
+pub(super) fn supply_membership_operations(
+    context: &mut Context,
+    uplink: &mut Uplink<'_>,
+    peer: DeviceAddress,
+    id: ConversationId,
+    version: &ConversationVersion,
+) -> Result<()> {
+    let known = version.lacks_membership_operations.then(|| VersionVector::decode(version.version_vector.clone()));
+    let Some(Ok(known)) = known else { return Ok(()) };
+    let (account_id, filter, mut cursor) = (peer.account_id, SyncFilter::Membership, None);
+    let request = ruvo_history::SyncRequest { conversation_id: id, account_id, known: &known, filter };
+    loop {
+        let page =
+            context.history.run(&context.store, |it| it.read_missing_operations(&request, cursor, MAX_OPERATION_BYTES))?;
+        if !page.operations.is_empty() {
+            uplink.supply_operations(context, peer, &page.operations)?;
+        }
+        cursor = page.next_cursor;
+        if cursor.is_none() {
+            return Ok(());
+        }
+    }
 }
 
 impl HistorySync {

@@ -289,6 +289,7 @@ fn describe_conversation(
         asks_all_authors,
         awaited_state_version: history.find_awaited_state_version(conversation_id)?.unwrap_or(0),
         lacks_log_entries: history.lacks_group_entries(conversation_id)?,
+        lacks_membership_operations: !history.list_unchecked_importers(conversation_id)?.is_empty(),
         ..ConversationVersion::default()
     })
 }

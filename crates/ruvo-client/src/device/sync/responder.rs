@@ -12,7 +12,7 @@ use super::damage::report_damage;
 use super::group_answers::estimate_request_time_ms;
 use super::group_suppliers::select_filter;
 use super::history_copies::record_supplied_device;
-use super::logged_groups::refresh_requested_logs;
+use super::logged_groups::{refresh_requested_logs, supply_membership_operations};
 use super::pruning_reports::send_pruning_report;
 use super::report::report_gaps;
 use super::{HistorySync, Reachability, check_reachability};
@@ -96,6 +96,7 @@ impl HistorySync {
             for batch in self.build_group_batches(context, peer.account_id, request, id, &version)? {
                 uplink.send_olm_message(context, peer, device_message::Kind::Operations(batch))?;
             }
+            supply_membership_operations(context, uplink, peer, id, &version)?;
             if let Some(transfer) = compare_versions(context, peer, id, version)? {
                 named_group_ids.extend(transfer.asks_all_authors.then_some(id));
                 context.store.sync_transfers().insert_conversation(peer, &transfer)?;

@@ -76,6 +76,13 @@ impl OutboxTable<'_> {
         self.0.execute(sql, (id.0, intent_id.0, is_automatic)).map(drop)
     }
 
+    /// Makes the unsent entry at `position` that of an intent.
+    pub fn replace_with_intent(&self, position: i64, intent_id: OperationId) -> Result<()> {
+        let sql = "UPDATE outbox SET handle = (SELECT min(min(handle), -1 << 62) - 1 FROM outbox), intent_id = ?, prerequisite = ?
+            WHERE position = ?";
+        self.0.execute(sql, (intent_id.0, Prerequisite::Membership as u8, position)).map(drop)
+    }
+
     /// Records that the entry's intent is in its group's log from `version` on.
     pub fn mark_appended(&self, position: i64, version: u64) -> Result<()> {
         self.0.execute("UPDATE outbox SET log_version = ? WHERE position = ?", (version, position)).map(drop)

@@ -3,7 +3,7 @@
 use crate::group_log::GroupLog;
 use crate::merge::Subject;
 use crate::{
-    Action, ConversationId, Header, History, HistoryError, Identity, Lane, OperationHandle, Payload, Placement,
+    Action, ConversationId, Header, History, HistoryError, Identity, Lane, MembershipId, OperationHandle, Payload, Placement,
     Position, Record, View,
 };
 
@@ -64,8 +64,15 @@ impl History<'_> {
         if log.lost_changes().removed.contains(&identity.author) {
             return Err(HistoryError::NotMember { conversation_id: id, account_id: identity.author });
         }
+        let membership = self.load_membership(id)?;
+        // An operation from before an import lists the accounts of its audience that may not read it.
+        let build_current_view = |earlier: Option<&Header>| {
+            let withheld_ids = earlier.map(|header| membership.list_withheld_accounts(header)).unwrap_or_default();
+            [log.build_current_view(), withheld_ids.into_iter().map(MembershipId::from_exclusion).collect()].concat()
+        };
         if let Some(copy) = first_copy {
-            return Ok(copy.header.payload.audience.clone());
+            let view = (!copy.header.payload.has_logged_views()).then(|| build_current_view(Some(&copy.header)));
+            return Ok(copy.header.payload.audience.iter().cloned().chain(view).collect());
         } else if header.placement.reserved_timestamp != 0 {
             // It was sealed before, or repeats a value that may have been overwritten since.
             return Ok(audience.clone());
@@ -74,20 +81,22 @@ impl History<'_> {
         if header.placement.keeps_views && !has_own_operations {
             let version = self.find_first_possible_version(&log, header)?;
             // The original may have reported it as failed while the account was no member.
-            if log.find_join_version(identity.author) > Some(version.max(1)) {
+            if log.find_join_version(identity.author) > Some(version.max(log.import_version()).max(1)) {
                 return Err(HistoryError::NotMember { conversation_id: id, account_id: identity.author });
             }
-            views.push(log.build_view(version));
+            let is_before_import = version < log.import_version();
+            views.extend(if is_before_import { audience.first().cloned() } else { Some(log.build_view(version)) });
         }
+        let mut current_view = build_current_view(None);
         if let Action::Edit { target, .. } = *action {
-            let (copies, membership) = (self.list_sealed_copies(id, target)?, self.load_membership(id)?);
+            let copies = self.list_sealed_copies(id, target)?;
             let messages = copies.iter().map(|copy| &*copy.header).filter(|it| it.payload.action == Action::Message);
             let message = membership.find_widest_copy(messages);
-            views.extend_from_slice(
-                &message.ok_or(HistoryError::UnknownMessage { message_id: target.id })?.payload.audience,
-            );
+            let message = message.ok_or(HistoryError::UnknownMessage { message_id: target.id })?;
+            views.extend_from_slice(&message.payload.audience);
+            current_view = build_current_view(Some(message));
         }
-        views.push(log.build_current_view());
+        views.push(current_view);
         views.dedup();
         Ok(views)
     }

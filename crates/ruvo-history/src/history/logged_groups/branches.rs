@@ -32,7 +32,7 @@ pub struct GroupBranch {
 }
 
 impl History<'_> {
-    /// Moves the entries of the group `id` after `version` to a branch, because the relay has others or refuses them.
+    /// Moves the entries of the log `id` after `version` to a branch, because the relay has others or refuses them.
     pub fn truncate_group_log(&mut self, id: ConversationId, version: u64) -> Result<(), HistoryError> {
         let (old_membership, old_log) = (self.load_membership(id)?, self.load_group_log(id)?);
         if version >= old_log.version() {
@@ -45,15 +45,20 @@ impl History<'_> {
         }
         let state = self.replay_entries(id, &old_log, version)?;
         self.save_group_state(id, &state)?;
-        self.limit_intent_versions(id, version)?;
+        let group_id = self.find_group_id(id)?;
+        let is_followed = !group_id.is_import_log() && self.find_log_id(group_id)? == id;
         self.replace_group_log(id, &old_membership, copy_prefix(&old_log, version))?;
-        self.resolve_subject(&build_marker_subject(id))?;
+        if is_followed {
+            self.limit_intent_versions(group_id, version)?;
+            self.resolve_subject(&build_marker_subject(group_id))?;
+        }
         Ok(self.flush()?)
     }
 
     /// Verifies and stores the entries of `branch` that the group `id` lacks. It ignores them if their base is unknown, and
     /// from the first invalid one on.
     pub fn store_group_branch(&mut self, id: ConversationId, branch: &GroupBranch) -> Result<(), HistoryError> {
+        let id = self.find_log_id(id)?;
         let (old_membership, log) = (self.load_membership(id)?, self.load_group_log(id)?);
         let mut logs = [&*log].into_iter().chain(log.branches().iter().map(|it| &it.log));
         let base_version = branch.base.version;
@@ -103,6 +108,7 @@ impl History<'_> {
         account_id: AccountId,
         max_bytes: usize,
     ) -> Result<Vec<GroupBranch>, HistoryError> {
+        let id = self.find_log_id(id)?;
         let (log, mut parts) = (self.load_group_log(id)?, Vec::<GroupBranch>::new());
         let reads_all = account_id == self.local_account_id() || log.roster().is_member(account_id);
         for Branch { log: branch, is_witnessed } in log.branches().iter().map(Arc::as_ref) {
@@ -126,9 +132,10 @@ impl History<'_> {
         Ok(parts)
     }
 
-    /// Whether the group `id` has entries that the relay's log lacks.
+    /// Whether the group `id` has entries that the relay lacks in the log that it follows.
     pub fn has_group_branch(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
-        Ok(!self.load_group_log(id)?.branches().is_empty())
+        let has_other_log = self.load_conversation(id)?.state.imports.as_ref().is_some_and(|it| it.log_ids.len() > 1);
+        Ok(has_other_log || !self.load_group_log(id)?.branches().is_empty())
     }
 
     /// Whether the head or a stored operation of the group `id` names an unknown entry of its log.

@@ -154,9 +154,19 @@ impl History<'_> {
             let needs_admin = matches!(action, IntentAction::Demote(_));
             ids.iter().try_for_each(|&account_id| roster.check_role(id, account_id, needs_admin))?;
         }
+        Ok(self.push_group_intent(id, intent_id, action)?)
+    }
+
+    /// Like [`Self::add_group_intent`], without a check before its upload.
+    pub(in crate::history) fn push_group_intent(
+        &mut self,
+        id: ConversationId,
+        intent_id: OperationId,
+        action: IntentAction,
+    ) -> Result<(), StoreError> {
         let mut intents = self.load_intents(id)?;
-        intents.push(Intent { id: intent_id, base_version: log.version(), action });
-        Ok(self.save_intents(id, &intents)?)
+        intents.push(Intent { id: intent_id, base_version: self.load_group_log(id)?.version(), action });
+        self.save_intents(id, &intents)
     }
 
     /// Fails unless the account has `right` in the logged group `id` after its intents, or in entries that it lacks.
@@ -189,7 +199,7 @@ impl History<'_> {
     }
 
     /// Makes the intents of the group `id` follow `version`, to which its log was truncated.
-    pub(super) fn limit_intent_versions(&mut self, id: ConversationId, version: u64) -> Result<(), StoreError> {
+    pub(in crate::history) fn limit_intent_versions(&mut self, id: ConversationId, version: u64) -> Result<(), StoreError> {
         let state = self.edit_log_state(id)?;
         state.last_intent_version = state.last_intent_version.min(version);
         let mut intents = self.load_intents(id)?;
@@ -211,9 +221,9 @@ impl History<'_> {
         log: &'log GroupLog,
     ) -> Result<Cow<'log, Roster>, StoreError> {
         let (mut roster, author) = (Cow::Borrowed(log.roster()), self.local_account_id());
-        if !log.lost_changes().removed.is_empty() {
-            let removed = log.lost_changes().removed.iter().copied().collect();
-            roster.to_mut().apply(&RoleChanges { removed, ..RoleChanges::default() });
+        let [removed, added] = [&log.lost_changes().removed, &log.lost_changes().included].map(|it| Vec::from_iter(it.clone()));
+        if !removed.is_empty() || !added.is_empty() {
+            roster.to_mut().apply(&RoleChanges { removed, added, ..RoleChanges::default() });
         }
         if self.has_group_intents(id)? {
             for intent in self.load_intents(id)? {

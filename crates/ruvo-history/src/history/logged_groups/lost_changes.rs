@@ -21,7 +21,8 @@ impl History<'_> {
             return Ok(Vec::new());
         }
         let mut actions = if roster.is_admin(author) { list_updates(&log, author, lost) } else { Vec::new() };
-        actions.extend(self.list_removal_repeats(id, &log)?);
+        let log_id = self.find_log_id(id)?;
+        actions.extend(self.list_removal_repeats(log_id, &log)?);
         let has_removal_head = !status.contains_head && !status.is_outdated() && !status.head.is_member;
         actions.extend((lost.removed.contains(&author) || has_removal_head).then_some(Action::Leave(LeaveGroup {})));
         Ok(actions)

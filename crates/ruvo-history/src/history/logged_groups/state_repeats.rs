@@ -163,6 +163,11 @@ pub(super) fn build_marker_subject(id: ConversationId) -> Subject {
 }
 
 /// Returns the least version among the views of `record`. Every current member that had joined by then is in its audience.
+///
+/// In an imported group, a write from before logs has reached the members of the import, and one of another log may not have.
 pub(super) fn find_first_version(log: &GroupLog, record: &Record) -> Option<u64> {
-    log.list_versions(&record.header.payload.audience)?.into_iter().min()
+    let payload = &record.header.payload;
+    let other_version = if payload.has_logged_views() { 0 } else { log.import_version() };
+    let find_version = |view| log.find_version(view).or((log.import_version() > 0).then_some(other_version));
+    payload.audience.iter().map(find_version).collect::<Option<Vec<_>>>()?.into_iter().min()
 }

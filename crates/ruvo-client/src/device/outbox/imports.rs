@@ -1,0 +1,149 @@
+//! Decides when a group from before logs gets one: at its first own operation, or once its logs are outdated.
+
+use std::collections::BTreeMap;
+
+use ruvo_history::{ConversationId, ImportStatus};
+use ruvo_protocol::wire::{self, GroupChange};
+use web_time::{Duration, Instant};
+
+use super::logged_groups::{GroupStep, LOG_TIMEOUT, run_as_author};
+use crate::Result;
+use crate::device::context::Context;
+use crate::device::group_logs::{Readiness, load_status};
+
+/// How long a device with a gap waits for the members' answers before it imports a group. It may lack a removal.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The state of one session, for the groups of `Progress::import_group_ids`.
+#[derive(Default)]
+pub struct Imports {
+    /// The `Context::gap_version` at the last review of each group that has not changed since.
+    gap_versions: BTreeMap<ConversationId, u64>,
+    /// When each group stops waiting for answers, or each log for entries that the relay has lost.
+    deadlines: BTreeMap<ConversationId, Instant>,
+}
+
+pub enum ImportProgress {
+    /// The group follows a log, or the account is no member.
+    Complete,
+    Waiting,
+    Refused(wire::Error),
+}
+
+impl Imports {
+    pub fn handle_disconnection(&mut self) {
+        self.deadlines.clear();
+    }
+
+    pub fn list_deadlines(&self) -> impl Iterator<Item = Instant> {
+        self.deadlines.values().copied()
+    }
+
+    /// Takes note that the logs or the membership operations of the imported group `id` have changed.
+    pub fn record_change(&mut self, context: &mut Context, id: ConversationId) {
+        self.gap_versions.remove(&id);
+        context.progress.import_group_ids.insert(id.0);
+        context.has_more_work = true;
+    }
+
+    /// Chooses the log of each changed group, and replaces the outdated ones. Returns whether that waits for the relay.
+    pub fn review_groups(&mut self, step: &mut GroupStep<'_, '_>) -> Result<bool> {
+        let mut is_waiting = false;
+        for id in step.context.progress.import_group_ids.clone().into_iter().map(ConversationId) {
+            if self.gap_versions.get(&id) == Some(&step.context.gap_version) || !can_review(step) {
+                continue;
+            }
+            match review_group(step, id)? {
+                Some(status) if status.must_supersede && step.context.uses_group_logs() => {
+                    if let ImportProgress::Waiting = self.append_import(step, id)? {
+                        is_waiting = true;
+                        continue;
+                    }
+                }
+                Some(status) if !status.is_final => {}
+                _ => _ = step.context.progress.import_group_ids.remove(&id.0),
+            }
+            self.gap_versions.insert(id, step.context.gap_version);
+        }
+        Ok(is_waiting)
+    }
+
+    /// Whether the group `id` is not imported, or no import can still change its members.
+    pub fn has_log(&self, step: &mut GroupStep<'_, '_>, id: ConversationId) -> Result<bool> {
+        let status = find_import_status(step.context, id)?;
+        Ok(status.is_none_or(|it| it.is_reviewed && !step.logs.is_fetching_import(Some(step.now))))
+    }
+
+    /// Makes the imported group `id` follow a log, once the heads and the mailbox are applied.
+    pub fn continue_import(&mut self, step: &mut GroupStep<'_, '_>, id: ConversationId) -> Result<ImportProgress> {
+        if self.has_log(step, id)? {
+            return Ok(ImportProgress::Complete);
+        }
+        // Any head of an unknown log may be this group's.
+        let has_chosen_log = find_import_status(step.context, id)?.is_some_and(|status| status.log_id.is_some());
+        if !can_review(step) || step.logs.is_fetching_import(has_chosen_log.then_some(step.now)) {
+            return Ok(ImportProgress::Waiting);
+        } else if review_group(step, id)?.is_none_or(|status| !status.needs_import) {
+            return Ok(ImportProgress::Complete);
+        }
+        let context = &mut *step.context;
+        let has_gap = step.sync.may_lack_operations(context, id)?
+            || context.history.run(&context.store, |history| history.get_conversation(id))?.has_gap;
+        if has_gap && *self.deadlines.entry(id).or_insert(step.now + ANSWER_TIMEOUT) > step.now {
+            return Ok(ImportProgress::Waiting);
+        }
+        self.append_import(step, id)
+    }
+
+    /// Appends the next entry of the log that the stored membership operations of the group `id` determine.
+    fn append_import(&mut self, step: &mut GroupStep<'_, '_>, id: ConversationId) -> Result<ImportProgress> {
+        let context = &mut *step.context;
+        if context.directory.resolve_device(&context.store, context.address())?.is_none() {
+            return Ok(ImportProgress::Waiting);
+        }
+        let (log_id, change) = run_as_author(context, |history, author| history.prepare_import(id, author))?;
+        if step.logs.has_lost_data(log_id)
+            && load_status(context, log_id)?.is_outdated()
+            && *self.deadlines.entry(log_id).or_insert(step.now + LOG_TIMEOUT) <= step.now
+        {
+            context.history.run(&context.store, |it| it.record_missing_head(log_id, context.relay_time_ms, 0))?;
+            step.logs.refresh_log(log_id, step.now);
+        }
+        match step.logs.prepare_append(context, log_id)? {
+            Readiness::Waiting => {}
+            Readiness::Refused(error) => return Ok(ImportProgress::Refused(error)),
+            Readiness::Ready => {
+                let change = GroupChange { time_ms: context.relay_time_ms, ..change };
+                let entry = change.sign(|text| context.identity.sign_text(text));
+                step.logs.append_entry(context, step.uplink, log_id, entry)?;
+            }
+        }
+        Ok(ImportProgress::Waiting)
+    }
+}
+
+/// Makes the group `id` an imported one if it is from before logs, so that its next operation gets a log.
+pub fn start_import(context: &mut Context, id: ConversationId) -> Result<()> {
+    if id.is_group() && context.uses_group_logs() {
+        context.history.run(&context.store, |history| history.start_import(id))?;
+    }
+    Ok(())
+}
+
+pub fn find_import_status(context: &mut Context, id: ConversationId) -> Result<Option<ImportStatus>> {
+    context.history.run(&context.store, |history| history.find_import_status(id))
+}
+
+/// Whether the device has what its mailbox and its heads held at the login, and knows its gaps.
+fn can_review(step: &GroupStep<'_, '_>) -> bool {
+    step.mailbox_checks.has_caught_up()
+        && step.sync.is_ready()
+        && step.logs.find_passed_check_id().is_some()
+        && !step.logs.is_fetching_import(Some(step.now))
+}
+
+fn review_group(step: &mut GroupStep<'_, '_>, id: ConversationId) -> Result<Option<ImportStatus>> {
+    let (has_gap, context) = (step.sync.may_lack_operations(step.context, id)?, &mut *step.context);
+    context.history.run(&context.store, |history| history.review_import(id, has_gap))?;
+    find_import_status(context, id)
+}
