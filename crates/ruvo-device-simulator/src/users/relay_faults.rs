@@ -52,8 +52,9 @@ impl Users {
         let number = record.borrow().message_numbers[&receipt.operation_id];
         // It must follow its device's earlier operation in a logged group, which needs that group's shard.
         let needs_unavailable_shard = |it: &Operation| {
-            let Conversation { id, direct_accounts } = record.borrow().conversations[it.conversation];
-            direct_accounts.is_none() && !world::access(|world| world.relay.can_serve_account(AccountId(id.0)))
+            let Conversation { id, direct_accounts, is_imported } = record.borrow().conversations[it.conversation];
+            // An import's log may be on any shard.
+            direct_accounts.is_none() && (is_imported || !world::access(|it| it.relay.can_serve_account(AccountId(id.0))))
         };
         let is_waiting = |it: &Operation| it.device == sender && it.settled_at == NEVER && needs_unavailable_shard(it);
         let is_shared = |it: &Operation| {
