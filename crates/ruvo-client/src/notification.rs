@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use prost::Message;
 use ruvo_history::{
-    Action, AuthenticOperation, Content, ConversationId, Header, History, Identity, LocalDevice, MembershipCache, Operation,
-    Payload, Status,
+    Action, AuthenticOperation, Content, ConversationId, Header, History, Identity, LocalDevice, MembershipCache,
+    Operation, Payload, Status,
 };
 use ruvo_protocol::wire::Envelope;
 use ruvo_protocol::{AccountId, ClientConfig, DeviceAddress, DeviceIndex, DeviceList, GroupAuthorization};
@@ -102,7 +102,11 @@ struct Reader<'a> {
 
 /// Whether the relay's `authorization` is the one that the operation `header` needs. The device may lack the import that it
 /// names, and then trusts a current member.
-fn is_authorized(history: &mut History<'_>, header: &Header, authorization: Option<GroupAuthorization>) -> Result<bool> {
+fn is_authorized(
+    history: &mut History<'_>,
+    header: &Header,
+    authorization: Option<GroupAuthorization>,
+) -> Result<bool> {
     let Some(needed) = find_needed_authorization(history, header)? else { return Ok(true) };
     let Payload { conversation_id, identity, .. } = header.payload;
     Ok(authorization == Some(needed)

@@ -85,7 +85,10 @@ pub struct Progress {
     /// The logged groups in which it may have to repeat changes that the relay has lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lost_change_group_ids: BTreeSet<[u8; 16]>,
-    /// The imported groups whose choice of a log may still depend on its gaps.
+    /// Whether all groups that it had at its first login with group logs were added to `import_group_ids`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_listed_imports: bool,
+    /// The groups from before logs whose import, or whose choice of a log, may still depend on its gaps.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub import_group_ids: BTreeSet<[u8; 16]>,
     /// The relay's time at the last change.

@@ -92,7 +92,15 @@ impl Monitor {
             }
         }
         if client.get_sync_progress().pending_count == 0 {
-            record.list_unsettled_operations(self.device).for_each(Operation::acknowledge);
+            // The event of a failure follows the commit, which a backlog in the mailbox defers.
+            let failures = match record.list_unsettled_operations(self.device).next() {
+                Some(_) => client.list_failed_operations(None)?,
+                None => Vec::new(),
+            };
+            let operations = record.list_unsettled_operations(self.device);
+            operations
+                .filter(|it| failures.iter().all(|failure| failure.operation_id != it.id))
+                .for_each(Operation::acknowledge);
             record.resolve_cancellations(self.device, Cancellation::Acknowledged);
         }
         if record.list_unsettled_operations(self.device).any(|operation| !operation.was_held) {

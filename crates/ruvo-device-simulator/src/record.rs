@@ -182,6 +182,8 @@ pub struct Operation {
     pub is_lost_by_relay: bool,
     /// For an entry of a group's log, when a restore of the relay may first have lost it. Only the oracle sets it.
     pub lost_at: Time,
+    /// For a removal from before logs, when a device that has it must have imported its group. Only the oracle sets it.
+    pub binding_at: Time,
     /// Whether a restore in place took it from its device, and a restore of the relay took the evidence of that before
     /// the device connected. Neither can then know that it existed.
     pub is_untraceable: bool,

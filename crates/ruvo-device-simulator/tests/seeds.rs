@@ -51,6 +51,12 @@ fn acknowledged_operations_are_readable_without_their_senders() {
     }
 }
 
+#[test]
+fn groups_from_before_logs_are_imported() {
+    let counters = &assert_no_violation("--seed 0 --seed-count 12 --imports --all-features --churn")["counters"];
+    assert!(counters["activities.ChangeMembers"].as_u64() > Some(0), "{counters}");
+}
+
 const RESTORE_OPTIONS: &str = "--all-features --churn --only membership,link,revocation,relay-restore";
 
 #[test]

@@ -137,7 +137,8 @@ impl GroupLog {
     pub fn list_audience(&self, audience: &[View]) -> Option<Arc<[AccountId]>> {
         let views = self.resolve_audience(audience)?;
         let mut account_ids = Vec::from_iter(views.first().map_or(self, |view| view.log).member_terms.keys().copied());
-        account_ids.extend(views.first().iter().flat_map(|it| &it.accounts).filter_map(|id| id.find_included_account()));
+        account_ids
+            .extend(views.first().iter().flat_map(|it| &it.accounts).filter_map(|id| id.find_included_account()));
         account_ids.sort();
         account_ids.dedup();
         Some(account_ids.into_iter().filter(|&id| views.iter().all(|view| view.contains(id))).collect())

@@ -96,7 +96,7 @@ pub struct Changes {
     pub extended_logs: Vec<(ConversationId, u64)>,
     /// The groups in which a new operation names an entry that the stored log lacks.
     pub incomplete_logs: BTreeSet<ConversationId>,
-    /// The imported groups that need a [`History::review_import`].
+    /// The groups that need a [`History::review_import`], or for which [`History::has_unlogged_removal`] may be true.
     pub import_groups: BTreeSet<ConversationId>,
     /// What the import of groups has done to their pending operations. Apply it to the outbox before any other call.
     pub converted_outboxes: Vec<ConvertedOutbox>,

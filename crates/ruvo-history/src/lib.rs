@@ -47,9 +47,9 @@ pub use content::Content;
 pub use error::{HistoryError, OperationError, StoreError};
 pub use group_log::{GroupLogEntry, RoleChanges};
 pub use history::{
-    Change, ChangeTag, Changes, Conflict, ConversationSummary, Created, Digest, Draft, FirstCopyNeed, GroupBranch,
-    GroupLogStatus, History, Hole, ImportStatus, Conversion, ConvertedOutbox, IntentStep, LocalDevice, Member, Message, PrunedPage, Recipients,
-    Sealed, StateRepeatNeed, StateScope, SyncCursor, SyncFilter, SyncPage, SyncRequest,
+    Change, ChangeTag, Changes, Conflict, ConversationSummary, Conversion, ConvertedOutbox, Created, Digest, Draft,
+    FirstCopyNeed, GroupBranch, GroupLogStatus, History, Hole, ImportStatus, IntentStep, LocalDevice, Member, Message,
+    PrunedPage, Recipients, Sealed, StateRepeatNeed, StateScope, SyncCursor, SyncFilter, SyncPage, SyncRequest,
 };
 pub use ids::{ConversationId, Dot, Identity, Lane, MembershipId, OperationId, Position, Stream};
 pub use membership::MembershipCache;

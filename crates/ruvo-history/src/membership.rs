@@ -213,7 +213,9 @@ impl Membership {
     /// both operations. An admin `observer` gets those whose add is voided. Another account gets those that it added, also
     /// while no confirmation has decided on the add.
     pub fn list_uninformed_accounts(&self, observer: AccountId) -> Vec<(AccountId, u64)> {
-        if self.logged.is_some() || self.heads.len() == 1 && self.current.is_effective.iter().all(|&is_effective| is_effective) {
+        if self.logged.is_some()
+            || self.heads.len() == 1 && self.current.is_effective.iter().all(|&is_effective| is_effective)
+        {
             return Vec::new();
         }
         let is_admin = self.is_admin(observer);

@@ -122,7 +122,8 @@ impl GroupLogs {
     /// Whether the log of any import may lack entries that the relay has. With `deadline`, only those count whose shard still has
     /// time to answer then.
     pub fn is_fetching_import(&self, deadline: Option<Instant>) -> bool {
-        let is_awaited = |id: &ConversationId| self.outdated_groups.get(id).copied() > deadline && !self.has_lost_data(*id);
+        let is_awaited =
+            |id: &ConversationId| self.outdated_groups.get(id).copied() > deadline && !self.has_lost_data(*id);
         self.unconfirmed_heads.iter().any(|id| id.is_import_log() && is_awaited(id))
     }
 

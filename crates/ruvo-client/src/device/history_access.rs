@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_history::{
-    AuthenticOperation, Conflict, ConversationId, Conversion, ConvertedOutbox, History, HistoryError, Identity, LocalDevice, MembershipCache,
-    OperationHandle, OperationId,
+    AuthenticOperation, Conflict, ConversationId, Conversion, ConvertedOutbox, History, HistoryError, Identity,
+    LocalDevice, MembershipCache, OperationHandle, OperationId,
 };
 
-use crate::{FailedOperation, FailureReason, Result};
 use crate::history_store::SqliteHistoryStore;
 use crate::store::Store;
 use crate::store::tables::outbox::Prerequisite;
+use crate::{FailedOperation, FailureReason, Result};
 
 /// What the merge engine keeps between calls.
 pub struct HistoryAccess {

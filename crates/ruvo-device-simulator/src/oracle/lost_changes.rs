@@ -9,6 +9,7 @@ use crate::system::Time;
 pub const UNBOUND: Time = NEVER.saturating_sub(Time::from_secs(1));
 
 pub fn postpone_lost_changes(record: &mut Record) {
+    postpone_unimported_removals(record);
     for restore in &record.relay_restores {
         let binding_times: Vec<_> = record
             .operations
@@ -20,6 +21,29 @@ pub fn postpone_lost_changes(record: &mut Record) {
             let change = &mut record.operations[number];
             (change.lost_at, change.settled_at) = (change.lost_at.min(restore.time), change.settled_at.max(time));
             change.acknowledged_at = change.acknowledged_at.max(time);
+        }
+    }
+}
+
+/// A device that has lost a removal from before logs cannot wait for it. That binds again once a member's device without a gap
+/// has connected after the upgrade, and so has imported the group.
+fn postpone_unimported_removals(record: &mut Record) {
+    let has_lost_store =
+        record.devices.iter().any(|device| device.was_restored || device.enrolled_at > record.upgraded_at);
+    for number in 0..record.operations.len() {
+        let removal = &record.operations[number];
+        let is_informed = |observation: &&Observation| {
+            let (account, view) =
+                (record.devices[observation.device].account, observation.views.get(&removal.conversation));
+            observation.synced_at > record.upgraded_at
+                && view.is_some_and(|it| !it.has_gap && it.members.contains_key(&account))
+        };
+        if matches!(removal.action, Action::Remove(_))
+            && !record.is_in_log(removal)
+            && (has_lost_store || record.may_be_undelivered(removal))
+        {
+            let time = record.observations.iter().find(is_informed).map_or(UNBOUND, |it| it.time);
+            record.operations[number].binding_at = time;
         }
     }
 }

@@ -110,6 +110,9 @@ impl Oracle<'_> {
                 is_known
                     && add.number < removal.number
                     && window.must_know(removal, window.removal_time)
+                    && window.operation.is_none_or(|it| {
+                        it.settled_at <= self.record.upgraded_at || removal.binding_at <= window.removal_time
+                    })
                     && self.is_effective(removal)
                     && (self.has_group_logs || !self.may_omit_device(removal, window))
             };

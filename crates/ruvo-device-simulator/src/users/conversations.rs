@@ -339,6 +339,7 @@ impl Users {
             earlier_copy: EarlierCopy::None,
             is_lost_by_relay: false,
             lost_at: NEVER,
+            binding_at: Time::ZERO,
             is_untraceable: false,
             is_released: view_time.is_zero() && state.released_groups.contains_key(&conversation),
         };

@@ -54,7 +54,8 @@ impl Users {
         let needs_unavailable_shard = |it: &Operation| {
             let Conversation { id, direct_accounts, is_imported } = record.borrow().conversations[it.conversation];
             // An import's log may be on any shard.
-            direct_accounts.is_none() && (is_imported || !world::access(|it| it.relay.can_serve_account(AccountId(id.0))))
+            direct_accounts.is_none()
+                && (is_imported || !world::access(|it| it.relay.can_serve_account(AccountId(id.0))))
         };
         let is_waiting = |it: &Operation| it.device == sender && it.settled_at == NEVER && needs_unavailable_shard(it);
         let is_shared = |it: &Operation| {

@@ -251,6 +251,8 @@ impl History<'_> {
             self.rescan(conversation_id, &old_membership, &new_membership)?;
             if new_membership.log_choice().is_some() {
                 self.complete_log_choice(conversation_id)?;
+            } else if new_membership.log().is_none() && new_membership.list_former_members().next().is_some() {
+                self.changes.import_groups.insert(conversation_id);
             }
         }
         Ok(records)

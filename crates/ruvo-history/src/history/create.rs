@@ -62,6 +62,11 @@ pub enum Draft {
         /// The group.
         conversation_id: ConversationId,
     },
+    /// Sends this device's messages to the members that an import omitted, if [`History::has_omitted_members`].
+    SupplyOmittedMembers {
+        /// The group.
+        conversation_id: ConversationId,
+    },
     /// Shows a group's members the control operations that they lack, which they then sync, and confirms removals.
     /// [`History::plan_maintenance`] returns it.
     MergeMembership {
@@ -235,6 +240,7 @@ impl History<'_> {
             }
             Draft::MergeMembership { conversation_id, .. }
             | Draft::RepeatState { conversation_id }
+            | Draft::SupplyOmittedMembers { conversation_id }
             | Draft::ReportDeletion { conversation_id, .. }
             | Draft::RevealOperation { conversation_id, .. }
             | Draft::SupplementMessages { conversation_id }
@@ -272,6 +278,7 @@ impl<R: Rng> Builder<'_, '_, R> {
                 self.add_intent(IntentAction::Create(deduplicate(members)))
             }
             Draft::RepeatState { .. } => self.repeat_state(),
+            Draft::SupplyOmittedMembers { .. } => self.supply_omitted_members(),
             Draft::ReportDeletion { account_id, .. } if self.has_log()? => {
                 self.add_intent(IntentAction::RemoveDeleted(vec![account_id]))
             }
@@ -323,6 +330,14 @@ impl<R: Rng> Builder<'_, '_, R> {
             let audience = vec![self.load_membership()?.heads().clone()];
             let payload = Payload { audience, ..self.build_auxiliary_payload(Lane::Message, action) };
             self.add_operation_with(payload, None, |placement| Placement { reserved_timestamp, ..placement })?;
+        }
+        Ok(())
+    }
+
+    fn supply_omitted_members(&mut self) -> Result<(), HistoryError> {
+        for copy in self.history.take_message_copies(self.created.conversation_id)? {
+            let reserved_timestamp = copy.reserved_timestamp;
+            self.add_operation_with(copy.payload, copy.content, |it| Placement { reserved_timestamp, ..it })?;
         }
         Ok(())
     }

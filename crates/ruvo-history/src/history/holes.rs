@@ -47,7 +47,9 @@ impl History<'_> {
         if self.lacks_lost_entries(conversation_id)? {
             add_hole(self.local_account_id(), 1, true);
         }
-        self.list_unchecked_importers(conversation_id)?.into_iter().for_each(|account_id| add_hole(account_id, 1, true));
+        self.list_unchecked_importers(conversation_id)?
+            .into_iter()
+            .for_each(|account_id| add_hole(account_id, 1, true));
         self.list_state_witnesses(conversation_id)?.into_iter().for_each(|account_id| add_hole(account_id, 1, false));
         let (membership, mut unusable_ids) = (self.load_membership(conversation_id)?, BTreeSet::new());
         self.scan_waiting(conversation_id, |_, Record { header, resolution, .. }| {

@@ -5,6 +5,7 @@
 //! operations and all of those logs, and follows one of them.
 
 mod conversion;
+mod omitted_members;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,8 +35,8 @@ pub struct ImportStatus {
     pub log_id: Option<ConversationId>,
     /// Whether the account is a member and has no log to follow, so that it must append an import before it sends.
     pub needs_import: bool,
-    /// Whether it must also do that without an operation, since other devices may follow an outdated log.
-    pub must_supersede: bool,
+    /// Whether it must also do that without an operation, since other devices may follow an outdated log or may lack a removal.
+    pub is_import_due: bool,
     /// Whether [`History::review_import`] has followed the choice of a log.
     pub is_reviewed: bool,
     /// Whether the choice no longer depends on the device's gaps.
@@ -52,16 +53,28 @@ impl History<'_> {
         Ok(())
     }
 
+    /// Whether `id` is a group of the account that has no log and has lost a member. A device that lacks that removal would
+    /// import the group with the former member, unless another is first.
+    pub fn has_unlogged_removal(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
+        if !id.is_group() || self.has_group_log(id)? {
+            return Ok(false);
+        }
+        let membership = self.load_membership(id)?;
+        Ok(membership.has_role(self.local_account_id(), Role::Member)
+            && membership.list_former_members().next().is_some())
+    }
+
     /// Returns `None` unless the group `id` is imported.
     pub fn find_import_status(&mut self, id: ConversationId) -> Result<Option<ImportStatus>, HistoryError> {
         let Some(state) = self.load_conversation(id)?.state.imports.clone() else { return Ok(None) };
         let (membership, account_id) = (self.load_membership(id)?, self.local_account_id());
+        let has_former_member = membership.list_former_members().next().is_some();
         Ok(membership.log_choice().map(|choice| {
             let needs_import = choice.log_id.is_none() && membership.has_role(account_id, Role::Member);
             ImportStatus {
                 log_id: choice.log_id,
                 needs_import,
-                must_supersede: needs_import && choice.has_outdated_log,
+                is_import_due: needs_import && (choice.has_outdated_log || (state.is_complete && has_former_member)),
                 is_reviewed: state.is_reviewed,
                 is_final: state.is_confirmed || (state.is_reviewed && !membership.was_added_by_operation(account_id)),
             }
@@ -76,7 +89,9 @@ impl History<'_> {
         let membership = self.load_membership(id)?;
         let Some(choice) = membership.log_choice().filter(|choice| choice.log_id.is_some()) else { return Ok(()) };
         let is_confirmed = is_complete && choice.is_checked;
-        Ok(self.update_import_state(id, |it| (it.is_reviewed, it.is_confirmed) = (true, it.is_confirmed || is_confirmed))?)
+        Ok(self.update_import_state(id, |it| {
+            (it.is_reviewed, it.is_confirmed) = (true, it.is_confirmed || is_confirmed)
+        })?)
     }
 
     /// Returns the import of the group `id` at its stored operations, or `None` if it has no member.
@@ -138,7 +153,8 @@ impl History<'_> {
             self.mark_imported(id)?;
         }
         let mut log_ids = self.load_conversation(id)?.state.imports.clone().unwrap_or_default().log_ids;
-        let is_new = log_ids.binary_search(&log_id.to_bytes()).map_err(|it| log_ids.insert(it, log_id.to_bytes())).is_err();
+        let is_new =
+            log_ids.binary_search(&log_id.to_bytes()).map_err(|it| log_ids.insert(it, log_id.to_bytes())).is_err();
         let mut keys = Vec::new();
         for log_id in log_ids.iter().filter_map(|it| it[..].try_into().ok()) {
             keys.extend(self.load_conversation(log_id)?.state.log.as_ref().map(wire::GroupLogState::build_cache_key));
@@ -260,7 +276,8 @@ impl History<'_> {
     }
 
     fn load_import_context(&mut self, id: ConversationId) -> Result<ImportContext, StoreError> {
-        let (state, mut logs) = (self.load_conversation(id)?.state.imports.clone().unwrap_or_default(), BTreeMap::new());
+        let (state, mut logs) =
+            (self.load_conversation(id)?.state.imports.clone().unwrap_or_default(), BTreeMap::new());
         for log_id in state.log_ids.iter().filter_map(|it| it[..].try_into().ok()) {
             logs.insert(log_id, self.load_group_log(log_id)?);
         }

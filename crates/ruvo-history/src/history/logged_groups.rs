@@ -224,7 +224,9 @@ impl History<'_> {
     /// Whether the log of the group `id`, or one of its branches, has had `account_id`. Without a log, it must be a member.
     pub fn is_in_group_log(&mut self, id: ConversationId, account_id: AccountId) -> Result<bool, HistoryError> {
         let membership = self.load_membership(id)?;
-        Ok(membership.log().map_or_else(|| membership.has_role(account_id, Role::Member), |it| it.was_added(account_id)))
+        Ok(membership
+            .log()
+            .map_or_else(|| membership.has_role(account_id, Role::Member), |it| it.was_added(account_id)))
     }
 
     /// If `id` is a logged group without any operation, returns the account that has last added the local one.

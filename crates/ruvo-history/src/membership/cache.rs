@@ -49,7 +49,13 @@ impl MembershipCache {
         let mut weight = 0;
         let is_within_limit = |entry: &&Entry| {
             weight += entry.membership.nodes.len() + entry.membership.grants.len();
-            weight += entry.membership.logged.iter().flat_map(|it| it.list_logs()).map(|log| log.compute_weight()).sum::<usize>();
+            weight += entry
+                .membership
+                .logged
+                .iter()
+                .flat_map(|it| it.list_logs())
+                .map(|log| log.compute_weight())
+                .sum::<usize>();
             weight <= MAX_WEIGHT
         };
         let kept_count = self.entries.iter().take(MAX_ENTRY_COUNT - 1).take_while(is_within_limit).count();

@@ -35,12 +35,27 @@ impl Membership {
         (!self.members.is_empty()).then_some(import)
     }
 
+    /// Returns the members that an operation has added and that an import of the group lacks, each with the timestamp of that add.
+    pub fn list_omitted_adds(&self) -> Vec<(AccountId, u64)> {
+        let is_omitted = |account_id| {
+            let mut logs = self.logged.iter().flat_map(|logged| logged.list_logs());
+            logs.any(|log| log.import_version() > 0 && log.find_term_start(account_id, log.import_version()).is_none())
+        };
+        let find_add = |account_id| {
+            let adds = self.list_live_grants(account_id, Role::Member, &self.current);
+            let copies = adds.flat_map(|add| self.nodes[add.node_index].list_published_copies());
+            Some((account_id, copies.map(|copy| copy.placement.timestamp).min()?))
+        };
+        self.members().iter().copied().filter(|&account_id| is_omitted(account_id)).filter_map(find_add).collect()
+    }
+
     /// Compares the import of `log` with the stored operations.
     ///
     /// A former admin can still sign a late operation, so that does not count once `log` has ended its author's role. Unless
     /// the log `is_confirmed`, another admin must have done that: the author could otherwise hide its own leaving.
     pub(super) fn check_import(&self, log: &GroupLog, is_confirmed: bool) -> ImportVerdict {
-        let Some((import, (heads, []))) = log.find_import().map(|(import, _)| (import, import.heads.as_chunks())) else {
+        let Some((import, (heads, []))) = log.find_import().map(|(import, _)| (import, import.heads.as_chunks()))
+        else {
             return ImportVerdict::Invalid;
         };
         let Some(mut indexes) = self.expand_view(&Vec::from_iter(heads.iter().copied().map(MembershipId))) else {

@@ -48,10 +48,17 @@ pub(crate) struct LogChoice {
 /// An eligible log. The least one is chosen.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Preference {
-    Used { rank: u32 },
-    Unchecked { is_former_member: bool, is_new: bool },
+    Used {
+        rank: u32,
+    },
+    Unchecked {
+        is_former_member: bool,
+        is_new: bool,
+    },
     /// A former member could otherwise undo its leaving with an equal import.
-    Unused { member_count: usize },
+    Unused {
+        member_count: usize,
+    },
 }
 
 impl Membership {
@@ -121,7 +128,8 @@ impl Membership {
         if is_member && (context.logs.len() > 1 || log.find_join_version(account_id) == Some(log.import_version())) {
             importers.insert(importer);
         }
-        let preference = Preference::Unchecked { is_former_member: !is_member, is_new: context.current_log_id != Some(id) };
+        let preference =
+            Preference::Unchecked { is_former_member: !is_member, is_new: context.current_log_id != Some(id) };
         (has_no_evidence || has_admin_entry || !context.is_complete).then_some(preference)
     }
 }

@@ -65,9 +65,8 @@ impl Membership {
     pub(super) fn check_logged_authority(&self, header: &Header) -> Authority {
         let payload = &header.payload;
         let Some(right) = payload.find_group_right() else { return Authority::Denied };
-        let has_right = |view: &View| {
-            self.find_log(view)?.has_right_in(std::slice::from_ref(view), payload.identity.author, right)
-        };
+        let has_right =
+            |view: &View| self.find_log(view)?.has_right_in(std::slice::from_ref(view), payload.identity.author, right);
         if header.is_pending() {
             Authority::Granted
         } else if !payload.list_membership_references().all(|id| self.contains(id)) {

@@ -51,7 +51,8 @@ impl GroupId {
     pub fn select_for_import(author: GroupAuthor<'_>, import: &ImportGroup) -> (Self, [u8; 16]) {
         let shared_id = Self::derive_import(import);
         let needs_proofs = author.device_list_entries.len() > MAX_KEY_PROOF_LENGTH;
-        let id = if needs_proofs { Self::derive(author.device.account_id, &shared_id.0).to_import() } else { shared_id };
+        let id =
+            if needs_proofs { Self::derive(author.device.account_id, &shared_id.0).to_import() } else { shared_id };
         (id, shared_id.0)
     }
 

@@ -1,6 +1,7 @@
 //! Real `ruvo relay` processes under faults, observed by devices that speak the protocol, and the operator's commands.
 #![cfg(test)]
 
+mod archives;
 mod backlogs;
 mod backups;
 mod commands;

@@ -4,8 +4,6 @@
 //! `cargo test -p ruvo --test cluster write_fixture -- --ignored`, and keep the earlier archives.
 
 use std::fs::{self, File};
-use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use futures_util::future::join_all;
 use ruvo_cluster::{LocalCluster, LocalNode};
@@ -16,26 +14,16 @@ use ruvo_relay::{RelayConfig, read_toml_file};
 use ruvo_session::test_identity::TestAccount;
 use tempfile::TempDir;
 
+use crate::archives::{create_cluster, get_fixture_directory, install_disks, unpack_fixture};
 use crate::device::Device;
-use crate::fixture::{TestCluster, create_options, run_command, wait_until, write_feature_version};
+use crate::fixture::{TestCluster, run_command, wait_until, write_feature_version};
 
 const NEXT_FIXTURE_NAME: &str = "relay-2.tar.gz";
-const RETENTION: Duration = Duration::from_secs(1_000 * 365 * 24 * 3600);
 const SENDER_SEED: u128 = 100;
 const RECIPIENT_COUNT: u128 = 8;
 /// The backup and the stores have these messages. Only the WALs have the rest.
 const STORED_MESSAGE_COUNT: u64 = 6;
 const MESSAGE_COUNT: u64 = 9;
-
-fn get_fixture_directory() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
-}
-
-fn create_cluster() -> LocalCluster {
-    let mut options = create_options();
-    options.spec.retention = RETENTION;
-    LocalCluster::create_temporary(options).unwrap()
-}
 
 async fn connect_recipients(cluster: &LocalCluster, allows_epoch_change: bool) -> Vec<Device> {
     let mut devices: Vec<_> =
@@ -45,27 +33,11 @@ async fn connect_recipients(cluster: &LocalCluster, allows_epoch_change: bool) -
     devices
 }
 
-/// Returns the files of each archive, and a stopped cluster with their cluster ID and new ports and certificates.
+/// Returns the result of [`unpack_fixture`] for each archive of a relay.
 fn unpack_fixtures() -> Vec<(TempDir, LocalCluster, LocalCluster)> {
     let paths = fs::read_dir(get_fixture_directory()).unwrap().map(|entry| entry.unwrap().path());
-    let unpack = |path: PathBuf| {
-        let files = tempfile::tempdir().unwrap();
-        tar::Archive::new(flate2::read::GzDecoder::new(File::open(path).unwrap())).unpack(&files).unwrap();
-        let stored_map: ClusterMap = read_toml_file(&files.path().join("cluster.toml")).unwrap();
-        let owner = create_cluster();
-        for name in ["cluster.toml", "client.toml"] {
-            let (path, cluster_id) = (owner.directory().join(name), owner.cluster_map().cluster_id.to_string());
-            fs::write(
-                &path,
-                fs::read_to_string(&path).unwrap().replace(&cluster_id, &stored_map.cluster_id.to_string()),
-            )
-            .unwrap();
-        }
-        owner.apply_to_nodes(|node| node.simulate_reboot().and_then(|()| node.wipe_disk())).unwrap();
-        let cluster = LocalCluster::open(owner.directory(), create_options()).unwrap();
-        (files, cluster, owner)
-    };
-    let fixtures: Vec<_> = paths.filter(|path| path.to_string_lossy().contains("relay-")).map(unpack).collect();
+    let paths = paths.filter(|path| path.file_name().unwrap().to_string_lossy().starts_with("relay-"));
+    let fixtures: Vec<_> = paths.map(|path| unpack_fixture(&path)).collect();
     assert!(!fixtures.is_empty());
     fixtures
 }
@@ -99,10 +71,7 @@ async fn write_fixture() {
 #[tokio::test]
 async fn earlier_disks_open_with_every_envelope() {
     for (files, cluster, _owner) in unpack_fixtures() {
-        for node in cluster.nodes() {
-            _ = fs::remove_dir_all(node.data_directory());
-            fs::rename(files.path().join(format!("node-{}/data", node.index())), node.data_directory()).unwrap();
-        }
+        install_disks(&files, &cluster);
         let cluster = TestCluster::start_cluster(cluster);
         for mut device in connect_recipients(&cluster, false).await {
             device.assert_received(TestAccount::derive_account_id(SENDER_SEED), 0..MESSAGE_COUNT).await;
@@ -115,10 +84,7 @@ async fn envelopes_of_earlier_disks_move_to_runs_once_the_upgrade_is_finalized()
     for (files, cluster, _owner) in unpack_fixtures() {
         let feature_version = read_toml_file::<ClusterMap>(&files.path().join("cluster.toml")).unwrap().feature_version;
         write_feature_version(&cluster, feature_version);
-        for node in cluster.nodes() {
-            _ = fs::remove_dir_all(node.data_directory());
-            fs::rename(files.path().join(format!("node-{}/data", node.index())), node.data_directory()).unwrap();
-        }
+        install_disks(&files, &cluster);
         let cluster = TestCluster::start_cluster(cluster);
         let has_runs = |node: &LocalNode| {
             let mut entries = fs::read_dir(node.data_directory()).unwrap();

@@ -1,6 +1,7 @@
 //! Groups whose members the relay orders in a log.
 
 mod device_losses;
+mod imports;
 mod relay_restores;
 mod stalling_proxy;
 

@@ -6,6 +6,8 @@ mod account_states;
 mod accounts;
 mod app_api;
 mod app_suspension;
+#[path = "../cluster/archives.rs"]
+mod archives;
 mod async_calls;
 mod attachments;
 mod backfills;

@@ -46,6 +46,11 @@ pub struct SdkDevice {
 }
 
 impl SdkDevice {
+    fn new(client: Client, directory: PathBuf) -> Self {
+        client.set_unlogged_groups(HAS_UNLOGGED_GROUPS.get()).unwrap();
+        Self { client, directory }
+    }
+
     pub fn create_account(cluster: &TestCluster) -> Self {
         Self::create_recoverable_account(cluster).0
     }
@@ -53,16 +58,16 @@ impl SdkDevice {
     pub fn create_recoverable_account(cluster: &TestCluster) -> (Self, RecoveryKey) {
         let directory = create_directory_path(cluster);
         let (client, key) = Client::create_account(&directory, cluster.client_config(), None, TIMEOUT).unwrap();
-        (Self { client, directory }, key)
+        (Self::new(client, directory), key)
     }
 
     pub fn recover_account(cluster: &TestCluster, key: &RecoveryKey) -> Self {
         let directory = create_directory_path(cluster);
-        Self { client: Client::recover_account(&directory, cluster.client_config(), key, TIMEOUT).unwrap(), directory }
+        Self::new(Client::recover_account(&directory, cluster.client_config(), key, TIMEOUT).unwrap(), directory)
     }
 
     pub fn open(directory: PathBuf) -> Self {
-        Self { client: Client::open(&directory, TIMEOUT).unwrap(), directory }
+        Self::new(Client::open(&directory, TIMEOUT).unwrap(), directory)
     }
 
     /// Adds a device that has not synced yet.
@@ -71,7 +76,7 @@ impl SdkDevice {
         self.approve_link(&Client::request_link(&directory, cluster.client_config(), TIMEOUT).unwrap(), TIMEOUT)
             .unwrap();
         self.disconnect();
-        Self { client: Client::complete_link(&directory, TIMEOUT).unwrap(), directory }
+        Self::new(Client::complete_link(&directory, TIMEOUT).unwrap(), directory)
     }
 
     /// Closes the store and returns its directory.

@@ -1,8 +1,9 @@
-//! Decides when a group from before logs gets one: at its first own operation, or once its logs are outdated.
+//! Decides when a group from before logs gets one: at its first own operation, once its logs are outdated, or at once if it
+//! has lost a member. Its members' devices of version 0.2.0 stop working then, so the others wait for an operation.
 
 use std::collections::BTreeMap;
 
-use ruvo_history::{ConversationId, ImportStatus};
+use ruvo_history::{ConversationId, Draft, ImportStatus};
 use ruvo_protocol::wire::{self, GroupChange};
 use web_time::{Duration, Instant};
 
@@ -39,7 +40,7 @@ impl Imports {
         self.deadlines.values().copied()
     }
 
-    /// Takes note that the logs or the membership operations of the imported group `id` have changed.
+    /// Takes note that the logs or the membership operations of the group `id` have changed.
     pub fn record_change(&mut self, context: &mut Context, id: ConversationId) {
         self.gap_versions.remove(&id);
         context.progress.import_group_ids.insert(id.0);
@@ -48,19 +49,31 @@ impl Imports {
 
     /// Chooses the log of each changed group, and replaces the outdated ones. Returns whether that waits for the relay.
     pub fn review_groups(&mut self, step: &mut GroupStep<'_, '_>) -> Result<bool> {
-        let mut is_waiting = false;
+        let (context, mut is_waiting) = (&mut *step.context, false);
+        if context.uses_group_logs() && !std::mem::replace(&mut context.progress.has_listed_imports, true) {
+            let ids = context.history.run(&context.store, |history| history.list_conversation_ids())?;
+            context.progress.import_group_ids.extend(ids.into_iter().filter(|id| id.is_group()).map(|id| id.0));
+        }
         for id in step.context.progress.import_group_ids.clone().into_iter().map(ConversationId) {
             if self.gap_versions.get(&id) == Some(&step.context.gap_version) || !can_review(step) {
                 continue;
             }
+            let context = &mut *step.context;
+            if context.history.run(&context.store, |history| history.has_unlogged_removal(id))? {
+                if !context.uses_group_logs() || has_gap(step, id)? {
+                    self.gap_versions.insert(id, step.context.gap_version);
+                    continue;
+                }
+                start_import(step.context, id)?;
+            }
             match review_group(step, id)? {
-                Some(status) if status.must_supersede && step.context.uses_group_logs() => {
+                Some(status) if status.is_import_due && step.context.uses_group_logs() => {
                     if let ImportProgress::Waiting = self.append_import(step, id)? {
                         is_waiting = true;
                         continue;
                     }
                 }
-                Some(status) if !status.is_final => {}
+                Some(status) if !supply_omitted_members(step, id)? || !status.is_final => {}
                 _ => _ = step.context.progress.import_group_ids.remove(&id.0),
             }
             self.gap_versions.insert(id, step.context.gap_version);
@@ -86,10 +99,7 @@ impl Imports {
         } else if review_group(step, id)?.is_none_or(|status| !status.needs_import) {
             return Ok(ImportProgress::Complete);
         }
-        let context = &mut *step.context;
-        let has_gap = step.sync.may_lack_operations(context, id)?
-            || context.history.run(&context.store, |history| history.get_conversation(id))?.has_gap;
-        if has_gap && *self.deadlines.entry(id).or_insert(step.now + ANSWER_TIMEOUT) > step.now {
+        if has_gap(step, id)? && *self.deadlines.entry(id).or_insert(step.now + ANSWER_TIMEOUT) > step.now {
             return Ok(ImportProgress::Waiting);
         }
         self.append_import(step, id)
@@ -134,12 +144,29 @@ pub fn find_import_status(context: &mut Context, id: ConversationId) -> Result<O
     context.history.run(&context.store, |history| history.find_import_status(id))
 }
 
+/// Returns false while a gap may hide that the account has deleted or edited a message which an omitted member would get.
+fn supply_omitted_members(step: &mut GroupStep<'_, '_>, id: ConversationId) -> Result<bool> {
+    let context = &mut *step.context;
+    if !context.history.run(&context.store, |history| history.has_omitted_members(id))? {
+        return Ok(true);
+    } else if !step.sync.has_own_operations(context, id)? {
+        return Ok(false);
+    }
+    super::add_automatic_draft(context, Draft::SupplyOmittedMembers { conversation_id: id }).map(|()| true)
+}
+
 /// Whether the device has what its mailbox and its heads held at the login, and knows its gaps.
 fn can_review(step: &GroupStep<'_, '_>) -> bool {
     step.mailbox_checks.has_caught_up()
         && step.sync.is_ready()
         && step.logs.find_passed_check_id().is_some()
         && !step.logs.is_fetching_import(Some(step.now))
+}
+
+fn has_gap(step: &mut GroupStep<'_, '_>, id: ConversationId) -> Result<bool> {
+    let context = &mut *step.context;
+    Ok(step.sync.may_lack_operations(context, id)?
+        || context.history.run(&context.store, |history| history.get_conversation(id))?.has_gap)
 }
 
 fn review_group(step: &mut GroupStep<'_, '_>, id: ConversationId) -> Result<Option<ImportStatus>> {

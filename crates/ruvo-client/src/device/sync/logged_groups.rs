@@ -42,8 +42,9 @@ pub(super) fn supply_membership_operations(
     let (account_id, filter, mut cursor) = (peer.account_id, SyncFilter::Membership, None);
     let request = ruvo_history::SyncRequest { conversation_id: id, account_id, known: &known, filter };
     loop {
-        let page =
-            context.history.run(&context.store, |it| it.read_missing_operations(&request, cursor, MAX_OPERATION_BYTES))?;
+        let page = context
+            .history
+            .run(&context.store, |it| it.read_missing_operations(&request, cursor, MAX_OPERATION_BYTES))?;
         if !page.operations.is_empty() {
             uplink.supply_operations(context, peer, &page.operations)?;
         }

@@ -62,7 +62,8 @@ impl History<'_> {
         let mut operations = self.load_subject(&Subject::Members(id))?;
         operations.retain(|it| it.header.is_published() || is_creation(&it.header));
         let graph = Membership::build(operations.iter().map(|record| &record.header));
-        let (mut outbox, mut intent_ids) = (ConvertedOutbox { conversation_id: id, operations: Vec::new() }, BTreeSet::new());
+        let (mut outbox, mut intent_ids) =
+            (ConvertedOutbox { conversation_id: id, operations: Vec::new() }, BTreeSet::new());
         for (index, Record { handle, header, .. }) in records.iter().enumerate() {
             let payload = &header.payload;
             let was_sealed = header.is_published() || header.placement.reserved_timestamp != 0;
@@ -75,7 +76,8 @@ impl History<'_> {
                 if let Conversion::Intent(intent_id) = conversion {
                     // The promotion of a successor shares its ID with the removal that follows it.
                     let next = records.get(index + 1).map(|next| &next.header.payload);
-                    let is_succession = next.is_some_and(|it| it.identity.id == intent_id && it.action.is_provisional());
+                    let is_succession =
+                        next.is_some_and(|it| it.identity.id == intent_id && it.action.is_provisional());
                     let action = build_intent_action(&graph, payload).filter(|_| !is_succession);
                     match action.filter(|_| intent_ids.insert(intent_id)) {
                         Some(action) => self.push_group_intent(id, intent_id, action)?,

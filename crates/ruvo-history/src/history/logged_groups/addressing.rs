@@ -3,8 +3,8 @@
 use crate::group_log::GroupLog;
 use crate::merge::Subject;
 use crate::{
-    Action, ConversationId, Header, History, HistoryError, Identity, Lane, MembershipId, OperationHandle, Payload, Placement,
-    Position, Record, View,
+    Action, ConversationId, Header, History, HistoryError, Identity, Lane, MembershipId, OperationHandle, Payload,
+    Placement, Position, Record, View,
 };
 
 impl History<'_> {

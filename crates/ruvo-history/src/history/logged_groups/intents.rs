@@ -199,7 +199,11 @@ impl History<'_> {
     }
 
     /// Makes the intents of the group `id` follow `version`, to which its log was truncated.
-    pub(in crate::history) fn limit_intent_versions(&mut self, id: ConversationId, version: u64) -> Result<(), StoreError> {
+    pub(in crate::history) fn limit_intent_versions(
+        &mut self,
+        id: ConversationId,
+        version: u64,
+    ) -> Result<(), StoreError> {
         let state = self.edit_log_state(id)?;
         state.last_intent_version = state.last_intent_version.min(version);
         let mut intents = self.load_intents(id)?;
@@ -221,7 +225,8 @@ impl History<'_> {
         log: &'log GroupLog,
     ) -> Result<Cow<'log, Roster>, StoreError> {
         let (mut roster, author) = (Cow::Borrowed(log.roster()), self.local_account_id());
-        let [removed, added] = [&log.lost_changes().removed, &log.lost_changes().included].map(|it| Vec::from_iter(it.clone()));
+        let [removed, added] =
+            [&log.lost_changes().removed, &log.lost_changes().included].map(|it| Vec::from_iter(it.clone()));
         if !removed.is_empty() || !added.is_empty() {
             roster.to_mut().apply(&RoleChanges { removed, added, ..RoleChanges::default() });
         }

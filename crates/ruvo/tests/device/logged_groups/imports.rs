@@ -1,0 +1,146 @@
+//! Groups from before logs, which continue on one.
+
+use std::fs;
+
+use ruvo_client::{Change, Content, ConversationId, StateScope};
+use ruvo_controller::ClusterMap;
+use ruvo_relay::read_toml_file;
+
+use super::{create_group, get_failure_code};
+use crate::archives::{get_fixture_directory, install_disks, unpack_fixture};
+use crate::fixture::{TestCluster, write_feature_version};
+use crate::group_helpers::{build_add, build_removal, build_title, is_member, read_title};
+use crate::removals::stores_text;
+use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};
+
+/// Returns new accounts and a group from before logs, after `prepare` and the upgrade of their devices.
+fn create_old_group<const COUNT: usize>(
+    cluster: &TestCluster,
+    member_count: usize,
+    prepare: impl FnOnce([SdkDevice; COUNT], ConversationId) -> [SdkDevice; COUNT],
+) -> ([SdkDevice; COUNT], ConversationId) {
+    let unlogged = UnloggedGroups::enable();
+    let (devices, group_id) = create_group(cluster, member_count);
+    let devices = prepare(devices, group_id);
+    drop(unlogged);
+    (devices.map(SdkDevice::restart), group_id)
+}
+
+fn count_entries(device: &SdkDevice, group_id: ConversationId) -> usize {
+    device.read_group_log(group_id, 0, 100).unwrap().len()
+}
+
+/// `scripts/write-group-fixture` lists what the devices did.
+#[test]
+fn group_of_the_last_release_shows_the_same_and_continues_on_a_log() {
+    let (files, cluster, _owner) = unpack_fixture(&get_fixture_directory().join("group-1.tar.gz"));
+    let stored_map: ClusterMap = read_toml_file(&files.path().join("cluster.toml")).unwrap();
+    write_feature_version(&cluster, stored_map.feature_version);
+    install_disks(&files, &cluster);
+    let devices = ["admin", "member", "removed", "added", "invited"].map(|it| SdkDevice::open(files.path().join(it)));
+    let [admin, member, removed, added, invited] = &devices;
+    let group_id = admin.list_conversations().unwrap()[0].id;
+    for (name, device) in [("admin", admin), ("member", member), ("removed", removed)] {
+        let digest = fs::read_to_string(files.path().join(format!("{name}.digest"))).unwrap();
+        assert_eq!(device.get_conversation(group_id).unwrap().digest.to_string(), digest.trim(), "{name}");
+    }
+    assert_eq!(member.read_texts(group_id), ["edited", "second", "third", "pending of the member"]);
+
+    let cluster = TestCluster::start_cluster(cluster);
+    cluster.run_admin(&["finalize-upgrade"]);
+    for device in &devices {
+        device.update_relay_config(cluster.client_config()).unwrap();
+        crate::fixture::wait_until("the finalized upgrade", || device.sync_once().pending_count == 0);
+    }
+    let [second] = <[_; 1]>::try_from(
+        member.read_messages(group_id, ruvo_client::Direction::Forward, None, 2).unwrap().split_off(1),
+    )
+    .unwrap();
+    member.publish(group_id, Change::Delete { message_id: second.id });
+    invited.send(group_id, "last");
+    run_sync_rounds(&devices.each_ref());
+
+    let texts = ["edited", "(deleted)", "third", "pending of the admin", "pending of the member", "last"];
+    assert_converged(&[admin, member], group_id, &texts);
+    assert_converged(&[added], group_id, &texts[2..]);
+    assert_converged(&[invited], group_id, &texts[3..]);
+    assert_converged(&[removed], group_id, &["first", "(deleted)"]);
+    assert_eq!(removed.list_failed_operations(None).unwrap()[0].reason.code(), "not_member");
+    for device in [admin, member, added, invited] {
+        let topic = device.get_state(group_id, StateScope::Conversation, "topic").unwrap();
+        assert_eq!((read_title(device, group_id).as_deref(), topic), (Some("New"), Some("Kept".into())));
+        assert_eq!((count_entries(device, group_id), device.list_conversations().unwrap().len()), (2, 1));
+    }
+}
+
+#[test]
+fn import_keeps_the_guarantees_of_a_logged_group() {
+    let cluster = TestCluster::start();
+    let ([admin, member, removed, added], group_id) = create_old_group(&cluster, 3, |devices, group_id| {
+        devices[0].publish(group_id, build_title("Title"));
+        devices
+    });
+    member.send(group_id, "first");
+    admin.publish(group_id, build_removal(&removed));
+    admin.publish(group_id, build_add(&added));
+    member.send(group_id, "second");
+    let receipt = removed.submit(group_id, Change::Send(Content::from_text("refused"))).unwrap();
+    assert_eq!(get_failure_code(&removed, &receipt), "not_member");
+
+    [&admin, &removed, &added].iter().for_each(|device| _ = device.sync_once());
+    assert_converged(&[&admin, &member], group_id, &["first", "second"]);
+    assert_converged(&[&removed], group_id, &["first"]);
+    assert_converged(&[&added], group_id, &["second"]);
+    assert_eq!((read_title(&added, group_id).as_deref(), count_entries(&added, group_id)), (Some("Title"), 3));
+    let linked = added.link_device(&cluster);
+    run_sync_rounds(&[&linked, &added]);
+    assert_converged(&[&added, &linked], group_id, &["second"]);
+}
+
+/// Returns a group whose `stale` member has lost the removal of one account and the add of another.
+fn create_group_with_stale_member(cluster: &TestCluster) -> ([SdkDevice; 4], ConversationId) {
+    create_old_group(cluster, 3, |[admin, stale, removed, added], group_id| {
+        admin.publish(group_id, build_removal(&removed));
+        admin.publish(group_id, build_add(&added));
+        [admin, stale.lose_mailbox(cluster, group_id), removed, added]
+    })
+}
+
+#[test]
+fn removal_binds_a_stale_device_once_an_informed_one_has_connected() {
+    let cluster = TestCluster::start();
+    let ([admin, stale, removed, added], group_id) = create_group_with_stale_member(&cluster);
+    admin.sync_once();
+    stale.send(group_id, "secret");
+    [&removed, &added].iter().for_each(|device| _ = device.sync_once());
+    assert_converged(&[&added], group_id, &["secret"]);
+    assert!(!stores_text(&removed, "secret"));
+}
+
+#[test]
+fn outdated_import_of_a_stale_device_is_superseded() {
+    let cluster = TestCluster::start();
+    let ([admin, stale, removed, added], group_id) = create_group_with_stale_member(&cluster);
+    stale.send(group_id, "early");
+    admin.sync_once();
+    stale.send(group_id, "secret");
+    run_sync_rounds(&[&admin, &stale, &removed, &added]);
+    assert_converged(&[&admin, &stale, &added], group_id, &["early", "secret"]);
+    assert!(!stores_text(&removed, "secret") && !is_member(&stale, group_id, &removed));
+}
+
+#[test]
+fn import_of_a_former_admin_changes_nothing() {
+    let cluster = TestCluster::start();
+    let ([former, successor, member], group_id) = create_old_group(&cluster, 3, |[former, successor, member], id| {
+        let backup = former.copy(&cluster);
+        former.publish(id, build_removal(&former));
+        [backup, successor, member]
+    });
+    former.publish(group_id, build_removal(&member));
+    successor.send(group_id, "secret");
+    member.send(group_id, "answer");
+    run_sync_rounds(&[&former, &successor, &member]);
+    assert_converged(&[&successor, &member], group_id, &["secret", "answer"]);
+    assert!(!stores_text(&former, "secret") && !is_member(&former, group_id, &former));
+}
