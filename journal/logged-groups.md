@@ -1,7 +1,7 @@
 # Logged groups on devices
 
 **Problem.** Unordered membership lost messages under concurrent adds, leaked them to removed members, voided acknowledged ones, and reordered held ones.
-[Logged groups](../docs/logged-groups.md) replace it. New groups use them. Existing groups are not imported yet.
+[Logged groups](../docs/logged-groups.md) replace it. New groups use them, and existing ones are [imported](group-imports.md).
 
 ## Decisions
 
@@ -61,21 +61,6 @@ A later commit can change what a seed does.
 
 In a group of three, one `ruvo device` process that adds or removes a member took 25.5 ms of CPU time after about 40 changes, and 26.6 ms after about 400. Without a log it
 took 31.6 and 67.1 ms. These are medians of 40 alternating runs of a development build, on a loaded machine.
-
-## Importing existing groups
-
-`History::build_group_import` derives an `ImportGroup` from a view of the membership operations, and `check_group_import` tells whether one is current, outdated, unknown or invalid.
-Concurrent admins, which could not remove each other, are ranked by the depth of their promotions. Nothing calls them yet. These steps remain:
-
-1. **A log's ID differs from its conversation's.** Store the log's ID in `GroupLogState`, and map heads, `Send.group_id`, `GroupAuthorization` and the requests through it. Today a head creates a
-   conversation with the log's ID, and `append_group_entries` takes an import for a creation. A head of an unknown log must stay apart until its first entry is read.
-2. **One `Membership` with both parts.** An operation with an `authorization` resolves in the graph, and any other in the log. A delete or an edit of an old message names views of both.
-   State is in two lanes, and `index_register` must cover the old one.
-3. **Choosing a log.** Ignore an invalid import, ask the members about an unknown one, and supersede an outdated one. Among current ones take the lowest ID. A superseded log is a branch: its
-   views still resolve, and `LostChanges` can repeat its changes. Until then, exclude the graph's former members through the view, and also address its members that the import lacks.
-4. **When to import.** An import gives every member a head, and so refuses their devices of 0.2.0. Import at a group's first send after `finalize-upgrade`, after the mailbox. A group with a gap
-   must be imported too, or it stays held. Pending changes become intents, and held operations become pending.
-5. **The simulator** needs a mode that starts with `--unlogged-groups` and then enables imports. Then delete holds, supplements, witnesses, change tags and voiding, with `UnloggedGroups` in the tests.
 
 ## Open
 

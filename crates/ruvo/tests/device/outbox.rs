@@ -250,28 +250,6 @@ fn held_delete_is_not_cancellable() {
 }
 
 #[test]
-fn commands_list_cancel_and_release_held_operations() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, member, _removed], group_id) = restore_admin_after_removal(&cluster);
-    let (directory, group) = (admin.close(), &group_id.to_string());
-    let run =
-        |arguments: &[&str]| run_command(&[&["device", "--dir", directory.to_str().unwrap()], arguments].concat());
-    let cancelled_id = run(&["--offline", "send", group, "cancelled"]).1["message_id"].clone();
-    assert_eq!(run(&["sync"]).1["held_count"], 1);
-    assert_eq!(run(&["history", group]).1["messages"][0]["hold_reason"], "membership_gap");
-    assert_eq!(run(&["list-held"]).1["operations"][0]["operation_id"], cancelled_id);
-    assert_eq!(run(&["--offline", "cancel", group]), (0, json!({"operation_ids": [cancelled_id]})));
-    assert_eq!(run(&["list-failed"]).1["operations"][0]["code"], "operation_cancelled");
-
-    run(&["--offline", "send", group, "released"]);
-    assert_eq!(run(&["sync"]).1["held_count"], 1);
-    assert_eq!(run(&["release", group]), (0, json!({"state": "acknowledged"})));
-    member.sync_once();
-    assert_eq!(member.read_texts(group_id), ["released"]);
-}
-
-#[test]
 fn direct_message_does_not_overtake_a_group_message_that_waits_for_the_mailbox_and_a_prekey() {
     let cluster = TestCluster::start();
     let ([admin, sender, _stranger], group_id) = create_group(&cluster);

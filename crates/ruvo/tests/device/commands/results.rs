@@ -106,28 +106,6 @@ fn watch_prints_a_late_message_and_an_edit_that_another_command_has_applied() {
 }
 
 #[test]
-fn command_without_a_new_operation_reports_a_held_one() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = friend.upload(friend.create_group(&[laptop.account_id()])).conversation_id;
-    laptop.sync_once();
-    friend.send(group_id, "lost");
-    let laptop = laptop.lose_mailbox(&cluster, group_id);
-    laptop.send_text(group_id, "held").unwrap();
-    let cancelled_id = laptop.send_text(group_id, "cancelled").unwrap().operation_id;
-    laptop.sync_once();
-    laptop.cancel_held_operations(group_id, cancelled_id).unwrap();
-    assert_eq!(laptop.sync_once().held_count, 1);
-    let (laptop, group_id) = (convert_device(laptop, &cluster), &group_id.to_string());
-    laptop.run(&["mark-read", group_id]);
-    for arguments in [&["send", group_id, "-"][..], &["mark-read", group_id]] {
-        let result = laptop.expect_exit_code(arguments, b"", 0);
-        assert_eq!((&result["state"], &result["hold_reason"]), (&json!("pending"), &json!("membership_gap")));
-    }
-}
-
-#[test]
 fn send_that_cannot_open_the_device_does_not_exit_as_pending() {
     let cluster = TestCluster::start();
     let app = SdkDevice::create_account(&cluster);
