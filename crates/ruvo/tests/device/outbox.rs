@@ -8,7 +8,7 @@ use ruvo_client::{
 };
 use serde_json::json;
 
-use crate::fixture::{TIMEOUT, TestCluster, run_command, wait_until};
+use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, generate_texts, list_files, run_sync_rounds};
 
 /// For a call that must time out.

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use super::{CommandDevice, UNKNOWN_ID, get_text};
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::sdk_device::{SdkDevice, UnloggedGroups, generate_texts, run_sync_rounds, wait_for_trim};
+use crate::sdk_device::{SdkDevice, generate_texts, run_sync_rounds, wait_for_trim};
 
 /// A running `watch`, whose output is read only on request.
 struct Watch {
