@@ -8,6 +8,7 @@ use std::io::{self, Read};
 use std::net::SocketAddr;
 
 use ruvo_checker::{DeviceNumber, Operation, OperationId, Report};
+use ruvo_protocol::AccountId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,26 @@ pub struct WorkerSetup {
     /// In ascending order of `first_hash`.
     pub shards: Vec<ShardRoute>,
     pub push_service_address: Option<SocketAddr>,
+    /// For each generator, the control port of the one that mirrors its journal. Empty without mirrors.
+    pub mirror_addresses: Vec<String>,
+}
+
+impl WorkerSetup {
+    /// Whether each generator's accounts are on the shards that its machine leads.
+    pub fn is_colocated(&self) -> bool {
+        self.shards[0].generator_index.is_some()
+    }
+
+    /// Returns the nodes that a device tries when it reaches none of its replicas. This stands for a load balancer.
+    pub fn list_fallback_addresses(&self) -> Vec<String> {
+        if !self.is_colocated() {
+            return self.node_addresses.clone();
+        }
+        // Otherwise a partition would make every machine connect to every other.
+        let own_shards = self.shards.iter().filter(|shard| shard.generator_index == Some(self.partition.index));
+        let node_indexes: BTreeSet<_> = own_shards.flat_map(|shard| &shard.node_indexes).collect();
+        node_indexes.into_iter().map(|&index| self.node_addresses[index].clone()).collect()
+    }
 }
 
 /// Where the devices of one hash range connect first.
@@ -40,6 +61,13 @@ pub struct ShardRoute {
     pub first_hash: u64,
     /// Into [`WorkerSetup::node_addresses`], in order of preference. Empty if the cluster map is unknown.
     pub node_indexes: Vec<usize>,
+    /// The generator that has all accounts of the range. Present in all routes or in none.
+    pub generator_index: Option<u32>,
+}
+
+/// Returns the index in `shards` of the home shard of `account_id`.
+pub fn find_shard_index(shards: &[ShardRoute], account_id: AccountId) -> usize {
+    shards.partition_point(|shard| shard.first_hash <= account_id.shard_hash()) - 1
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ mod local_relay;
 mod machines;
 mod node_sampler;
 mod push_service;
+mod routes;
 mod sdk_sample;
 mod traffic;
 mod worker_pool;
@@ -33,11 +34,12 @@ use self::fault_plan::validate_external_faults;
 use self::local_relay::LocalRelay;
 use self::machines::DEVICE_HOST_INDEX;
 use self::node_sampler::NodeSampler;
+use self::routes::{assign_generators, build_routes};
 use self::sdk_sample::SdkSample;
 use self::worker_pool::{WorkerPool, WorkerReply};
 use crate::clock::Clock;
-use crate::control::{Command, Reply, ShardRoute, WorkerSetup};
-use crate::options::{BenchOptions, CpuList, ExternalFaults, RelayTarget};
+use crate::control::{Command, Reply, WorkerSetup};
+use crate::options::{BenchOptions, CpuList, ExternalFaults, RelayTarget, RemoteGenerators};
 use crate::population::{Partition, Population};
 use crate::report::{PhaseReport, Report, SetupReport, Spread};
 use crate::workload::Workload;
@@ -49,8 +51,6 @@ const MIN_DEVICES_PER_GENERATOR: u32 = 1_000;
 const MAX_CONNECTIONS_PER_GENERATOR: u64 = 15_000;
 /// More failures before the traffic suggest a wrong setup, and end the run.
 const GENERATORS_PER_SETUP_FAILURE: usize = 20;
-/// Without the map of an existing cluster, stalls are measured per one of this many equal hash ranges.
-const ASSUMED_SHARD_COUNT: u64 = 16;
 /// For each step of a request that samples a node.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -211,7 +211,13 @@ fn run_with_devices<T>(
             (None, client_config.clone(), cluster_map.as_deref().cloned())
         }
     };
-    let (node_addresses, shards) = build_routes(cluster_map.as_ref());
+    let (node_addresses, mut shards) = build_routes(cluster_map.as_ref());
+    if let Some(generators) = remote_generators.filter(|generators| generators.is_colocated) {
+        let selects_shards =
+            workload.population.first_shard_fraction.is_some() || workload.backlogs.iter().any(|spec| spec.first_shard);
+        ensure!(!selects_shards, "--colocate contradicts population.first_shard_fraction and backlog.first_shard");
+        assign_generators(&mut shards, &node_addresses, &generators.addresses).context("cannot apply --colocate")?;
+    }
     let setup = WorkerSetup {
         workload_text: options.workload_text.clone(),
         scale: options.scale,
@@ -223,6 +229,7 @@ fn run_with_devices<T>(
         node_addresses,
         shards,
         push_service_address: relay.as_ref().and_then(|relay| Some(relay.push_service.as_ref()?.generator_address)),
+        mirror_addresses: remote_generators.map(RemoteGenerators::list_mirror_addresses).unwrap_or_default(),
     };
     let clock = Clock::new(clock_origin);
     let spawn_workers = || WorkerPool::spawn(&options.binary_path, &setup, clock_origin);
@@ -263,21 +270,6 @@ fn run_with_devices<T>(
     let setup_report = coordinator.set_up_devices(population)?;
     coordinator.workers.max_failure_count = remote_count.saturating_sub(1);
     run_phases(coordinator, setup_report, sdk_sample)
-}
-
-/// Returns the nodes' addresses, and the shards with indexes into them.
-fn build_routes(cluster_map: Option<&ClusterMap>) -> (Vec<String>, Vec<ShardRoute>) {
-    let Some(ClusterMap { nodes, shards, .. }) = cluster_map else {
-        let shift = u64::BITS - ASSUMED_SHARD_COUNT.ilog2();
-        let build_route = |index| ShardRoute { first_hash: index << shift, node_indexes: Vec::new() };
-        return (Vec::new(), (0..ASSUMED_SHARD_COUNT).map(build_route).collect());
-    };
-    let find_index = |node_id| nodes.binary_search_by_key(node_id, |node| node.node_id).ok();
-    let routes = shards.iter().map(|shard| ShardRoute {
-        first_hash: shard.first_hash,
-        node_indexes: shard.replicas.iter().filter(|&&id| !shard.is_log_only(id)).filter_map(find_index).collect(),
-    });
-    (nodes.iter().map(|node| node.device_address.clone()).collect(), routes.collect())
 }
 
 fn select_generator_count(
@@ -361,8 +353,13 @@ impl Coordinator<'_> {
             durations_s.push(started_at.elapsed().as_secs_f64());
             handle_reply(reply)
         })?;
-        self.phases.extend(Spread::new(durations_s).map(|generator_s| PhaseReport { name, generator_s }));
+        self.record_phase(name, durations_s);
         Ok(())
+    }
+
+    /// Records how long each worker took for the phase `name`.
+    fn record_phase(&mut self, name: &'static str, durations_s: Vec<f64>) {
+        self.phases.extend(Spread::new(durations_s).map(|generator_s| PhaseReport { name, generator_s }));
     }
 
     /// Calls [`WorkerPool::run_commands`]. Meanwhile it supervises the relay and calls `observe` every few milliseconds.

@@ -91,6 +91,10 @@ pub struct RemoteGenerators {
     /// The `host:port` of each control port.
     pub(crate) addresses: Vec<String>,
     pub(crate) key: ControlKey,
+    /// Whether each generator has the accounts of the shards whose preferred leader is on its host.
+    pub is_colocated: bool,
+    /// Whether each generator copies its journal to the next one.
+    pub has_mirrors: bool,
 }
 
 impl RemoteGenerators {
@@ -105,7 +109,13 @@ impl RemoteGenerators {
             anyhow::ensure!(has_port, "{address:?} is not host:port");
             anyhow::ensure!(distinct_addresses.insert(address), "{address:?} appears twice");
         }
-        Ok(Self { addresses, key })
+        Ok(Self { addresses, key, is_colocated: false, has_mirrors: false })
+    }
+
+    /// Returns the address of each generator's mirror, if they have mirrors.
+    pub(crate) fn list_mirror_addresses(&self) -> Vec<String> {
+        let count = if self.has_mirrors { self.addresses.len() } else { 0 };
+        self.addresses.iter().cycle().skip(1).take(count).cloned().collect()
     }
 }
 

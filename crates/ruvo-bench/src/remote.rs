@@ -5,6 +5,7 @@
 
 mod client;
 mod key;
+mod mirror;
 mod server;
 
 use std::borrow::Cow;
@@ -14,13 +15,14 @@ use serde::{Deserialize, Serialize};
 
 pub use self::client::RemoteGenerator;
 pub use self::key::ControlKey;
+pub use self::mirror::MirrorClient;
 pub use self::server::{GeneratorOptions, GeneratorServer};
 use crate::control::{Command, WorkerSetup};
 
 /// The longest time between two requests on a healthy connection.
 pub const POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The TLS application protocol, which names the version of the messages and of the schedule.
-const PROTOCOL_NAME: &[u8] = b"ruvo-bench/2";
+const PROTOCOL_NAME: &[u8] = b"ruvo-bench/3";
 
 #[derive(Serialize, Deserialize)]
 struct Request<'a> {
@@ -31,8 +33,10 @@ struct Request<'a> {
 
 #[derive(Serialize, Deserialize)]
 enum RequestKind<'a> {
-    /// The first request on each connection. It ends any other run.
+    /// The first request on each connection of a coordinator. It ends any other run.
     Begin(Box<WorkerSetup>),
+    /// The first request on each connection of a [`MirrorClient`]. It has no response, and its time is ignored.
+    BeginMirror,
     /// Only supplies the time.
     SetClock,
     /// Starts the command, unless the one with this number is already the current one, and then acts as `AwaitReply`.

@@ -77,6 +77,8 @@ pub(crate) struct TrafficOutcome {
     pub offline_payload_bytes: u64,
     /// Ordered by node and time.
     pub node_samples: Vec<NodeSample>,
+    /// Of the samples between the limits of the steps.
+    pub node_sample_interval_s: usize,
     pub faults: Vec<FaultOutcome>,
     /// The time of second 0.
     pub start_unix_s: f64,
@@ -129,6 +131,7 @@ struct TrafficReport {
     backlogs: Vec<BacklogReport>,
     faults: Vec<FaultReport>,
     start_unix_s: f64,
+    node_sample_interval_s: usize,
     windows: Vec<Window>,
 }
 
@@ -159,7 +162,7 @@ pub(crate) struct SetupReport {
 }
 
 /// The accounts that ran the full SDK.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub(crate) struct SdkSampleReport {
     pub account_count: usize,
     pub device_count: usize,
@@ -245,6 +248,7 @@ impl TrafficReport {
             backlogs: backlogs.collect(),
             faults,
             start_unix_s: outcome.start_unix_s,
+            node_sample_interval_s: outcome.node_sample_interval_s,
             windows,
             disconnect_counts: measurements.disconnect_counts,
         }
@@ -416,8 +420,9 @@ impl fmt::Display for Report {
         traffic.faults.iter().try_for_each(|fault| write!(formatter, "{fault}"))?;
         if !traffic.faults.is_empty() && traffic.time_budget.is_some() {
             let counts = traffic.windows.iter().map(|window| window.serving_shard_count.unwrap_or(0));
-            let changes = counts.enumerate().dedup_by(|left, right| left.1 == right.1);
-            let mut texts = changes.map(|(second, count)| format!("{count} at {} s", second + 1));
+            let samples = (1..).zip(counts).filter(|(second, _)| second % traffic.node_sample_interval_s == 0);
+            let changes = samples.dedup_by(|left, right| left.1 == right.1);
+            let mut texts = changes.map(|(second, count)| format!("{count} at {second} s"));
             writeln!(formatter, "serving shards: {}", texts.join(", "))?;
         }
         self.write_time_budget(formatter)?;

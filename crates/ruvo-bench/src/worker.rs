@@ -29,6 +29,7 @@ use crate::clock::{Clock, ClockEstimate};
 use crate::control::{Command, Reply, WorkerSetup, encode_frame, read_message};
 use crate::population::Population;
 use crate::raise_file_limit;
+use crate::remote::ControlKey;
 use crate::usage::MonitorOptions;
 use crate::workload::Workload;
 
@@ -42,7 +43,7 @@ pub enum Environment {
     /// In a child process of the coordinator. It keeps its records in memory.
     Local(Clock),
     /// On a machine that may fail, and whose CPU it may share with the relay.
-    Remote { contact: Arc<Mutex<Contact>>, journal_path: PathBuf, monitor: MonitorOptions },
+    Remote { contact: Arc<Mutex<Contact>>, journal_path: PathBuf, monitor: MonitorOptions, key: ControlKey },
 }
 
 /// What the last request of the coordinator has told a remote worker.

@@ -119,6 +119,8 @@ pub(crate) struct RampSpec {
     pub rates: Vec<f64>,
     pub duration_s: f64,
     pub max_delivery_p99_ms: f64,
+    /// Limits the workload's own rates to this part of the last rate that met the limit, or else of the first.
+    pub traffic_fraction: Option<f64>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -471,6 +473,7 @@ impl Workload {
         if let Some(ramp) = &self.ramp {
             check_range("ramp.duration_s", ramp.duration_s, 1.0..=MAX_SECONDS)?;
             check_range("ramp.max_delivery_p99_ms", ramp.max_delivery_p99_ms, 0.0..=MAX_SECONDS * 1e3)?;
+            check_range("ramp.traffic_fraction", ramp.traffic_fraction.unwrap_or(1.0), 0.0..=1.0)?;
             let max_rate = MAX_RATE.min(MAX_OPERATION_COUNT / ramp.duration_s);
             ramp.rates.iter().try_for_each(|&rate| check_range("a value of ramp.rates", rate, 0.0..=max_rate))?;
         }

@@ -31,7 +31,11 @@ impl TestAccount {
     /// Creates an account with one device and a recovery key. Equal seeds give equal accounts.
     pub fn new(seed: u128) -> Self {
         let key = derive_key(seed, FIRST_DEVICE_INDEX);
-        let first_entry = build_first_change(seed, &key).sign(|text| key.sign(text).to_bytes());
+        Self::sign_first_change(seed, &key, &build_first_change(seed, &key))
+    }
+
+    fn sign_first_change(seed: u128, key: &SigningKey, change: &DeviceListChange) -> Self {
+        let first_entry = change.sign(|text| key.sign(text).to_bytes());
         let device_list = DeviceList::from_verified_entries(first_entry.derive_account_id(), [&first_entry])
             .expect("create_account builds a valid first entry");
         Self { seed, entries: vec![first_entry], device_list }
@@ -121,6 +125,37 @@ impl TestAccount {
         self.device_list.append(&entry)?;
         self.entries.push(entry.clone());
         Ok(request::Kind::AppendDeviceList(AppendDeviceList { entry: Some(entry), fallback_key }))
+    }
+}
+
+/// Accounts that share their signing keys and differ in the first device's identity key, so that an ID costs only a hash.
+pub struct AccountFamily {
+    seed: u128,
+    first_key: SigningKey,
+    first_change: DeviceListChange,
+}
+
+impl AccountFamily {
+    /// Equal seeds give equal families.
+    pub fn new(seed: u128) -> Self {
+        let first_key = derive_key(seed, FIRST_DEVICE_INDEX);
+        Self { seed, first_change: build_first_change(seed, &first_key), first_key }
+    }
+
+    /// Returns the ID of the account with `member_index`.
+    pub fn derive_account_id(&self, member_index: u32) -> AccountId {
+        self.build_member_change(member_index).sign(|_| [0; 64]).derive_account_id()
+    }
+
+    /// Returns the account with `member_index`.
+    pub fn build_account(&self, member_index: u32) -> TestAccount {
+        TestAccount::sign_first_change(self.seed, &self.first_key, &self.build_member_change(member_index))
+    }
+
+    fn build_member_change(&self, member_index: u32) -> DeviceListChange {
+        let mut change = self.first_change.clone();
+        change.add_device.get_or_insert_default().identity_key = member_index.to_le_bytes().repeat(8).into();
+        change
     }
 }
 

@@ -70,6 +70,12 @@ pub struct BenchArguments {
     /// The secret that those generators have.
     #[arg(long, value_name = "FILE", requires = "generator_addresses")]
     key: Option<PathBuf>,
+    /// Give each of those generators the accounts of the shards that its host leads, so that its devices connect locally.
+    #[arg(long, requires_all = ["generator_addresses", "cluster_map"])]
+    colocate: bool,
+    /// Copy each of those generators' journal to the next one, so that the replacement of a lost machine can resume.
+    #[arg(long, requires = "generator_addresses")]
+    mirror_journals: bool,
     /// Create the run's temporary directory here [default: the system's temporary directory].
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
@@ -146,7 +152,11 @@ pub fn run_command(arguments: BenchArguments, output: Output) -> Result<(), Fail
             cluster_map: arguments.cluster_map.as_deref().map(read_toml_file).transpose()?,
             admin_config_path: arguments.admin_config,
             generators: (arguments.generator_addresses.zip(arguments.key))
-                .map(|(list_path, key_path)| read_generators(&list_path, &key_path))
+                .map(|(list_path, key_path)| {
+                    let mut generators = read_generators(&list_path, &key_path)?;
+                    (generators.is_colocated, generators.has_mirrors) = (arguments.colocate, arguments.mirror_journals);
+                    anyhow::Ok(generators)
+                })
                 .transpose()?,
             faults: ExternalFaults { nodes: arguments.fault_nodes, times_path: arguments.fault_times },
         },

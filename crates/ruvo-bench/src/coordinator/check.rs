@@ -47,7 +47,10 @@ impl Coordinator<'_> {
     pub fn check_promises(&mut self, sdk_sample: SdkSample) -> anyhow::Result<Findings> {
         self.drain_mailboxes()?;
         self.log_progress("checking the devices' records");
-        let (mut merged_report, sdk_sample) = sdk_sample.check_histories()?;
+        // A failure of the sample must not cost the generators' results.
+        let sample_result = sdk_sample.check_histories();
+        let sample_failure = sample_result.as_ref().err().map(|error| format!("{error:#}"));
+        let (mut merged_report, sdk_sample) = sample_result.unwrap_or_default();
         let mut digests = BTreeMap::new();
         self.broadcast_command(Command::Summarize, |worker| {
             let Reply::Digests(part) = worker.reply else { bail!("expected Digests from a generator") };
@@ -89,7 +92,7 @@ impl Coordinator<'_> {
             verdict: merged_report.conclude(),
             resync_required_count: total_resync_count,
             unexpected_exits: self.relay.map(LocalRelay::list_unexpected_exits).unwrap_or_default(),
-            generator_failures: self.workers.failures.values().cloned().collect(),
+            generator_failures: self.workers.failures.values().cloned().chain(sample_failure).collect(),
             undrained_device_count: total_undrained_count,
             sdk_sample,
         })

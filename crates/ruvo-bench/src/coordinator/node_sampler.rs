@@ -12,6 +12,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A sample that would be later than this is left out.
 const MAX_SAMPLE_DELAY: Duration = Duration::from_secs(1);
 
+/// A larger cluster is sampled less often than every second. A sample takes a TLS handshake and stays in memory.
+const MAX_SAMPLES_PER_SECOND: usize = 100;
+
 /// The nodes of the initial map.
 pub struct NodeSampler {
     client: AdminClient,
@@ -22,6 +25,11 @@ pub struct NodeSampler {
 impl NodeSampler {
     pub fn new(client: AdminClient, cluster_map: &ClusterMap, is_local: bool) -> Self {
         Self { client, nodes: cluster_map.list_members().map(AdminNode::from).collect(), is_local }
+    }
+
+    /// Returns the shortest interval of periodic samples.
+    pub fn compute_interval_s(&self) -> usize {
+        self.nodes.len().div_ceil(MAX_SAMPLES_PER_SECOND)
     }
 
     /// Samples each node at each of `seconds` after `origin`, while `run_traffic` runs. Each node has a thread, so that

@@ -4,17 +4,20 @@ use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{bail, ensure};
+use itertools::Itertools;
 
 use super::capacity::{PROBE_DURATION_S, PROBE_WARMUP_S, estimate_capacity};
 use super::cold_disks::run_with_disk_model;
 use super::fault_plan::{PlannedFault, build_worker_plan, describe_external_faults, plan_faults};
 use super::faults::FaultInjector;
 use super::local_relay::LocalRelay;
+use super::node_sampler::NodeSampler;
 use super::worker_pool::WorkerReply;
 use super::{Coordinator, supervise_run};
 use crate::control::{Command, Reply};
 use crate::latency_groups::FaultPlan;
 use crate::measurements::Measurements;
+use crate::print_message;
 use crate::report::{CapacityStep, Counters, RampReport, RelayMemory, TrafficOutcome, build_step_reports};
 use crate::schedule::{EnvelopeCounts, Phase, TrafficPlan};
 use crate::usage::{ProcessMonitor, Usage};
@@ -24,6 +27,15 @@ const START_DELAY_US: u64 = 100_000;
 const REMOTE_START_DELAY_US: u64 = 1_000_000;
 /// The traffic before each measured run of a ramp. The first has the workload's warm-up if that is longer.
 const RAMP_WARMUP_S: f64 = 3.0;
+
+/// What the workers have reported about one phase.
+#[derive(Default)]
+struct Execution {
+    measurements: Measurements,
+    interrupted_generator_count: usize,
+    /// Until each worker's reply.
+    durations_s: Vec<f64>,
+}
 
 impl Coordinator<'_> {
     /// Runs the whole workload once.
@@ -45,23 +57,29 @@ impl Coordinator<'_> {
         Ok(outcome)
     }
 
-    /// Runs the workload's ramp, if it has one.
+    /// Runs the workload's ramp, if it has one, and applies its limit to the workload's own rates.
     pub fn run_ramp(&mut self) -> anyhow::Result<Option<RampReport>> {
         let Some(spec) = self.workload.ramp.clone() else { return Ok(None) };
         let mut report = RampReport::default();
-        for rate in spec.rates {
+        for &rate in &spec.rates {
             let warmup_s = RAMP_WARMUP_S.max(if report.steps.is_empty() { self.workload.warmup_s } else { 0.0 });
             let plan =
                 TrafficPlan { rate: vec![(0.0, rate)], warmup_s, duration_s: spec.duration_s, has_events: false };
             let outcome = self.run_traffic(plan)?;
             let step = build_step_reports(&outcome).remove(0);
             self.log_progress(&step.to_string());
+            if let Some(time_budget) = step.time_budget.as_ref().filter(|_| self.has_remote_workers) {
+                print_message(&time_budget.to_string());
+            }
             let is_within_limit = step.delivery_ms.p99 <= spec.max_delivery_p99_ms;
             report.steps.push(step);
             if !is_within_limit {
                 break;
             }
             report.highest_rate = Some(rate);
+        }
+        if let Some((fraction, rate)) = spec.traffic_fraction.zip(report.highest_rate.or(spec.rates.first().copied())) {
+            self.workload.traffic.rate.iter_mut().for_each(|step| step.1 = step.1.min(fraction * rate));
         }
         Ok(Some(report))
     }
@@ -94,15 +112,14 @@ impl Coordinator<'_> {
         Ok(EnvelopeCounts { awaited_counts, offline_payload_bytes })
     }
 
-    /// Returns the merged measurements, and how many workers were interrupted.
     fn execute_phase(
         &mut self,
         start_us: u64,
         awaited_counts: &[u64],
         faults: &FaultPlan,
         observe: impl FnMut(),
-    ) -> anyhow::Result<(Measurements, usize)> {
-        let (mut measurements, mut interrupted_count) = (Measurements::default(), 0);
+    ) -> anyhow::Result<Execution> {
+        let (mut execution, started_at) = (Execution::default(), Instant::now());
         let select_command = |index| {
             Some(Arc::new(Command::Execute {
                 start_us,
@@ -114,18 +131,24 @@ impl Coordinator<'_> {
             let Reply::Measurements(mut part) = worker.reply else { bail!("expected Measurements from a generator") };
             if worker.was_interrupted {
                 part.stalls.discard_waits();
-                interrupted_count += 1;
+                execution.interrupted_generator_count += 1;
             }
-            measurements.merge(&part);
+            execution.measurements.merge(&part);
+            execution.durations_s.push(started_at.elapsed().as_secs_f64());
             Ok(())
         };
         self.run_commands(select_command, merge_reply, observe)?;
-        Ok((measurements, interrupted_count))
+        Ok(execution)
     }
 
     pub fn run_untimed_phase(&mut self, phase: Phase) -> anyhow::Result<()> {
+        let is_preload = matches!(phase, Phase::Preload);
         let awaited_counts = self.prepare_phase(phase)?.awaited_counts;
-        self.execute_phase(self.clock.read_us(), &awaited_counts, &FaultPlan::default(), || ()).map(drop)
+        let execution = self.execute_phase(self.clock.read_us(), &awaited_counts, &FaultPlan::default(), || ())?;
+        if is_preload {
+            self.record_phase("preload the backlogs", execution.durations_s);
+        }
+        Ok(())
     }
 
     /// Returns the workload's faults on the current cluster map, and what the workers must know about them.
@@ -140,15 +163,13 @@ impl Coordinator<'_> {
         (faults, worker_plan)
     }
 
-    /// Returns the limits of the steps, and each second if load may move between nodes. A sample costs a node 2 ms.
-    fn list_sample_seconds(&self, plan: &TrafficPlan) -> Vec<f64> {
+    /// Returns the limits of the steps, and the multiples of `interval_s` if load may move between nodes. A sample costs a
+    /// node 2 ms.
+    fn list_sample_seconds(&self, plan: &TrafficPlan, interval_s: usize) -> Vec<f64> {
         let may_move = !self.workload.faults.is_empty() || self.workload.population.first_shard_fraction.is_some();
-        let mut seconds = match may_move && plan.has_events {
-            true => (0..plan.duration_s.ceil() as u32).map(f64::from).collect(),
-            false => plan.list_step_seconds(),
-        };
-        seconds.push(plan.duration_s);
-        seconds
+        let end_second = if may_move && plan.has_events { plan.duration_s.ceil() as u32 } else { 0 };
+        let periodic_seconds = (0..end_second).step_by(interval_s).map(f64::from);
+        periodic_seconds.merge(plan.list_step_seconds()).dedup().chain([plan.duration_s]).collect()
     }
 
     fn run_traffic(&mut self, plan: TrafficPlan) -> anyhow::Result<TrafficOutcome> {
@@ -189,7 +210,8 @@ impl Coordinator<'_> {
         };
         let is_interrupted = self.is_interrupted;
         let (disk_spec, node_sampler) = (self.workload.disk.clone(), self.node_sampler);
-        let sample_seconds = self.list_sample_seconds(&plan);
+        let node_sample_interval_s = node_sampler.map_or(1, NodeSampler::compute_interval_s);
+        let sample_seconds = self.list_sample_seconds(&plan, node_sample_interval_s);
         let execute = || self.execute_phase(start_us, &awaited_counts, &worker_plan, sample_boundaries);
         let execute_with_faults = || match injector {
             Some(injector) => {
@@ -207,7 +229,7 @@ impl Coordinator<'_> {
             }
             None => (execute_with_disks()?, Vec::new()),
         };
-        let ((mut measurements, interrupted_generator_count), mut faults) = execution;
+        let (Execution { mut measurements, interrupted_generator_count, .. }, mut faults) = execution;
         if let Some((external, _)) = self.external_faults {
             faults = describe_external_faults(external, planned_faults, start_unix_s, plan.duration_s);
         }
@@ -239,6 +261,7 @@ impl Coordinator<'_> {
             relay_counters,
             delayed_read_counts,
             node_samples,
+            node_sample_interval_s,
             offline_payload_bytes,
             faults,
             start_unix_s,

@@ -24,7 +24,17 @@ const CONTACT_TIMEOUT: Duration = Duration::from_secs(150);
 /// The clock readings that a new connection supplies before any command.
 const INITIAL_CLOCK_READING_COUNT: usize = 5;
 
-type Stream = StreamOwned<ClientConnection, TcpStream>;
+pub type Stream = StreamOwned<ClientConnection, TcpStream>;
+
+/// Connects to a control port. `timeout` applies to that, and to each read and write.
+pub fn connect_stream(address: &str, key: &ControlKey, timeout: Duration) -> io::Result<Stream> {
+    let address = address.to_socket_addrs()?.next().ok_or(ErrorKind::AddrNotAvailable)?;
+    let socket = TcpStream::connect_timeout(&address, timeout)?;
+    socket.set_nodelay(true)?;
+    socket.set_read_timeout(Some(timeout))?;
+    socket.set_write_timeout(Some(timeout))?;
+    Ok(StreamOwned::new(key.create_client().map_err(io::Error::other)?, socket))
+}
 
 /// Runs commands on a generator, and reconnects as needed. Dropping it ends the generator's run.
 pub struct RemoteGenerator {
@@ -101,12 +111,7 @@ impl RemoteGenerator {
     }
 
     fn connect(&self) -> io::Result<Stream> {
-        let address = self.address.to_socket_addrs()?.next().ok_or(ErrorKind::AddrNotAvailable)?;
-        let socket = TcpStream::connect_timeout(&address, IO_TIMEOUT)?;
-        socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(IO_TIMEOUT))?;
-        socket.set_write_timeout(Some(IO_TIMEOUT))?;
-        let mut stream = StreamOwned::new(self.key.create_client().map_err(io::Error::other)?, socket);
+        let mut stream = connect_stream(&self.address, &self.key, IO_TIMEOUT)?;
         let setup = WorkerSetup { partition: self.partition, ..WorkerSetup::clone(&self.setup) };
         self.exchange_frames(&mut stream, RequestKind::Begin(Box::new(setup)))?;
         for _ in 0..INITIAL_CLOCK_READING_COUNT {

@@ -13,6 +13,7 @@ use anyhow::{Context, bail};
 use parking_lot::Mutex;
 use rustls::StreamOwned;
 
+use super::mirror::MirrorStore;
 use super::{ControlKey, POLL_INTERVAL, Request, RequestKind};
 use crate::clock::ClockEstimate;
 use crate::control::{Command, Reply, WorkerSetup, encode_frame, read_message};
@@ -49,6 +50,7 @@ pub struct GeneratorServer {
 struct Service {
     options: GeneratorOptions,
     run: Mutex<Option<Run>>,
+    mirror: MirrorStore,
     _directory_lock: File,
 }
 
@@ -80,7 +82,8 @@ impl GeneratorServer {
         directory_lock.try_lock().with_context(|| format!("another generator uses {}", directory.display()))?;
         let listener = TcpListener::bind(options.listen_address)
             .with_context(|| format!("cannot listen on {}", options.listen_address))?;
-        let service = Service { options, run: Mutex::new(None), _directory_lock: directory_lock };
+        let service =
+            Service { options, run: Mutex::new(None), mirror: MirrorStore::default(), _directory_lock: directory_lock };
         Ok(Self { listener, service: Arc::new(service) })
     }
 
@@ -121,8 +124,10 @@ impl Service {
         socket.set_read_timeout(Some(IO_TIMEOUT))?;
         let mut stream = StreamOwned::new(connection, socket);
 
-        let Request { kind: RequestKind::Begin(setup), .. } = read_message(&mut stream)? else {
-            bail!("the first request is not Begin")
+        let setup = match read_message::<Request<'_>>(&mut stream)?.kind {
+            RequestKind::Begin(setup) => setup,
+            RequestKind::BeginMirror => return Ok(self.mirror.serve_requests(&mut stream)?),
+            _ => bail!("the first request is not Begin"),
         };
         let key_seed = setup.key_seed;
         self.begin_run(*setup);
@@ -144,7 +149,7 @@ impl Service {
             let worker = run.worker.get_or_insert_with(|| self.spawn_worker(run.setup.clone(), contact));
             *worker.contact.lock() = contact;
             match kind {
-                RequestKind::Begin(_) => bail!("Begin is repeated"),
+                RequestKind::Begin(_) | RequestKind::BeginMirror => bail!("Begin is repeated"),
                 RequestKind::SetClock => {}
                 RequestKind::Run { number, command } => {
                     worker.submit_command(number, command.into_owned());
@@ -175,6 +180,7 @@ impl Service {
             contact: contact.clone(),
             journal_path: self.options.directory.join(JOURNAL_NAME),
             monitor: self.options.monitor.clone(),
+            key: self.options.key.clone(),
         };
         let ((commands, command_receiver), (reply_sender, replies)) = (mpsc::channel(), mpsc::channel());
         let thread = std::thread::spawn(move || {

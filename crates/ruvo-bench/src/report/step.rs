@@ -27,7 +27,7 @@ pub(crate) struct StepReport {
     max_send_wait_ms: u64,
     #[serde(flatten)]
     cost: CostReport,
-    pub(super) time_budget: Option<TimeBudget>,
+    pub time_budget: Option<TimeBudget>,
 }
 
 /// The runs of a `[ramp]`.

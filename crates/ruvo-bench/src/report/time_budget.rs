@@ -61,7 +61,7 @@ const OPERATION_COUNTS: [(&str, &str, &str); 11] = [
 
 /// The figures of the nodes that answered.
 #[derive(Debug, Serialize)]
-pub(super) struct TimeBudget {
+pub(crate) struct TimeBudget {
     stages_ms: BTreeMap<Stage, Percentiles>,
     node_count: usize,
     nodes: BTreeMap<&'static str, NodeSpread>,

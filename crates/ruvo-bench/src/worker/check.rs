@@ -7,9 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ruvo_checker::{Checker, DeviceNumber, Obligation, Operation, OperationId, Outcome, Report};
-use ruvo_session::test_identity::TestAccount;
 
-use super::account_keys::AccountSeeds;
+use super::account_keys::AccountSource;
 use super::event_loop::Worker;
 use super::ledger::{Ledger, NO_SENDER};
 use crate::control::{Digest, Digests, SentOperation};
@@ -21,7 +20,7 @@ use crate::schedule::{Audience, Event, list_sends};
 pub struct Check<'a> {
     population: &'a Population,
     partition: Partition,
-    seeds: AccountSeeds,
+    account_source: &'a AccountSource,
     retention: Duration,
     ledger: &'a Ledger,
     /// The events of each phase in `ledger`.
@@ -34,7 +33,7 @@ impl Worker<'_> {
         Check {
             population: self.population,
             partition: self.setup.partition,
-            seeds: self.account_keys.seeds,
+            account_source: &self.account_keys.source,
             retention: self.workload.retention(),
             ledger: &self.ledger,
             phase_events: &self.phase_events,
@@ -84,7 +83,7 @@ impl Check<'_> {
         let account_ids = std::cell::RefCell::new(BTreeMap::new());
         let mut checker = Checker::new(self.retention, |sender| {
             let account = self.population.find_account(sender);
-            let derive_id = || TestAccount::derive_account_id(self.seeds.find_seed(self.population, account));
+            let derive_id = || self.account_source.derive_id(self.population, account);
             *account_ids.borrow_mut().entry(account).or_insert_with(derive_id)
         });
         let listed_sources: BTreeSet<_> = sources.iter().map(|source| source.0).collect();

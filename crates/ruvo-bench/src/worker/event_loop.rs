@@ -24,6 +24,7 @@ use super::storage::Storage;
 use crate::clock::Clock;
 use crate::control::WorkerSetup;
 use crate::population::Population;
+use crate::remote::MirrorClient;
 use crate::schedule::{Event, Schedule};
 use crate::usage::MachineMonitor;
 use crate::workload::Workload;
@@ -109,8 +110,10 @@ impl<'a> Worker<'a> {
         let mut ledger = Ledger::new(device_count);
         let (storage, monitor) = match &environment {
             Environment::Local(_) => (None, None),
-            Environment::Remote { journal_path, monitor, .. } => {
-                let journal = Journal::open(journal_path, setup.key_seed, |record| ledger.apply_record(record))
+            Environment::Remote { journal_path, monitor, key, .. } => {
+                let mirror_address = setup.mirror_addresses.get(setup.partition.index as usize);
+                let mirror = mirror_address.map(|address| MirrorClient::new(address, key, setup.key_seed));
+                let journal = Journal::open(journal_path, setup.key_seed, mirror, |record| ledger.apply_record(record))
                     .with_context(|| format!("cannot open {}", journal_path.display()))?;
                 (Some(Storage::new(journal)), Some(MachineMonitor::new(monitor.clone())?))
             }
@@ -119,9 +122,9 @@ impl<'a> Worker<'a> {
         let phase_events =
             ledger.phases.iter().map(|(phase, _)| schedule.generate_phase(phase)).collect::<Result<_, _>>()?;
         let mut client_config: ClientConfig = setup.client_config_text.parse()?;
-        // Devices that reach none of their replicas would overload the file's few nodes. This stands for a load balancer.
+        // Devices that reach none of their replicas would overload the file's few nodes.
         if !setup.node_addresses.is_empty() {
-            client_config.addresses.clone_from(&setup.node_addresses);
+            client_config.addresses = setup.list_fallback_addresses();
         }
         let (clock, clock_error) = environment.read_clock()?;
         let mut worker = Self {

@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::control::read_frame;
+use crate::remote::MirrorClient;
 
 /// The format and its version. The run's ID follows.
 const MAGIC: &[u8] = b"ruvo-bench journal 2\n";
@@ -27,12 +28,26 @@ pub struct Journal {
 
 impl Journal {
     /// Passes the durable records of the run with `run_id` to `visit`, and discards everything else in the file.
-    pub fn open<R: DeserializeOwned>(path: &Path, run_id: u64, mut visit: impl FnMut(R)) -> io::Result<Self> {
+    /// If the file is not of that run, the records come from `mirror`, which also gets each later batch.
+    pub fn open<R: DeserializeOwned>(
+        path: &Path,
+        run_id: u64,
+        mut mirror: Option<MirrorClient>,
+        mut visit: impl FnMut(R),
+    ) -> io::Result<Self> {
         let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let header = [MAGIC, &run_id.to_le_bytes()].concat();
         let (mut reader, mut stored_header) = (BufReader::new(&file), Vec::new());
         (&mut reader).take(header.len() as u64).read_to_end(&mut stored_header)?;
         let mut length = header.len() as u64;
+        if stored_header != header
+            && let Some(contents) = mirror.as_mut().and_then(MirrorClient::fetch_journal)
+            && contents.starts_with(&header)
+        {
+            std::fs::write(path, contents)?;
+            reader.seek(SeekFrom::Start(length))?;
+            stored_header.clone_from(&header);
+        }
         while stored_header == header
             && let Some(batch) = read_batch(&mut reader)?
         {
@@ -55,7 +70,11 @@ impl Journal {
 
         let ((batches, batch_receiver), (result_sender, results)) = (mpsc::channel::<Vec<u8>>(), mpsc::channel());
         std::thread::spawn(move || {
-            batch_receiver.iter().try_for_each(|batch| result_sender.send(write_batch(&mut file, &batch)))
+            batch_receiver.iter().try_for_each(|batch| {
+                let result = write_batch(&mut file, &batch);
+                mirror.iter_mut().for_each(|mirror| mirror.copy_journal(&file));
+                result_sender.send(result)
+            })
         });
         Ok(Self { buffer: Vec::new(), batches, results, is_writing: false })
     }
@@ -120,16 +139,49 @@ fn compute_checksum(batch: &[u8]) -> [u8; 4] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::remote::{ControlKey, GeneratorOptions, GeneratorServer};
+    use crate::usage::MonitorOptions;
 
     fn open_and_append(path: &Path, run_id: u64, batches: &[&[u32]]) -> Vec<u32> {
         let mut records = Vec::new();
-        let mut journal = Journal::open(path, run_id, |record| records.push(record)).unwrap();
+        let mut journal = Journal::open(path, run_id, None, |record| records.push(record)).unwrap();
         for batch in batches {
             batch.iter().for_each(|record| journal.append_record(record));
             journal.start_write();
             assert!(journal.poll_write(true).unwrap());
         }
         records
+    }
+
+    #[test]
+    fn lost_file_is_restored_from_its_mirror() {
+        let directory = tempfile::tempdir().unwrap();
+        let [path, key_path] = ["journal", "key"].map(|name| directory.path().join(name));
+        std::fs::write(&key_path, [b'k'; 32]).unwrap();
+        let key = ControlKey::read(&key_path).unwrap();
+        let options = GeneratorOptions {
+            listen_address: "127.0.0.1:0".parse().unwrap(),
+            key: key.clone(),
+            directory: directory.path().join("mirror"),
+            monitor: MonitorOptions { relay_pid_paths: Vec::new(), interface: None },
+        };
+        let server = GeneratorServer::bind(options).unwrap();
+        let address = server.local_address().unwrap().to_string();
+        std::thread::spawn(|| server.serve());
+        let create_mirror = || Some(MirrorClient::new(&address, &key, 1));
+
+        open_and_append(&path, 1, &[&[1, 2]]);
+        // On a busy machine, a request to the mirror may time out.
+        let restored_records = (0..20).find_map(|_| {
+            let mut journal = Journal::open(&path, 1, create_mirror(), |_: u32| ()).unwrap();
+            journal.start_write();
+            assert!(journal.poll_write(true).unwrap());
+            let (replacement, mut records) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
+            Journal::open(replacement.path(), 1, create_mirror(), |record: u32| records.push(record)).unwrap();
+            assert_eq!(open_and_append(replacement.path(), 1, &[]), records);
+            (!records.is_empty()).then_some(records)
+        });
+        assert_eq!(restored_records, Some(vec![1, 2]));
     }
 
     #[test]

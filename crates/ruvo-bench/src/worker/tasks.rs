@@ -13,6 +13,7 @@ use super::device::{Device, SlowReader, Task};
 use super::event_loop::Worker;
 use super::ledger::{Record, Stage};
 use super::phase::compute_send_id;
+use crate::control::find_shard_index;
 use crate::population::AccountNumber;
 
 /// The concurrent tasks of all local workers together.
@@ -62,8 +63,7 @@ impl Worker<'_> {
     }
 
     fn build_device(&self, number: DeviceNumber, credentials: Credentials) -> Device {
-        let hash = credentials.identity.account_id.shard_hash();
-        let shard_index = self.setup.shards.partition_point(|shard| shard.first_hash <= hash) - 1;
+        let shard_index = find_shard_index(&self.setup.shards, credentials.identity.account_id);
         let node_indexes = &self.setup.shards[shard_index].node_indexes;
         let mut session = Session::new(self.session_config.clone(), credentials, Instant::now(), rand::random());
         session.prefer_addresses(node_indexes.iter().map(|&index| self.setup.node_addresses[index].clone()).collect());

@@ -3,6 +3,7 @@ use ruvo_checker::payload::Stamp;
 
 use super::*;
 use crate::schedule::{Phase, Schedule, TrafficPlan};
+use crate::worker::account_keys::AccountSeeds;
 use crate::worker::device::PendingSend;
 use crate::worker::ledger::Record;
 use crate::workload::Workload;
@@ -66,10 +67,11 @@ fn check_run(alter: impl FnOnce(&mut Vec<Delivery>) -> Option<OperationId>) -> (
         ledger
     };
     let ledgers: Vec<_> = partitions.iter().zip(&events).map(build_ledger).collect();
+    let account_source = AccountSource::Seeds(AccountSeeds::default());
     let build_check = |index: usize| Check {
         population,
         partition: partitions[index],
-        seeds: AccountSeeds::default(),
+        account_source: &account_source,
         retention: workload.retention(),
         ledger: &ledgers[index],
         phase_events: &events[index],
