@@ -90,6 +90,9 @@ pub struct NodeOptions {
     /// With 0, a delivery is about this much faster, and a moderately loaded node takes up to twice the CPU time.
     #[serde(with = "humantime_serde")]
     pub max_commit_interval: Duration,
+    /// Whether the node sheds load when its event loop or its links are slow. Turn it off where the devices run on their nodes'
+    /// machines, as in a benchmark, since moving them then costs more than it saves. See `journal/thousand-machines.md`.
+    pub sheds_for_delay: bool,
     /// The latest steps of traced sends that the node remembers. Each takes 72 bytes.
     pub trace_capacity: usize,
     /// What one account may submit.
@@ -156,6 +159,7 @@ impl Default for NodeOptions {
             routing: Routing::Auto,
             peer_batch_delay: Duration::ZERO,
             max_commit_interval: Duration::from_millis(16),
+            sheds_for_delay: true,
             trace_capacity: 1 << 18,
             rate_limits: RateLimits::default(),
             load_balancer_address: None,

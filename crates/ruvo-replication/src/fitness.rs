@@ -107,6 +107,8 @@ pub struct DeviceLoad {
 
 #[derive(Default)]
 pub(crate) struct Fitness {
+    /// The inverse of [`crate::Options::sheds_for_delay`].
+    pub ignores_delay: bool,
     pub devices: DeviceLoad,
     pub external_reason: Option<WithdrawalReason>,
     /// The local replicas with an unreadable part. They lead only while no other replica can.
@@ -239,6 +241,10 @@ impl Fitness {
             sample.reason = if is_network { WithdrawalReason::SlowNetwork } else { sample.reason };
             sample.delay = link_delay;
             sample.is_blocking |= is_network && link_delay >= MIN_BLOCKING_LINK_DELAY / LINK_DELAY_DIVISOR;
+        }
+
+        if self.ignores_delay {
+            sample = Sample { delay: Duration::ZERO, is_blocking: false, is_failure: false, ..sample };
         }
 
         if let Some(DiskSample { latency: LatencyBounds { min, max }, is_blocking }) = disk {

@@ -49,6 +49,8 @@ pub struct Options {
     pub erasure_interval: Duration,
     /// Whether a damaged replica asks its leader for a rebuild.
     pub rebuilds_damaged_replicas: bool,
+    /// Whether the delays of the event loop and of the links count toward the node's queueing delay. The disk's always does.
+    pub sheds_for_delay: bool,
 }
 
 impl Default for Options {
@@ -70,6 +72,7 @@ impl Default for Options {
             max_incoming_snapshot_count: 3,
             erasure_interval: Duration::from_secs(86_400),
             rebuilds_damaged_replicas: true,
+            sheds_for_delay: true,
         }
     }
 }

@@ -78,6 +78,7 @@ impl Node {
         let mut rng = ChaCha12Rng::from_seed(seed);
         let (cluster_id, mut replication_options) = (cluster_map.cluster_id, options.replication.clone());
         replication_options.erasure_interval = options.erasure_interval;
+        replication_options.sheds_for_delay = options.sheds_for_delay;
         replication_options.rebuilds_damaged_replicas = options.rebuilds_damaged_replicas;
         let mut replication =
             Replication::open(cluster_id, node_id, storage.clone(), replication_options, now, rng.random())?;

@@ -51,6 +51,15 @@ fn uniform_overload_and_small_differences_move_nothing() {
 }
 
 #[test]
+fn node_that_ignores_its_delay_keeps_its_load() {
+    let mut cluster = Cluster::new();
+    cluster.nodes[0].ignores_delay = true;
+    assert_eq!(cluster.run_ticks(50, [90.0, 1.0, 1.0]), [1.0; 3]);
+    cluster.nodes[0].ignores_delay = false;
+    cluster.withdraw_first_node();
+}
+
+#[test]
 fn load_does_not_return_while_all_nodes_are_overloaded() {
     let mut cluster = Cluster::new();
     cluster.run_ticks(15, [90.0, 1.0, 1.0]);

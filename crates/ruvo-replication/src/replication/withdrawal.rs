@@ -131,6 +131,7 @@ impl Replication {
         let peers = Vec::from_iter(context.peers.list_nodes().map(|it| (it, context.peers.find_recent_fitness(it))));
         let reports = Vec::from_iter(peers.iter().filter_map(|&(_, report)| report));
         let previous_report = context.fitness.build_report();
+        context.fitness.ignores_delay = !context.options.sheds_for_delay;
         context.fitness.tick(context.node_id, disk, &reports, now);
         let own_report = context.fitness.build_report();
         context.peers.set_own_fitness(own_report);
