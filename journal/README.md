@@ -35,7 +35,7 @@ Each file records a problem, the options that were tried with their numbers, and
 
 ## Measurements and reviews
 
-- **Measurements:** [time-budget](time-budget.md), [baseline](baseline.md), [capacity](capacity.md), [scaling-runs](scaling-runs.md),
+- **Measurements:** [time-budget](time-budget.md), [baseline](baseline.md), [capacity](capacity.md), [scaling-runs](scaling-runs.md), [thousand-machines](thousand-machines.md),
   [availability-runs](availability-runs.md), [simulated-availability](simulated-availability.md), [cost-of-version-0.2.0](cost-of-version-0.2.0.md),
   [no-fault-stalls](no-fault-stalls.md)
 - **Reviews and checks:** [device-code-review](device-code-review.md), [device-review](device-review.md), [device-rules-review](device-rules-review.md),

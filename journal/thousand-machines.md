@@ -5,3 +5,5 @@ hold through a power loss and a zone's outage with 2,000 backlogs? That needs 1,
 
 **The rehearsal's question.** How long does each phase take with a full machine's share, and what fails first? One core that the relay, the generator and a tunnel share cannot
 be had on loopback. 99 machines are the fewest on which a zone, 5% of the machines and a grid all have several nodes.
+
+**The second rehearsal's question.** Without shedding, which commit interval and routing leave such a machine the most room? The cost of a packet there is that of its tunnel.
