@@ -32,6 +32,7 @@ A restore can take entries that devices have, and a device without them can then
 | An account that a removed admin adds on the relay's branch | It is excluded and removed too | Following the relay: with a former admin, it could roll any group back and add a reader |
 | How a fork is found | A binary search on `GroupLogPage.start` | Reading from version 0: an account that only a lost entry added gets no entries |
 | Who ends the wait for entries that nobody has | Each device after an hour, and any change after 20 s | An admin's empty update: an admin whose home shard was restored too sees nothing missing |
+| A lost removal that nobody can repeat | The exclusion is a gap, and ends after a day, or at once if no admin may remove an account that is active in the log. Pending operations then fail | Excluding for good: seed 23 ended with different members, and that account lacked messages without a gap. Making it leave on seeing the signed entry: any former admin can sign one. Ending every exclusion at once: an informed admin may only be offline |
 | Which entries replace later heads | Every new change | Only an admin's update: members with a lost head missed a leave, and kept addressing that account |
 
 ## Other decisions
@@ -64,11 +65,7 @@ took 31.6 and 67.1 ms. These are medians of 40 alternating runs of a development
 
 ## Open
 
-- **A lost removal that nobody can repeat leaves different lists of members for good.** At `56673391`, seed 23 with `--all-features --churn --only membership,link,revocation,relay-restore`
-  fails with `divergence`. By its trace, a restore loses a3's removal of a1, the log forks, and a3 leaves and returns without its role. Its devices then exclude a1, the only admin, and the others do not.
-  The exclusion reveals nothing, but a1 lacks a3's messages without a gap. An honest a1 could leave once an informed member shows it the signed entry, or the exclusion could end with a
-  visible failure once no repetition is possible.
-- Append an entry after a revocation, so that the log shows it. Until then only the relay refuses the revoked key.
+- Append an entry after a revocation, so that the log shows it. Until then only the relay refuses the revoked key. It gains little, since a relay that accepts that key can withhold the entry too, and it costs a head for every member of each group.
 - An operation lists the previous counter of each new member, so after thousands of adds one with nearly 96 KiB of content fails with `members_changed`.
 - A former member can keep a hole open with a no-op, which needs no right. That stops an admin's repeats of state too.
 - `flush` waits for a change's acknowledgement instead of its acceptance. A process reads a group's whole log once, and copies its index for each entry.

@@ -85,6 +85,9 @@ pub struct Progress {
     /// The logged groups in which it may have to repeat changes that the relay has lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub lost_change_group_ids: BTreeSet<[u8; 16]>,
+    /// Those in which it cannot repeat a removal, each after the relay's time at which that expires.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub lost_removal_deadlines: BTreeSet<(u64, [u8; 16])>,
     /// Whether all groups that it had at its first login with group logs were added to `import_group_ids`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_listed_imports: bool,

@@ -61,6 +61,21 @@ impl GroupLog {
         all.policy = all.policy.filter(|&policy| policy != roster.policy);
     }
 
+    /// Stops excluding `account_ids`, although a branch has removed them.
+    pub fn readmit_members(&mut self, account_ids: &[AccountId]) {
+        self.lost_changes.removed.retain(|account_id| !account_ids.contains(account_id));
+    }
+
+    /// Whether `account_id`, whose removal was lost, has signed an entry since the fork, and no admin may remove it. It then does
+    /// not leave by itself either.
+    pub fn is_irremovable(&self, account_id: AccountId) -> bool {
+        let branches = self.branches.iter().filter(|branch| branch.is_witnessed);
+        let fork_version = branches.map(|branch| self.count_common_entries(&branch.log)).max().unwrap_or(0);
+        let mut admin_ids = self.roster.list_members().filter(|&it| self.roster.is_admin(it));
+        self.list_entries_after(fork_version).iter().any(|entry| entry.author.account_id == account_id)
+            && admin_ids.all(|it| self.lost_changes.removed.contains(&it) || !self.roster.may_remove(it, account_id))
+    }
+
     pub fn branches(&self) -> &[Arc<Branch>] {
         &self.branches
     }

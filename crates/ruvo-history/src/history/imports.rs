@@ -25,6 +25,8 @@ use crate::{
     compute_short_hash, wire,
 };
 
+/// A group with this many logs takes a further one only from a member, because each change evaluates all of them.
+const MAX_LOG_COUNT: usize = 32;
 /// The conversation of all records of the kind [`GroupRecordKind::ImportLog`].
 const IMPORT_LOGS_ID: ConversationId = ConversationId([0xff; 16]);
 
@@ -148,11 +150,17 @@ impl History<'_> {
         if !id.is_group() || id.is_import_log() || (self.has_group_log(id)? && !self.is_imported(id)?) {
             return Ok(());
         }
+        let mut log_ids = self.load_conversation(id)?.state.imports.clone().unwrap_or_default().log_ids;
+        if log_ids.len() >= MAX_LOG_COUNT && !log_ids.contains(&log_id.to_bytes()) {
+            let membership = self.load_membership(id)?;
+            if !log.find_import().is_some_and(|(_, entry)| membership.has_role(entry.author.account_id, Role::Member)) {
+                return Ok(());
+            }
+        }
         self.edit_log_state(log_id)?.conversation_id = id.to_bytes();
         if !self.is_imported(id)? {
             self.mark_imported(id)?;
         }
-        let mut log_ids = self.load_conversation(id)?.state.imports.clone().unwrap_or_default().log_ids;
         let is_new =
             log_ids.binary_search(&log_id.to_bytes()).map_err(|it| log_ids.insert(it, log_id.to_bytes())).is_err();
         let mut keys = Vec::new();

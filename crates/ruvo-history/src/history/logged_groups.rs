@@ -18,6 +18,7 @@ pub use branches::GroupBranch;
 use bytes::Bytes;
 pub use intents::IntentStep;
 pub(super) use intents::deduplicate;
+pub use lost_changes::LostRemovals;
 use prost::Message;
 use ruvo_protocol::wire::{GroupEntry, GroupHead, GroupPosition, GroupRight};
 use ruvo_protocol::{AccountId, GroupError, GroupId, GroupState};

@@ -207,7 +207,8 @@ impl History<'_> {
         state: &wire::ConversationState,
     ) -> Result<ConversationSummary, StoreError> {
         let summary = self.summarize_operations(id, state)?;
-        let has_gap = summary.has_gap || (state.log.is_some() && self.lacks_inherited_state(id)?);
+        let has_gap = summary.has_gap
+            || (state.log.is_some() && (self.lacks_inherited_state(id)? || self.has_unrepeated_removal(id)?));
         Ok(ConversationSummary { has_gap, ..summary })
     }
 

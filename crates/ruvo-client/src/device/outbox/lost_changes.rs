@@ -2,14 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use ruvo_history::ConversationId;
+use ruvo_history::{ConversationId, History, LostRemovals};
 use ruvo_protocol::wire::GroupChange;
 use ruvo_protocol::wire::group_change::Action;
 
+use super::failures::{FailureReason, record_undone_operation};
 use super::imports::find_import_status;
 use super::logged_groups::{GroupStep, append_change};
 use crate::Result;
+use crate::device::context::Context;
 use crate::device::group_logs::{Readiness, find_log_id};
+
+/// How long other members have to repeat a lost removal that this device cannot.
+const LOST_REMOVAL_TIMEOUT_MS: u64 = 24 * 3_600_000;
 
 /// The attempts of one session, for the groups of `Progress::lost_change_group_ids`.
 #[derive(Default)]
@@ -24,7 +29,9 @@ struct Attempts {
 impl LostChanges {
     /// Continues all groups, and returns whether one waits for the relay.
     pub fn upload(&mut self, step: &mut GroupStep<'_, '_>) -> Result<bool> {
-        let mut is_waiting = false;
+        let (Context { progress, relay_time_ms, .. }, mut is_waiting) = (&mut *step.context, false);
+        let deadlines = progress.lost_removal_deadlines.extract_if(.., |&(time_ms, _)| time_ms <= *relay_time_ms);
+        progress.lost_change_group_ids.extend(deadlines.map(|(_, id)| id));
         for id in step.context.progress.lost_change_group_ids.clone().into_iter().map(ConversationId) {
             if self.upload_group(step, id)? {
                 step.context.progress.lost_change_group_ids.remove(&id.0);
@@ -59,10 +66,29 @@ impl LostChanges {
         }
         let actions = context.history.run(&context.store, |history| history.list_lost_change_actions(id))?;
         attempts.last_action = actions.into_iter().find(|action| !attempts.refused_actions.contains(action));
-        let Some(action) = attempts.last_action.clone() else { return Ok(true) };
+        let Some(action) = attempts.last_action.clone() else {
+            return expire_lost_removals(context, id).map(|()| true);
+        };
         append_change(step, id, |history, author, time_ms| {
             Ok(GroupChange { time_ms, ..history.prepare_lost_change(id, author, action)? })
         })?;
         Ok(false)
     }
+}
+
+/// Starts or ends the time for which the device excludes the accounts whose removal from the group `id` it cannot repeat.
+fn expire_lost_removals(context: &mut Context, id: ConversationId) -> Result<()> {
+    let expire =
+        |history: &mut History<'_>| history.expire_lost_removals(id, context.relay_time_ms, LOST_REMOVAL_TIMEOUT_MS);
+    match context.history.run(&context.store, expire)? {
+        LostRemovals::None => {}
+        LostRemovals::ExcludedUntil(time_ms) => _ = context.progress.lost_removal_deadlines.insert((time_ms, id.0)),
+        LostRemovals::Expired(handles) => {
+            tracing::warn!(group_id = %id, "nobody has repeated a lost removal, so its account is a member again");
+            for handle in handles {
+                record_undone_operation(context, handle, FailureReason::MembersChanged)?;
+            }
+        }
+    }
+    Ok(())
 }

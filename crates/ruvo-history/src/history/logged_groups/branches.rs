@@ -9,6 +9,7 @@ use ruvo_protocol::wire::{GroupEntry, GroupPosition};
 use ruvo_protocol::{AccountId, GroupId, GroupState};
 
 use super::state_repeats::build_marker_subject;
+use crate::codec::decode_ids;
 use crate::group_log::{Branch, GroupLog};
 use crate::history::state::decode_state;
 use crate::{
@@ -171,6 +172,8 @@ impl History<'_> {
             branches.push(Arc::new(Branch { log: branch, is_witnessed: last.is_witnessed }));
         }
         log.set_branches(branches, self.local_account_id());
+        let state = self.load_conversation(id)?.state.log.clone().unwrap_or_default();
+        log.readmit_members(&decode_ids(&state.readmitted_account_ids).map_err(StoreError::new)?);
         Ok(())
     }
 
@@ -216,6 +219,10 @@ impl History<'_> {
         let state = self.edit_log_state(id)?;
         let hash = compute_short_hash([&state.branch_hash[..], &effect.hash.0, &[u8::from(is_witnessed)]]);
         state.branch_hash = Bytes::from_owner(hash);
+        if is_witnessed {
+            state.unrepeated_since_ms = 0;
+            state.readmitted_account_ids.retain(|id| !effect.changes.removed.iter().any(|it| it.0[..] == id[..]));
+        }
         let (key, entry, effect) = (effect.hash.0, entry.encode_to_vec().into(), effect.encode().into());
         let record = wire::GroupBranchEntry { previous_hash, entry, effect, is_witnessed };
         self.store.put_group_record(id, GroupRecordKind::BranchEntry, &key, &record.encode_to_vec())

@@ -118,15 +118,22 @@ impl History<'_> {
     /// Removes the first intent of the group `id`, which has failed. If it was to remove an account that remains, the
     /// pending operations must not reach that. They become no-ops, and their handles are returned.
     pub fn fail_group_intent(&mut self, id: ConversationId) -> Result<Vec<OperationHandle>, HistoryError> {
-        let (log, intent, mut handles) = (self.load_group_log(id)?, self.load_first_intent(id)?, Vec::new());
-        if matches!(&intent.action, IntentAction::Remove(ids) if ids.iter().any(|&it| log.roster().is_member(it))) {
-            for record in self.list_pending_records(id)? {
-                if record.header.payload.action != Action::NoOp && self.replace_with_no_op(record.handle)? {
-                    handles.push(record.handle);
-                }
+        let (log, intent) = (self.load_group_log(id)?, self.load_first_intent(id)?);
+        let keeps_account =
+            matches!(&intent.action, IntentAction::Remove(ids) if ids.iter().any(|&it| log.roster().is_member(it)));
+        let handles = if keeps_account { self.undo_pending_operations(id)? } else { Vec::new() };
+        self.save_intents(id, &self.load_intents(id)?[1..])?;
+        Ok(handles)
+    }
+
+    /// Replaces the pending operations of the group `id` with no-ops where that is possible, and returns their handles.
+    pub(super) fn undo_pending_operations(&mut self, id: ConversationId) -> Result<Vec<OperationHandle>, HistoryError> {
+        let mut handles = Vec::new();
+        for record in self.list_pending_records(id)? {
+            if record.header.payload.action != Action::NoOp && self.replace_with_no_op(record.handle)? {
+                handles.push(record.handle);
             }
         }
-        self.save_intents(id, &self.load_intents(id)?[1..])?;
         Ok(handles)
     }
 

@@ -1,15 +1,28 @@
 //! Plans the entries that give the relay's log the changes of witnessed branches.
 //!
 //! An admin signs them again. Any other member can repeat a removal, by appending its lost entry inside a new one.
+//! If nobody does, the members that lack the branch keep that account, and after a timeout so do the others.
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use ruvo_protocol::wire::group_change::Action;
 use ruvo_protocol::wire::{GroupChange, LeaveGroup, RepeatRemoval, UpdateGroup};
 use ruvo_protocol::{AccountId, GroupAuthor, encode_account_ids};
 
 use crate::group_log::{GroupLog, LostChanges};
-use crate::{ConversationId, History, HistoryError, StoreError};
+use crate::{ConversationId, History, HistoryError, OperationHandle, StoreError, compute_short_hash};
+
+/// The result of [`History::expire_lost_removals`].
+#[derive(Debug)]
+pub enum LostRemovals {
+    /// The device excludes no account for a branch.
+    None,
+    /// It does until this time of the relay, and shows a gap.
+    ExcludedUntil(u64),
+    /// Their accounts are members again. These pending operations were not meant for them, and are now no-ops.
+    Expired(Vec<OperationHandle>),
+}
 
 impl History<'_> {
     /// Returns the actions with which this account can repeat lost changes of the group `id`. Append the first that the
@@ -36,6 +49,46 @@ impl History<'_> {
         action: Action,
     ) -> Result<GroupChange, HistoryError> {
         Ok(self.load_group_state(id)?.prepare_change(author, action))
+    }
+
+    /// Records that this device has repeated all lost changes of the group `id` that it can. Once a removal has remained for
+    /// `timeout_ms`, or nobody can repeat it, the device follows the relay's log, as the members without that branch do.
+    pub fn expire_lost_removals(
+        &mut self,
+        id: ConversationId,
+        relay_time_ms: u64,
+        timeout_ms: u64,
+    ) -> Result<LostRemovals, HistoryError> {
+        let log_id = self.find_log_id(id)?;
+        let (old_membership, log) = (self.load_membership(log_id)?, self.load_group_log(log_id)?);
+        let removed_ids = &log.lost_changes().removed;
+        if removed_ids.is_empty() || !log.roster().is_member(self.local_account_id()) {
+            return Ok(LostRemovals::None);
+        }
+        let state = self.edit_log_state(log_id)?;
+        if !(1..=relay_time_ms).contains(&state.unrepeated_since_ms) {
+            state.unrepeated_since_ms = relay_time_ms;
+        }
+        let expires_at_ms = state.unrepeated_since_ms.saturating_add(timeout_ms);
+        if relay_time_ms < expires_at_ms && !removed_ids.iter().all(|&account_id| log.is_irremovable(account_id)) {
+            self.changes.conversations.insert(id);
+            return Ok(self.flush().map(|()| LostRemovals::ExcludedUntil(expires_at_ms))?);
+        }
+        state.readmitted_account_ids.extend(removed_ids.iter().map(|account_id| account_id.to_bytes()));
+        state.branch_hash =
+            Bytes::from_owner(compute_short_hash([&state.branch_hash[..], &relay_time_ms.to_be_bytes()]));
+        self.replace_group_log(log_id, &old_membership, GroupLog::clone(&log))?;
+        self.undo_pending_operations(id).map(LostRemovals::Expired)
+    }
+
+    /// Whether the device excludes an account from the group `id` that other members may keep, and cannot change that.
+    pub(in crate::history) fn has_unrepeated_removal(&mut self, id: ConversationId) -> Result<bool, StoreError> {
+        let log_id = self.find_log_id(id)?;
+        if self.load_conversation(log_id)?.state.log.as_ref().is_none_or(|state| state.unrepeated_since_ms == 0) {
+            return Ok(false);
+        }
+        let log = self.load_group_log(log_id)?;
+        Ok(!log.lost_changes().removed.is_empty() && log.roster().is_member(self.local_account_id()))
     }
 
     fn list_removal_repeats(&self, id: ConversationId, log: &GroupLog) -> Result<Vec<Action>, StoreError> {

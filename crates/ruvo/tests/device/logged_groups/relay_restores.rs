@@ -2,13 +2,16 @@
 
 use ruvo_client::{Change, ConversationId};
 
-use super::create_group;
+use super::{create_group, get_failure_code};
 use crate::deleted_admins::delete_account;
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::group_helpers::{build_add, build_promotion, build_removal, is_member};
+use crate::relay_clocks::restart_nodes;
 use crate::removals::stores_text;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds};
+
+const HOUR_S: i64 = 3_600;
 
 /// Returns a group whose second member is an admin too, after a backup of the relay.
 fn create_saved_group<const COUNT: usize>(
@@ -57,9 +60,7 @@ fn ordinary_member_repeats_a_lost_removal_after_a_fork() {
     assert_eq!(removal.author.account_id, creator.account_id());
 }
 
-/// An open bug, which `journal/logged-groups.md` lists.
 #[test]
-#[should_panic(expected = "the removal's author and the other member list different members")]
 fn members_converge_after_a_lost_removal_that_nobody_can_repeat() {
     let cluster = TestCluster::start();
     let ([phone, admin, member], group_id) = create_group(&cluster, 3);
@@ -77,6 +78,32 @@ fn members_converge_after_a_lost_removal_that_nobody_can_repeat() {
     (0..2).for_each(|_| run_sync_rounds(&[&phone, &laptop, &member, &admin]));
     let [first, second] = [&phone, &member].map(|device| device.list_members(group_id).unwrap());
     assert_eq!(first, second, "the removal's author and the other member list different members");
+    phone.send(group_id, "to all members");
+    admin.sync_once();
+    assert_converged(&[&phone, &admin], group_id, &["to all members"]);
+}
+
+#[test]
+fn removal_that_no_admin_repeats_is_a_gap_and_ends_after_a_day() {
+    let cluster = TestCluster::start();
+    let ([phone, member, removed], group_id) = create_group(&cluster, 3);
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone]);
+    back_up_relay(&cluster);
+    phone.publish(group_id, build_removal(&removed));
+    member.sync_once();
+    restore_relay(&cluster);
+    laptop.force_revoke_device(phone.device_id(), TIMEOUT).unwrap();
+    member.sync_once();
+    assert!(member.has_gap(group_id) && !is_member(&member, group_id, &removed));
+
+    let receipt = member.send_text(group_id, "secret").unwrap();
+    restart_nodes(&cluster, cluster.nodes(), 25 * HOUR_S);
+    assert_eq!(get_failure_code(&member, &receipt), "members_changed");
+    assert!(is_member(&member, group_id, &removed));
+    member.send(group_id, "to all members");
+    removed.sync_once();
+    assert_eq!(removed.read_texts(group_id), ["to all members"]);
 }
 
 #[test]
