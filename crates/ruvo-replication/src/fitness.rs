@@ -25,6 +25,11 @@ use crate::wal_latency::LatencyBounds;
 const LINK_DELAY_DIVISOR: u32 = 2;
 /// A link that queues this long is full. Shedding cannot relieve it, since a follower receives as much as a leader.
 const MIN_BLOCKING_LINK_DELAY: Duration = Duration::from_millis(250);
+/// Links' delays move load only if they are this many times the peaks of nearly all peers. A link that is nearly full has a short
+/// queue most of the time, and no room for another leadership.
+const MIN_LINK_RATIO: u32 = 4;
+/// The factor by which such a peak decays in each tick.
+const LINK_PEAK_DECAY: f64 = 0.97;
 const DISK_DELAY_DIVISOR: u32 = 5;
 /// A disk's delay counts only if it is this many times the median of the peers, since moving load does not shorten it.
 const MIN_DISK_RATIO: u32 = 4;
@@ -32,6 +37,8 @@ const MIN_DISK_RATIO: u32 = 4;
 const MIN_FAILED_DISK_LATENCY: Duration = Duration::from_millis(500);
 /// A node that stalls this long between rounds would also take that long for each step of a gradual handover.
 const MIN_BLOCKING_STALL: Duration = Duration::from_millis(250);
+/// A node with this delay gets no optional traffic, such as a repetition or a further copy of entries.
+const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(25);
 /// A degraded node gives a peer one leadership in this many ticks, so that the next one follows that peer's new delay.
 const HANDOVER_INTERVAL_TICKS: u32 = 3;
 /// The time constants of the mean disk latency that a node reports.
@@ -66,6 +73,9 @@ pub(crate) struct FitnessReport {
     /// Its mean queueing delay over some seconds.
     #[prost(uint32, tag = "9")]
     pub typical_delay_us: u32,
+    /// The highest delay of its links in the last seconds.
+    #[prost(uint32, tag = "10")]
+    pub peak_link_delay_ms: u32,
 }
 
 /// Whether a node gives or takes load.
@@ -118,6 +128,7 @@ pub(crate) struct Fitness {
     /// Of the last tick.
     pub last_loop_delay: Duration,
     mean_disk_latency: Duration,
+    peak_link_delay: Duration,
     share: LoadShare,
     last_tick: Option<Instant>,
     /// It wraps.
@@ -153,6 +164,10 @@ impl FitnessReport {
     /// Whether the node has shed load or may do so, and therefore needs the reports of all of its peers.
     pub fn needs_reports(&self) -> bool {
         !matches!(self.find_load_state(), Some(LoadState::Busy | LoadState::Spare) | None) || self.delay() >= MAX_DELAY
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.delay() >= MIN_OVERLOAD_DELAY
     }
 
     fn delay(&self) -> Duration {
@@ -201,6 +216,7 @@ impl Fitness {
             latest_peer_delay_ms: convert_to_ms(latest_peer_delay),
             uptime_ms: None,
             typical_delay_us: self.share.typical_delay().as_micros() as u32,
+            peak_link_delay_ms: convert_to_ms(self.peak_link_delay),
         }
     }
 
@@ -236,8 +252,10 @@ impl Fitness {
         let link_delay = self.link_delays.take_sample(peer_reports.iter().map(find_outbound_delay), now);
         // A message also waits for the rounds at both of its ends.
         let link_delay = link_delay / LINK_DELAY_DIVISOR;
+        let is_network = link_delay > 2 * sample.delay;
+        let network_delay = if is_network { link_delay } else { Duration::ZERO };
+        self.peak_link_delay = self.peak_link_delay.mul_f64(LINK_PEAK_DECAY).max(network_delay);
         if link_delay > sample.delay {
-            let is_network = link_delay > 2 * sample.delay;
             sample.reason = if is_network { WithdrawalReason::SlowNetwork } else { sample.reason };
             sample.delay = link_delay;
             sample.is_blocking |= is_network && link_delay >= MIN_BLOCKING_LINK_DELAY / LINK_DELAY_DIVISOR;
@@ -261,7 +279,9 @@ impl Fitness {
             }
         }
 
-        let receivers = peer_reports.iter().filter_map(FitnessReport::as_receiver);
+        let is_shared_congestion = sample.reason == WithdrawalReason::SlowNetwork
+            && link_delay < find_peer_link_delay(peer_reports) * MIN_LINK_RATIO;
+        let receivers = peer_reports.iter().filter_map(FitnessReport::as_receiver).filter(|_| !is_shared_congestion);
         let is_whole =
             |report: &&FitnessReport| matches!(report.find_load_state(), Some(LoadState::Busy | LoadState::Spare));
         let typical_delays =
@@ -273,6 +293,14 @@ impl Fitness {
         };
         self.share.update(sample, receivers, peers, elapsed, now);
     }
+}
+
+/// Returns the highest peak of the peers' link delays. Of four or more peers, one may have a fault of its own, and is ignored.
+fn find_peer_link_delay(peer_reports: &[FitnessReport]) -> Duration {
+    let mut delays_ms = Vec::from_iter(peer_reports.iter().map(|report| report.peak_link_delay_ms));
+    delays_ms.sort_unstable();
+    let delay_ms = delays_ms.iter().nth_back(usize::from(delays_ms.len() >= 4));
+    Duration::from_millis(delay_ms.copied().unwrap_or(0).into())
 }
 
 /// Of an even number of delays, it returns the higher middle one. So of three nodes, at most one is above the others' median.

@@ -30,6 +30,8 @@ pub(crate) struct Peers {
     first_flush: Option<Instant>,
     /// The remaining ticks for which a link to or from this node counts as congested.
     congested_ticks: usize,
+    /// This node counts as recently overloaded for this many more ticks.
+    remaining_overload_ticks: usize,
 }
 
 #[derive(Default)]
@@ -61,6 +63,8 @@ struct Peer {
     /// From its last message, and the ticks since that.
     fitness: Option<FitnessReport>,
     fitness_age_ticks: usize,
+    /// It counts as recently overloaded for this many more ticks.
+    remaining_overload_ticks: usize,
     /// It fell silent as a leader, and counts as unresponsive for this many more ticks unless it answers.
     remaining_suspicion_ticks: usize,
     /// When its connection closed, until that has been checked again.
@@ -168,7 +172,10 @@ impl Peers {
     /// Makes the next flush send the messages that have waited long enough. Two followers of one leader exchange only probes.
     pub fn tick(&mut self) {
         self.congested_ticks = self.congested_ticks.saturating_sub(1);
+        self.remaining_overload_ticks = count_overload_ticks(self.remaining_overload_ticks, Some(self.own_fitness));
         for (&node, peer) in &mut self.peers {
+            let report = peer.fitness.filter(|_| peer.fitness_age_ticks == 0);
+            peer.remaining_overload_ticks = count_overload_ticks(peer.remaining_overload_ticks, report);
             // Each leader is about to queue a newer one.
             peer.messages.retain(|message| peer.is_due || !matches!(message.body, Some(Body::Heartbeat(_))));
             peer.idle_ticks = peer.idle_ticks.saturating_add(1);
@@ -305,6 +312,16 @@ impl Peers {
         self.congested_ticks > 0
     }
 
+    /// Whether `node` has lately had long queues. A full link also delays the reports that show it.
+    pub fn has_recent_overload(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.remaining_overload_ticks > 0)
+    }
+
+    /// The same for this node.
+    pub fn has_recent_own_overload(&self) -> bool {
+        self.remaining_overload_ticks > 0
+    }
+
     /// Returns the wall time of `node` in its last message.
     pub fn get_send_time_ms(&self, node: NodeId) -> u64 {
         self.peers.get(&node).map_or(0, |peer| peer.sent_at_ms)
@@ -348,6 +365,15 @@ impl Peers {
 
     pub fn list_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(|(_, peer)| peer.is_member).map(|(&node, _)| node)
+    }
+}
+
+/// Returns the ticks for which a node counts as recently overloaded, after a tick with `report`.
+fn count_overload_ticks(remaining_ticks: usize, report: Option<FitnessReport>) -> usize {
+    if report.is_some_and(|report| report.is_overloaded()) {
+        2 * LEASE_TICKS
+    } else {
+        remaining_ticks.saturating_sub(1)
     }
 }
 

@@ -36,6 +36,7 @@ impl Shard {
             Kind::Request(request) => self.prefetch_request_records(request)?,
             Kind::Trim(_)
             | Kind::RecordProgress(_)
+            | Kind::ProbeStream(_)
             | Kind::SpillOutbox(_)
             | Kind::CompleteBacklogPage(_)
             | Kind::AdvanceTime(_)

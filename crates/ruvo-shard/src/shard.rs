@@ -21,7 +21,7 @@ use crate::envelope_log::EnvelopeLog;
 use crate::format::command::Kind;
 use crate::format::{
     AnsweredRange, DestinationPosition, EnvelopeLogRecord, ForwardAck, HistoryRecord, LogEntry, Origin,
-    RetentionRecord, ShardRecord,
+    RetentionRecord, ShardRecord, StreamProbe,
 };
 use crate::keys::{Table, decode_value};
 use crate::mailbox::Mailbox;
@@ -102,6 +102,8 @@ pub enum ShardEvent {
     SendDeferred { device: DeviceAddress, reason: &'static str },
     /// A batch is durable here, or was refused. The leader sends the answer to the source.
     ForwardApplied(ForwardAck),
+    /// A probe has passed the log, and so has everything that was submitted before it.
+    StreamProbed(StreamProbe),
     /// Another shard proved that this one lost committed entries, so it has started a new epoch.
     RollbackProved,
     /// The log continues another history than this replica has applied. The replica applies no further entry.
@@ -215,6 +217,7 @@ impl Shard {
                 Some(Kind::Trim(trim)) => self.trim_mailbox(&trim)?,
                 Some(Kind::ApplyForward(batch)) => self.apply_forward(&batch)?,
                 Some(Kind::RecordProgress(ack)) => self.record_progress(&ack)?,
+                Some(Kind::ProbeStream(probe)) => self.events.push(ShardEvent::StreamProbed(probe)),
                 Some(Kind::SpillOutbox(command)) => self.spill_outbox(command)?,
                 Some(Kind::CompleteBacklogPage(command)) => self.complete_backlog_page(&command)?,
                 Some(Kind::AdvanceTime(time)) => self.retention.advance_time(&time),

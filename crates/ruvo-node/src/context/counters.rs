@@ -39,6 +39,9 @@ pub struct Counters {
     /// Timeouts after which the unanswered batches for another shard were sent again.
     #[serde(default)]
     pub forward_timeout_count: u64,
+    /// Probes that followed such batches, to tell whether they were lost or only late.
+    #[serde(default)]
+    pub forward_probe_count: u64,
     /// Times that applying paused because the store was behind.
     #[serde(default)]
     pub apply_pause_count: u64,

@@ -477,7 +477,9 @@ impl DevicesView<'_> {
                     let refusal = build_overload_error("the send has waited too long for admission");
                     self.abandon_unaccepted_sends(connection_id, Some(refusal));
                 }
-            } else if stall >= timeout {
+            } else if stall >= CONGESTED_RETRY_TIMEOUT
+                || (stall >= timeout && !self.context.replication.has_overloaded_replica(shard_id))
+            {
                 self.context.counters.send_timeout_count += 1;
                 self.abandon_unaccepted_sends(connection_id, None);
             } else if stall >= STALL_TIMEOUT {

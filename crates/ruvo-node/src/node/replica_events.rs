@@ -131,6 +131,7 @@ impl Node {
                     self.handle_new_epoch(shard_id);
                 }
                 ShardEvent::ForwardApplied(ack) if is_leader => self.shards().send_forward_ack(ack),
+                ShardEvent::StreamProbed(probe) if is_leader => self.shards().handle_stream_probe(shard_id, probe),
                 ShardEvent::RequestCompleted { node_id, response } if is_leader => {
                     self.routing().send_to_node(node_id, peer_message::Kind::Response(response));
                 }
@@ -139,6 +140,7 @@ impl Node {
                     self.devices().record_trace_step(shard_id, trace_id, step)
                 }
                 ShardEvent::ForwardApplied(_)
+                | ShardEvent::StreamProbed(_)
                 | ShardEvent::RequestCompleted { .. }
                 | ShardEvent::WakeUpRequested(_)
                 | ShardEvent::Traced { .. } => {}

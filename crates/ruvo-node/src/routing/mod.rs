@@ -110,7 +110,7 @@ impl RoutingView<'_> {
 
     pub fn handle_link_up(&mut self, node_id: NodeId) {
         self.state.paths.handle_link_up(node_id, self.context.now.instant);
-        self.state.router.record_activity(node_id);
+        self.state.router.record_activity(node_id, self.context.now.instant);
     }
 
     pub fn handle_link_down(&mut self, node_id: NodeId) {

@@ -65,6 +65,10 @@ impl Paths {
         self.direct_peers.contains(&node_id)
     }
 
+    pub fn is_link_down(&self, peer: NodeId) -> bool {
+        self.down_links.contains_key(&peer)
+    }
+
     /// Returns the first hop toward `destination`.
     pub fn select_hop(&mut self, destination: NodeId, now: Instant) -> NodeId {
         let hops = self.list_hops(destination).into_iter().flatten();

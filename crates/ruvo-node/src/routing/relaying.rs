@@ -54,7 +54,7 @@ impl RoutingView<'_> {
 
     /// Records that a message from `origin` arrived from `hop`, which may be the same node.
     pub fn record_arrival(&mut self, origin: NodeId, hop: NodeId) {
-        let was_silent = self.state.router.record_activity(origin);
+        let was_silent = self.state.router.record_activity(origin, self.context.now.instant);
         if self.state.paths.record_arrival(origin, hop, was_silent, self.context.now.instant) && was_silent {
             self.state.router.mark_shards_changed(origin);
         }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use foldhash::HashMap;
 use ruvo_controller::ClusterMap;
 use ruvo_protocol::NodeId;
 
@@ -18,10 +19,8 @@ const SEARCH_SERIES_GAP: Duration = Duration::from_secs(1);
 const PREFERRED_ROUTE_LIFETIME: Duration = Duration::from_secs(10);
 /// How long any other unused route is kept, and the failure of a node.
 const EXCEPTION_LIFETIME: Duration = Duration::from_secs(600);
-/// The rate at which a slow link must pass its queue, or another path is tried.
-const MIN_TRANSFER_BYTES_PER_SECOND: f64 = (256 << 10) as f64;
-/// Bounds that wait if a heavy load keeps the queue growing.
-const MAX_TRANSFER_TIME: Duration = Duration::from_secs(10);
+/// A leader whose node's messages arrive is only slow, until its shard has been silent for this long.
+const MAX_SLOW_LEADER_SILENCE: Duration = Duration::from_secs(10);
 
 /// The first hash of a shard, by which nodes address it. Its receiver uses the replica that owns the hash, which is the
 /// parent of a shard that the map has before it exists.
@@ -34,10 +33,10 @@ pub struct Router {
     routes: BTreeMap<RouteKey, Route>,
     /// The nodes that could not be reached or did not answer, and have been silent since, with the time of the failure.
     failed_nodes: BTreeMap<NodeId, Instant>,
+    /// When the last message of each node arrived.
+    arrivals: HashMap<NodeId, Instant>,
     /// Shards with a new leader or a new connection to it. What was sent to them may be lost.
     changed_shards: BTreeSet<RouteKey>,
-    /// The size of this node's outbox queues at the last tick, by the node that leads their destination.
-    queued_bytes: BTreeMap<NodeId, u64>,
 }
 
 struct Route {
@@ -125,9 +124,8 @@ impl Router {
         self.failed_nodes.insert(node_id, now);
     }
 
-    fn estimate_transfer_time(&self, node_id: NodeId) -> Duration {
-        let queued_bytes = self.queued_bytes.get(&node_id).copied().unwrap_or(0);
-        Duration::from_secs_f64(queued_bytes as f64 / MIN_TRANSFER_BYTES_PER_SECOND).min(MAX_TRANSFER_TIME)
+    fn has_recent_arrival(&self, node_id: NodeId, now: Instant) -> bool {
+        self.arrivals.get(&node_id).is_some_and(|&arrival| now < arrival + LEADER_SILENCE_TIMEOUT)
     }
 
     /// Whether `node_id` could not be reached or did not answer, and has sent nothing since.
@@ -136,7 +134,8 @@ impl Router {
     }
 
     /// Records a message from `node_id`, and returns whether it was silent.
-    pub fn record_activity(&mut self, node_id: NodeId) -> bool {
+    pub fn record_activity(&mut self, node_id: NodeId, now: Instant) -> bool {
+        self.arrivals.insert(node_id, now);
         self.failed_nodes.remove(&node_id).is_some()
     }
 
@@ -154,6 +153,7 @@ impl Router {
     /// Drops the routes that are neither in use nor local.
     pub fn remove_expired(&mut self, map: &ClusterMap, now: Instant, is_local: impl Fn(RouteKey) -> bool) {
         self.failed_nodes.retain(|_, &mut failed_at| now < failed_at + EXCEPTION_LIFETIME);
+        self.arrivals.retain(|_, &mut arrival| now < arrival + LEADER_SILENCE_TIMEOUT);
         self.routes.retain(|&key, route| {
             now < route.used_at + PREFERRED_ROUTE_LIFETIME
                 || is_local(key)
@@ -180,22 +180,18 @@ fn guess_leader(key: RouteKey, map: &ClusterMap, failed_nodes: &BTreeMap<NodeId,
 }
 
 impl RoutingView<'_> {
-    /// Sets the size of this node's outbox queues, by the node that leads their destination.
-    pub fn set_queued_bytes(&mut self, queued_bytes: BTreeMap<NodeId, u64>) {
-        self.state.router.queued_bytes = queued_bytes;
-    }
-
-    /// Like [`Self::search_leader`], for a shard that has answered nothing for `silence`. A leader whose heartbeats arrive
-    /// also gets the time to receive what is queued for it, all of which a change of path would repeat.
+    /// Like [`Self::search_leader`], for a shard that has answered nothing for `silence`. Another path does not help a leader
+    /// whose other messages arrive, and a change of path would repeat all that is queued for it.
     pub fn search_silent_leader(&mut self, key: RouteKey, silence: Duration) {
+        let (router, now) = (&mut self.state.router, self.context.now);
         if silence >= LEADER_SILENCE_TIMEOUT
-            && let Some(leader) =
-                self.state.router.select_leader(key, &self.context.cluster_map, self.context.now.instant)
+            && let Some(leader) = router.select_leader(key, &self.context.cluster_map, now.instant)
             && leader != self.context.node_id
-            && (silence >= LEADER_SILENCE_TIMEOUT + self.state.router.estimate_transfer_time(leader)
-                || !self.context.replication.has_recent_contact(leader, self.context.now, LEADER_SILENCE_TIMEOUT))
+            && (silence >= MAX_SLOW_LEADER_SILENCE
+                || !(router.has_recent_arrival(leader, now.instant)
+                    || self.context.replication.has_recent_contact(leader, now, LEADER_SILENCE_TIMEOUT)))
         {
-            self.state.router.record_silence(leader, self.context.now.instant);
+            router.record_silence(leader, now.instant);
         }
         self.search_leader(key);
     }
@@ -203,7 +199,7 @@ impl RoutingView<'_> {
     /// Considers the statement of `source` about a shard. If that follower has a leader which this node does not reach,
     /// it repeats the question through the follower. An answer then makes that the path (`journal/partial-partitions.md`).
     pub fn handle_leader_hint(&mut self, source: NodeId, hint: LeaderHint) {
-        let LeaderHint { first_hash, term, leader_node_id, is_new_leader } = hint;
+        let LeaderHint { first_hash, term, leader_node_id, is_new_leader, is_overloaded } = hint;
         let leader = leader_node_id.map(NodeId);
         if is_new_leader {
             self.state.router.mark_guess_changed(RouteKey(first_hash));
@@ -211,6 +207,8 @@ impl RoutingView<'_> {
         self.state.router.handle_hint(RouteKey(first_hash), source, term, leader, self.context.now.instant);
         if let Some(leader) =
             leader.filter(|&leader| source != self.context.node_id && self.state.router.is_silent(leader))
+            && (!(is_overloaded || self.context.replication.has_recent_overload())
+                || self.state.paths.is_link_down(leader))
         {
             self.send_through_hop(source, leader, peer_message::Kind::FindLeader(FindLeader { first_hash }));
         }

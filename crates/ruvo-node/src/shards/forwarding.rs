@@ -1,20 +1,26 @@
 //! A leader streams its shard's outbox to each destination. Everything here is volatile: a new leader starts again
 //! from the logged progress, and the destination's watermark drops what it already has.
+//!
+//! A stream without progress may only be behind a full link or a slow log, where a repetition would add to the delay. So it
+//! sends a [`StreamProbe`], and starts again only if that overtakes a batch. `journal/full-links.md` has the measurements.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
 use ruvo_shard::AnsweredSend;
-use ruvo_shard::format::{ForwardAck, command};
+use ruvo_shard::format::{ForwardAck, StreamProbe, command};
 
+use super::log_writer::encode_entry;
 use super::{Shards, ShardsView};
-use crate::peer_wire::peer_message;
+use crate::peer_wire::{Submit, peer_message};
 use crate::routing::RouteKey;
 use crate::timing::{
     CONGESTED_RETRY_TIMEOUT, MAX_STALL_TIMEOUT, MAX_STREAM_RETRY_TIMEOUT, MIN_STREAM_RETRY_TIMEOUT, STALL_TIMEOUT,
 };
 
+/// From this version on, every replica knows [`StreamProbe`].
+const PROBE_FEATURE_VERSION: u32 = 4;
 /// A batch ends with the item that reaches this size.
 const BATCH_BYTES: usize = 256 << 10;
 /// A stream with at most this much in its queue tries the grid's second path at the stall timeout already.
@@ -33,6 +39,8 @@ pub struct Stream {
     destination: RouteKey,
     /// The node through which the last batch went, if it took two hops.
     intermediate_node: Option<NodeId>,
+    /// Identifies the batches since the stream last started from its progress.
+    attempt_id: u64,
     sent_position: u64,
     /// The end of the last batch that was answered. The answer may not be logged yet.
     answered_position: u64,
@@ -51,6 +59,7 @@ impl Stream {
         Self {
             destination,
             intermediate_node: None,
+            attempt_id: 0,
             sent_position: 0,
             answered_position: 0,
             unordered_answer_position: 0,
@@ -59,6 +68,11 @@ impl Stream {
             progressed_at: now,
             retry_timeout: MIN_STREAM_RETRY_TIMEOUT,
         }
+    }
+
+    /// Makes the next batch follow the logged progress.
+    fn rewind(&mut self) {
+        (self.sent_position, self.answered_position, self.unordered_answer_position) = (0, 0, 0);
     }
 
     fn record_answer(&mut self, previous_position: u64, last_position: u64) {
@@ -169,15 +183,13 @@ impl ShardsView<'_> {
         let (now, stall_timeout) = (self.context.now.instant, self.state.compute_stall_timeout());
         let min_timeout =
             if self.context.replication.is_congested() { CONGESTED_RETRY_TIMEOUT } else { Duration::ZERO };
-        let (mut rewound, mut stalled_keys, mut queued_bytes) = (Vec::new(), Vec::new(), BTreeMap::new());
-        let (mut rerouted, mut routing) = (Vec::new(), self.routes.as_view(self.context));
+        let (mut rewound, mut stalled_keys) = (Vec::new(), Vec::new());
+        let can_probe = self.can_probe_streams();
+        let (mut rerouted, mut probed, mut routing) = (Vec::new(), Vec::new(), self.routes.as_view(self.context));
         for (&shard_id, replica) in &mut self.state.replicas {
             replica.streams.retain(|&first_hash, stream| {
                 let Some(progress) = replica.shard.outbox().find_progress(first_hash) else { return false };
                 let leader = routing.select_leader(stream.destination);
-                if let Some(leader) = leader {
-                    *queued_bytes.entry(leader).or_default() += replica.shard.outbox().get_queue_bytes(first_hash);
-                }
                 if progress != stream.progress {
                     (stream.progress, stream.progressed_at, stream.retry_timeout) =
                         (progress, now, MIN_STREAM_RETRY_TIMEOUT);
@@ -186,12 +198,18 @@ impl ShardsView<'_> {
                         routing.avoid_hop(leader, stream.intermediate_node.unwrap_or(leader));
                     }
                     stream.retry_timeout = MAX_STREAM_RETRY_TIMEOUT.min(stream.retry_timeout * 2);
-                    (stream.sent_position, stream.answered_position, stream.progressed_at) = (0, 0, now);
-                    rewound.push((shard_id, first_hash));
+                    stream.progressed_at = now;
+                    if let Some(leader) = leader.filter(|_| can_probe && stream.sent_position > 0) {
+                        stream.intermediate_node = Some(routing.select_hop(leader)).filter(|&hop| hop != leader);
+                        probed.push((shard_id, first_hash));
+                    } else {
+                        stream.rewind();
+                        rewound.push((shard_id, first_hash));
+                    }
                 } else if stream.has_ignored_answer() && now >= stream.progressed_at + stall_timeout {
                     // The path works, but a change of it has lost or reordered an answer.
-                    (stream.sent_position, stream.answered_position, stream.progressed_at) = (0, 0, now);
-                    stream.unordered_answer_position = 0;
+                    stream.progressed_at = now;
+                    stream.rewind();
                     rewound.push((shard_id, first_hash));
                 } else if stream.is_waiting() && (leader.is_none() || now >= stream.silent_since + stall_timeout) {
                     stalled_keys.push((stream.destination, now - stream.silent_since));
@@ -200,16 +218,53 @@ impl ShardsView<'_> {
                         && let Some((leader, hop)) = leader.zip(stream.intermediate_node)
                         && routing.avoid_preferred_hop(leader, hop)
                     {
+                        stream.rewind();
                         rerouted.push((shard_id, first_hash));
                     }
                 }
                 true
             });
         }
-        routing.set_queued_bytes(queued_bytes);
         self.context.counters.forward_timeout_count += rewound.len() as u64;
+        probed.into_iter().for_each(|(shard_id, first_hash)| self.send_probe(shard_id, first_hash));
         stalled_keys.into_iter().for_each(|(key, silence)| self.routing().search_silent_leader(key, silence));
         rewound.into_iter().chain(rerouted).for_each(|(shard_id, first_hash)| self.send_batches(shard_id, first_hash));
+    }
+
+    /// Handles a probe that the log of a led shard has applied, as the destination or as the source.
+    pub fn handle_stream_probe(&mut self, shard_id: ShardId, probe: StreamProbe) {
+        if !probe.is_answer {
+            let commands = encode_entry(build_probe_commands(StreamProbe { is_answer: true, ..probe }));
+            let submit = Submit { first_hash: probe.source_hash, commands };
+            return self.routing().send_to_node(NodeId(probe.source_node_id), peer_message::Kind::Submit(submit));
+        }
+        let replica = self.state.get_replica_mut(shard_id);
+        if probe.source_node_id == self.context.node_id.0
+            && let Some(stream) = replica.streams.get_mut(&probe.first_hash)
+            && stream.attempt_id == probe.attempt_id
+            && replica.shard.outbox().find_progress(probe.first_hash).is_some_and(|it| it < probe.sent_position)
+        {
+            stream.progressed_at = self.context.now.instant;
+            stream.rewind();
+            self.context.counters.forward_timeout_count += 1;
+            self.send_batches(shard_id, probe.first_hash);
+        }
+    }
+
+    fn can_probe_streams(&self) -> bool {
+        self.context.cluster_map.feature_version >= PROBE_FEATURE_VERSION
+    }
+
+    fn send_probe(&mut self, shard_id: ShardId, first_hash: u64) {
+        let replica = self.state.get_replica(shard_id);
+        let Stream { destination, attempt_id, sent_position, .. } = replica.streams[&first_hash];
+        let (source_node_id, source_hash) = (self.context.node_id.0, replica.get_route_key().0);
+        let probe =
+            StreamProbe { source_node_id, source_hash, first_hash, sent_position, attempt_id, is_answer: false };
+        self.context.counters.forward_probe_count += 1;
+        for kind in build_probe_commands(probe) {
+            self.state.submissions.submit(destination, kind, self.context.now.instant);
+        }
     }
 
     /// Sends the rest of one queue, or of a backlog's loaded pages. Both are bounded, so a stream needs no window.
@@ -229,9 +284,13 @@ impl ShardsView<'_> {
             stream.silent_since = now;
         } else if intermediate_node != stream.intermediate_node {
             // The new path may overtake the old one, and the destination ignores a batch that leaves a hole.
-            (stream.sent_position, stream.answered_position) = (0, 0);
+            stream.rewind();
         }
         stream.intermediate_node = intermediate_node;
+        if stream.sent_position == 0 {
+            self.state.last_attempt_id += 1;
+            stream.attempt_id = self.state.last_attempt_id;
+        }
         while let Some(batch) =
             replica.shard.build_forward_batch(first_hash, stream.sent_position, BATCH_BYTES, self.context.node_id)
         {
@@ -248,6 +307,10 @@ impl ShardsView<'_> {
             self.state.submissions.submit(destination, command::Kind::ApplyForward(batch), now);
         }
     }
+}
+
+fn build_probe_commands(probe: StreamProbe) -> [command::Kind; 2] {
+    [command::Kind::RequireFeatureVersion(PROBE_FEATURE_VERSION), command::Kind::ProbeStream(probe)]
 }
 
 #[cfg(test)]

@@ -26,9 +26,10 @@ impl ShardsView<'_> {
         let hint = if let Some(shard_id) = self.state.find_local_shard(key.0) {
             let replica = self.state.get_replica_mut(shard_id);
             replica.leader_subscribers.insert(node_id, (key, self.context.now.instant));
-            replica.build_leader_hint(key)
+            let is_overloaded = self.context.replication.has_overloaded_replica(shard_id);
+            LeaderHint { is_overloaded, ..replica.build_leader_hint(key) }
         } else {
-            LeaderHint { first_hash: key.0, term: u64::MAX, leader_node_id: None, is_new_leader: false }
+            LeaderHint { first_hash: key.0, term: u64::MAX, ..LeaderHint::default() }
         };
         self.routing().send_to_node(node_id, Kind::LeaderHint(hint));
     }
@@ -44,7 +45,8 @@ impl ShardsView<'_> {
         }
         if replica.leader.is_some() {
             for (node_id, (key, _)) in std::mem::take(&mut replica.leader_subscribers) {
-                let hint = LeaderHint { is_new_leader: true, ..replica.build_leader_hint(key) };
+                let is_overloaded = self.context.replication.has_overloaded_replica(shard_id);
+                let hint = LeaderHint { is_new_leader: true, is_overloaded, ..replica.build_leader_hint(key) };
                 self.routes.as_view(self.context).send_to_node(node_id, Kind::LeaderHint(hint));
             }
         }

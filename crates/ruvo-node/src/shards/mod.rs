@@ -72,6 +72,8 @@ pub struct Shards {
     first_hashes: Arc<[u64]>,
     /// A moving average of the time in which other shards answer a batch.
     forward_answer_time: Duration,
+    /// The last ID of an attempt of a stream.
+    last_attempt_id: u64,
     backlog_traffic: BacklogTraffic,
     /// The free space of this node's disk above the level at which it refuses sends.
     usable_disk_bytes: u64,
@@ -108,6 +110,7 @@ impl Shards {
             peer_retentions: BTreeMap::new(),
             first_hashes: Arc::new([0]),
             forward_answer_time: Duration::ZERO,
+            last_attempt_id: 0,
             backlog_traffic: BacklogTraffic::new(context.now.instant),
             usable_disk_bytes: u64::MAX,
             merges: Merges::default(),

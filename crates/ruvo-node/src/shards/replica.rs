@@ -143,7 +143,7 @@ impl Replica {
 
     pub(super) fn build_leader_hint(&self, key: RouteKey) -> LeaderHint {
         let leader_node_id = self.leader.map(|leader| leader.0);
-        LeaderHint { first_hash: key.0, term: self.term, leader_node_id, is_new_leader: false }
+        LeaderHint { first_hash: key.0, term: self.term, leader_node_id, ..LeaderHint::default() }
     }
 
     pub(super) fn set_status(&mut self, status: &ReplicaStatus, now: Instant) {

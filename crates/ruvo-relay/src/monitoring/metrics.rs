@@ -139,6 +139,7 @@ fn register_counters(registry: &mut Registry, status: &RelayStatus) {
         ("backlog_pages", "Pages of backlogs that were read to be forwarded", node.backlog_page_count),
         ("send_timeouts", "Timeouts of submitted sends", node.send_timeout_count),
         ("forward_timeouts", "Timeouts of batches for another shard", node.forward_timeout_count),
+        ("forward_probes", "Probes behind late batches for another shard", node.forward_probe_count),
         ("loaded_records", "Records that other threads read for entries, logins and queries", node.loaded_record_count),
         ("blocking_reads", "Records that the event loop had to read from the store itself", node.blocking_read_count),
         ("merges", "Merges of runs, and steps of the migration from chunks", node.merge_count),

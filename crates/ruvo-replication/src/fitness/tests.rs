@@ -227,3 +227,16 @@ fn hung_disk_and_long_stalls_withdraw_beside_busy_peers_and_those_of_version_0_2
         }
     }
 }
+
+#[test]
+fn node_with_full_links_sheds_nothing_to_peers_whose_links_were_just_full() {
+    let mut cluster = Cluster::new();
+    cluster.run_ticks(5, [1.0; 3]);
+    for _ in 0..6 {
+        cluster.transit_ms = [[90; 3]; 3];
+        cluster.run_ticks(1, [1.0; 3]);
+        cluster.transit_ms = [[90, 0, 0]; 3];
+        assert_eq!(cluster.run_ticks(9, [1.0; 3]), [1.0; 3]);
+    }
+    assert!(cluster.run_ticks(80, [1.0; 3])[0] < 0.5);
+}

@@ -51,6 +51,11 @@ impl Deferral {
         self.nodes.contains(&node)
     }
 
+    /// Whether most quorums are late, so that deferring saves nothing.
+    pub fn is_quorum_slow(&self) -> bool {
+        self.usual_latency() >= MAX_TIMEOUT
+    }
+
     /// The time that a quorum takes, with a margin.
     pub fn usual_latency(&self) -> Duration {
         self.mean_latency + MIN_TIMEOUT

@@ -4,12 +4,15 @@
 //! congestion makes replicas late, so hedges have a budget of bytes. As that is spent, their timeout grows, and only the
 //! longest waits get one. `journal/hedging-budget.md` has the measurements.
 
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
+use raft::{Progress, ProgressState};
 use ruvo_protocol::NodeId;
 
 use super::Replica;
 use super::deferral::MAX_NEAR_ROUND_TRIP;
+use super::leader::Leadership;
 use crate::context::{Context, QuorumDeadline};
 
 /// Each tick adds this part of the appended bytes to the budget, and the constant below.
@@ -26,6 +29,13 @@ const MAX_LATE_SCORE: u32 = 2 * LATE_QUORUM_SCORE;
 const EAGER_TICKS: u32 = 20;
 /// A full follower counts as lost after this long without an answer.
 const MAX_SILENT_TICKS: u32 = 20;
+/// Or once it lacks this much.
+const MAX_LACKING_BYTES: u64 = 32 << 20;
+/// A full replica that lacks an entry has *stalled* after this long without acknowledging any.
+const STALL_TICKS: u32 = 3;
+/// A log-only voter that takes this long to acknowledge gets no optional data for a time in this range, which doubles at each relapse.
+const MAX_ANSWER_TICKS: usize = 3;
+const BACKOFF_TICKS: RangeInclusive<u32> = 20..=160;
 
 /// How many log-only voters need every entry.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,6 +62,33 @@ pub(super) struct Hedging {
     /// The commit index at the last tick, and whether the leader's disk then lacked that of the tick before.
     tick_commit_index: u64,
     is_disk_lagging: bool,
+    /// The last entry of the slowest full replica at the last tick, and the ticks for which it has stayed behind at that.
+    tick_third_index: u64,
+    stalled_ticks: u32,
+}
+
+/// Measures whether the link to a log-only voter has a queue.
+#[derive(Default)]
+pub(super) struct Backoff {
+    /// The last entry that it had been sent at each of the last ticks, from the earliest.
+    sent_indexes: [u64; MAX_ANSWER_TICKS],
+    remaining_ticks: u32,
+    /// The length of the last backoff. It decays after that.
+    duration_ticks: u32,
+}
+
+impl Backoff {
+    fn tick(&mut self, progress: &Progress) {
+        let is_late = progress.matched < std::mem::replace(&mut self.sent_indexes[0], progress.next_idx - 1);
+        self.sent_indexes.rotate_left(1);
+        if self.remaining_ticks == 0 {
+            self.duration_ticks = match is_late {
+                true => (2 * self.duration_ticks).clamp(*BACKOFF_TICKS.start(), *BACKOFF_TICKS.end()),
+                false => self.duration_ticks.saturating_sub(1),
+            };
+        }
+        self.remaining_ticks = if is_late { self.duration_ticks } else { self.remaining_ticks.saturating_sub(1) };
+    }
 }
 
 impl Hedging {
@@ -70,12 +107,6 @@ impl Hedging {
         self.spent_bytes = BUDGET_BYTES.min(self.spent_bytes + byte_count);
     }
 
-    pub fn tick(&mut self, appended_bytes: u64, persisted_index: u64, commit_index: u64) {
-        self.spent_bytes = self.spent_bytes.saturating_sub(appended_bytes / BUDGET_DIVISOR + MIN_BUDGET_BYTES_PER_TICK);
-        self.remaining_eager_ticks = self.remaining_eager_ticks.saturating_sub(1);
-        self.is_disk_lagging = persisted_index < std::mem::replace(&mut self.tick_commit_index, commit_index);
-    }
-
     fn has_spare_budget(&self) -> bool {
         self.spent_bytes < BUDGET_BYTES / 2
     }
@@ -92,11 +123,12 @@ impl Replica {
         let Some(leadership) = &self.leadership else { return Demand::All };
         let (active, hedging) = (&self.membership.active, &leadership.hedging);
         let is_lost = |node| {
-            let follower = &leadership.followers[&node];
+            let (follower, progress) = (&leadership.followers[&node], self.raft.get_progress(node));
+            let index = if progress.state == ProgressState::Probe { progress.next_idx - 1 } else { progress.matched };
             follower.silent_ticks > MAX_SILENT_TICKS
                 || follower.is_suspended
                 || follower.is_rebuilding
-                || (!follower.can_lead && !context.reports_unfitness(node))
+                || self.log().count_bytes_after(index.max(self.log().base().index)) > MAX_LACKING_BYTES
         };
         if self.is_log_only()
             || self.is_changing_members()
@@ -106,9 +138,8 @@ impl Replica {
             return Demand::All;
         }
         let is_unavailable = |node| !self.is_healthy(node) || self.is_withdrawn(node, context);
-        let is_required = hedging.hedged_index > self.commit_index()
-            || hedging.is_disk_lagging
-            || self.list_full_followers().any(|node| is_unavailable(node) || self.has_nearer_voter(node, context));
+        let has_distant_replica = self.list_full_followers().any(|node| self.has_nearer_voter(node, context));
+        let is_lagging = hedging.is_disk_lagging || self.list_full_followers().any(is_unavailable);
         let deferred_follower = self.find_deferred_follower();
         let lacks_commit = active.list_voters().any(|node| {
             !active.is_log_only(node)
@@ -116,7 +147,11 @@ impl Replica {
                 && self.raft.get_progress(node).matched < self.commit_index()
         });
         let is_useful = lacks_commit || hedging.remaining_eager_ticks > 0;
-        if is_required || (is_useful && hedging.has_spare_budget()) { Demand::One } else { Demand::None }
+        let is_hedging = hedging.hedged_index > self.commit_index() || (is_useful && hedging.has_spare_budget());
+        let may_use = |node| self.permits_copy(node, is_hedging, context);
+        let is_needed = is_lagging || is_hedging || hedging.stalled_ticks >= STALL_TICKS;
+        let has_voter = is_needed && self.list_log_only_followers().into_iter().any(may_use);
+        if has_distant_replica || has_voter { Demand::One } else { Demand::None }
     }
 
     /// Returns the voter for [`Demand::One`]. It changes only if another one is better.
@@ -126,7 +161,12 @@ impl Replica {
         let voter = self.list_log_only_followers().into_iter().min_by_key(|&node| {
             let is_selected = Some(node) == hedging.selected_voter;
             let is_paused = self.raft.are_appends_paused(node);
-            (!(is_hedge_running && is_selected), self.rank_voter(node, context), is_paused, !is_selected)
+            (
+                !(is_hedge_running && is_selected && self.is_follower_responsive(node)),
+                self.rank_voter(node, context),
+                is_paused,
+                !is_selected,
+            )
         });
         self.leadership.as_mut()?.hedging.selected_voter = voter;
         voter
@@ -142,7 +182,7 @@ impl Replica {
             return;
         }
         let is_waiting = self.commit_index() < self.log().last_index() && self.list_paused_followers().next().is_some();
-        let awaited_index = is_waiting.then(|| self.find_second_full_index()).filter(|&it| it > self.commit_index());
+        let awaited_index = is_waiting.then(|| self.list_full_indexes()[1]).filter(|&it| it > self.commit_index());
         let key = (self.shard, QuorumDeadline::Hedge);
         match awaited_index {
             Some(_) => context.quorum_deadlines.insert(key, self.compute_hedge_deadline(context)),
@@ -154,6 +194,8 @@ impl Replica {
     /// Resumes the best paused voter.
     pub fn start_hedge(&mut self, context: &mut Context) {
         let voter = self.list_paused_followers().min_by_key(|&node| self.rank_voter(node, context));
+        let has_budget = self.leadership.as_ref().is_some_and(|it| it.hedging.spent_bytes < BUDGET_BYTES * 3 / 4);
+        let voter = voter.filter(|&node| self.permits_copy(node, has_budget, context));
         let last_index = self.log().last_index();
         let Some(hedging) = self.leadership.as_mut().map(|leadership| &mut leadership.hedging) else { return };
         hedging.awaited_index = None;
@@ -162,8 +204,42 @@ impl Replica {
             hedging.record_late_quorum();
             context.counters.hedge_count += 1;
             self.resume_appends(node, context);
-            self.update_hedge_deadline(context);
         }
+        self.update_hedge_deadline(context);
+    }
+
+    /// Whether the leader can send the log-only voter `node` a copy of the entries without lengthening a queue.
+    pub(super) fn has_room_for_copy(&self, node: NodeId, context: &Context) -> bool {
+        self.answers_promptly(node) && !context.is_overloaded(node) && !context.is_overloaded(self.node_id())
+    }
+
+    /// Whether the log-only voter `node` may replace a late full replica. The longer that has stalled, the fewer queues matter.
+    fn permits_copy(&self, node: NodeId, has_budget: bool, context: &Context) -> bool {
+        match self.leadership.as_ref().map_or(0, |leadership| leadership.hedging.stalled_ticks) {
+            MAX_SILENT_TICKS.. => true,
+            STALL_TICKS.. => self.answers_promptly(node),
+            _ => self.has_room_for_copy(node, context) && (has_budget || !context.peers.has_recent_overload(node)),
+        }
+    }
+
+    fn answers_promptly(&self, node: NodeId) -> bool {
+        let follower = self.leadership.as_ref().and_then(|leadership| leadership.followers.get(&node));
+        follower.is_some_and(|follower| follower.is_responsive() && follower.backoff.remaining_ticks == 0)
+    }
+
+    /// Adds to the budget for `appended_bytes`, and measures the lag of the full replicas.
+    pub(super) fn tick_hedging(&mut self, appended_bytes: u64) {
+        let ([_, second_index, third_index], commit_index) = (self.list_full_indexes(), self.commit_index());
+        let Some(Leadership { hedging, followers, .. }) = &mut self.leadership else { return };
+        followers.iter_mut().for_each(|(&node, follower)| follower.backoff.tick(self.raft.get_progress(node)));
+        hedging.spent_bytes =
+            hedging.spent_bytes.saturating_sub(appended_bytes / BUDGET_DIVISOR + MIN_BUDGET_BYTES_PER_TICK);
+        hedging.remaining_eager_ticks = hedging.remaining_eager_ticks.saturating_sub(1);
+        let previous_commit_index = std::mem::replace(&mut hedging.tick_commit_index, commit_index);
+        hedging.is_disk_lagging = self.raft.persisted_index() < previous_commit_index;
+        let is_stalled =
+            std::mem::replace(&mut hedging.tick_third_index, third_index) == third_index && third_index < second_index;
+        hedging.stalled_ticks = if is_stalled { hedging.stalled_ticks + 1 } else { 0 };
     }
 
     fn compute_hedge_deadline(&self, context: &Context) -> Instant {
@@ -172,18 +248,19 @@ impl Replica {
         context.instant + leadership.map_or(MAX_TIMEOUT, |it| it.hedging.compute_timeout(it.deferral.usual_latency()))
     }
 
-    /// Returns the last entry that two full voters have.
-    fn find_second_full_index(&self) -> u64 {
+    /// Returns the last entries that one, two and three full voters have.
+    fn list_full_indexes(&self) -> [u64; 3] {
         let active = &self.membership.active;
         let full_voters = active.list_voters().filter(|&node| !active.is_log_only(node));
-        let indexes = full_voters.map(|node| self.raft.get_progress(node).matched);
-        indexes.fold((0, 0), |(first, second), index| (first.max(index), second.max(first.min(index)))).1
+        full_voters.map(|node| self.raft.get_progress(node).matched).fold([0; 3], |[first, second, third], index| {
+            [first.max(index), second.max(first.min(index)), third.max(second.min(index))]
+        })
     }
 
     /// A lower rank is better.
     fn rank_voter(&self, node: NodeId, context: &Context) -> impl Ord + use<> {
-        let is_distant = self.has_nearer_voter(node, context);
-        (!self.is_follower_responsive(node), !self.is_healthy(node), !context.is_fit(node), is_distant)
+        let (lacks_room, is_distant) = (!self.has_room_for_copy(node, context), self.has_nearer_voter(node, context));
+        (!self.is_follower_responsive(node), is_distant, lacks_room, !self.is_healthy(node), !context.is_fit(node))
     }
 
     /// Whether a log-only voter is much nearer than `node`. The comparison excludes queues that all links have.

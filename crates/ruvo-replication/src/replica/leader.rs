@@ -9,7 +9,7 @@ use ruvo_protocol::NodeId;
 
 use super::damage::Rebuilds;
 use super::deferral::Deferral;
-use super::hedging::Hedging;
+use super::hedging::{Backoff, Hedging};
 use super::omission::Omission;
 use super::raft_core::{Transition, build_raft_message};
 use super::snapshot_sender::{IDLE_TIMEOUT_TICKS, OutgoingSnapshot};
@@ -78,6 +78,7 @@ pub(super) struct Follower {
     is_node_catching_up: bool,
     pub needs_commit_notification: bool,
     pub is_suspended: bool,
+    pub backoff: Backoff,
     pub needs_rebuild: bool,
     sent_commit_index: u64,
     is_wal_read_running: bool,
@@ -301,6 +302,21 @@ impl Replica {
             ..build_raft_message(MessageType::MsgAppendResponse, from, term)
         };
         self.step_raft(message, context);
+        if term == self.raft.term() && self.find_follower(from).is_some() {
+            let progress = self.raft.get_progress(from);
+            match (progress.state, response.rejection_hint) {
+                // raft-rs ignores the answer to an empty probe of the known match, and the rejections of a paused follower.
+                (ProgressState::Probe, None) if response.index + 1 == progress.next_idx => {
+                    self.run_transition(Transition::ResumeAppends(from), context);
+                }
+                (ProgressState::Snapshot, Some(_))
+                    if response.index > progress.matched || progress.next_idx <= progress.matched =>
+                {
+                    self.raft.rewind_paused_appends(from);
+                }
+                _ => {}
+            }
+        }
         if self.is_log_only() {
             self.transfer_leadership_if_needed(context);
         }

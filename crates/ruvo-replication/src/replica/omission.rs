@@ -69,13 +69,11 @@ impl Replica {
     }
 
     pub(super) fn tick_paused_voters(&mut self, context: &mut Context) {
-        let (log, commit_index, persisted_index) = (self.raft.log(), self.commit_index(), self.raft.persisted_index());
-        let Some(leadership) = self.leadership.as_mut().filter(|_| self.membership.active.has_log_only_nodes()) else {
-            return;
-        };
-        let previous_index = std::mem::replace(&mut leadership.omission.tick_index, log.last_index());
-        let appended_bytes = log.count_bytes_after(previous_index.max(log.base().index));
-        leadership.hedging.tick(appended_bytes, persisted_index, commit_index);
+        let last_index = self.log().last_index();
+        let Some(omission) = self.find_omission() else { return };
+        let previous_index = std::mem::replace(&mut omission.tick_index, last_index);
+        let appended_bytes = self.log().count_bytes_after(previous_index.max(self.log().base().index));
+        self.tick_hedging(appended_bytes);
         let substitution = self.select_substitution(context).filter(|_| appended_bytes < MAX_QUIET_BYTES_PER_TICK);
         let Some(omission) = self.find_omission() else { return };
         omission.substitution = substitution;
@@ -90,9 +88,11 @@ impl Replica {
             context.counters.paused_voter_tick_count += 1;
             let sent_index = self.raft.get_progress(node).next_idx - 1;
             if !self.is_healthy(node) && self.is_follower_responsive(node) && (is_batch_due || context.is_fit(node)) {
-                // It may have missed a batch, and raft-rs ignores the rejections of a paused follower.
-                self.raft.rewind_paused_appends(node);
-                self.send_omitted_entries(node, context);
+                // It rejects either message if it has missed a batch.
+                if !self.send_omitted_entries(node, context) && sent_index > self.raft.get_progress(node).matched {
+                    let previous = self.log().get_position(sent_index);
+                    self.send_now(node, Body::Append(Append { previous, ..Append::default() }), context);
+                }
             } else if is_batch_due || self.log().count_bytes_after(sent_index) > MAX_LACKING_BYTES {
                 self.send_omitted_entries(node, context);
             }
@@ -138,7 +138,8 @@ impl Replica {
             self.list_log_only_followers().into_iter().filter(is_shared).find(|&it| self.is_timely(it, context))?;
         let deferred_follower = self.list_full_followers().nth(1).filter(|node| !is_shared(node))?;
         let may_defer = context.options.max_deferring_requests_per_tick > 0
-            && !leadership.followers[&deferred_follower].needs_commit_notification;
+            && !leadership.followers[&deferred_follower].needs_commit_notification
+            && !leadership.deferral.is_quorum_slow();
         may_defer.then_some(Substitution { substitute, deferred_follower })
     }
 
@@ -182,6 +183,7 @@ impl Replica {
     fn is_timely(&self, node: NodeId, context: &Context) -> bool {
         self.is_healthy(node)
             && !self.is_withdrawn(node, context)
+            && self.has_room_for_copy(node, context)
             && context.peers.estimate_round_trip(node).is_none_or(|it| it <= MAX_NEAR_ROUND_TRIP)
     }
 

@@ -2,6 +2,7 @@
 
 use std::mem;
 
+use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 use ruvo_protocol::NodeId;
 
@@ -10,6 +11,9 @@ use super::raft_core::{RaftOutput, Transition, to_node_id};
 use crate::LogPosition;
 use crate::context::Context;
 use crate::message::{Append, AppendResponse, Body, Heartbeat, LogEntry, ShardMessage, VoteRequest, VoteResponse};
+
+/// raft-rs repeats a probe at each heartbeat, so a larger one has no entries. Its copies would fill the link that delays it.
+const MAX_PROBE_BYTES: usize = 4 << 10;
 
 impl Replica {
     /// Runs `transition` and handles all of its output. A handler may run a further transition.
@@ -47,6 +51,10 @@ impl Replica {
         let position = LogPosition { term: message.log_term, index: message.index };
         let body = match message_type {
             MessageType::MsgAppend => {
+                let is_probe = self.has_member(to) && self.raft.get_progress(to).state == ProgressState::Probe;
+                if is_probe && message.entries.iter().map(|entry| entry.data.len()).sum::<usize>() > MAX_PROBE_BYTES {
+                    message.entries.clear();
+                }
                 self.record_sent_commit(to, message.commit.min(message.index + message.entries.len() as u64));
                 let entries = Vec::from_iter(message.take_entries().into_iter().map(LogEntry::from_raft_entry));
                 self.record_sent_data(to, &entries, context);

@@ -61,7 +61,7 @@ pub(super) enum Transition {
     /// The log is durable up to this position.
     MarkPersisted(LogPosition),
     BroadcastAppend,
-    /// Ends [`RaftCore::pause_appends`], and sends the entries that the follower has not been sent.
+    /// Ends [`RaftCore::pause_appends`] or a probe, and sends the entries that the follower has not been sent.
     ResumeAppends(NodeId),
     /// Does nothing unless this is the leader.
     BroadcastHeartbeat,

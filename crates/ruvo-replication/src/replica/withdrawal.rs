@@ -23,6 +23,12 @@ impl Replica {
         self.is_withdrawn(node, context) || (!is_responsive(node) && self.membership.active.is_quorum(is_responsive))
     }
 
+    pub fn has_overloaded_replica(&self, context: &Context) -> bool {
+        let active = &self.membership.active;
+        context.peers.has_recent_own_overload()
+            || active.list_voters().any(|node| !active.is_log_only(node) && context.peers.has_recent_overload(node))
+    }
+
     /// Whether the leader's heartbeats arrive, and say that this node's answers do not.
     pub fn is_unresponsive_to_leader(&self) -> bool {
         self.unresponsive_term == Some(self.raft.term()) && self.leader().is_some()

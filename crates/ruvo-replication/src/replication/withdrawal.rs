@@ -27,6 +27,16 @@ impl Replication {
         self.replicas.get(&shard).is_some_and(|replica| replica.must_lose_devices(node, &self.context))
     }
 
+    /// Whether a full replica of `shard` is on a node with long queues. A message that is late is then probably not lost.
+    pub fn has_overloaded_replica(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).is_some_and(|replica| replica.has_overloaded_replica(&self.context))
+    }
+
+    /// Whether this node has lately had long queues.
+    pub fn has_recent_overload(&self) -> bool {
+        self.context.peers.has_recent_own_overload()
+    }
+
     /// Whether the leader of `shard` gets no answers from this node, whose read indexes therefore do not complete.
     pub fn is_unresponsive_to_leader(&self, shard: ShardId) -> bool {
         self.replicas.get(&shard).is_some_and(|replica| replica.is_unresponsive_to_leader())
@@ -155,6 +165,13 @@ impl Replication {
 }
 
 impl Context {
+    /// Whether `node`, which is this node or a peer, has long queues.
+    pub(crate) fn is_overloaded(&self, node: NodeId) -> bool {
+        let report =
+            if node == self.node_id { Some(self.fitness.build_report()) } else { self.peers.find_recent_fitness(node) };
+        report.is_some_and(|report| report.is_overloaded())
+    }
+
     pub(crate) fn find_intake(&self, node: NodeId) -> Option<f64> {
         self.peers.find_recent_fitness(node).filter(|_| self.is_fit(node))?.find_intake()
     }

@@ -78,3 +78,20 @@ fn leader_on_an_overloaded_link_withdraws_and_is_replaced() {
         assert_eq!(reason, Some(WithdrawalReason::SlowNetwork), "seed {seed}");
     }
 }
+
+#[test]
+fn follower_behind_a_long_queue_gets_each_entry_once() {
+    let mut cluster = start_cluster(1, Options::default());
+    cluster.stop_node(2, true);
+    for _ in 0..20 {
+        cluster.propose(SHARD, 50_000);
+        cluster.run_for(10);
+    }
+    cluster.network.link_delays_ms.insert((0, 2), 800);
+    cluster.recorded_messages = Some(Vec::new());
+    cluster.start_node(2);
+    cluster.run_until(20_000, |cluster| cluster.is_converged());
+    let messages = cluster.recorded_messages.iter().flatten().filter(|(_, receiver, _)| *receiver == 2);
+    let sent_bytes: usize = messages.map(|(_, _, message)| message.len()).sum();
+    assert!((1_000_000..1_100_000).contains(&sent_bytes), "{sent_bytes}");
+}

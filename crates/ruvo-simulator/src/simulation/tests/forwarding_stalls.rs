@@ -19,21 +19,28 @@ const MAX_ELECTION_DURATION: Duration = Duration::from_millis(1_400);
 const RETURN_DURATION: Duration = Duration::from_secs(4);
 /// A node has dropped its unused routes after this long.
 const ROUTE_EXPIRY_DURATION: Duration = Duration::from_secs(12);
-const MAX_PROBE_DELAY: Duration = Duration::from_secs(5);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
 fn start_traffic(seed: u64, routing: Routing) -> Simulation {
-    start_sized_traffic(seed, routing, NODE_COUNT, 32..=64)
-}
-
-fn start_sized_traffic(seed: u64, routing: Routing, node_count: u32, body_bytes: RangeInclusive<u64>) -> Simulation {
-    let mut simulation = start_idle_cluster(seed, routing, node_count, body_bytes, &[(Activity::Send, 1)]);
+    let mut simulation = start_idle_cluster(seed, routing, NODE_COUNT, 32..=64, &[(Activity::Send, 1)]);
     simulation.scheduler.schedule_after(Duration::ZERO, DeviceTask::PerformActivity);
     simulation.run_for(Duration::from_secs(3));
     simulation
 }
 
 pub(super) fn start_idle_cluster(
+    seed: u64,
+    routing: Routing,
+    node_count: u32,
+    body_bytes: RangeInclusive<u64>,
+    activity_weights: &[(Activity, u32)],
+) -> Simulation {
+    let mut simulation = create_cluster(seed, routing, node_count, body_bytes, activity_weights);
+    simulation.run_for(Duration::from_secs(5));
+    simulation
+}
+
+fn create_cluster(
     seed: u64,
     routing: Routing,
     node_count: u32,
@@ -61,7 +68,6 @@ pub(super) fn start_idle_cluster(
         scenario
     });
     simulation.cluster.hosts.iter_mut().for_each(|host| host.config.options.routing = routing);
-    simulation.run_for(Duration::from_secs(5));
     simulation
 }
 
@@ -178,25 +184,29 @@ fn paused_intermediate_node_delays_forwarding_by_one_stall_timeout() {
     }
 }
 
-/// Slows all disks, and returns the time until a node probes a leader through a follower, or `MAX_PROBE_DELAY`.
-fn measure_probe_delay(seed: u64, body_bytes: u64) -> Duration {
-    let mut simulation = start_sized_traffic(seed, Routing::Direct, 3, body_bytes..=body_bytes);
-    let (start, relayed_count) = (simulation.scheduler.now, simulation.count_relayed_messages());
-    simulation.cluster.hosts.iter_mut().for_each(|host| host.disk_latency = Duration::from_secs(1));
-    while simulation.count_relayed_messages() == relayed_count && simulation.scheduler.now < start + MAX_PROBE_DELAY {
-        simulation.run_for(SAMPLE_INTERVAL);
-    }
-    simulation.scheduler.now - start
-}
-
 #[test]
-fn slow_leader_is_probed_through_a_follower_later_if_that_would_repeat_a_large_queue() {
-    // The silence timeout of 750 ms, plus the time in which one large body is presumed to arrive.
-    const MIN_LARGE_DELAY: Duration = Duration::from_millis(1_200);
-    // A seed without a forward in flight at the fault has its first one a second later.
-    let small_delays = Vec::from_iter((0..12).map(|seed| measure_probe_delay(seed, 64)));
-    assert!(small_delays.iter().sum::<Duration>() / 12 < Duration::from_secs(3), "small_delays {small_delays:?}");
-    assert!(small_delays.iter().any(|&delay| delay < MIN_LARGE_DELAY * 4 / 5), "small_delays {small_delays:?}");
-    let large_delays = Vec::from_iter((0..6).map(|seed| measure_probe_delay(seed, 120_000)));
-    assert!(large_delays.iter().all(|&delay| delay >= MIN_LARGE_DELAY), "large_delays {large_delays:?}");
+fn slow_leader_gets_no_batch_twice_and_none_through_a_follower() {
+    for (seed, body_bytes) in [(0, 64), (1, 64), (2, 10_000)] {
+        let mut simulation = create_cluster(seed, Routing::Direct, 3, body_bytes..=body_bytes, &[(Activity::Send, 1)]);
+        // A queue that moves to a backlog is sent again from there.
+        simulation.cluster.hosts.iter_mut().for_each(|host| host.config.options.backlog_start_bytes = 4 << 20);
+        simulation.run_for(Duration::from_secs(5));
+        simulation.scheduler.schedule_after(Duration::ZERO, DeviceTask::PerformActivity);
+        simulation.run_for(Duration::from_secs(3));
+        let sum_counters = |simulation: &Simulation| {
+            let counters = simulation.list_nodes().map(|node| node.status().counters);
+            counters.fold([0; 3], |[relayed, repeated, probed], it| {
+                [
+                    relayed + it.relayed_message_count,
+                    repeated + it.forward_timeout_count,
+                    probed + it.forward_probe_count,
+                ]
+            })
+        };
+        let before = sum_counters(&simulation);
+        simulation.cluster.hosts.iter_mut().for_each(|host| host.disk_latency = Duration::from_secs(1));
+        simulation.run_for(Duration::from_secs(8));
+        let after = sum_counters(&simulation);
+        assert!(after[..2] == before[..2] && after[2] > before[2], "seed {seed}: {before:?}, then {after:?}");
+    }
 }
