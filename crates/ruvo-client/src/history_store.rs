@@ -43,13 +43,11 @@ impl<'a> SqliteHistoryStore<'a> {
         Self { database, keys: Keys::new(database).into(), operations: Operations::new(store).into() }
     }
 
-    /// Returns the `limit` conversations with the latest messages that are not silent, and those with equal times by
-    /// ascending ID. It reads one index entry per conversation.
-    pub(crate) fn list_recent_conversation_ids(&self, limit: usize) -> Result<Vec<ConversationId>, StoreError> {
-        let sql = "SELECT id FROM history_conversations WHERE state IS NOT NULL ORDER BY
-                   (SELECT max(timestamp) FROM history_operations
-                    WHERE conversation_key = key AND resolution >= 80 AND resolution < 128) DESC, id";
-        self.database.query_rows(sql, (), limit, |row| row.get(0).map(ConversationId))
+    /// Returns the number of records in all conversations whose status [is buffered](ruvo_history::Status::is_buffered).
+    pub(crate) fn count_buffered_records(&self) -> Result<u64, StoreError> {
+        let sql = "SELECT count(*) FROM history_operations INDEXED BY history_operations_waiting
+                   WHERE resolution & 4 AND resolution >> 4 IN (1, 2)";
+        Ok(self.database.query_value(sql, ())?.unwrap_or(0))
     }
 
     /// Returns the handle of the operation that was stored last, or the default if there is none.
@@ -65,6 +63,13 @@ impl<'a> SqliteHistoryStore<'a> {
         self.query_handles(
             "SELECT handle FROM history_operations INDEXED BY history_operations_waiting WHERE resolution & 4",
         )
+    }
+
+    /// Returns the conversations for which [`HistoryStore::list_waiting`] has a record.
+    pub(crate) fn list_waiting_conversations(&self) -> Result<Vec<ConversationId>, StoreError> {
+        let sql = "SELECT id FROM history_conversations WHERE key IN
+                   (SELECT conversation_key FROM history_operations INDEXED BY history_operations_waiting WHERE resolution & 4)";
+        self.database.query_rows(sql, (), usize::MAX, |row| row.get(0).map(ConversationId))
     }
 
     fn query_handles(&self, sql: &str) -> Result<Vec<OperationHandle>, StoreError> {
@@ -210,6 +215,17 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         self.database.query_rows(sql, (id.0, kind as u8), usize::MAX, |row| row.get::<_, Vec<u8>>(0).map(Bytes::from))
     }
 
+    fn get_checkpoint(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.database.query_bytes("SELECT value FROM history_checkpoints WHERE key = ?", [key])
+    }
+
+    fn put_checkpoint(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), StoreError> {
+        match value {
+            Some(value) => self.database.execute("REPLACE INTO history_checkpoints VALUES (?, ?)", (key, value)),
+            None => self.database.execute("DELETE FROM history_checkpoints WHERE key = ?", [key]),
+        }
+    }
+
     fn insert_record(
         &mut self,
         subject_key: SubjectKey,
@@ -265,6 +281,16 @@ impl HistoryStore for SqliteHistoryStore<'_> {
 
     fn list_by_subject(&self, subject_key: SubjectKey) -> Result<Vec<Record>, StoreError> {
         self.operations.borrow_mut().list_by_subject(subject_key)
+    }
+
+    fn list_by_subject_after(
+        &self,
+        subject_key: SubjectKey,
+        after: OperationHandle,
+    ) -> Result<Vec<Record>, StoreError> {
+        let sql =
+            select_records!("history_operations AS operation WHERE subject_key = ? AND handle > ? ORDER BY handle");
+        self.operations.borrow_mut().query_records(sql, (subject_key.0, after.0), usize::MAX)
     }
 
     fn list_by_dot(

@@ -193,6 +193,11 @@ impl GroupLog {
             || self.lost_changes.included.contains(&account_id)
     }
 
+    /// The accounts for which [`Self::was_added`] holds, possibly with repetitions.
+    pub fn list_added_accounts(&self) -> impl Iterator<Item = AccountId> {
+        self.list_logs().flat_map(|log| log.member_terms.keys().copied())
+    }
+
     /// Returns the version that has added the current member `account_id`.
     pub fn find_join_version(&self, account_id: AccountId) -> Option<u64> {
         list_terms(&self.member_terms, account_id).last().filter(|term| term.end == u64::MAX).map(|term| term.start)

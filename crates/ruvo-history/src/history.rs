@@ -2,6 +2,7 @@
 
 mod apply;
 mod change_tags;
+mod checkpoints;
 mod create;
 mod damage;
 mod erasures;

@@ -163,6 +163,14 @@ impl Membership {
         self.list_published_adds(account_id).next().is_some()
     }
 
+    /// The accounts for which [`Self::was_added`] holds.
+    pub fn list_added_accounts(&self) -> BTreeSet<AccountId> {
+        match &self.log {
+            Some(log) => log.list_added_accounts().collect(),
+            None => self.grants.keys().copied().filter(|&account_id| self.was_added(account_id)).collect(),
+        }
+    }
+
     /// One of the latest valid operations that added `account_id`.
     pub fn find_last_add(&self, account_id: AccountId) -> Option<MembershipId> {
         self.list_published_adds(account_id).last().map(|grant| self.get_id(grant))

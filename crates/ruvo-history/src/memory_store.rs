@@ -19,6 +19,7 @@ pub struct MemoryStore {
     streams: BTreeMap<ConversationId, BTreeMap<Stream, Bytes>>,
     addressed_counters: BTreeMap<ConversationId, Bytes>,
     group_records: BTreeMap<(ConversationId, GroupRecordKind), BTreeMap<Vec<u8>, Bytes>>,
+    checkpoints: BTreeMap<Vec<u8>, Bytes>,
     /// The row of a handle is at index `handle - 1`.
     rows: Vec<Row>,
     by_subject: BTreeSet<(SubjectKey, OperationHandle)>,
@@ -142,6 +143,18 @@ impl HistoryStore for MemoryStore {
         Ok(self.group_records.get(&(id, kind)).into_iter().flat_map(BTreeMap::values).cloned().collect())
     }
 
+    fn get_checkpoint(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.checkpoints.get(key).cloned())
+    }
+
+    fn put_checkpoint(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), StoreError> {
+        match value {
+            Some(value) => self.checkpoints.insert(key.to_vec(), Bytes::copy_from_slice(value)),
+            None => self.checkpoints.remove(key),
+        };
+        Ok(())
+    }
+
     fn insert_record(
         &mut self,
         subject_key: SubjectKey,
@@ -203,7 +216,15 @@ impl HistoryStore for MemoryStore {
     }
 
     fn list_by_subject(&self, subject_key: SubjectKey) -> Result<Vec<Record>, StoreError> {
-        let keys = self.by_subject.range((subject_key, MIN_HANDLE)..(subject_key, MAX_HANDLE));
+        self.list_by_subject_after(subject_key, MIN_HANDLE)
+    }
+
+    fn list_by_subject_after(
+        &self,
+        subject_key: SubjectKey,
+        after: OperationHandle,
+    ) -> Result<Vec<Record>, StoreError> {
+        let keys = self.by_subject.range((subject_key, OperationHandle(after.0 + 1))..(subject_key, MAX_HANDLE));
         Ok(keys.map(|key| self.load_record(key.1)).collect())
     }
 

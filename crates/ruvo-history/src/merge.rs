@@ -1,7 +1,7 @@
 //! The merge rules, as pure functions of the operations on one subject and of the group's membership.
 //!
-//! Nothing here is incremental. Whenever a subject gains an operation, or the membership changes under it, all of its
-//! records are resolved again, so the result cannot depend on the order of arrival.
+//! Nothing here is incremental. Whenever a subject gains an operation, or the membership changes under it, its records are
+//! resolved again, so the result cannot depend on the order of arrival. `history::checkpoints` omits those that cannot matter.
 
 use std::collections::{BTreeMap, BTreeSet};
 

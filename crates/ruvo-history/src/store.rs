@@ -60,6 +60,12 @@ pub trait HistoryStore {
     /// Returns a group's values of [`Self::put_group_record`] that have `kind`, by ascending key.
     fn list_group_records(&self, id: ConversationId, kind: GroupRecordKind) -> Result<Vec<Bytes>, StoreError>;
 
+    /// Returns the value of [`Self::put_checkpoint`].
+    fn get_checkpoint(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
+
+    /// Stores or removes what saves loading all records of one message or register.
+    fn put_checkpoint(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), StoreError>;
+
     /// Adds a record, with a handle above all earlier ones.
     fn insert_record(
         &mut self,
@@ -108,6 +114,10 @@ pub trait HistoryStore {
 
     /// Returns the records of all conversations with `subject_key`, by ascending handle.
     fn list_by_subject(&self, subject_key: SubjectKey) -> Result<Vec<Record>, StoreError>;
+
+    /// Returns those of [`Self::list_by_subject`] whose handle is above `after`.
+    fn list_by_subject_after(&self, subject_key: SubjectKey, after: OperationHandle)
+    -> Result<Vec<Record>, StoreError>;
 
     /// Returns a stream's first `limit` records within `counters` by ascending counter and handle, without those of
     /// the first counter whose handle is at most `after`.

@@ -183,8 +183,7 @@ impl<S: HistoryStore> TestDevice<S> {
     pub fn sync_from(&mut self, responder: &mut TestDevice<impl HistoryStore>) -> usize {
         let account_id = self.account_id();
         let mut operation_count = 0;
-        for conversation_id in responder.open_history().list_shared_conversations(account_id).expect("the store works")
-        {
+        for conversation_id in responder.open_history().list_conversation_ids().expect("the store works") {
             let known = self.open_history().get_version_vector(conversation_id, responder.account_id());
             let known = &known.expect("the store works");
             let operations =

@@ -320,7 +320,8 @@ fn may_have_received(context: &mut Context, supplier: DeviceAddress, header: &He
             || history.list_known_members(id)?.iter().all(|member| member.account_id != own_account_id))
     })?;
     Ok(is_possible_member
-        || context.store.gaps().load_all()?.iter().any(|it| it.is_unbounded || it.account_id == author))
+        || context.store.gaps().find_latest_unbounded()?.is_some()
+        || !context.store.gaps().load(author)?.is_empty())
 }
 
 /// Whether the control operation with `header`, which `supplier` of its author's account has sent, may be one that an admin

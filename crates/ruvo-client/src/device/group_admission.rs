@@ -11,8 +11,8 @@ use ruvo_protocol::{AccountId, DeviceAddress, GroupAuthorization, GroupId};
 
 use super::context::Context;
 use super::decryption::ParsedOperations;
+use crate::Result;
 use crate::store::tables::unverified::SuppliedOperation;
-use crate::{GapCause, Result};
 
 /// The decisions for one batch of operations, by group, supplier, author and right.
 #[derive(Default)]
@@ -112,9 +112,9 @@ fn judge_supplier(
     (id, supplier, author, right): (ConversationId, AccountId, AccountId, GroupRight),
 ) -> Result<Verdict> {
     // A sender can cause the other kinds of gaps by itself.
-    let has_gap = context.store.gaps().load_all()?.iter().any(|gap| {
-        gap.is_unbounded || (gap.account_id == author && gap.device_index.is_none() && gap.cause != GapCause::Block)
-    }) || context.store.gaps().list_unrecoverable()?.contains(&id);
+    let gaps = context.store.gaps();
+    let has_gap =
+        gaps.find_latest_unbounded()?.is_some() || gaps.find(author)?.is_some() || gaps.is_unrecoverable(id)?;
     context.history.run(&context.store, |history| {
         let is_known = !history.has_unknown_members(id)? && !history.get_group_log_status(id)?.is_outdated();
         let is_trusted = history.has_current_right(id, author, right)?

@@ -21,6 +21,8 @@ pub struct HistoryAccess {
     damaged_handles: Vec<OperationHandle>,
     /// The operations that may move restored copies.
     unplaced_handles: Vec<OperationHandle>,
+    /// The conversations that have changed since they were indexed, and whether their members may have.
+    unindexed_changes: BTreeMap<ConversationId, bool>,
 }
 
 /// The sum of the changes of several calls.
@@ -54,6 +56,7 @@ impl HistoryAccess {
             changes: HistoryChanges::default(),
             damaged_handles: Vec::new(),
             unplaced_handles: Vec::new(),
+            unindexed_changes: BTreeMap::new(),
         }
     }
 
@@ -67,6 +70,10 @@ impl HistoryAccess {
         let value = call(&mut history)?;
         let changes = history.take_changes();
         self.changes.applied_count += changes.applied_count;
+        for &id in changes.conversations.iter().chain(changes.messages.iter().map(|(id, _)| id)) {
+            self.unindexed_changes.entry(id).or_default();
+        }
+        self.unindexed_changes.extend(changes.memberships.iter().map(|&id| (id, true)));
         self.changes.conversations.extend(changes.conversations);
         for (conversation_id, identity) in changes.messages {
             self.changes.messages.entry(conversation_id).or_default().push(identity);
@@ -144,6 +151,10 @@ impl HistoryAccess {
         std::mem::take(&mut self.changes)
     }
 
+    pub fn take_unindexed_changes(&mut self) -> BTreeMap<ConversationId, bool> {
+        std::mem::take(&mut self.unindexed_changes)
+    }
+
     pub fn set_incarnation(&mut self, incarnation: u64) {
         self.local_device.incarnation = incarnation;
     }
@@ -153,6 +164,7 @@ impl HistoryAccess {
         self.set_incarnation(incarnation);
         self.take_changes();
         self.unplaced_handles.clear();
+        self.unindexed_changes.clear();
     }
 }
 

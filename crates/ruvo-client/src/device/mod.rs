@@ -19,6 +19,7 @@ mod attachments;
 mod backup;
 mod changes;
 mod context;
+mod conversation_index;
 mod decryption;
 mod delivery_receipts;
 mod former_sends;
@@ -319,6 +320,7 @@ impl Device {
             delivery_receipts::repeat_delivery_receipts(&mut self.context, account_id)?;
             self.context.events.push(Event::DevicesChanged(account_id));
         }
+        self.context.index_conversations()?;
         let shown_ids = query::remove_hidden_groups(&mut self.context, changes.conversations)?;
         self.context.events.extend(shown_ids.into_iter().map(Event::ConversationChanged));
         self.context.events.extend(changes.conflicts.into_iter().map(Event::Conflict));

@@ -114,9 +114,15 @@ pub struct DeviceInfo {
 impl Device {
     /// Returns at most `limit` conversations, the one with the latest message first.
     pub fn list_conversations(&mut self, limit: usize) -> Result<Vec<Conversation>> {
-        let read_limit = if self.context.store.gaps().is_empty()? { limit } else { usize::MAX };
-        let ids = SqliteHistoryStore::new(&self.context.store).list_recent_conversation_ids(read_limit);
-        let mut ids = remove_hidden_groups(&mut self.context, ids.map_err(HistoryError::from)?)?;
+        let mut read_limit = limit;
+        let mut ids = loop {
+            let ids = self.context.store.conversation_index().list_recent(read_limit)?;
+            let (is_last, ids) = (ids.len() < read_limit, remove_hidden_groups(&mut self.context, ids)?);
+            if is_last || ids.len() >= limit {
+                break ids;
+            }
+            read_limit = read_limit.saturating_mul(2);
+        };
         ids.truncate(limit);
         self.describe_conversations(ids)
     }
@@ -226,7 +232,7 @@ impl Device {
     /// Returns the number of operations that wait for a dependency.
     pub fn count_buffered_operations(&mut self) -> Result<u64> {
         let buffered_count =
-            self.context.history.run(&self.context.store, |history| history.count_buffered_operations())?;
+            SqliteHistoryStore::new(&self.context.store).count_buffered_records().map_err(HistoryError::from)?;
         Ok(buffered_count + self.context.store.unverified().count_operations()?)
     }
 
@@ -259,7 +265,7 @@ impl Device {
     }
 
     fn describe_conversations(&mut self, ids: Vec<ConversationId>) -> Result<Vec<Conversation>> {
-        let gaps = GapView::load(&self.context)?;
+        let gaps = GapView::load_for(&mut self.context, ids.iter().copied(), None)?;
         let describe_conversation = |id| {
             let hold_reason = self.find_hold_reason(Some(id))?;
             let (conversation, last_messages) = self.context.history.run(&self.context.store, |history| {

@@ -229,12 +229,13 @@ pub fn refuse_unexpected_operations(context: &mut Context, operations: &mut [Sup
 /// Whether nothing suggests that the device lacks an operation that `author` has addressed to it in the conversation `id`.
 fn has_received_everything(context: &mut Context, id: ConversationId, author: AccountId) -> Result<bool> {
     if context.progress.unknown_senders_at > 0
-        || context.store.gaps().load_all()?.iter().any(|gap| gap.is_unbounded || gap.account_id == author)
+        || context.store.gaps().find_latest_unbounded()?.is_some()
+        || !context.store.gaps().load(author)?.is_empty()
         || !context.store.unverified().is_empty()?
     {
         return Ok(false);
     }
-    let view = GapView::load(context)?;
+    let view = GapView::load_for(context, [id], None)?;
     context.history.run(&context.store, |history| {
         Ok(!history.list_known_members(id)?.is_empty()
             && !history.get_conversation(id)?.has_gap

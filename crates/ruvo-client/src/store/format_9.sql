@@ -106,3 +106,36 @@ CREATE TABLE sent_receipts (
     version_vector BLOB NOT NULL,
     PRIMARY KEY (conversation_id, account_id)
 ) WITHOUT ROWID;
+
+-- What finds conversations without reading all of them. Each change of a conversation updates its row.
+CREATE TABLE conversation_index (
+    conversation_id BLOB PRIMARY KEY,
+    -- That of the last message that is not silent.
+    last_timestamp INTEGER,
+    -- It has changed since the last periodic review, or that review has found something to do.
+    must_review INTEGER NOT NULL,
+    -- It is a group that group_accounts may not cover.
+    must_index INTEGER NOT NULL
+) WITHOUT ROWID;
+INSERT INTO conversation_index
+    SELECT id, (SELECT max(timestamp) FROM history_operations
+                WHERE conversation_key = key AND resolution >= 80 AND resolution < 128), 1, 1
+    FROM history_conversations WHERE state IS NOT NULL;
+CREATE INDEX conversations_by_time ON conversation_index (last_timestamp DESC, conversation_id);
+CREATE INDEX conversations_to_review ON conversation_index (conversation_id) WHERE must_review;
+CREATE INDEX conversations_to_index ON conversation_index (conversation_id) WHERE must_index;
+
+-- The accounts that are or were in each group.
+CREATE TABLE group_accounts (
+    account_id BLOB NOT NULL,
+    conversation_id BLOB NOT NULL,
+    PRIMARY KEY (account_id, conversation_id)
+) WITHOUT ROWID;
+
+CREATE INDEX unbounded_gaps ON gaps (opened_at) WHERE is_unbounded;
+CREATE INDEX block_gaps ON gaps (account_id) WHERE cause = 5;
+CREATE INDEX due_requests ON sync_peers (account_id, device_index) WHERE request_state != 0;
+CREATE INDEX voided_requests ON sync_peers (account_id, device_index) WHERE voided_at >= requested_at;
+CREATE INDEX group_checks_by_completion ON group_checks (complete_at);
+CREATE INDEX confirmed_group_checks ON group_checks (conversation_id) WHERE confirmed_at > 0;
+CREATE INDEX group_suppliers_by_group ON group_suppliers (conversation_id);

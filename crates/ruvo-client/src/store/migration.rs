@@ -6,10 +6,15 @@ use crate::Result;
 /// The first released format, which the `schema.sql` files create.
 pub(super) const OLDEST_FORMAT_VERSION: u32 = 5;
 
+const CREATE_CHECKPOINTS: &str =
+    "CREATE TABLE history_checkpoints (key BLOB PRIMARY KEY, value BLOB NOT NULL) WITHOUT ROWID";
+
 type Step = fn(&Store) -> Result<()>;
 
 /// The steps in order, each with the format to which it belongs.
 const STEPS: &[(u32, Step)] = &[
+    // It is first, because the step of the history runs the current merge engine.
+    (9, |store| Ok(store.connection.execute_batch(CREATE_CHECKPOINTS)?)),
     (6, super::tables::device_lists::create_abandoned_lists),
     (6, super::tables::outbox::migrate),
     (6, crate::history_store::migrate),

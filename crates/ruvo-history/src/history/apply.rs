@@ -6,6 +6,7 @@ use super::{Conflict, History};
 use crate::membership::{Authority, Membership, Rescan};
 use crate::merge::{Subject, Winners, resolve};
 use crate::version_vector::subtract;
+use crate::wire::Checkpoint;
 use crate::{
     Action, AuthenticOperation, ConversationId, Dot, Header, HistoryError, Lane, Operation, OperationHandle,
     OperationId, Payload, Record, Resolution, Role, Status, StoreError,
@@ -157,20 +158,34 @@ impl History<'_> {
 
     /// Resolves a subject's stored records again.
     pub(super) fn resolve_subject(&mut self, subject: &Subject) -> Result<(), StoreError> {
-        self.update_subject(subject, []).map(drop)
+        self.resolve_records(subject, None, self.load_subject(subject)?, []).map(drop)
     }
 
-    /// Stores `new_operations`, whose headers are registered, and resolves all records of their `subject`. Returns the
-    /// records, with the new ones last.
+    /// Stores `new_operations`, whose headers are registered, and resolves their `subject`, of which no sealed record has
+    /// changed. Returns its current records or all, with the new ones last.
     pub(super) fn update_subject<'a>(
         &mut self,
         subject: &Subject,
         new_operations: impl IntoIterator<Item = &'a Operation, IntoIter: Clone>,
     ) -> Result<Vec<Record>, StoreError> {
+        let new_operations = new_operations.into_iter();
+        match self.load_sufficient_records(subject, new_operations.clone().map(|operation| &*operation.header))? {
+            Some((checkpoint, records)) => self.resolve_records(subject, Some(checkpoint), records, new_operations),
+            None => self.resolve_records(subject, None, self.load_subject(subject)?, new_operations),
+        }
+    }
+
+    /// Like [`Self::update_subject`], given the current records of `checkpoint`, or with `None` all.
+    fn resolve_records<'a>(
+        &mut self,
+        subject: &Subject,
+        checkpoint: Option<Checkpoint>,
+        old_records: Vec<Record>,
+        new_operations: impl IntoIterator<Item = &'a Operation, IntoIter: Clone>,
+    ) -> Result<Vec<Record>, StoreError> {
         let conversation_id = subject.conversation_id();
         let new_operations = new_operations.into_iter();
         let old_membership = self.load_membership(conversation_id)?;
-        let old_records = self.load_subject(subject)?;
         let mut records = old_records.clone();
         records.extend(new_operations.clone().map(build_new_record));
 
@@ -210,6 +225,7 @@ impl History<'_> {
             }
         }
 
+        self.update_checkpoint(subject, checkpoint, &records, &old_membership)?;
         if records.len() > 1 {
             self.merge_read_copies(conversation_id, &records)?;
             if !is_deleted {

@@ -455,7 +455,7 @@ impl<R: Rng> Builder<'_, '_, R> {
         let attachment = shown.attachment.zip(content.as_text()).map(|(it, text)| it.with_caption(text)).transpose()?;
         let original = &record.header.payload;
         let target = original.identity;
-        let mut edits = self.history.load_subject(&Subject::from_message(original.conversation_id, target))?;
+        let mut edits = self.history.load_current_records(&Subject::from_message(original.conversation_id, target))?;
         edits.retain(|record| {
             let payload = &record.header.payload;
             payload.identity.author == target.author && matches!(payload.action, Action::Edit { .. })
@@ -514,7 +514,11 @@ impl<R: Rng> Builder<'_, '_, R> {
     /// Returns the stored copies of an undeleted message of the local account, of which there is at least one.
     fn list_own_copies(&self, message_id: OperationId) -> Result<Vec<Record>, HistoryError> {
         let identity = Identity { author: self.history.local_account_id(), id: message_id };
-        let mut records = self.history.store.list_by_subject(derive_id_key(message_id))?;
+        let mut records =
+            self.history.load_current_records(&Subject::from_message(self.created.conversation_id, identity))?;
+        if records.iter().all(|record| record.header.payload.action != Action::Message) {
+            records = self.history.store.list_by_subject(derive_id_key(message_id))?;
+        }
         records.retain(|record| record.header.payload.conversation_id == self.created.conversation_id);
         let is_deleted = records.iter().any(|record| {
             let payload = &record.header.payload;

@@ -118,13 +118,20 @@ impl History<'_> {
         self.add_reported_dots(id, None, &dots)
     }
 
-    /// Returns the groups in which a shared operation of the local account lacks its view, so that sync cannot serve it.
-    pub fn list_groups_with_unservable_operations(&mut self) -> Result<BTreeSet<ConversationId>, HistoryError> {
+    /// Returns those of the groups `ids` in which a shared operation of the local account lacks its view, so that sync cannot
+    /// serve it.
+    pub fn select_groups_with_unservable_operations(
+        &mut self,
+        ids: Vec<ConversationId>,
+    ) -> Result<BTreeSet<ConversationId>, HistoryError> {
         let (account_id, mut group_ids) = (self.local_account_id(), BTreeSet::new());
-        for group in self.list_conversations()?.into_iter().filter(|it| it.id.is_group() && it.has_gap) {
-            self.scan_waiting(group.id, |_, record| {
+        for id in ids.into_iter().filter(|id| id.is_group()) {
+            if !self.get_conversation(id)?.has_gap {
+                continue;
+            }
+            self.scan_waiting(id, |_, record| {
                 if record.resolution.lacks_membership && record.header.payload.identity.author == account_id {
-                    group_ids.insert(group.id);
+                    group_ids.insert(id);
                 }
                 Ok(())
             })?;

@@ -23,6 +23,7 @@ use prost::Message;
 use ruvo_protocol::wire::{GroupEntry, GroupHead, GroupPosition, GroupRight};
 use ruvo_protocol::{AccountId, GroupError, GroupId, GroupState};
 pub use state_repeats::StateRepeatNeed;
+pub(super) use state_repeats::build_marker_subject;
 
 use super::History;
 use super::state::decode_state;

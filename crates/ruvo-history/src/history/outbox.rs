@@ -213,7 +213,8 @@ impl History<'_> {
         let mut bitmap = header.placement.withheld.clone();
         if header.is_pending() && payload.can_be_withheld() && membership.log().is_none() {
             let is_edit = matches!(payload.action, Action::Edit { .. });
-            let records = if is_edit { self.load_subject(&Subject::from_payload(payload))? } else { Vec::new() };
+            let records =
+                if is_edit { self.load_current_records(&Subject::from_payload(payload))? } else { Vec::new() };
             let headers = records.iter().map(|record| &*record.header);
             let target_copies: Vec<_> = headers.filter(|header| header.payload.action == Action::Message).collect();
             bitmap = membership.build_withheld_bitmap(payload, &target_copies, &self.list_excluded_accounts(header)?);
@@ -301,8 +302,10 @@ impl History<'_> {
         }
         self.register_header(&header)?;
         self.invalidate_restored_copies(old.handle, &header, header.is_restored())?;
-        for subject in BTreeSet::from([old_subject, subject]) {
-            self.resolve_subject(&subject)?;
+        if old.header.is_pending() && old_subject == subject && header.payload.action != Action::Message {
+            self.update_subject(&subject, [])?;
+        } else {
+            BTreeSet::from([old_subject, subject]).iter().try_for_each(|subject| self.resolve_subject(subject))?;
         }
         contested_dots.into_iter().try_for_each(|dot| self.rank_dot(conversation_id, dot))?;
         self.flush()

@@ -84,15 +84,14 @@ impl History<'_> {
         conversations.into_iter().map(|(id, state)| Ok(self.summarize(id, &decode_state(state)?)?)).collect()
     }
 
-    /// Returns the number of operations in all conversations that wait for a dependency.
-    pub fn count_buffered_operations(&self) -> Result<u64, HistoryError> {
-        let states = self.store.list_conversations()?.into_iter().map(|(_, state)| decode_state(state));
-        states.map(|state: Result<wire::ConversationState, _>| Ok(state?.buffered_count)).sum()
-    }
-
     /// Returns the IDs of [`Self::list_conversations`].
     pub fn list_conversation_ids(&self) -> Result<Vec<ConversationId>, HistoryError> {
         Ok(self.store.list_conversations()?.into_iter().map(|(id, _)| id).collect())
+    }
+
+    /// Whether `id` is in [`Self::list_conversation_ids`].
+    pub fn has_conversation(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
+        Ok(self.load_conversation(id)?.exists)
     }
 
     /// Returns one conversation, or fails with [`HistoryError::UnknownConversation`].
@@ -148,7 +147,7 @@ impl History<'_> {
         conversation_id: ConversationId,
         identity: Identity,
     ) -> Result<Option<Message>, HistoryError> {
-        let records = self.load_subject(&Subject::from_message(conversation_id, identity))?;
+        let records = self.load_current_records(&Subject::from_message(conversation_id, identity))?;
         let record = records.iter().find(|record| record.resolution.status.is_displayed());
         Ok(record.map(|record| self.build_message(record)).transpose()?)
     }
@@ -265,6 +264,6 @@ impl History<'_> {
     }
 
     pub(super) fn find_latest(&self, subject: &Subject) -> Result<Option<Record>, StoreError> {
-        Ok(self.load_subject(subject)?.into_iter().find(|record| record.resolution.status == Status::Latest))
+        Ok(self.load_current_records(subject)?.into_iter().find(|record| record.resolution.status == Status::Latest))
     }
 }

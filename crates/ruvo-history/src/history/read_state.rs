@@ -18,7 +18,7 @@ impl History<'_> {
     ) -> Result<VersionVector, StoreError> {
         let (mut dots, local_account_id) = (VersionVector::default(), self.local_account_id());
         for &identity in messages.iter().filter(|identity| identity.author != local_account_id) {
-            let records = self.load_subject(&Subject::from_message(id, identity))?;
+            let records = self.load_current_records(&Subject::from_message(id, identity))?;
             for dot in records.iter().filter(|record| record.resolution.can_be_unread()).map(|it| it.header.dot()) {
                 if !self.load_stream(id, dot.stream)?.read.contains(&dot.counter) {
                     dots.insert_dot(dot);

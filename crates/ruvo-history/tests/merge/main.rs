@@ -17,6 +17,7 @@ mod removals;
 mod repeated_grants;
 mod resignations;
 mod restores;
+mod revisions;
 mod scenarios;
 mod state;
 mod supplements;

@@ -21,8 +21,7 @@ macro_rules! time_method {
 }
 
 /// Opens the device anew for each round, so that no cache of the process helps. It ends by pruning everything.
-pub fn time_sdk_calls(cluster: &LocalCluster, store: &StoreOptions) -> Result<Measurement> {
-    let mut times = Measurement::default();
+pub fn time_sdk_calls(cluster: &LocalCluster, store: &StoreOptions, mut times: Measurement) -> Result<Measurement> {
     for round in 0..ROUND_COUNT {
         let client = times.time_call("open", || Client::open(store, TIMEOUT))?;
         time_method!(times, client.list_recent_conversations(50));
@@ -52,7 +51,7 @@ pub fn time_sdk_calls(cluster: &LocalCluster, store: &StoreOptions) -> Result<Me
         time_method!(times, client.compute_safety_number(peer, TIMEOUT));
         time_method!(times, client.schedule_history_audit());
 
-        let directory = cluster.directory().join(format!("sdk-linked-{round}"));
+        let directory = store.directory.with_extension(format!("linked-{round}"));
         let code =
             times.time_call("request_link", || Client::request_link(&directory, cluster.client_config(), TIMEOUT))?;
         time_method!(times, client.approve_link(&code, TIMEOUT));

@@ -5,6 +5,7 @@
 mod allocator;
 mod backup;
 mod calls;
+mod growth;
 mod measured;
 mod traffic;
 
@@ -24,6 +25,8 @@ const TIMEOUT: Duration = Duration::from_secs(1_800);
 struct Arguments {
     #[command(flatten)]
     traffic: traffic::Traffic,
+    #[command(flatten)]
+    growth: growth::Growth,
     /// The runs of each catch-up and of the link, each with a device of its own.
     #[arg(long, default_value_t = 3)]
     repeat: usize,
@@ -103,6 +106,9 @@ fn main() -> Result<()> {
     let locate_store = |name: &str| build_options(cluster.directory().join(name));
     cluster.start()?;
     cluster.wait_until_ready(TIMEOUT)?;
+    if !arguments.growth.grow.is_empty() {
+        return growth::measure_growth(&cluster, &arguments.growth);
+    }
     let reader_store = locate_store("reader");
     let (reader, recovery_key) = Client::create_account(&reader_store, cluster.client_config(), None, TIMEOUT)?;
     let select_runs = |scenario, runs: &[_]| -> Vec<&Program> {
@@ -155,7 +161,10 @@ fn main() -> Result<()> {
     }
     if !select_runs(Scenario::AllCalls, &programs).is_empty() {
         println!("commands{}", calls::time_commands(&cluster, &reader_store)?.format_latencies());
-        println!("SDK calls{}", calls::time_sdk_calls(&cluster, &reader_store)?.format_latencies());
+        println!(
+            "SDK calls{}",
+            calls::time_sdk_calls(&cluster, &reader_store, Measurement::default())?.format_latencies()
+        );
     }
     // It is last, since every later link would import the backup.
     if let runs @ [_, ..] = &select_runs(Scenario::Backup, &runs)[..] {

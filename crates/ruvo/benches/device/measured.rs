@@ -47,14 +47,30 @@ pub struct Measurement {
     applied_count: u64,
     /// The durations of each kind of call.
     latencies: BTreeMap<String, Vec<Duration>>,
+    /// Whether those are CPU times of the process.
+    uses_cpu_time: bool,
 }
 
 impl Measurement {
+    pub fn with_cpu_time() -> Self {
+        Self { uses_cpu_time: true, ..Self::default() }
+    }
+
     pub fn time_call<T>(&mut self, name: &str, call: impl FnOnce() -> ruvo_client::Result<T>) -> Result<T> {
-        let start = Instant::now();
+        let (start, start_cpu_time) = (Instant::now(), read_cpu_time()?);
         let result = call()?;
-        self.latencies.entry(name.to_owned()).or_default().push(start.elapsed());
+        let duration = if self.uses_cpu_time { read_cpu_time()? - start_cpu_time } else { start.elapsed() };
+        self.latencies.entry(name.to_owned()).or_default().push(duration);
         Ok(result)
+    }
+
+    /// Returns the median of each kind of call.
+    pub fn compute_medians(self) -> BTreeMap<String, Duration> {
+        let compute_median = |(name, mut durations): (String, Vec<Duration>)| {
+            durations.sort();
+            (name, durations[durations.len() / 2])
+        };
+        self.latencies.into_iter().map(compute_median).collect()
     }
 
     /// Returns a line for each kind of call, each after a line break.
@@ -109,7 +125,7 @@ pub fn run_task(task: Task, store: &StoreOptions) -> Result<Measurement> {
         Task::LocalCalls => (0..LOCAL_CALL_COUNT).try_for_each(|_| make_local_calls(store, &mut measurement))?,
     }
     measurement.duration = start.elapsed();
-    measurement.cpu_time = clock_gettime(ClockId::ProcessCPUTime).try_into()?;
+    measurement.cpu_time = read_cpu_time()?;
     measurement.peak_rss_bytes = read_process_counter("status", "VmHWM:")? << 10;
     measurement.written_bytes = read_process_counter("io", "write_bytes:")?;
     Ok(measurement)
@@ -144,4 +160,8 @@ fn read_process_counter(file_name: &str, label: &str) -> Result<u64> {
     let text = std::fs::read_to_string(Path::new("/proc/self").join(file_name))?;
     let value = text.lines().find_map(|line| line.strip_prefix(label)?.split_whitespace().next());
     Ok(value.with_context(|| format!("/proc/self/{file_name} has no {label}"))?.parse()?)
+}
+
+fn read_cpu_time() -> Result<Duration> {
+    Ok(clock_gettime(ClockId::ProcessCPUTime).try_into()?)
 }

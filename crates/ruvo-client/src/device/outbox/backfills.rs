@@ -94,8 +94,9 @@ fn list_forked_authors(context: &mut Context, account_id: AccountId) -> Result<B
     if forked_ids.is_empty() {
         return Ok(authors);
     }
+    let shared_ids = context.list_shared_conversations(account_id)?;
     context.history.run(&context.store, |history| {
-        for id in history.list_shared_conversations(account_id)?.into_iter().filter(|id| id.is_group()) {
+        for id in shared_ids.into_iter().filter(|id| id.is_group()) {
             for &author in &forked_ids {
                 authors.extend(history.is_shared(id, author)?.then_some((author, id)));
             }

@@ -24,7 +24,7 @@ impl ReportedGaps {
 
     /// Returns the groups of which the answer has only its own account's operations. The responder's view of a group
     /// decides that, and the requester's may be outdated.
-    fn list_omitted_groups(&self) -> impl Iterator<Item = ConversationId> {
+    pub(super) fn list_omitted_groups(&self) -> impl Iterator<Item = ConversationId> {
         parse_ids(self.offered_complete_group_ids.iter().chain(&self.offered_group_ids).chain(&self.former_group_ids))
     }
 

@@ -66,7 +66,7 @@ impl HistorySync {
     }
 
     fn start_audit_exchanges(&mut self, context: &mut Context, devices: &[DeviceAddress]) -> Result<()> {
-        let mut peers = context.store.sync_peers().load_all()?;
+        let mut peers = context.store.sync_peers().load(context.account_id())?;
         self.start_idle_exchanges(context, &mut peers, devices, u64::MAX)
     }
 }

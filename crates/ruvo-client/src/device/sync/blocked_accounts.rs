@@ -205,5 +205,5 @@ fn count_seen_unblocks(progress: &Progress, list: &wire::BlockedAccounts) -> u64
 }
 
 fn list_blocks(context: &Context) -> Result<impl Iterator<Item = GapRow> + use<>> {
-    Ok(context.store.gaps().load_all()?.into_iter().filter(|gap| gap.cause == GapCause::Block))
+    Ok(context.store.gaps().list_blocks()?.into_iter())
 }

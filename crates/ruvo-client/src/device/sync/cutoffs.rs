@@ -291,7 +291,7 @@ fn expand_transfers(context: &mut Context, all_devices: DeviceAddress) -> Result
 }
 
 fn list_shared_parts(context: &mut Context, peer: DeviceAddress) -> Result<BTreeSet<i64>> {
-    let ids = context.history.run(&context.store, |history| history.list_shared_conversations(peer.account_id))?;
+    let ids = context.list_shared_conversations(peer.account_id)?;
     list_cutoff_parts(context, ids)
 }
 
@@ -344,8 +344,7 @@ fn store_own_cutoff(
 
 /// Whether an envelope of another device of the account is stored without having been decrypted.
 fn has_unread_own_envelopes(context: &Context) -> Result<bool> {
-    let gaps = context.store.gaps().load_all()?;
-    Ok(gaps.iter().any(|gap| gap.account_id == context.account_id() && gap.device_index.is_some()))
+    Ok(context.store.gaps().load(context.account_id())?.iter().any(|gap| gap.device_index.is_some()))
 }
 
 /// Whether a correspondent has yet to answer after a link, a restore or a loss on the relay.

@@ -19,12 +19,12 @@ pub(super) fn report_damage(
     reads_damage: bool,
     complete: &mut SyncComplete,
 ) -> Result<()> {
-    let own_account_id = context.account_id();
+    let (own_account_id, shared_ids) = (context.account_id(), context.list_shared_conversations(requester)?);
     context.history.run(&context.store, |history| {
-        for id in history.list_conversation_ids()? {
+        for id in shared_ids {
             let mut dots = history.list_damaged_dots(id)?;
             dots.retain_streams(|stream| is_reportable(stream, requester, own_account_id));
-            if dots.is_empty() || !history.is_shared(id, requester)? {
+            if dots.is_empty() {
                 continue;
             }
             let mut account_ids = history.list_members(id)?.into_iter().map(|member| member.account_id);

@@ -20,7 +20,8 @@ impl HistorySync {
             return Ok(());
         }
         context.store.sync_peers().set_deleted(account_id, is_deleted)?;
-        let ids = context.history.run(&context.store, |history| history.list_shared_conversations(account_id))?;
+        let ids = context.list_shared_conversations(account_id)?;
+        ids.iter().try_for_each(|&id| context.store.conversation_index().record_change(id, false))?;
         self.changed_conversations.extend(ids);
         Ok(())
     }

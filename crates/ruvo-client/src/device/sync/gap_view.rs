@@ -10,12 +10,23 @@ use super::group_suppliers::list_suppliers;
 use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::store::tables::gaps::GapRow;
+use crate::store::tables::sync_peers::Peers;
 use crate::{Gap, GapCause, Result};
+
+/// The accounts from which a view of all gaps is cheaper than one of theirs, and the gaps that are compared one by one.
+const MAX_SCOPE_ACCOUNT_COUNT: usize = 256;
+const MAX_SCANNED_GAP_COUNT: usize = 8;
+
+/// The conversations about which a view is asked, and all accounts whose gaps and answers can concern them.
+struct Scope {
+    conversation_ids: BTreeSet<ConversationId>,
+    account_ids: BTreeSet<AccountId>,
+}
 
 /// The open gaps, and the answers that exempt conversations from them.
 pub(in crate::device) struct GapView {
     own_account_id: AccountId,
-    /// Without the gap in the operations of all of the own account's devices.
+    /// By ascending account, without the gap in the operations of all of the own account's devices.
     gaps: Vec<GapRow>,
     /// That gap, unless it concerns only the private lane, with the correspondents that have supplied their part, each
     /// with the groups that it has omitted.
@@ -48,7 +59,7 @@ impl HistorySync {
 
     /// Whether the conversation `id` has everything that the own account wrote, also from another copy of this store.
     pub(in crate::device) fn has_own_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
-        let view = GapView::load(context)?;
+        let view = GapView::load_for(context, [id], None)?;
         context.history.run(&context.store, |history| {
             let has_own_hole = history.get_conversation(id)?.has_gap
                 && history.list_holes(id)?.iter().any(|hole| hole.account_id == view.own_account_id);
@@ -64,15 +75,61 @@ impl HistorySync {
         if !context.progress.are_unblocks_logged {
             return Ok(true);
         }
-        let view = GapView::load(context)?;
+        let view = GapView::load_for(context, [id], None)?;
         context.history.run(&context.store, |history| view.affects_conversation(history, id))
     }
 }
 
 impl GapView {
     pub fn load(context: &Context) -> Result<Self> {
-        let (own_account_id, progress) = (context.account_id(), &context.progress);
-        let mut gaps = context.store.gaps().load_all()?;
+        Self::load_scope(context, None)
+    }
+
+    /// Returns a view that is right only about the conversations `ids`, the own account and `correspondent`. Its cost does not
+    /// grow with the other gaps, unless one of those is a group that is large, has unknown members, or that the account has left.
+    pub fn load_for(
+        context: &mut Context,
+        ids: impl IntoIterator<Item = ConversationId>,
+        correspondent: Option<AccountId>,
+    ) -> Result<Self> {
+        let (own_account_id, has_gaps) = (context.account_id(), !context.store.gaps().is_empty()?);
+        let mut scope = Scope { conversation_ids: ids.into_iter().collect(), account_ids: [own_account_id].into() };
+        scope.account_ids.extend(correspondent);
+        let is_bounded = context.history.run(&context.store, |history| {
+            for &id in scope.conversation_ids.iter().filter(|_| has_gaps) {
+                let is_member =
+                    history.list_known_members(id)?.iter().any(|member| member.account_id == own_account_id);
+                match history.list_sharing_accounts(id)? {
+                    Some(account_ids) if is_member && !history.has_unknown_members(id)? => {
+                        scope.account_ids.extend(account_ids)
+                    }
+                    _ => return Ok(false),
+                }
+                // A pending add makes a member that shares nothing yet.
+                scope.account_ids.extend(history.list_known_members(id)?.iter().map(|member| member.account_id));
+                if scope.account_ids.len() > MAX_SCOPE_ACCOUNT_COUNT {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        })?;
+        scope.conversation_ids.insert(ConversationId::derive_direct(own_account_id, own_account_id));
+        Self::load_scope(context, is_bounded.then_some(&scope))
+    }
+
+    fn load_scope(context: &Context, scope: Option<&Scope>) -> Result<Self> {
+        let (own_account_id, progress, store) = (context.account_id(), &context.progress, &context.store);
+        let (mut gaps, mut unrecoverable_conversations) = (Vec::new(), BTreeSet::new());
+        if let Some(Scope { conversation_ids, account_ids }) = scope {
+            for &account_id in account_ids {
+                gaps.extend(store.gaps().load(account_id)?);
+            }
+            for &id in conversation_ids {
+                unrecoverable_conversations.extend(store.gaps().is_unrecoverable(id)?.then_some(id));
+            }
+        } else {
+            (gaps, unrecoverable_conversations) = (store.gaps().load_all()?, store.gaps().list_unrecoverable()?);
+        }
         let has_private_gap =
             progress.has_lost_private_operations || gaps.iter().any(|gap| gap.account_id == own_account_id);
         let own_index = gaps.iter().position(|gap| gap.account_id == own_account_id && gap.device_index.is_none());
@@ -87,25 +144,38 @@ impl GapView {
             has_unknown_authors: progress.unknown_senders_at > 0,
             complete_groups: BTreeMap::new(),
             creation_times: BTreeMap::new(),
-            unrecoverable_conversations: context.store.gaps().list_unrecoverable()?,
+            unrecoverable_conversations,
             has_private_gap,
         };
         if own_gap.is_none() && view.gaps.iter().all(|gap| gap.cause == GapCause::Block) {
             return Ok(view);
         }
-        let peers = context.store.sync_peers().load_all()?;
+        let (mut peers, mut earlier_completions, checks) = (Peers::new(), Vec::new(), store.group_checks());
+        if let Some(Scope { conversation_ids, account_ids }) = scope {
+            for &account_id in account_ids {
+                peers.extend(store.sync_peers().load(account_id)?);
+            }
+            for &id in conversation_ids.iter().filter(|id| id.is_group()) {
+                earlier_completions.extend(checks.load_earlier_completions(id)?);
+                view.creation_times.insert(id, checks.load(id)?.complete_at);
+            }
+        } else {
+            (peers, earlier_completions) = (store.sync_peers().load_all()?, checks.list_earlier_completions()?);
+            view.creation_times = checks.load_completion_times()?;
+        }
         // An answer's operations by third accounts take effect only once their signatures are verified.
         if context.store.unverified().is_empty()? {
-            for (id, account_id, answered_at) in context.store.group_checks().list_earlier_completions()? {
+            for (id, account_id, answered_at) in earlier_completions {
                 view.complete_groups.entry(id).or_default().push((account_id, answered_at));
             }
             for (address, peer) in &peers {
-                for id in parse_ids(&peer.reported_gaps.complete_group_ids) {
+                for id in parse_ids(&peer.reported_gaps.complete_group_ids)
+                    .filter(|id| scope.is_none_or(|it| it.conversation_ids.contains(id)))
+                {
                     view.complete_groups.entry(id).or_default().push((address.account_id, peer.answered_at));
                 }
             }
         }
-        view.creation_times = context.store.group_checks().load_completion_times()?;
         view.has_unanswered_gap |=
             view.gaps.iter().any(|gap| gap.list_answers(&peers, gap.account_id).next().is_none());
         // They are stored only when the own gap closes.
@@ -238,7 +308,12 @@ impl GapView {
         is_selected: impl Fn(&GapRow) -> bool,
     ) -> Result<Option<GapRow>, HistoryError> {
         let (completed_at, mut latest_gap) = (self.find_completion_time(history, id)?, None::<GapRow>);
-        for &gap in self.gaps.iter().filter(|gap| is_selected(gap)) {
+        let is_indexed = self.gaps.len() > MAX_SCANNED_GAP_COUNT && !history.has_unknown_members(id)?;
+        let gap_slices = match is_indexed.then(|| history.list_sharing_accounts(id)).transpose()?.flatten() {
+            Some(account_ids) => account_ids.into_iter().map(|account_id| self.select_gaps(account_id)).collect(),
+            None => vec![&self.gaps[..]],
+        };
+        for &gap in gap_slices.into_iter().flatten().filter(|gap| is_selected(gap)) {
             if (gap.cause == GapCause::Block || gap.is_unconfirmed() || gap.opened_at >= completed_at)
                 && latest_gap.is_none_or(|latest| gap.opened_at > latest.opened_at)
                 && (history.is_shared(id, gap.account_id)? || history.has_unknown_members(id)?)
@@ -247,6 +322,11 @@ impl GapView {
             }
         }
         Ok(latest_gap)
+    }
+
+    fn select_gaps(&self, account_id: AccountId) -> &[GapRow] {
+        let gaps = &self.gaps[self.gaps.partition_point(|gap| gap.account_id < account_id)..];
+        &gaps[..gaps.partition_point(|gap| gap.account_id == account_id)]
     }
 
     /// Returns the latest time through which the device is known to have the whole group `id`, or 0.

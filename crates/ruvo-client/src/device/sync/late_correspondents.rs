@@ -100,7 +100,7 @@ pub(super) fn report_direct_conversation(
     report: &mut ReportedGaps,
 ) -> Result<()> {
     let id = derive_direct_id(context, requester);
-    let is_unrecoverable = context.store.gaps().list_unrecoverable()?.contains(&id);
+    let is_unrecoverable = context.store.gaps().is_unrecoverable(id)?;
     // This device's gap in the requester's operations may have closed, but only by an answer without them.
     if is_unrecoverable
         && context.progress.unknown_senders_at > 0

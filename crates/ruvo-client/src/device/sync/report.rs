@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::{ConversationId, SyncFilter};
+use ruvo_history::{ConversationId, HistoryError, SyncFilter};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::HistorySync;
@@ -16,6 +16,7 @@ use super::send_counts::list_lost_change_tags;
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::parse_ids;
+use crate::history_store::SqliteHistoryStore;
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::group_answers::Coverage;
 use crate::wire::{MissingMembership, ReportedGaps, SyncRequest};
@@ -170,8 +171,23 @@ fn report_to_correspondent(
     named_group_ids: &BTreeSet<ConversationId>,
 ) -> Result<ReportedGaps> {
     let (own_account_id, requester, own_gap) = (context.account_id(), peer.account_id, context.progress.own_gap);
-    let (gaps, peers) = (context.store.gaps().load_all()?, context.store.sync_peers().load_all()?);
-    let (view, is_verified) = (GapView::load(context)?, context.store.unverified().is_empty()?);
+    let shared_ids = context.list_shared_conversations(requester)?;
+    let answers = context.store.sync_peers().list_answers(requester)?;
+    let ids = answers.iter().flat_map(ReportedGaps::list_omitted_groups).chain(shared_ids.iter().copied());
+    let (view, is_verified) =
+        (GapView::load_for(context, ids, Some(requester))?, context.store.unverified().is_empty()?);
+    // Only the coverage of a group depends on other accounts.
+    let (gaps, peers) = match shared_ids.iter().any(|id| id.is_group()) {
+        true => (context.store.gaps().load_all()?, context.store.sync_peers().load_all()?),
+        false => (
+            [own_account_id, requester]
+                .map(|id| context.store.gaps().load(id))
+                .into_iter()
+                .collect::<Result<Vec<_>>>()?
+                .concat(),
+            Default::default(),
+        ),
+    };
     let (mut report, mut current_state_ids) = (ReportedGaps::default(), Vec::new());
     // The own gap no longer concerns a correspondent that has supplied its part, however long others take.
     let concerns_requester = !own_gap.has_shared_operations
@@ -184,7 +200,10 @@ fn report_to_correspondent(
         }
     }
     // Without their members, any requester may be in these groups. Once the own gap is closed, that may be for good.
-    let group_ids = context.history.run(&context.store, |history| history.list_groups_with_unservable_operations())?;
+    let waiting_ids =
+        SqliteHistoryStore::new(&context.store).list_waiting_conversations().map_err(HistoryError::from)?;
+    let group_ids =
+        context.history.run(&context.store, |history| history.select_groups_with_unservable_operations(waiting_ids))?;
     let has_own_gap = gaps.iter().any(|gap| gap.account_id == own_account_id);
     let mut known_ids = parse_ids(request.conversations.iter().map(|version| &version.conversation_id));
     if (has_own_gap && !group_ids.is_empty()) || known_ids.any(|id: ConversationId| group_ids.contains(&id)) {
@@ -194,7 +213,6 @@ fn report_to_correspondent(
     report.account_ids.sort();
     report.account_ids.dedup();
 
-    let shared_ids = context.history.run(&context.store, |history| history.list_shared_conversations(requester))?;
     for id in shared_ids.into_iter().filter(|id| id.is_group()).take(MAX_REPORTED_ID_COUNT) {
         let (is_member, filter, is_complete) = context.history.run(&context.store, |history| {
             let mut select = |is_named| select_filter(history, id, requester, own_account_id, is_named);

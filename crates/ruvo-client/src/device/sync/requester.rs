@@ -140,9 +140,10 @@ impl HistorySync {
         context.directory.refresh_list(&context.store, peer.account_id, gaps.device_list_version)?;
         self.must_review = true;
         context.report_gap_change();
-        let mut incomplete_ids = context.store.gaps().list_unrecoverable()?;
-        incomplete_ids.extend(context.store.holes().list_conversations()?);
-        for &id in complete_ids.intersection(&incomplete_ids).filter(|id| id.is_group()) {
+        for &id in complete_ids.iter().filter(|id| id.is_group()) {
+            if !context.store.gaps().is_unrecoverable(id)? && context.store.holes().load(id)?.is_empty() {
+                continue;
+            }
             let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
             if peer.account_id == context.account_id() || members.iter().any(|it| it.account_id == peer.account_id) {
                 context.store.gaps().delete_unrecoverable(id)?;
@@ -189,7 +190,7 @@ fn supply_leavings(context: &mut Context, uplink: &mut Uplink<'_>, peer: DeviceA
     if lost_at == 0 || context.store.sync_peers().load_answer(peer)?.0 > lost_at {
         return Ok(());
     }
-    let ids = context.history.run(&context.store, |history| history.list_shared_conversations(peer.account_id))?;
+    let ids = context.list_shared_conversations(peer.account_id)?;
     for id in ids.into_iter().filter(|id| id.is_group()) {
         let leavings = context.history.run(&context.store, |history| history.read_leavings(id, peer.account_id))?;
         if !leavings.is_empty() {
@@ -217,10 +218,10 @@ fn send_sync_request(
         && context.progress.are_unblocks_logged
         && context.progress.unknown_senders_at == 0
         && !context.store.gaps().has_repairable()?;
-    let view = may_rely_on_mailbox.then(|| GapView::load(context)).transpose()?;
+    let mut ids = named_ids.clone();
+    ids.extend(context.list_shared_conversations(peer.account_id)?);
+    let view = may_rely_on_mailbox.then(|| GapView::load_for(context, ids.iter().copied(), None)).transpose()?;
     let conversations = context.history.run(&context.store, |history| {
-        let mut ids = named_ids.clone();
-        ids.extend(history.list_shared_conversations(peer.account_id)?);
         let describe = |id| {
             let is_named = named_ids.contains(&id);
             let version = describe_conversation(history, id, [own_account_id, peer.account_id], has_own_gap, is_named)?;
@@ -235,7 +236,7 @@ fn send_sync_request(
         ids.into_iter().map(describe).collect()
     })?;
     // A block can hold a group too.
-    let has_no_gap = context.store.gaps().is_empty()? && context.store.holes().list_conversations()?.is_empty();
+    let has_no_gap = context.store.gaps().is_empty()? && context.store.holes().is_empty()?;
     let known_cutoff_ids = Some(encode_known_cutoffs(context, peer)?);
     let request = Bytes::from(
         SyncRequest { request_id, conversations, is_reply, has_no_gap, known_cutoff_ids, reads_damage: true }

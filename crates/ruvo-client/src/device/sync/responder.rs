@@ -88,7 +88,7 @@ impl HistorySync {
         let versions: BTreeMap<&[u8], &ConversationVersion> =
             request.conversations.iter().map(|version| (&version.conversation_id[..], version)).collect();
         let mut named_group_ids = BTreeSet::new();
-        for id in context.history.run(&context.store, |history| history.list_shared_conversations(peer.account_id))? {
+        for id in context.list_shared_conversations(peer.account_id)? {
             if !request.has_no_gap {
                 repeat_lost_receipt(context, id, peer.account_id)?;
             }

@@ -28,17 +28,19 @@ impl HistorySync {
         for device in context.store.sync_peers().list_voided()? {
             self.schedule_exchange(context, device)?;
         }
-        let summaries = context.history.run(&context.store, |history| history.list_conversations())?;
-        let incomplete_summaries = summaries.iter().filter(|summary| summary.has_gap || summary.has_private_gap);
-        self.changed_conversations.extend(incomplete_summaries.map(|summary| summary.id));
-        for id in summaries.iter().map(|summary| summary.id) {
-            // A former member gets no operation that would start the review of what an earlier version has stored.
-            let is_review_due = id.is_group()
-                && context
-                    .history
-                    .run(&context.store, |history| Ok(history.must_resign(id)? || history.may_need_supplements(id)?))?;
+        context.index_conversations()?;
+        for id in context.store.conversation_index().list_unreviewed()? {
+            let is_review_due = context.history.run(&context.store, |history| {
+                let summary = history.get_conversation(id)?;
+                // A former member gets no operation that would start the review of what an earlier version has stored.
+                let needs_maintenance =
+                    id.is_group() && (history.must_resign(id)? || history.may_need_supplements(id)?);
+                Ok(summary.has_gap || summary.has_private_gap || needs_maintenance)
+            })?;
             if is_review_due || !list_replaceable_admins(context, id)?.is_empty() {
                 self.changed_conversations.insert(id);
+            } else {
+                context.store.conversation_index().mark_reviewed(id)?;
             }
         }
         Ok(())

@@ -68,6 +68,10 @@ impl HoleTable<'_> {
         Ok(())
     }
 
+    pub fn is_empty(&self) -> Result<bool> {
+        self.0.query_value("SELECT NOT EXISTS (SELECT 1 FROM holes)", ())
+    }
+
     pub fn list_conversations(&self) -> Result<BTreeSet<ConversationId>> {
         self.0.query_all("SELECT DISTINCT conversation_id FROM holes", (), read_conversation_id)
     }
@@ -111,6 +115,12 @@ impl GroupCheckTable<'_> {
         self.0.query_all("SELECT account_id, conversation_id, answered_at FROM earlier_completions", (), |row| {
             Ok((ConversationId(row.get(1)?), read_account_id(row)?, row.get(2)?))
         })
+    }
+
+    /// Returns those of [`Self::list_earlier_completions`] that concern the group `id`.
+    pub fn load_earlier_completions(&self, id: ConversationId) -> Result<Vec<(ConversationId, AccountId, u64)>> {
+        let sql = "SELECT account_id, answered_at FROM earlier_completions WHERE conversation_id = ?";
+        self.0.query_all(sql, [id.0], |row| Ok((id, read_account_id(row)?, row.get(1)?)))
     }
 
     pub fn load_completion_times(&self) -> Result<BTreeMap<ConversationId, u64>> {

@@ -93,6 +93,20 @@ impl GapTable<'_> {
         self.0.query_all(sql, (), read_gap)
     }
 
+    /// Returns those of [`Self::load_all`] that concern `account_id`.
+    pub fn load(&self, account_id: AccountId) -> Result<Vec<GapRow>> {
+        let sql = "SELECT account_id, device_index, cause, opened_at, caught_up_version, is_unbounded FROM gaps
+                   WHERE account_id = ? ORDER BY device_index, cause";
+        self.0.query_all(sql, [account_id.0], read_gap)
+    }
+
+    /// Returns those of [`Self::load_all`] whose cause is [`GapCause::Block`].
+    pub fn list_blocks(&self) -> Result<Vec<GapRow>> {
+        let sql = "SELECT account_id, device_index, cause, opened_at, caught_up_version, is_unbounded FROM gaps
+                   WHERE cause = 5 ORDER BY account_id";
+        self.0.query_all(sql, (), read_gap)
+    }
+
     /// Returns the gap in the operations of all devices of `account_id`, apart from its block.
     pub fn find(&self, account_id: AccountId) -> Result<Option<GapRow>> {
         let sql = "SELECT account_id, device_index, cause, opened_at, caught_up_version, is_unbounded FROM gaps
@@ -205,6 +219,11 @@ impl GapTable<'_> {
 
     pub fn delete_unrecoverable(&self, id: ConversationId) -> Result<()> {
         self.0.execute("DELETE FROM unrecoverable_conversations WHERE conversation_id = ?", [id.0]).map(drop)
+    }
+
+    pub fn is_unrecoverable(&self, id: ConversationId) -> Result<bool> {
+        self.0
+            .query_value("SELECT EXISTS (SELECT 1 FROM unrecoverable_conversations WHERE conversation_id = ?)", [id.0])
     }
 
     pub fn list_unrecoverable(&self) -> Result<BTreeSet<ConversationId>> {

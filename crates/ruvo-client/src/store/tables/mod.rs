@@ -4,6 +4,7 @@ pub mod attachments;
 pub mod backfills;
 pub mod backups;
 pub mod conversation_gaps;
+pub mod conversation_index;
 pub mod deferred_envelopes;
 pub mod device_lists;
 pub mod failures;

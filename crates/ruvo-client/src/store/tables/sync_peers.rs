@@ -53,9 +53,20 @@ impl PeerTable<'_> {
     pub fn load_all(&self) -> Result<Peers> {
         let sql =
             "SELECT account_id, device_index, requested_at, answered_at, voided_at, reported_gaps FROM sync_peers";
-        let rows: Vec<_> = self
-            .0
-            .query_all(sql, (), |row| Ok((read_address(row)?, row.get(2)?, row.get(3)?, row.get(4)?, row.get(5)?)))?;
+        self.query_peers(sql, ())
+    }
+
+    /// Returns the rows of the devices of `account_id`.
+    pub fn load(&self, account_id: AccountId) -> Result<Peers> {
+        let sql = "SELECT account_id, device_index, requested_at, answered_at, voided_at, reported_gaps FROM sync_peers
+                   WHERE account_id = ?";
+        self.query_peers(sql, [account_id.0])
+    }
+
+    fn query_peers(&self, sql: &str, parameters: impl rusqlite::Params) -> Result<Peers> {
+        let rows: Vec<_> = self.0.query_all(sql, parameters, |row| {
+            Ok((read_address(row)?, row.get(2)?, row.get(3)?, row.get(4)?, row.get(5)?))
+        })?;
         let build_peer = |(address, requested_at, answered_at, voided_at, reported_gaps)| {
             let reported_gaps = decode_message("sync peer", reported_gaps)?;
             Ok((address, Peer { requested_at, answered_at, voided_at, reported_gaps }))
@@ -92,8 +103,8 @@ impl PeerTable<'_> {
     /// Returns each unsent request's peer and ID, and whether it is a reply.
     pub fn list_due_requests(&self) -> Result<Vec<(DeviceAddress, u64, bool)>> {
         self.0.query_all(
-            "SELECT account_id, device_index, requested_at, request_state = ? FROM sync_peers WHERE request_state != ?",
-            [RequestState::DueAsReply as u8, RequestState::Sent as u8],
+            "SELECT account_id, device_index, requested_at, request_state = ? FROM sync_peers WHERE request_state != 0",
+            [RequestState::DueAsReply as u8],
             |row| Ok((read_address(row)?, row.get(2)?, row.get(3)?)),
         )
     }

@@ -114,7 +114,7 @@ impl History<'_> {
 
     /// Returns the sealed copies of the message `identity`, or of the no-op that has replaced it.
     fn list_sealed_copies(&self, id: ConversationId, identity: Identity) -> Result<Vec<Record>, HistoryError> {
-        let mut records = self.load_subject(&Subject::from_message(id, identity))?;
+        let mut records = self.load_current_records(&Subject::from_message(id, identity))?;
         records.retain(|it| it.header.payload.identity == identity && !it.resolution.lacks_membership);
         // A refused message is pending again as a no-op, and keeps its audience.
         records.retain(|it| !it.header.is_pending() || it.header.payload.action == Action::NoOp);

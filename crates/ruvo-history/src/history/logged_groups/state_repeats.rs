@@ -158,7 +158,7 @@ impl History<'_> {
     }
 }
 
-pub(super) fn build_marker_subject(id: ConversationId) -> Subject {
+pub(in crate::history) fn build_marker_subject(id: ConversationId) -> Subject {
     Subject::Register(id, Lane::Control, MARKER_KEY.to_owned())
 }
 
