@@ -182,7 +182,8 @@ impl<'a> Account<'a> {
             .iter()
             .filter(|it| it.last_message.as_ref().and_then(|it| it.text()) == Some("Expired"))
             .count();
-        ensure!(count == size + 1, "{count} of {} conversations are recovered", size + 1);
+        let gap_count = conversations.iter().filter(|conversation| conversation.has_gap).count();
+        ensure!(count == size + 1, "{count} of {} conversations are recovered, and {gap_count} have a gap", conversations.len());
         Ok(())
     }
 
