@@ -41,8 +41,9 @@ impl GroupKey {
 }
 
 /// Returns the bucket that has an account's head of `group_id`.
+/// The first 8 bytes select the group's shard, and an SDK gives all groups of a creator the same prefix.
 pub fn select_bucket(group_id: GroupId) -> u8 {
-    group_id.0[0]
+    group_id.0[8]
 }
 
 pub fn build_bucket_key(account_id: AccountId, bucket: u8) -> Vec<u8> {

@@ -465,11 +465,24 @@ fn list_has_each_changed_head_once_and_a_deletion_removes_all() {
 }
 
 #[test]
+fn groups_on_the_home_shard_of_their_creator_do_not_fill_one_bucket() {
+    let mut fixture = Fixture::new();
+    let creator_id = fixture.accounts[0].id();
+    let change_ids = (1 << 20..).map(u32::to_be_bytes);
+    for change_id in change_ids.filter(|it| GroupId::derive(creator_id, it).0[0] == creator_id.0[0]).take(130) {
+        (fixture.change_id, fixture.state) = (change_id, GroupState::new(GroupId::derive(creator_id, &change_id)));
+        let account_ids = fixture.encode_accounts(&[2]);
+        fixture.append_action(0, Action::Create(CreateGroup { account_ids, policy: None })).unwrap();
+    }
+    assert_eq!(fixture.send_message(2, GroupRight::Post), None);
+}
+
+#[test]
 fn full_bucket_keeps_its_memberships_and_takes_a_new_head_once_one_has_ended() {
     let mut fixture = Fixture::new();
     let (creator_id, first_state) = (fixture.accounts[0].id(), fixture.state.clone());
     let change_ids = (1 << 20..).map(u32::to_be_bytes);
-    let change_ids = change_ids.filter(|it| GroupId::derive(creator_id, it).0[0] == first_state.group_id().0[0]);
+    let change_ids = change_ids.filter(|it| GroupId::derive(creator_id, it).0[8] == first_state.group_id().0[8]);
     for change_id in change_ids.take(128) {
         (fixture.change_id, fixture.state) = (change_id, GroupState::new(GroupId::derive(creator_id, &change_id)));
         let account_ids = fixture.encode_accounts(&[2]);
