@@ -165,7 +165,7 @@ impl Membership {
 
     /// The accounts for which [`Self::was_added`] holds.
     pub fn list_added_accounts(&self) -> BTreeSet<AccountId> {
-        match &self.log {
+        match self.log() {
             Some(log) => log.list_added_accounts().collect(),
             None => self.grants.keys().copied().filter(|&account_id| self.was_added(account_id)).collect(),
         }

@@ -139,7 +139,7 @@ impl Device {
             unread_count: 0,
             last_message: None,
             has_gap: true,
-            has_private_gap: GapView::load(&self.context)?.has_private_gap,
+            has_private_gap: GapView::load_for(&mut self.context, [], None)?.has_private_gap,
             hold_reason: None,
             digest,
         })
@@ -256,7 +256,8 @@ impl Device {
         match self.context.history.run(&self.context.store, |history| history.get_conversation(conversation_id)) {
             Err(Error::History(error))
                 if matches!(*error, HistoryError::UnknownConversation { .. })
-                    && GapView::load(&self.context)?.may_hide_conversation(conversation_id) =>
+                    // The own gap hides any conversation, and saves loading the others.
+&& (GapView::load_for(&mut self.context, [], None)?.may_hide_conversation(conversation_id) || GapView::load(&self.context)?.may_hide_conversation(conversation_id)) =>
             {
                 Ok(None)
             }

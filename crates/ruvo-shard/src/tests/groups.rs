@@ -482,7 +482,10 @@ fn full_bucket_keeps_its_memberships_and_takes_a_new_head_once_one_has_ended() {
     let mut fixture = Fixture::new();
     let (creator_id, first_state) = (fixture.accounts[0].id(), fixture.state.clone());
     let change_ids = (1 << 20..).map(u32::to_be_bytes);
-    let change_ids = change_ids.filter(|it| GroupId::derive(creator_id, it).0[8] == first_state.group_id().0[8]);
+    let change_ids = change_ids.filter(|it| {
+        let select_shard_and_bucket = |id: GroupId| (id.0[0] >> 6, id.0[8]);
+        select_shard_and_bucket(GroupId::derive(creator_id, it)) == select_shard_and_bucket(first_state.group_id())
+    });
     for change_id in change_ids.take(128) {
         (fixture.change_id, fixture.state) = (change_id, GroupState::new(GroupId::derive(creator_id, &change_id)));
         let account_ids = fixture.encode_accounts(&[2]);

@@ -12,6 +12,8 @@ use crate::measured::Measurement;
 use crate::{TIMEOUT, calls};
 
 const SAMPLE_COUNT: usize = 15;
+/// The contacts that answer one at a time, while the gaps of all others are open.
+const EARLY_ANSWER_COUNT: usize = 5;
 /// The messages of the conversation that the calls use, which is the account's largest.
 const MESSAGE_COUNT: usize = 60;
 /// An envelope outlives the retention by at most 5 s.
@@ -56,7 +58,7 @@ pub fn measure_growth(cluster: &LocalCluster, growth: &Growth) -> Result<()> {
         println!("{dimension:?}: median CPU time with {} and {}", sizes[0], sizes[1]);
         for (name, small) in small {
             let ratio = large[&name].div_duration_f64(small);
-            println!("    {name:44} {small:10.2?} {:10.2?} {ratio:6.1}", large[&name]);
+            println!("    {name:48} {small:>10.2?} {:>10.2?} {ratio:6.1}", large[&name]);
         }
     }
     Ok(())
@@ -183,7 +185,11 @@ impl<'a> Account<'a> {
             .filter(|it| it.last_message.as_ref().and_then(|it| it.text()) == Some("Expired"))
             .count();
         let gap_count = conversations.iter().filter(|conversation| conversation.has_gap).count();
-        ensure!(count == size + 1, "{count} of {} conversations are recovered, and {gap_count} have a gap", conversations.len());
+        ensure!(
+            count == size + 1,
+            "{count} of {} conversations are recovered, and {gap_count} have a gap",
+            conversations.len()
+        );
         Ok(())
     }
 
@@ -195,7 +201,14 @@ impl<'a> Account<'a> {
         for _ in 0..SAMPLE_COUNT {
             self.times.time_call(&format!("{label}: get_conversation meanwhile"), || device.get_conversation(id))?;
         }
-        correspondents.par_iter().try_for_each(|name| self.open(name)?.sync(TIMEOUT).map(drop))?;
+        let (early_names, names) = correspondents.split_at((correspondents.len() - 1).min(EARLY_ANSWER_COUNT));
+        for name in early_names {
+            self.open(name)?.sync(TIMEOUT)?;
+            self.times.time_call(&format!("{label}: one early answer"), || {
+                device.sync(TIMEOUT).map(|_| device.disconnect())
+            })?;
+        }
+        names.par_iter().try_for_each(|name| self.open(name)?.sync(TIMEOUT).map(drop))?;
         self.times.time_call(&format!("{label}: answers"), || device.sync(TIMEOUT).map(|_| device.disconnect()))?;
         let gaps = device.list_gaps()?;
         ensure!(
