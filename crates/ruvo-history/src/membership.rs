@@ -165,10 +165,8 @@ impl Membership {
 
     /// The accounts for which [`Self::was_added`] holds.
     pub fn list_added_accounts(&self) -> BTreeSet<AccountId> {
-        match self.log() {
-            Some(log) => log.list_added_accounts().collect(),
-            None => self.grants.keys().copied().filter(|&account_id| self.was_added(account_id)).collect(),
-        }
+        let account_ids = self.grants.keys().copied().filter(|&account_id| self.was_added_by_operation(account_id));
+        account_ids.chain(self.log().into_iter().flat_map(|log| log.list_added_accounts())).collect()
     }
 
     /// One of the latest valid operations that added `account_id`.
