@@ -161,6 +161,23 @@ impl Oracle<'_> {
         self.is_binding(operation, observation.synced_at)
             && self.find_addressee_status(operation, self.get_account(observation)) == Status::Member
             && !(observation.has_account_gap && self.is_in_erased_conversation(operation))
+            && !self.may_await_copy(operation, observation)
+    }
+
+    /// Whether the device of `operation` may have lost an add from before the import of the account of `observation`, and has not
+    /// synced without a gap since the upgrade. It sends that account a copy once it knows the add.
+    fn may_await_copy(&self, operation: &Operation, observation: &Observation) -> bool {
+        let (record, conversation) = (self.record, operation.conversation);
+        let is_informed = |it: &Observation| {
+            it.device == operation.device
+                && record.upgraded_at < it.synced_at
+                && it.time <= observation.synced_at
+                && !it.shows_gap(conversation)
+        };
+        let mut adds = self.list_adds(conversation, self.get_account(observation));
+        operation.settled_at > record.upgraded_at
+            && adds.any(|add| matches!(add.action, Action::Add(_)) && lost_changes::may_miss_import(record, add))
+            && !record.observations.iter().any(is_informed)
     }
 
     /// Whether a restore of the relay and lost stores have erased every trace of the direct conversation of

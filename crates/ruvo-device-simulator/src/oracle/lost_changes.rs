@@ -28,8 +28,6 @@ pub fn postpone_lost_changes(record: &mut Record) {
 /// A device that has lost a removal from before logs cannot wait for it. That binds again once a member's device without a gap
 /// has connected after the upgrade, and so has imported the group.
 fn postpone_unimported_removals(record: &mut Record) {
-    let has_lost_store =
-        record.devices.iter().any(|device| device.was_restored || device.enrolled_at > record.upgraded_at);
     for number in 0..record.operations.len() {
         let removal = &record.operations[number];
         let is_informed = |observation: &&Observation| {
@@ -38,14 +36,17 @@ fn postpone_unimported_removals(record: &mut Record) {
             observation.synced_at > record.upgraded_at
                 && view.is_some_and(|it| !it.has_gap && it.members.contains_key(&account))
         };
-        if matches!(removal.action, Action::Remove(_))
-            && !record.is_in_log(removal)
-            && (has_lost_store || record.may_be_undelivered(removal))
-        {
+        if matches!(removal.action, Action::Remove(_)) && may_miss_import(record, removal) {
             let time = record.observations.iter().find(is_informed).map_or(UNBOUND, |it| it.time);
             record.operations[number].binding_at = time;
         }
     }
+}
+
+/// Whether `change` is from before logs, and a device may have lacked it after the upgrade.
+pub fn may_miss_import(record: &Record, change: &Operation) -> bool {
+    let has_new_store = record.devices.iter().any(|it| it.was_restored || it.enrolled_at > record.upgraded_at);
+    !record.is_in_log(change) && (has_new_store || record.may_be_undelivered(change))
 }
 
 fn is_lost(change: &Operation, restore: &RelayRestore) -> bool {

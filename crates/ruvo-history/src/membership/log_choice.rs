@@ -125,12 +125,15 @@ impl Membership {
         if !(has_no_evidence || has_admin_entry || self.has_graph_role(importer, Role::Member)) {
             return None;
         }
-        if is_member && (context.logs.len() > 1 || log.find_join_version(account_id) == Some(log.import_version())) {
+        let is_imported = log.find_join_version(account_id) == Some(log.import_version());
+        if is_member && (context.logs.len() > 1 || is_imported || !has_no_evidence) {
             importers.insert(importer);
         }
         let preference =
             Preference::Unchecked { is_former_member: !is_member, is_new: context.current_log_id != Some(id) };
-        (has_no_evidence || has_admin_entry || !context.is_complete).then_some(preference)
+        // A former member has got no later operation, and cannot import the group itself.
+        let can_import = context.is_complete && self.has_graph_role(account_id, Role::Member);
+        (has_admin_entry || !can_import).then_some(preference)
     }
 }
 

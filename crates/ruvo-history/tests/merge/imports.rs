@@ -228,3 +228,18 @@ fn changes_of_concurrent_logs_are_merged() {
         );
     }
 }
+
+#[test]
+fn former_member_follows_the_log_that_adds_it_again() {
+    let ([mut creator, mut member, mut former], id) = create_old_group(3);
+    let leaving = former.device.publish(id, Change::RemoveMembers(vec![former.id()]), 10);
+    deliver(&leaving, [&mut creator.device, &mut member.device]);
+    member.device.receive(&creator.device.publish(id, Change::AddAdmins(vec![member.id()]), 20));
+    let mut log = member.import_group(id);
+    member.append(&mut log, build_update(&[former.id()], &[]));
+
+    assert_eq!([&mut member, &mut former].map(|it| it.fetch_logs(id, &[&log])), [Some(log.id()); 2]);
+    assert!(former.lists_member(id, former.id()) && get_summary(&mut former.device, id).has_gap);
+    former.device.sync_from(&mut member.device);
+    assert!(!get_summary(&mut former.device, id).has_gap);
+}
