@@ -65,8 +65,9 @@ Two dead nodes may both be voters of the controller, and every rebooted shard ne
 
 The leader also polled every node for a newer map, and waited for any two silent nodes in different zones. That poll is the third line of defense. A move stays hidden only if a majority of the
 shard's former voters has old disks, a majority of the controller's too, and no node that answers has a later map. For a reboot it now continues after 1 s if two thirds of the nodes have answered. A simple
-majority was the first idea. But when three first nodes return with old disks beside two silent later ones, the three are such a majority. A new epoch at first kept the old rule, so any two dead nodes of 1,000 stopped a shard that had lost
-disks. It now continues without less than a quarter of the nodes. That is stricter, since emptied nodes hide a move as well as old ones.
+majority was the first idea. But when three first nodes return with old disks beside two silent later ones, the three are such a majority. A shard that has lost disks keeps the old rule, so two dead nodes of 1,000 in different zones make it wait for a command.
+Commit 64e5b1e9 let it continue without less than a quarter of the nodes, and a review reverted that. Of nine nodes, two may be silent with the intact majority of a shard that has moved to them, while the controller's voters have old disks
+and the others are empty. The former voters then start an epoch, and one side's acknowledged sends are lost.
 
 ## Measurements
 

@@ -3,7 +3,7 @@
 //!
 //! | Group | Authority |
 //! |---|---|
-//! | A shard | A linearizable read of the controller, which starts after the replica has asked. The leader first asks every node for a newer map. Less than a quarter of them may stay silent, and after a reboot up to a third |
+//! | A shard | A linearizable read of the controller, which starts after the replica has asked. The leader first asks every node for a newer map. After a reboot, up to a third of them may stay silent |
 //! | The controller | A majority of its disks, `--bootstrap` or `restore`, once every node has answered without a newer map |
 
 use std::collections::BTreeSet;
@@ -27,12 +27,11 @@ use crate::timing::{CONFIRMATION_RETRY_INTERVAL, MAP_READ_TIMEOUT};
 /// Added to that for each node, since all of them may ask the controller, and the controller asks all of them.
 const RETRY_INTERVAL_PER_NODE: Duration = Duration::from_millis(2);
 
-/// A confirmation waits this much longer than one retry interval for the silent nodes.
+/// The confirmation of a reboot waits this much longer than one retry interval for the silent nodes.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
-/// That of a reboot then continues if at most one in this many nodes is silent. To hide a move, all others would need old disks.
-const REBOOT_NODES_PER_SILENT_NODE: usize = 3;
-/// Any other continues if less than one in this many is, since empty disks would hide that move too.
-const EPOCH_NODES_PER_SILENT_NODE: usize = 4;
+/// It then continues if at most one in this many nodes is silent. To hide a move, all others would need old disks. A shard that
+/// has lost disks has no such exception: empty disks hide a move too, and its epoch would replace the intact replicas.
+const NODES_PER_SILENT_NODE: usize = 3;
 
 /// The questions that are under way.
 #[derive(Default)]
@@ -127,11 +126,9 @@ impl MapQuery {
     /// Whether the leader may answer a read. The shard's own survey then waits for the nodes that matter to it.
     fn has_enough_answers(&self, is_reboot: bool, map: &ClusterMap, now: Instant) -> bool {
         let has_waited = now >= self.started_at + compute_retry_interval(map) + GRACE_PERIOD;
-        let has_few_silent_nodes = || match (self.list_silent_nodes(map).count(), map.list_members().count()) {
-            (silent_count, node_count) if is_reboot => silent_count * REBOOT_NODES_PER_SILENT_NODE <= node_count,
-            (silent_count, node_count) => silent_count * EPOCH_NODES_PER_SILENT_NODE < node_count,
-        };
-        !self.may_miss_majority(map) || (has_waited && has_few_silent_nodes())
+        let has_few_silent_nodes =
+            || self.list_silent_nodes(map).count() * NODES_PER_SILENT_NODE <= map.list_members().count();
+        !self.may_miss_majority(map) || (is_reboot && has_waited && has_few_silent_nodes())
     }
 
     /// Whether the silent nodes could be a shard's majority. With enough zones, no zone has two of its replicas.
@@ -337,7 +334,7 @@ mod tests {
     }
 
     #[test]
-    fn reboot_is_confirmed_without_a_third_of_the_nodes_and_an_epoch_without_less_than_a_quarter() {
+    fn reboot_is_confirmed_without_a_third_of_the_nodes_and_an_epoch_waits_for_any_possible_majority() {
         let nodes = build_nodes(9, |index| index % 3);
         let map = ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(1), [0; 32], nodes, Policy::default());
         let start = Instant::now();
@@ -348,7 +345,7 @@ mod tests {
             (3, true, end, true),
             (4, true, end, false),
             (2, false, start, false),
-            (2, false, end, true),
+            (2, false, end, false),
             (3, false, end, false),
         ] {
             let mut poll = MapQuery::new(Vec::new(), 1, start);
