@@ -53,7 +53,7 @@ B returns from the image of its shutdown, and A confirms the ticket. A and that 
 | A lifetime alone | It leaves the reviewed run open for that long |
 | **A lifetime, and a forced recovery waits for it if a disk names a silent holder** | Built |
 | Every forced recovery waits for it | It also covers a disk that has lost its proof, but adds 330 s to each outage that needs the command |
-| The same, unless the holder's port refuses connections | A firewall refuses them too |
+| **The same, unless the holder's admin port refuses connections** | Added later. A stopped process costs no wait, and a silent machine at most 330 s after the reboot. A firewall that rejects packets fakes it |
 
-What remains needs two changes of B's disk within the 5 minutes: to an empty or older one for the forced recovery, and then to the image.
+What remains needs such a firewall, and two changes of B's disk within the 5 minutes: to an empty or older one for the forced recovery, and then to the image.
 The holder takes the greater age by its monotonic and its wall clock, since the first stops in a suspended machine.

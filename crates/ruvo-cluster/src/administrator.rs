@@ -14,7 +14,7 @@ use ruvo_relay::admin::{
     AdminClient, AdminConfig, AdminError, AdminNode, CertificateStatus, DiscardedHistory, RelayStatus,
 };
 use ruvo_relay::{CertificateAuthority, Credential, format_error_chain, read_toml_file};
-use ruvo_replication::{RecoveryPlan, RecoveryScope};
+use ruvo_replication::{ForceRecoveryError, RecoveryPlan, RecoveryScope};
 
 use crate::error::{ClusterError, Result};
 use crate::forks::{Ancestry, Children, KeptHistory, ParentRecovery};
@@ -28,6 +28,9 @@ pub type NodeResults<T> = Vec<(NodeId, std::result::Result<T, AdminError>)>;
 /// A deposed leader steps down within two checks of its quorum, a second each. The rest is for a slow machine.
 const LEADER_CONFLICT_TIMEOUT: Duration = Duration::from_secs(5);
 const LEADER_CONFLICT_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a forced recovery waits for the answers of running replicas to each other.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+const SURVEY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The operator's credentials, and the map.
 pub struct Administrator {
@@ -158,13 +161,22 @@ impl Administrator {
             return refuse(format!("it has a leader and a majority, so it does not wait{suffix}"));
         }
         let nodes = select_nodes(cluster_map, |node_id| node_ids.contains(&node_id));
+        let is_running = |node_id| survey.find_status(node_id).is_some();
+        let lacks_full_replicas = group.is_some_and(|it| {
+            !it.log_only_nodes.is_empty() && !it.can_commit(&it.partition_voters(&it.replicas).0, is_running)
+        });
+        let plans = match self.preview_recovery(cluster_map, &nodes, shard_id) {
+            Err(_) if lacks_full_replicas && !names_nodes => {
+                return refuse(ForceRecoveryError::NoFullQuorum { shard: shard_id }.to_string());
+            }
+            result => result?,
+        };
         let default_scope = advisor.select_recovery_scope(shard_id);
         // An earlier release has no scopes.
         let has_scopes = cluster_map.feature_version >= BRANCH_FEATURE_VERSION;
         let mut children = Children::new();
         if has_scopes
             && default_scope == RecoveryScope::OwnRange
-            && let Ok(plans) = self.request_recovery(&nodes, shard_id, None, true)
             && let Some((_, best_plan)) = plans.iter().max_by_key(|(_, plan)| plan.last_position)
         {
             children = self.compare_children(cluster_map, shard_id, best_plan.source);
@@ -204,6 +216,41 @@ impl Administrator {
             self.wait_until_children_retired(&survey, &plans, forked_id.is_some())?;
         }
         Ok(plans)
+    }
+
+    /// Returns the plans of a dry run. A replica that has just started its survey again lacks answers, so a refusal is retried.
+    fn preview_recovery(
+        &self,
+        cluster_map: &ClusterMap,
+        nodes: &[AdminNode],
+        shard_id: ShardId,
+    ) -> Result<Vec<(NodeId, RecoveryPlan)>> {
+        let deadline = Instant::now() + SURVEY_TIMEOUT;
+        loop {
+            let result = self.request_recovery(nodes, shard_id, None, true).and_then(|plans| {
+                let risk = plans.iter().find_map(|plan| self.describe_ticket_risk(cluster_map, plan));
+                risk.map_or(Ok(plans), |reasons| Err(ClusterError::RecoveryRefused { shard_id, reasons }))
+            });
+            if result.is_ok() || Instant::now() >= deadline {
+                return result;
+            }
+            std::thread::sleep(SURVEY_POLL_INTERVAL);
+        }
+    }
+
+    /// Describes why the `plan` of `node_id` must wait, if an abandoned node may still confirm an earlier disk of that node.
+    fn describe_ticket_risk(
+        &self,
+        cluster_map: &ClusterMap,
+        (node_id, plan): &(NodeId, RecoveryPlan),
+    ) -> Option<String> {
+        let holders = select_nodes(cluster_map, |id| plan.ticket_validity_s > 0 && plan.abandoned_nodes.contains(&id));
+        let holder_id = holders.iter().find(|node| !self.client.is_node_stopped(node))?.node_id;
+        Some(format!(
+            "node {holder_id} may be running, and could resume the old epoch with the disk of an earlier shutdown of node {node_id}. \
+             Stop its process, so that its admin port refuses connections, or repeat the command in {} s",
+            plan.ticket_validity_s + 1
+        ))
     }
 
     /// Fails unless one of `nodes` accepts.

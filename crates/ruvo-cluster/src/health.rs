@@ -293,8 +293,9 @@ impl ClusterSurvey {
             return Some(format!("{description} {}", shard.replicas.iter().sorted().join(", ")));
         }
         self.describe_recovery_wait(shard, advisor).or_else(|| {
+            let qualifier = if 2 * missing_ids.len() < shard.replicas.len() { " of the full replicas" } else { "" };
             let causes = missing_ids.into_iter().sorted().map(|id| self.describe_unready_replica(shard, id));
-            Some(format!("no majority: {}", causes.format(", ")))
+            Some(format!("no majority{qualifier}: {}", causes.format(", ")))
         })
     }
 

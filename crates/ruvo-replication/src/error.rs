@@ -70,6 +70,10 @@ pub enum ForceRecoveryError {
     )]
     NoQuorum { shard: ShardId, running_count: usize, quorum: usize },
     #[error(
+        "shard {shard} needs two running full replicas: start a node with an empty data directory in place of a dead one"
+    )]
+    NoFullQuorum { shard: ShardId },
+    #[error(
         "node {node} has left the proof of its shutdown with a silent replica of shard {shard}: start that replica's \
          node, or repeat the command in {remaining_s} s, when the proof has expired"
     )]

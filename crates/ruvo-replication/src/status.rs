@@ -154,6 +154,10 @@ pub struct RecoveryPlan {
     pub last_position: LogPosition,
     /// The nodes that did not answer. They get a snapshot if they return with entries that were lost.
     pub abandoned_nodes: Vec<NodeId>,
+    /// For how many more seconds those nodes may hold a ticket for another disk of this node, unless they are stopped. That disk
+    /// could resume the old epoch with them.
+    #[serde(default)]
+    pub ticket_validity_s: u64,
 }
 
 /// Totals since the node opened.

@@ -47,9 +47,7 @@ impl Node {
         let log_only_ids =
             self.context.replication.list_shards().filter(|&id| self.context.replication.is_log_only(id));
         let log_only_shards = Vec::from_iter(log_only_ids.map(|shard_id| describe_group(shard_id, 0)));
-        let is_ready = |shard: &ShardStatus| {
-            shard.is_available() && !shard.replica.is_commit_stalled && shard.voters.contains(&self.context.node_id)
-        };
+        let is_ready = |shard: &ShardStatus| shard.is_available() && shard.voters.contains(&self.context.node_id);
         let has_group = |group: &ShardInfo| match group.parent_version {
             Some(_) => {
                 self.shards.find_local_shard(group.first_hash).is_some() || group.is_log_only(self.context.node_id)
@@ -71,7 +69,8 @@ impl Node {
             ready: is_complete
                 && !self.control.is_stopped()
                 && !self.control.has_just_rebooted(self.context.now.instant)
-                && shards.iter().chain(&log_only_shards).all(is_ready),
+                && shards.iter().chain(&log_only_shards).all(is_ready)
+                && !shards.iter().any(|shard| shard.replica.is_commit_stalled),
             map_version: self.context.cluster_map.version,
             is_map_unconfirmed: !self.control.is_stored_map_confirmed(),
             missing_replica_count,

@@ -120,6 +120,11 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::ChangeCluster { command: command.clone() })
     }
 
+    /// Whether the machine of `node` refuses a connection to its admin port. A timeout proves nothing.
+    pub fn is_node_stopped(&self, node: &AdminNode) -> bool {
+        connect_socket(&node.address, self.timeout).is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
     /// Makes `node` use its current certificate files for new connections.
     pub fn reload_certificates(&self, node: &AdminNode) -> Result<CertificateStatus, AdminError> {
         self.send_request(node, &AdminRequest::ReloadCertificates)

@@ -111,7 +111,7 @@ impl RelayStatus {
 /// Returns what `node` waits for, although each of its replicas is available.
 fn describe_pending_change(node: &NodeStatus) -> String {
     if let Some(shard) = node.shards.iter().find(|shard| shard.replica.is_commit_stalled) {
-        return format!("shard {} commits no entries; check the disks of its other replicas", shard.shard_id);
+        return format!("shard {} commits no entries; check the nodes and disks of its other replicas", shard.shard_id);
     }
     if node.is_map_unconfirmed {
         return "it waits for the controller to confirm its map; if that lasts, start the controller's nodes and check \

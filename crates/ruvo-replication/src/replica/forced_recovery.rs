@@ -26,13 +26,17 @@ impl Replica {
             let (running_count, quorum) = (result.reports.len(), raft::majority(result.voters.len()));
             ForceRecoveryError::NoQuorum { shard, running_count, quorum: quorum.max(running_count + 1) }
         })?;
+        if !result.can_commit() {
+            return Err(ForceRecoveryError::NoFullQuorum { shard });
+        }
         let validities = result.reports.iter().map(|(&node, report)| (report.proof_validity, node));
         let own_validity = (self.shutdown.compute_remaining_validity(context), self.node_id());
         let (validity, node) = validities.fold(own_validity, Ord::max);
         if !validity.is_zero() {
             return Err(ForceRecoveryError::ValidProof { shard, node, remaining_s: validity.as_secs() + 1 });
         }
-        let abandoned_nodes = result.list_missing_nodes().collect();
+        let abandoned_nodes = Vec::from_iter(result.list_missing_nodes());
+        let ticket_validity_s = self.compute_unknown_ticket_validity(&abandoned_nodes, context).as_secs();
         if !dry_run {
             tracing::warn!(%shard, ?abandoned_nodes, "forcing a recovery");
             let (highest_term, is_candidate) = (result.find_highest_term(), result.is_candidate(source));
@@ -61,7 +65,7 @@ impl Replica {
             self.forced_recovery_notices = recovery_ids.into_iter().map(build_notice).collect();
             self.announce_forced_recovery(context);
         }
-        Ok(RecoveryPlan { shard, source, last_position, abandoned_nodes })
+        Ok(RecoveryPlan { shard, source, last_position, abandoned_nodes, ticket_validity_s })
     }
 
     pub(super) fn announce_forced_recovery(&mut self, context: &mut Context) {

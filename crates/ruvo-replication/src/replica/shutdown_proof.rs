@@ -40,6 +40,7 @@ pub(super) struct Shutdown {
     pub has_written_proof: bool,
     /// By when the tickets of `proof` have expired. `None` once a holder has answered a survey of this process.
     expiry: Option<Instant>,
+    opened_at: Instant,
     /// The answers to this replica's requests for tickets.
     received_tickets: BTreeMap<NodeId, u64>,
     held_tickets: BTreeMap<NodeId, HeldTicket>,
@@ -65,7 +66,7 @@ impl Shutdown {
     pub fn new(proof: Option<ShutdownProof>, context: &Context) -> Self {
         let (has_written_proof, received_tickets, held_tickets) = Default::default();
         let expiry = Some(context.instant + MAX_TICKET_LIFETIME);
-        Self { proof, has_written_proof, expiry, received_tickets, held_tickets }
+        Self { proof, has_written_proof, expiry, opened_at: context.instant, received_tickets, held_tickets }
     }
 
     /// Returns for how long another copy of the disk may still use the proof. Until then the replica must promise nothing.
@@ -175,6 +176,16 @@ impl Replica {
         tracing::info!(shard = %self.shard, is_confirmed, "the replica resumes after its clean shutdown");
         self.restart_check = (!is_confirmed).then(|| RestartCheck::new(context));
         self.adopt_fence(highest_term, self.rank_log(self.log().last_index()), false, context);
+    }
+
+    /// Returns for how long `silent_nodes` may hold tickets for a disk that this replica's disk has replaced.
+    pub(super) fn compute_unknown_ticket_validity(&self, silent_nodes: &[NodeId], context: &Context) -> Duration {
+        let is_included = |node| node == self.node_id() || silent_nodes.contains(&node);
+        let may_be_holders = context.feature_version >= SHUTDOWN_PROOF_FEATURE_VERSION
+            && !silent_nodes.is_empty()
+            && self.newest_committed_configuration().is_quorum(is_included);
+        let expiry = self.shutdown.opened_at + MAX_TICKET_LIFETIME;
+        if may_be_holders { expiry.saturating_duration_since(context.instant) } else { Duration::ZERO }
     }
 
     fn can_use_tickets(&self, context: &Context) -> bool {

@@ -386,6 +386,13 @@ impl SurveyResult<'_> {
         self.configurations.iter().all(|configuration| configuration.is_quorum(is_included))
     }
 
+    /// Whether the nodes that have answered can commit in every configuration, which also takes two full replicas.
+    pub fn can_commit(&self) -> bool {
+        self.configurations
+            .iter()
+            .all(|configuration| configuration.can_commit(|node| self.reports.contains_key(&node)))
+    }
+
     /// Returns the most up-to-date log from which the nodes that have answered can continue, and its node.
     pub fn find_best_usable_log(&self) -> Option<(NodeId, LogPosition)> {
         self.select_best_log(true, |node| self.can_lead(node))

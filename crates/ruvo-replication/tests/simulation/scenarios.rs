@@ -501,7 +501,8 @@ fn a_forced_recovery_replaces_the_history_of_a_node_that_returns() {
     assert_eq!((plan.source, &plan.abandoned_nodes[..]), (NodeId(2), &[NodeId(0)][..]));
     cluster.run_for(3000);
     assert!(cluster.list_leaders(SHARD).is_empty());
-    assert_eq!(force_recovery(&mut cluster, false), Ok(plan));
+    let ticket_validity_s = plan.ticket_validity_s - 3;
+    assert_eq!(force_recovery(&mut cluster, false), Ok(ruvo_replication::RecoveryPlan { ticket_validity_s, ..plan }));
     cluster.run_until(5000, |cluster| cluster.get_status(1, SHARD).unwrap().is_current);
     run_load(&mut cluster, 1);
     assert!(matches!(restart_and_converge(&mut cluster), (1.., 21)));

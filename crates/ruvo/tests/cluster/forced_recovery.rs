@@ -90,3 +90,34 @@ fn recovery_of_a_serving_shard_is_refused_although_the_operator_reaches_only_fol
     let error = administrator.recover_shard(shard_id, &[], true).unwrap_err();
     assert!(error.to_string().contains("it has a leader and a majority"), "{error}");
 }
+
+#[test]
+fn recovery_waits_for_the_tickets_of_an_abandoned_node_unless_that_is_stopped() {
+    let cluster = TestCluster::start();
+    cluster.nodes()[0].kill().unwrap();
+    cluster.nodes()[1].simulate_reboot().and_then(|()| cluster.nodes()[1].start()).unwrap();
+    wait_until("a plan", || cluster.administrator().recover_shard(ShardId(0), &[], true).is_ok());
+    // Like a running node that is cut off, this one answers nothing.
+    let _listener = TcpListener::bind(&cluster.cluster_map().nodes[0].admin_address).unwrap();
+    let administrator = Administrator::open(&cluster.admin_config_path(), Duration::from_secs(1)).unwrap();
+    wait_until("a refusal", || {
+        administrator.recover_shard(ShardId(0), &[], false).unwrap_err().to_string().contains("node 0 may be running")
+    });
+}
+
+#[test]
+fn shard_without_two_full_replicas_is_reported_and_not_recovered() {
+    let cluster = TestCluster::start_with(|options| options.node_count = 5);
+    let shard = cluster.cluster_map().shards[0].clone();
+    let (full_ids, _) = shard.partition_voters(&shard.replicas);
+    full_ids[..2].iter().for_each(|node_id| cluster.nodes()[node_id.0 as usize].kill().unwrap());
+    wait_until("the outage", || {
+        cluster.run_admin(&["status"])["health"]["shard_problems"]
+            .to_string()
+            .contains("no majority of the full replicas")
+    });
+    wait_until("a refusal", || {
+        let error = cluster.administrator().recover_shard(shard.shard_id, &[], false).unwrap_err();
+        error.to_string().contains("needs two running full replicas")
+    });
+}
