@@ -1,10 +1,11 @@
 #![no_main]
 
-// Both modules are private to the relay, and depend on nothing else in it.
+// These modules are private to the relay, and depend on nothing else in it.
 #[path = "../../crates/ruvo-relay/src/transport/tls_differential.rs"]
 mod tls_differential;
+#[path = "../../crates/ruvo-relay/src/transport/tls_keys.rs"]
+mod tls_keys;
 #[path = "../../crates/ruvo-relay/src/transport/tls_records.rs"]
-#[expect(dead_code, reason = "only the server's role is compared")]
 mod tls_records;
 
 use ruvo_fuzz::Step;

@@ -9,6 +9,7 @@ mod poller;
 mod settings;
 #[cfg(test)]
 mod tls_differential;
+mod tls_keys;
 mod tls_records;
 mod tls_stream;
 

@@ -17,7 +17,8 @@ use rustls::{
     ServerConnection, SupportedCipherSuite,
 };
 
-use super::tls_records::{KeySchedule, MAX_KEY_UPDATES_PER_READ, MAX_RECORDS_PER_KEY, RecordError, RecordLayer};
+use super::tls_keys::SecretRecorder;
+use super::tls_records::{MAX_KEY_UPDATES_PER_READ, MAX_RECORDS_PER_KEY, RecordError, RecordLayer};
 
 const SERVER_NAME: &str = "relay.test";
 const HEADER_BYTES: usize = 5;
@@ -144,12 +145,15 @@ struct OwnServer {
 
 impl OwnServer {
     fn connect((client_config, server_config): &Configs) -> (RecordClient, Self) {
-        let mut connection = UnbufferedServerConnection::new(server_config.clone()).unwrap();
+        let (mut server_config, recorder) = (ServerConfig::clone(server_config), Arc::<SecretRecorder>::default());
+        server_config.key_log = recorder.clone();
+        let mut connection = UnbufferedServerConnection::new(server_config.into()).unwrap();
         let client = RecordClient::connect(client_config, |input| {
             exchange_flight(input, |input, output| handle_status(connection.process_tls_records(input), output))
         });
-        let (secrets, schedule) = connection.dangerous_into_kernel_connection().unwrap();
-        let records = RecordLayer::new(secrets, KeySchedule::Server(schedule));
+        let [client_secret, server_secret] = recorder.take_secrets().unwrap();
+        let keys = connection.dangerous_into_kernel_connection().unwrap().0;
+        let records = RecordLayer::new(keys, [server_secret, client_secret]);
         (client, Self { records, input: Vec::new(), outcome: Outcome::default(), error: None })
     }
 

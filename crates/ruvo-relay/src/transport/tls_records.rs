@@ -2,15 +2,13 @@
 //!
 //! rustls keeps 3.5 KiB per connection in several allocations, mostly expanded keys, which a mostly idle connection
 //! never finds in the CPU's caches. Expanding a key for each use is faster than loading it. So, as for kernel TLS, rustls
-//! hands over the traffic keys and keeps only the key schedule. That saves about 6% of a relay's CPU time
+//! hands over the traffic keys. That saves about 6% of a relay's CPU time
 //! (`journal/relay-code-review.md`). `tls_differential.rs` compares this module with rustls's record layer.
 
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, UnboundKey};
-use rustls::client::ClientConnectionData;
-use rustls::crypto::cipher::Nonce;
-use rustls::kernel::KernelConnection;
-use rustls::server::ServerConnectionData;
-use rustls::{AlertDescription, ConnectionTrafficSecrets, ContentType, ExtractedSecrets};
+use aws_lc_rs::aead::{Aad, LessSafeKey};
+use rustls::{AlertDescription, ContentType, ExtractedSecrets};
+
+use super::tls_keys::{TrafficKey, TrafficSecret};
 
 pub const MAX_RECORD_PLAINTEXT_BYTES: usize = 16 << 10;
 const HEADER_BYTES: usize = 5;
@@ -32,7 +30,8 @@ const FATAL_ALERT_LEVEL: u8 = 2;
 pub struct RecordLayer {
     sending: TrafficKey,
     receiving: TrafficKey,
-    schedule: Box<KeySchedule>,
+    /// For the updates of `sending` and `receiving`.
+    secrets: Box<[TrafficSecret; 2]>,
     /// How much of [`KEY_UPDATE_PREFIX`] has arrived, since a handshake message may span records.
     key_update_bytes: u8,
     is_key_update_requested: bool,
@@ -45,27 +44,17 @@ pub enum RecordError {
     Closed,
     /// The input violates the protocol. The caller should send this alert.
     Invalid(AlertDescription),
-    /// The other side sent an error alert, or rustls cannot derive a key.
+    /// The other side sent an error alert, or has updated its key too often.
     Tls(rustls::Error),
 }
 
-/// What derives the next traffic keys.
-pub enum KeySchedule {
-    Client(KernelConnection<ClientConnectionData>),
-    Server(KernelConnection<ServerConnectionData>),
-}
-
-struct TrafficKey {
-    sequence: u64,
-    secrets: ConnectionTrafficSecrets,
-}
-
 impl RecordLayer {
-    pub fn new(secrets: ExtractedSecrets, schedule: KeySchedule) -> Self {
+    /// `secrets` are those of the handshake, first for sending and then for receiving.
+    pub fn new(keys: ExtractedSecrets, secrets: [TrafficSecret; 2]) -> Self {
         Self {
-            sending: secrets.tx.into(),
-            receiving: secrets.rx.into(),
-            schedule: Box::new(schedule),
+            sending: keys.tx.into(),
+            receiving: keys.rx.into(),
+            secrets: Box::new(secrets),
             key_update_bytes: 0,
             is_key_update_requested: false,
         }
@@ -77,7 +66,7 @@ impl RecordLayer {
         for fragment in plaintext.chunks(MAX_RECORD_PLAINTEXT_BYTES) {
             if std::mem::take(&mut self.is_key_update_requested) || self.sending.sequence >= MAX_RECORDS_PER_KEY {
                 self.sending.seal(&cipher, ContentType::Handshake, &[&KEY_UPDATE_PREFIX[..], &[0]].concat(), output);
-                self.sending = self.schedule.update_sending_key().map_err(RecordError::Tls)?;
+                self.sending.update(&mut self.secrets[0]).map_err(RecordError::Tls)?;
                 cipher = self.sending.expand();
             }
             self.sending.seal(&cipher, ContentType::ApplicationData, fragment, output);
@@ -134,8 +123,7 @@ impl RecordLayer {
         }
         self.key_update_bytes = 0;
         self.is_key_update_requested |= request == 1;
-        self.receiving = self.schedule.update_receiving_key().map_err(RecordError::Tls)?;
-        Ok(())
+        self.receiving.update(&mut self.secrets[1]).map_err(RecordError::Tls)
     }
 }
 
@@ -153,49 +141,7 @@ fn check_alert(content: &[u8]) -> Result<(), RecordError> {
     }
 }
 
-impl KeySchedule {
-    fn update_sending_key(&mut self) -> Result<TrafficKey, rustls::Error> {
-        match self {
-            Self::Client(connection) => connection.update_tx_secret().map(TrafficKey::from),
-            Self::Server(connection) => connection.update_tx_secret().map(TrafficKey::from),
-        }
-    }
-
-    fn update_receiving_key(&mut self) -> Result<TrafficKey, rustls::Error> {
-        match self {
-            Self::Client(connection) => connection.update_rx_secret().map(TrafficKey::from),
-            Self::Server(connection) => connection.update_rx_secret().map(TrafficKey::from),
-        }
-    }
-}
-
-impl From<(u64, ConnectionTrafficSecrets)> for TrafficKey {
-    fn from((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Self {
-        Self { sequence, secrets }
-    }
-}
-
 impl TrafficKey {
-    fn get_parts(&self) -> (&'static aead::Algorithm, &[u8], &rustls::crypto::cipher::Iv) {
-        match &self.secrets {
-            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (&aead::AES_128_GCM, key.as_ref(), iv),
-            ConnectionTrafficSecrets::Aes256Gcm { key, iv } => (&aead::AES_256_GCM, key.as_ref(), iv),
-            ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => (&aead::CHACHA20_POLY1305, key.as_ref(), iv),
-            _ => unreachable!("the provider has no other TLS 1.3 cipher suite"),
-        }
-    }
-
-    fn expand(&self) -> LessSafeKey {
-        let (algorithm, key, _) = self.get_parts();
-        LessSafeKey::new(UnboundKey::new(algorithm, key).expect("the key's length suits its algorithm"))
-    }
-
-    fn take_nonce(&mut self) -> aead::Nonce {
-        let nonce = Nonce::new(self.get_parts().2, self.sequence);
-        self.sequence += 1;
-        aead::Nonce::assume_unique_for_key(nonce.0)
-    }
-
     fn seal(&mut self, cipher: &LessSafeKey, content_type: ContentType, content: &[u8], output: &mut Vec<u8>) {
         output.reserve(content.len() + RECORD_OVERHEAD_BYTES);
         let start = output.len();

@@ -15,7 +15,8 @@ use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, EncodeError, EncryptError, UnbufferedStatus};
 use rustls::{AlertDescription, ClientConfig, CommonState, ServerConfig};
 
-use super::tls_records::{KeySchedule, MAX_RECORD_PLAINTEXT_BYTES, RECORD_OVERHEAD_BYTES, RecordError, RecordLayer};
+use super::tls_keys::SecretRecorder;
+use super::tls_records::{MAX_RECORD_PLAINTEXT_BYTES, RECORD_OVERHEAD_BYTES, RecordError, RecordLayer};
 
 /// The most that one [`TlsStream::read`] takes from the socket.
 pub const MAX_READ_BYTES: usize = 256 << 10;
@@ -82,7 +83,7 @@ impl From<RecordError> for StreamError {
 
 enum Session {
     /// Until the first plaintext is encrypted.
-    Handshake(Box<HandshakeSession>),
+    Handshake(Box<HandshakeSession>, Arc<SecretRecorder>),
     Established(RecordLayer),
     /// The change from one to the other failed.
     Failed,
@@ -111,7 +112,9 @@ impl Default for ReadBuffers {
 impl TlsStream {
     /// Wraps an accepted socket.
     pub fn new_server(socket: TcpStream, config: Arc<ServerConfig>) -> Result<Self, StreamError> {
-        Ok(Self::new(socket, HandshakeSession::Server(UnbufferedServerConnection::new(config)?)))
+        let (mut config, recorder) = (Arc::unwrap_or_clone(config), Arc::<SecretRecorder>::default());
+        config.key_log = recorder.clone();
+        Ok(Self::new(socket, HandshakeSession::Server(UnbufferedServerConnection::new(config.into())?), recorder))
     }
 
     /// Wraps a socket that may still be connecting, and queues the ClientHello.
@@ -120,15 +123,18 @@ impl TlsStream {
         config: Arc<ClientConfig>,
         name: ServerName<'static>,
     ) -> Result<Self, StreamError> {
-        let mut stream = Self::new(socket, HandshakeSession::Client(UnbufferedClientConnection::new(config, name)?));
+        let (mut config, recorder) = (Arc::unwrap_or_clone(config), Arc::<SecretRecorder>::default());
+        config.key_log = recorder.clone();
+        let session = HandshakeSession::Client(UnbufferedClientConnection::new(config.into(), name)?);
+        let mut stream = Self::new(socket, session, recorder);
         stream.queue_outgoing(Outgoing::Nothing)?;
         Ok(stream)
     }
 
-    fn new(socket: TcpStream, session: HandshakeSession) -> Self {
+    fn new(socket: TcpStream, session: HandshakeSession, recorder: Arc<SecretRecorder>) -> Self {
         Self {
             socket,
-            session: Session::Handshake(Box::new(session)),
+            session: Session::Handshake(Box::new(session), recorder),
             retained_input: Vec::new(),
             output: Vec::new(),
             written_bytes: 0,
@@ -175,7 +181,7 @@ impl TlsStream {
     /// The state of the handshake, which is available at least until the first plaintext is encrypted.
     pub fn handshake_state(&self) -> Option<&CommonState> {
         match &self.session {
-            Session::Handshake(session) => Some(session.common_state()),
+            Session::Handshake(session, _) => Some(session.common_state()),
             _ => None,
         }
     }
@@ -270,9 +276,9 @@ impl TlsStream {
         if self.handshake_state().is_some()
             && !plaintext.is_empty()
             && self.retained_input.is_empty()
-            && let Session::Handshake(session) = std::mem::replace(&mut self.session, Session::Failed)
+            && let Session::Handshake(session, recorder) = std::mem::replace(&mut self.session, Session::Failed)
         {
-            self.session = Session::Established(session.into_record_layer()?);
+            self.session = Session::Established(session.into_record_layer(&recorder)?);
         }
         Ok(())
     }
@@ -348,7 +354,7 @@ impl Session {
         output: &mut Vec<u8>,
     ) -> Result<usize, StreamError> {
         match (self, outgoing) {
-            (Self::Handshake(session), _) => session.process(input, plaintext, outgoing, output),
+            (Self::Handshake(session, _), _) => session.process(input, plaintext, outgoing, output),
             (Self::Established(records), Outgoing::Nothing) => records.decrypt(input, plaintext).map_err(|error| {
                 if let RecordError::Invalid(description) = error {
                     records.encrypt_alert(description, output);
@@ -375,15 +381,12 @@ impl Session {
 }
 
 impl HandshakeSession {
-    fn into_record_layer(self) -> Result<RecordLayer, rustls::Error> {
-        match self {
-            Self::Client(connection) => connection
-                .dangerous_into_kernel_connection()
-                .map(|(secrets, schedule)| RecordLayer::new(secrets, KeySchedule::Client(schedule))),
-            Self::Server(connection) => connection
-                .dangerous_into_kernel_connection()
-                .map(|(secrets, schedule)| RecordLayer::new(secrets, KeySchedule::Server(schedule))),
-        }
+    fn into_record_layer(self, recorder: &SecretRecorder) -> Result<RecordLayer, rustls::Error> {
+        let [client, server] = recorder.take_secrets().ok_or(rustls::Error::HandshakeNotComplete)?;
+        Ok(match self {
+            Self::Client(session) => RecordLayer::new(session.dangerous_into_kernel_connection()?.0, [client, server]),
+            Self::Server(session) => RecordLayer::new(session.dangerous_into_kernel_connection()?.0, [server, client]),
+        })
     }
 
     fn common_state(&self) -> &CommonState {
