@@ -209,7 +209,14 @@ impl DevicesView<'_> {
             pins: self.shards.get_shard_mut(shard_id).prefetch_login_keys(device),
         }));
         self.state.join_replica(connection_id, shard_id);
-        self.shards.request_read_check(shard_id, ReadWaiter::Login(connection_id));
+        // Unlike sign-ups, reconnects are never a sequence in which each waits for the previous one.
+        if !login.token.is_empty() {
+            self.shards.commit_interval_mut().record_active_account(account_id);
+        }
+        match standby {
+            Some(_) => self.shards.request_read_check(shard_id, ReadWaiter::Login(connection_id)),
+            None => self.shards.request_deferred_read_check(shard_id, ReadWaiter::Login(connection_id)),
+        }
         Ok(())
     }
 

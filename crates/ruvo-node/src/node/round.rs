@@ -169,7 +169,6 @@ impl Node {
     pub fn poll_timeout(&self) -> Instant {
         let has_work = self.devices.has_work()
             || self.control.is_reconciliation_due(&self.context.cluster_map)
-            || self.shards.can_start_read_check()
             || !self.context.output.local_messages.is_empty();
         if has_work {
             self.context.now.instant
@@ -199,7 +198,8 @@ impl Node {
     fn find_timer_deadline(&self) -> Instant {
         let deadline = self.next_tick_at.min(self.context.replication.poll_timeout());
         let page_deadline = self.devices.find_page_deadline(self.context.now.instant);
-        [page_deadline, self.shards.find_submission_deadline(), self.context.output.batch_deadline]
+        let check_deadline = self.shards.find_read_check_deadline(self.context.now.instant);
+        [page_deadline, check_deadline, self.shards.find_submission_deadline(), self.context.output.batch_deadline]
             .into_iter()
             .flatten()
             .fold(deadline, Instant::min)

@@ -2,7 +2,7 @@
 //!
 //! A commit has a fixed cost on each replica: wake-ups, packets and a WAL sync. At the load of one node in a large cluster,
 //! that is most of the CPU time. So commands wait until an interval has passed since the last commit. The interval is 0
-//! while only a few accounts send, since each may be waiting for its acknowledgement, and it shrinks at high rates, where a
+//! while only a few accounts send or reconnect, since each may be waiting for its acknowledgement, and it shrinks at high rates, where a
 //! short one already fills a batch. `journal/commit-interval.md` has the measurements.
 //!
 //! At the maximum, all nodes commit at the same time: at the start of each *slot* of their shared clock. A node's own entries
@@ -30,7 +30,7 @@ pub struct CommitInterval {
     interval: Duration,
     last_commit_at: Instant,
     window_start: Instant,
-    /// One of 64 bits for each account whose send was accepted in this window.
+    /// One of 64 bits for each account that was active in this window.
     sender_bits: u64,
     send_count: u32,
     /// The slot of the last round, while `interval` is the maximum.
@@ -58,8 +58,13 @@ impl CommitInterval {
 
     /// Counts a send that a led shard has accepted.
     pub fn record_send(&mut self, sender: AccountId) {
-        self.sender_bits |= 1 << (sender.shard_hash() % 64);
+        self.record_active_account(sender);
         self.send_count = self.send_count.saturating_add(1);
+    }
+
+    /// Counts an account that has sent, or whose device has reconnected. Such a login shares the rounds of a commit.
+    pub fn record_active_account(&mut self, account_id: AccountId) {
+        self.sender_bits |= 1 << (account_id.shard_hash() % 64);
     }
 
     /// Starts a round at `now`, when the shared clock reads `shared_time`.
@@ -108,6 +113,11 @@ impl CommitInterval {
         }
     }
 
+    /// Whether the round that has started at `now` has committed, or may do so.
+    pub fn is_commit_time(&self, now: Instant) -> bool {
+        self.last_commit_at == now || self.find_next_commit_time() <= now
+    }
+
     /// Returns the earliest time of the next commit.
     pub fn find_next_commit_time(&self) -> Instant {
         match &self.slot {
@@ -150,6 +160,21 @@ mod tests {
             assert_eq!(interval.find_next_commit_time(), start + Duration::from_millis(expected_commit_ms));
             interval.end_round();
         }
+    }
+
+    #[test]
+    fn reconnects_start_the_slots_whose_first_round_is_the_commit_time() {
+        let mut interval = CommitInterval::new(MAX_INTERVAL, Instant::now());
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        (0..8_000).for_each(|_| interval.record_active_account(AccountId(random.random())));
+        interval.record_commit(interval.last_commit_at + WINDOW);
+        assert_eq!(interval.interval, MAX_INTERVAL);
+
+        let start = interval.last_commit_at + MAX_INTERVAL;
+        interval.begin_round(Duration::ZERO, start);
+        assert!(interval.is_commit_time(start));
+        interval.record_commit(start);
+        assert!(interval.is_commit_time(start) && !interval.is_commit_time(start + MAX_INTERVAL / 2));
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Read-index checks: a waiter resumes once the replica has applied everything that was committed when it asked.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ruvo_protocol::{NodeId, ShardId};
 use ruvo_shard::RecordPins;
@@ -34,6 +34,8 @@ impl ReadWaiter {
 #[derive(Default)]
 pub struct ReadChecks {
     new_waiters: Vec<ReadWaiter>,
+    /// Whether one of them cannot wait for the next commit.
+    has_urgent_waiter: bool,
     started: BTreeMap<u64, Vec<ReadWaiter>>,
     last_check_id: u64,
     /// Their checks are complete, and they wait for records.
@@ -89,14 +91,23 @@ impl ReadChecks {
 
 impl Shards {
     pub fn request_read_check(&mut self, shard_id: ShardId, waiter: ReadWaiter) {
+        self.request_deferred_read_check(shard_id, waiter);
+        self.get_replica_mut(shard_id).read_checks.has_urgent_waiter = true;
+    }
+
+    /// Like [`Self::request_read_check`], but the check shares the messages of the next commit. One of its own would wake
+    /// every replica, whose rounds would then read further logins and start further checks.
+    pub fn request_deferred_read_check(&mut self, shard_id: ShardId, waiter: ReadWaiter) {
         let waiters = &mut self.get_replica_mut(shard_id).read_checks.new_waiters;
         if waiter.has_room_behind(waiters.len()) {
             waiters.push(waiter);
         }
     }
 
-    pub fn can_start_read_check(&self) -> bool {
-        self.replicas.values().any(|replica| replica.read_checks.can_start_check())
+    /// Returns when the next check must start.
+    pub fn find_read_check_deadline(&self, now: Instant) -> Option<Instant> {
+        let checks = self.replicas.values().map(|replica| &replica.read_checks).filter(|it| it.can_start_check());
+        checks.map(|checks| if checks.has_urgent_waiter { now } else { self.find_next_commit_time().max(now) }).min()
     }
 
     /// Returns the waiters of `check_id`, which the caller resumes.
@@ -126,9 +137,10 @@ impl Shards {
 
 impl ShardsView<'_> {
     pub fn start_read_checks(&mut self) {
+        let is_commit_time = self.state.commit_interval_mut().is_commit_time(self.context.now.instant);
         for (&shard_id, replica) in &mut self.state.replicas {
             let checks = &mut replica.read_checks;
-            if checks.can_start_check() {
+            if checks.can_start_check() && (std::mem::take(&mut checks.has_urgent_waiter) || is_commit_time) {
                 checks.last_check_id += 1;
                 checks.started.insert(checks.last_check_id, std::mem::take(&mut checks.new_waiters));
                 self.context.replication.request_read_index(shard_id, checks.last_check_id);
