@@ -22,7 +22,8 @@ Each file records a problem, the options that were tried with their numbers, and
   [standby-connections](standby-connections.md), [account-controls](account-controls.md), [push-dispatcher](push-dispatcher.md), [local-cluster](local-cluster.md)
 - **History and keys:** [history-model](history-model.md), [history-store](history-store.md), [merge-rules](merge-rules.md), [sync-gaps](sync-gaps.md),
   [key-distribution](key-distribution.md), [outbox-order](outbox-order.md), [order-across-conversations](order-across-conversations.md),
-  [encrypted-backup](encrypted-backup.md), [attachments](attachments.md), [only-copy-of-the-history](only-copy-of-the-history.md),
+  [encrypted-backup](encrypted-backup.md), [attachments](attachments.md), [signals](signals.md), [disappearing-messages](disappearing-messages.md), [consent-and-mute](consent-and-mute.md),
+  [only-copy-of-the-history](only-copy-of-the-history.md),
   [receipts-and-audits](receipts-and-audits.md)
 - **Groups:** [group-log](group-log.md), [logged-groups](logged-groups.md), [group-imports](group-imports.md), [large-groups](large-groups.md), [membership-races](membership-races.md),
   [admin-ranks](admin-ranks.md), [change-tags](change-tags.md)

@@ -221,6 +221,42 @@ export class Client {
     return this.#caller.wait("deleteAccount", options);
   }
 
+  /**
+   * Sends at most 15 KiB to the members' connected devices, such as a notice of typing. It resolves once the relay has the
+   * signal, and nothing tells whether it has arrived.
+   */
+  sendSignal(conversationId: ConversationId, content: Content | string, options?: WaitOptions): Promise<void> {
+    return this.#caller.wait("sendSignal", options, conversationId, content);
+  }
+
+  /** Like `sendSignal`, and also wakes the other members' devices. One that connects within 30 s gets the offer. */
+  sendCallOffer(conversationId: ConversationId, content: Content | string, options?: WaitOptions): Promise<void> {
+    return this.#caller.wait("sendCallOffer", options, conversationId, content);
+  }
+
+  /** Makes every member's later messages disappear that long after their upload, or with `null` stay. */
+  setMessageLifetime(conversationId: ConversationId, lifetimeMs: number | null): Promise<Receipt> {
+    return this.#caller.call("setMessageLifetime", conversationId, lifetimeMs);
+  }
+
+  /** Accepts a request on all devices of the account. So does sending in it. */
+  acceptConversation(conversationId: ConversationId): Promise<Receipt> {
+    return this.#caller.call("acceptConversation", conversationId);
+  }
+
+  /** Sets whether the conversation wakes no device of the account. */
+  setMuted(conversationId: ConversationId, isMuted: boolean): Promise<Receipt> {
+    return this.#caller.call("setMuted", conversationId, isMuted);
+  }
+
+  /**
+   * Erases the conversation's messages on all devices of the account, and removes it from their lists until its next
+   * message. It does not leave a group.
+   */
+  deleteConversation(conversationId: ConversationId): Promise<Receipt> {
+    return this.#caller.call("deleteConversation", conversationId);
+  }
+
   /** Starts the direct conversation with `peer`, unless it exists. Its ID is the same on both sides. */
   openDirectConversation(peer: AccountId): Promise<Receipt> {
     return this.#caller.call("openDirectConversation", peer);

@@ -69,6 +69,8 @@ export interface Message extends MessageReference {
   position: Position;
   /** The relay's time at upload, or null before the upload. */
   time: Date | null;
+  /** When the message disappears, if it has a lifetime and is uploaded. */
+  expiresAt: Date | null;
   /** The latest revision, if it is a text. */
   text: string | null;
   /** The latest revision, if it is not a text. */
@@ -108,8 +110,29 @@ export interface Conversation {
   hasPrivateGap: boolean;
   /** Equal on all devices of the account that show the same history and read state. */
   digest: string;
+  /** How long after its upload the next message expires. */
+  messageLifetimeMs: number | null;
+  /** Whether a stranger has started it, and the account has neither accepted it nor sent in it. It gets no delivery receipt. */
+  isRequest: boolean;
+  /** Whether it wakes no device of the account. */
+  isMuted: boolean;
   /** Why the group's unsent operations are held. */
   holdReason: Reason | null;
+}
+
+/** What another device has sent to connected devices only. It is at most 30 s old, and nothing stores it. */
+export interface Signal {
+  /** A direct conversation may be unknown to this device yet. */
+  conversationId: ConversationId;
+  /** A member, which may be the own account. */
+  sender: AccountId;
+  senderDeviceId: DeviceId;
+  /** The content, if it is a text. */
+  text: string | null;
+  /** The content, if it is not a text. */
+  content: Content | null;
+  /** Whether it was sent with `sendCallOffer`. */
+  isCallOffer: boolean;
 }
 
 /** A current member of a conversation. */
@@ -223,7 +246,7 @@ export interface UndeliveredOperation {
   reason: Reason;
 }
 
-/** A notification. Whatever it reports is already stored. */
+/** A notification. Whatever it reports is already stored, apart from a signal. */
 export type RuvoEvent =
   /** The device logged in. */
   | { type: "connected" }
@@ -259,6 +282,8 @@ export type RuvoEvent =
   | ({ type: "transferProgress"; conversationId: ConversationId; message: MessageReference } & TransferProgress)
   /** The upload of a file has failed for a new reason. Its message stays pending, and the client tries again. */
   | ({ type: "uploadDeferred" } & UndeliveredOperation)
+  /** Another device has sent a signal. */
+  | ({ type: "signal" } & Signal)
   /** An envelope was malformed or forged, and was discarded. */
   | { type: "invalidEnvelope"; sender: AccountId; reason: string }
   /** An account created two different operations where there can be only one. Every device chooses the same. */

@@ -10,7 +10,7 @@ import { createAccount } from "ruvo";
 
 import { launchBrowser, serveProject } from "./browser.js";
 import { startCluster, waitUntil } from "./cluster.js";
-import { generateTexts, readTexts } from "./scenarios.js";
+import { generateTexts, readEventsUntil, readTexts } from "./scenarios.js";
 
 const CHAT_DIRECTORY = join(import.meta.dirname, "../../../../examples/web-chat");
 const MARKUP = '<img src=x onerror="alert(1)"> & <b>bold</b> שלום 👋';
@@ -94,8 +94,10 @@ test("a person creates an account, adds a contact, and sends, edits and deletes"
   await pressButton(laptop, "Delete");
   await friend.setDeliveryReceipts(true);
   await friend.connect();
+  ({ conversationId } = await friend.openDirectConversation(
+    await laptop.getByLabel("Your account ID", { exact: true }).innerText(),
+  ));
   await waitForText(laptop, "Edited · Delivered");
-  conversationId = (await friend.listConversations())[0]?.id ?? "";
   await waitUntil("the delete", async () => (await readTexts(friend, conversationId)).join() === `${MARKUP},`);
   await friend.sendText(conversationId, "Are you there?");
   await waitForHistory(laptop, history);
@@ -275,6 +277,47 @@ test("the backup restores the history of an account that has lost its only devic
   await pressButton(laptop, "Devices");
   await pressButton(laptop, "Delete the backup");
   await waitForText(laptop, "Turn on the backup");
+});
+
+test("a stranger's request shows typing, is accepted and muted, loses an expired message, and is deleted", async () => {
+  const { client: stranger } = await createAccount(cluster.createDirectory(), cluster.config);
+  cluster.addCleanup(() => stranger.close());
+  await laptop.goto(`${url}?device=recovered`);
+  const accountId = await laptop.getByLabel("Your account ID", { exact: true }).innerText();
+  const { conversationId: id } = await stranger.openDirectConversation(accountId);
+  await stranger.connect();
+  await stranger.sendText(id, "Hello");
+  await pressButton(laptop, /Request · /);
+  await waitUntil("the typing indicator", async () => {
+    await stranger.sendSignal(id, { contentType: "application/x.ruvo-chat.typing", body: new Uint8Array() });
+    return laptop.getByText("is typing…").isVisible();
+  });
+  await checkScreen(laptop, "15-request");
+  await pressButton(laptop, "Accept");
+  await waitUntil("the receipt", async () => (await stranger.getConversation(id)).lastMessage?.state === "delivered");
+  const signal = { hasArrived: false };
+  void readEventsUntil(stranger.subscribe(), ({ type }) => type === "signal").then(() => (signal.hasArrived = true));
+  await waitUntil("the signal", async () => {
+    await laptop.getByLabel("Message", { exact: true }).press("a");
+    return signal.hasArrived;
+  });
+
+  await pressButton(laptop, "Options");
+  await laptop.getByLabel("Disappearing messages").selectOption("1 hour");
+  await pressButton(laptop, "Mute");
+  await waitForText(laptop, "Muted · ");
+  await checkScreen(laptop, "15-options");
+  await laptop.keyboard.press("Escape");
+  await waitUntil("the lifetime", async () => (await stranger.getConversation(id)).messageLifetimeMs === 3_600_000);
+  await stranger.setMessageLifetime(id, 500);
+  await stranger.sendText(id, "Brief");
+  await stranger.setMessageLifetime(id, 3_600_000);
+  await stranger.sendText(id, "For an hour");
+  await waitForHistory(laptop, ["Hello", "For an hour"]);
+  await waitForText(laptop, /Disappears \d/);
+  await pressButton(laptop, "Options");
+  await pressButton(laptop, "Delete conversation");
+  await waitForText(laptop, "Select a conversation.");
 });
 
 test("a backlog shows its progress, and the user can erase the device", async () => {

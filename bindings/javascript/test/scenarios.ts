@@ -77,6 +77,44 @@ export async function hashBlob(blob: Blob): Promise<string> {
 }
 
 export const SCENARIOS: Record<string, (environment: Environment) => Promise<void>> = {
+  async "a call offer and a later signal reach a device that connects afterwards"(environment) {
+    const { rusalka, vodnik, conversationId: id } = await createPair(environment);
+    await vodnik.disconnect();
+    const events = vodnik.subscribe();
+    await rusalka.sendCallOffer(id, "offer");
+    await rusalka.sendSignal(id, { contentType: "ice", body: new Uint8Array([7]) });
+    await vodnik.connect();
+    const received = await readEventsUntil(events, (event) => event.type === "signal" && !event.isCallOffer);
+    assertEqual(
+      received.flatMap((it) =>
+        it.type === "signal" ? [[it.sender, it.isCallOffer, it.text, it.content?.body[0]]] : [],
+      ),
+      [
+        [rusalka.accountId, true, "offer", null],
+        [rusalka.accountId, false, null, 7],
+      ],
+    );
+    assertEqual(await getErrorCode(rusalka.sendSignal(id, "x".repeat(20_000))), "limit_exceeded");
+    await Promise.all([rusalka.close(), vodnik.close()]);
+  },
+
+  async "a request is accepted, muted and deleted, and its messages expire"(environment) {
+    const { rusalka, vodnik, conversationId: id } = await createPair(environment);
+    assertEqual((await vodnik.getConversation(id)).isRequest, true);
+    await Promise.all([vodnik.acceptConversation(id), vodnik.setMuted(id, true), vodnik.setMessageLifetime(id, 1)]);
+    await vodnik.waitForAcknowledgement(await vodnik.sendText(id, "expired"));
+    await vodnik.setMessageLifetime(id, 3_600_000);
+    await vodnik.waitForAcknowledgement(await vodnik.sendText(id, "current"));
+    const { isRequest, isMuted, messageLifetimeMs, lastMessage } = await vodnik.getConversation(id);
+    const lifetimeMs = Number(lastMessage?.expiresAt) - Number(lastMessage?.time);
+    assertEqual([isRequest, isMuted, messageLifetimeMs, lifetimeMs], [false, true, 3_600_000, 3_600_000]);
+    do await rusalka.sync();
+    while ((await readTexts(rusalka, id)).join() !== "current");
+    await rusalka.deleteConversation(id);
+    assertEqual([await rusalka.listConversations(), await readTexts(rusalka, id)], [[], []]);
+    await Promise.all([rusalka.close(), vodnik.close()]);
+  },
+
   async "a file is sent offline, downloaded with progress, and deleted"(environment) {
     const { rusalka, vodnik, conversationId: id } = await createPair(environment);
     await rusalka.disconnect();
@@ -124,6 +162,7 @@ export const SCENARIOS: Record<string, (environment: Environment) => Promise<voi
   async "messages are sent, edited, deleted and read"(environment) {
     const { rusalka, vodnik, conversationId: id } = await createPair(environment);
     await vodnik.setDeliveryReceipts(true);
+    await vodnik.acceptConversation(id);
     const text = 'Dobrý den 👋 \u0000 {"$date":1}\r\n';
     const first = await rusalka.sendText(id, text);
     const reference = { author: rusalka.accountId, id: first.messageId };

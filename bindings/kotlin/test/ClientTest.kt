@@ -19,6 +19,7 @@ import org.junit.rules.TemporaryFolder
 import java.io.File
 import java.net.InetAddress
 import java.net.ServerSocket
+import java.time.Duration
 import kotlin.test.assertContains
 import kotlin.test.assertContentEquals
 import kotlin.test.assertEquals
@@ -70,6 +71,25 @@ class ClientTest {
             assertEquals(Attachment("photo.jpg", "image/jpeg", 2_500_000u, "Look", null), message.attachment)
             friend.downloadFile(conversationId, MessageReference(message.author, message.id), getPath("copy"))
             assertContentEquals(bytes, getPath("copy").readBytes())
+        }
+
+    @Test
+    fun callOfferArrivesInARequestThatIsThenMutedAndDeleted() =
+        runWithClients { laptop, friend, conversationId ->
+            laptop.setMessageLifetime(conversationId, Duration.ofHours(1))
+            laptop.waitForAcknowledgement(laptop.sendText(conversationId, "Hello"))
+            laptop.sendCallOffer(conversationId, Content("sdp", byteArrayOf(1)))
+            val signals = friend.events().filterIsInstance<Event.SignalReceived>()
+            val event = async(start = CoroutineStart.UNDISPATCHED) { signals.first() }
+            friend.sync()
+            val signal = event.await().signal
+            assertEquals("sdp", signal.content.contentType)
+            friend.setMuted(conversationId, true)
+            val conversation = friend.getConversation(conversationId)
+            assertTrue(conversation.isRequest && conversation.isMuted)
+            assertEquals(Duration.ofHours(1), conversation.messageLifetime)
+            friend.deleteConversation(conversationId)
+            assertEquals(emptyList(), friend.listConversations())
         }
 
     /** The references delay the collections. */

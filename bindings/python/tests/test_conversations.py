@@ -153,6 +153,7 @@ async def test_recovery_key_adds_a_device(config: str, tmp_path: Path, cleanup: 
 
 async def test_delivery_receipt_changes_the_state(laptop: Client, friend: Client, conversation_id: str) -> None:
     friend.set_delivery_receipts(True)
+    friend.open_direct_conversation(laptop.account_id())
     reference = ruvo.MessageReference(laptop.account_id(), laptop.send_text(conversation_id, "Hello").message_id)
     assert laptop.get_delivery(conversation_id, reference.id) == ruvo.Delivery([], [friend.account_id()])
     assert friend.get_message(conversation_id, reference) is None

@@ -42,7 +42,8 @@ pub enum Notification {
         /// Its author and ID.
         identity: Identity,
     },
-    /// Nothing to show: a silent message, any other operation, an invalid one, or one that the device has already received.
+    /// Nothing to show: a silent, muted or expired message, any other operation, an invalid one, or one that the device has
+    /// already received.
     Silent,
     /// The key, the sender's device list, the group's membership or an earlier envelope that may hide the message is
     /// missing, or the app has not opened the store since an upgrade. The next sync obtains them.
@@ -79,8 +80,10 @@ pub(crate) fn read_notification(
     if store.has_earlier_format()? {
         return Ok(Ok(Notification::Unavailable));
     }
-    let local_device = LocalDevice { address: membership.address, incarnation: Progress::load(&store)?.incarnation.id };
-    Reader { store, local_device, fetched_lists, sessions: BTreeMap::new() }.read_notification(envelopes)
+    let progress = Progress::load(&store)?;
+    let local_device = LocalDevice { address: membership.address, incarnation: progress.incarnation.id };
+    let relay_time_ms = progress.estimate_relay_time_ms(ruvo_protocol::Now::read_system_clocks().wall_time_ms);
+    Reader { store, relay_time_ms, local_device, fetched_lists, sessions: BTreeMap::new() }.read_notification(envelopes)
 }
 
 /// Opens the last commit of a device that belongs to an account.
@@ -94,6 +97,7 @@ pub(crate) fn open_device_snapshot(options: &StoreOptions) -> Result<(Store, Cli
 
 struct Reader<'a> {
     store: Store,
+    relay_time_ms: u64,
     local_device: LocalDevice,
     fetched_lists: &'a [DeviceList],
     /// The sessions that have decrypted an envelope. Finding a key may take an Olm handshake.
@@ -144,6 +148,10 @@ impl Reader<'_> {
         unapplied.retain(|operation| operation.operation().header.payload.find_deleted_account().is_none());
         let (mut store, mut cache) = (SqliteHistoryStore::new(&self.store), MembershipCache::default());
         let mut history = History::new(&mut store, &mut cache, self.local_device);
+        let is_muted = history.find_mute(conversation_id)?.is_some_and(|(is_muted, _)| is_muted);
+        if is_muted || header.compute_expiry_ms().is_some_and(|time_ms| time_ms <= self.relay_time_ms) {
+            return Ok(Ok(Notification::Silent));
+        }
         let status = history.preview(message, &unapplied)?;
         // An admin's unreadable envelope may remove the author, and one of the author may delete the message.
         if status == Status::Original && !unreadable_senders.is_empty() {

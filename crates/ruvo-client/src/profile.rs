@@ -162,6 +162,9 @@ pub struct Progress {
     /// Whether the recovery record must be read, and extended with new correspondents.
     pub is_recovery_record_stale: bool,
     pub sends_delivery_receipts: bool,
+    /// The relay's time minus the device's, at the last connection.
+    #[serde(default)]
+    pub relay_clock_offset_ms: i64,
     /// Whether the device has revoked itself, so that the relay will accept none of its operations.
     #[serde(default)]
     pub has_revoked_itself: bool,
@@ -303,6 +306,10 @@ impl From<&Cursor> for StoredCursor {
 }
 
 impl Progress {
+    pub fn estimate_relay_time_ms(&self, wall_time_ms: u64) -> u64 {
+        wall_time_ms.saturating_add_signed(self.relay_clock_offset_ms)
+    }
+
     pub fn load(store: &Store) -> Result<Self> {
         store.load_required_state("progress")
     }

@@ -23,7 +23,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
 
 use crate::scenario::{Feature, Scenario};
-use crate::users::{FileTransfers, Theft, Users};
+use crate::users::{FileTransfers, SettingChanges, Theft, Users};
 
 /// Simulates devices and their users, and checks the SDK's promises.
 #[derive(Clone, Parser)]
@@ -65,6 +65,9 @@ struct Arguments {
     /// Replace the actions and the checks: devices send and download files while the object store fails.
     #[arg(long, conflicts_with_all = ["all_features", "churn", "departures", "only", "without", "theft"])]
     files: bool,
+    /// Replace the actions and the checks: users send signals and disappearing messages, and accept, mute and delete conversations.
+    #[arg(long, conflicts_with_all = ["all_features", "churn", "departures", "only", "without", "theft", "files"])]
+    settings: bool,
     /// Generate no other features than these.
     #[arg(long, value_delimiter = ',')]
     only: Vec<Feature>,
@@ -120,11 +123,12 @@ fn run_seed(seed: u64, arguments: Arguments) -> Outcome {
 fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome {
     system::virtualize_thread(seed);
 
+    let has_own_actions = arguments.files || arguments.settings;
     let is_allowed = |feature: &Feature| {
         (arguments.only.is_empty() || arguments.only.contains(feature))
             && !arguments.without.contains(feature)
             && !(arguments.departures && feature.causes_loss())
-            && !arguments.files
+            && !has_own_actions
             && (!arguments.theft || *feature == Feature::Expiry)
     };
     let mut scenario = Scenario::generate(seed, arguments.all_features, is_allowed);
@@ -132,9 +136,15 @@ fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome 
     (scenario.has_departures, scenario.has_group_logs) = (arguments.departures, !arguments.unlogged_groups);
     scenario.has_imports = arguments.imports;
     world::start(&scenario, Duration::from_secs(arguments.cpu_timeout));
-    if arguments.theft || arguments.files {
-        let result =
-            if arguments.theft { Theft::run(&scenario, directory) } else { FileTransfers::run(&scenario, directory) };
+    if arguments.theft || has_own_actions {
+        let run_mode = if arguments.theft {
+            Theft::run
+        } else if arguments.files {
+            FileTransfers::run
+        } else {
+            SettingChanges::run
+        };
+        let result = run_mode(&scenario, directory);
         let (trace_hash, counters) = world::take_results();
         return (result, trace_hash, counters);
     }

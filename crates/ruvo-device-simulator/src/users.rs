@@ -2,6 +2,7 @@
 
 mod conversations;
 mod departures;
+mod device_pairs;
 mod devices;
 mod ending;
 mod enrollment;
@@ -9,6 +10,7 @@ mod files;
 mod imports;
 mod relay_faults;
 mod sequences;
+mod settings;
 mod theft;
 
 use std::cell::RefCell;
@@ -23,6 +25,7 @@ use ruvo_client::{ClientConfig, RecoveryKey};
 
 use self::devices::App;
 pub use self::files::FileTransfers;
+pub use self::settings::SettingChanges;
 pub use self::theft::Theft;
 use crate::record::{AccountNumber, DeviceNumber, NEVER, Record, Stage};
 use crate::scenario::{Feature, SHORT_RETENTION, Scenario};

@@ -88,6 +88,14 @@ fn files_survive_crashes_restores_and_a_failing_object_store() {
 }
 
 #[test]
+fn signals_expiry_and_settings_survive_crashes_new_devices_and_wrong_clocks() {
+    let counters = &assert_no_violation("--seed 0 --seed-count 12 --settings")["counters"];
+    for name in ["erasure_checks", "activities.Signal", "activities.DeleteConversation", "activities.ReplaceDevice"] {
+        assert!(counters[name].as_u64() > Some(0), "{name} is missing in {counters}");
+    }
+}
+
+#[test]
 fn seeds_replay_in_any_process_and_with_any_thread_count() {
     let [first, second] = [1, 4].map(|count| parse_summary(&run_simulator("--seed 0 --seed-count 6", count)));
     assert_eq!(first, second);

@@ -1,6 +1,6 @@
 //! Reads and changes conversations. Every call is local: a change takes effect at once and waits in the outbox.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use ruvo_client::{self as sdk, AccountId, Change, ConversationId, Direction, Member, Position, StateScope};
 
@@ -125,7 +125,28 @@ impl Client {
         self.submit(conversation_id, Change::RemoveAdmins(account_ids))
     }
 
-    /// Writes a value, such as a title or a mute flag. The last writer wins.
+    /// Makes every member's later messages disappear `lifetime` after their upload, or without it stay.
+    pub fn set_message_lifetime(&self, conversation_id: ConversationId, lifetime: Option<Duration>) -> Result<Receipt> {
+        self.submit(conversation_id, Change::SetMessageLifetime(lifetime))
+    }
+
+    /// Accepts a request on all devices of the account. So does sending in it.
+    pub fn accept_conversation(&self, conversation_id: ConversationId) -> Result<Receipt> {
+        self.submit(conversation_id, Change::AcceptConversation)
+    }
+
+    /// Sets whether the conversation wakes no device of the account.
+    pub fn set_muted(&self, conversation_id: ConversationId, is_muted: bool) -> Result<Receipt> {
+        self.submit(conversation_id, Change::SetMuted(is_muted))
+    }
+
+    /// Erases the conversation's messages on all devices of the account, and removes it from their lists until its next
+    /// message. It does not leave a group. It runs on another thread, since a long history takes seconds.
+    pub async fn delete_conversation(&self, conversation_id: ConversationId) -> Result<Receipt> {
+        self.call_on_thread(None, move |client, _| client.delete_conversation(conversation_id)).await.map(Into::into)
+    }
+
+    /// Writes a value, such as a title. The last writer wins.
     pub fn set_state(
         &self,
         conversation_id: ConversationId,

@@ -12,11 +12,12 @@ use crate::error::format_error_chain;
 use crate::outbox::Reason;
 use crate::records::MessageReference;
 use crate::scalars::MessageId;
+use crate::signals::Signal;
 
 /// The events that the slowest subscription may be behind.
 pub const EVENT_CAPACITY: usize = 1_024;
 
-/// A notification. Whatever it reports is already stored.
+/// A notification. Whatever it reports is already stored, apart from a signal.
 #[derive(Clone, uniffi::Enum)]
 pub enum Event {
     /// The device logged in.
@@ -63,6 +64,8 @@ pub enum Event {
     },
     /// The upload of a file has failed for a new reason. Its message stays pending, and the client tries again.
     UploadDeferred { conversation_id: ConversationId, message_id: MessageId, reason: Reason },
+    /// Another device has sent a signal.
+    SignalReceived { signal: Signal },
 }
 
 /// Sends `event` to all subscriptions, unless it has no counterpart here.
@@ -104,6 +107,7 @@ pub fn publish_event(sender: &Sender<Event>, event: sdk::Event) {
         sdk::Event::UploadDeferred { conversation_id, message_id, error } => {
             Event::UploadDeferred { conversation_id, message_id, reason: error.into() }
         }
+        sdk::Event::Signal(signal) => Event::SignalReceived { signal: signal.into() },
         _ => return,
     };
     // It fails only if there is no subscription.

@@ -18,6 +18,7 @@ mod notifications;
 mod outbox;
 mod records;
 mod scalars;
+mod signals;
 mod unconfirmed_account;
 
 uniffi::setup_scaffolding!("ruvo");

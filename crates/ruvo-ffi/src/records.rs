@@ -31,6 +31,15 @@ pub struct Conversation {
     /// Why the group's unsent operations are held, if they are.
     #[uniffi(default = None)]
     pub hold_reason: Option<Reason>,
+    /// How long after its upload the next message expires.
+    #[uniffi(default = None)]
+    pub message_lifetime: Option<Duration>,
+    /// Whether a stranger has started it, and the account has neither accepted it nor sent in it. It gets no delivery receipt.
+    #[uniffi(default = false)]
+    pub is_request: bool,
+    /// Whether it wakes no device of the account.
+    #[uniffi(default = false)]
+    pub is_muted: bool,
 }
 
 impl From<sdk::Conversation> for Conversation {
@@ -45,6 +54,9 @@ impl From<sdk::Conversation> for Conversation {
             has_gap,
             has_private_gap,
             digest: digest.to_string(),
+            message_lifetime: conversation.message_lifetime,
+            is_request: conversation.is_request,
+            is_muted: conversation.is_muted,
             hold_reason: conversation.hold_reason.map(Into::into),
         }
     }
@@ -87,11 +99,15 @@ pub struct Message {
     /// The file that the message carries. `text` is then `[file: NAME]`, followed by any caption.
     #[uniffi(default = None)]
     pub attachment: Option<Attachment>,
+    /// When the message disappears, if it has a lifetime and is uploaded.
+    #[uniffi(default = None)]
+    pub expires_at: Option<SystemTime>,
 }
 
 impl From<sdk::Message> for Message {
     fn from(message: sdk::Message) -> Self {
-        let time = message.time_ms().map(|time_ms| SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms));
+        let convert_time = |time_ms| SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms);
+        let time = message.time_ms().map(convert_time);
         let sdk::Message { id, author, position, content, is_edited, is_unread, state, .. } = message;
         let (is_deleted, relates_to) = (content.is_none(), content.as_ref().and_then(|content| content.relates_to));
         let (text, content) = content.map(Content::split_text).unwrap_or_default();
@@ -107,6 +123,7 @@ impl From<sdk::Message> for Message {
             is_edited,
             is_unread,
             is_silent: message.is_silent,
+            expires_at: message.expires_at_ms.map(convert_time),
             attachment: message.attachment.map(Into::into),
             state,
             hold_reason: message.hold_reason.map(Into::into),
@@ -116,7 +133,7 @@ impl From<sdk::Message> for Message {
 }
 
 /// Typed bytes, which Ruvo does not interpret.
-#[derive(uniffi::Record)]
+#[derive(Clone, uniffi::Record)]
 pub struct Content {
     /// A media type, or any name that the app chooses. UTF-8 with the type `text/plain` is a text.
     pub content_type: String,

@@ -197,6 +197,8 @@ impl From<&Payload> for wire::Payload {
             authorization: encode_membership_ids(&payload.authorization),
             content_hash: payload.content_hash.map(|hash| hash.to_vec().into()).unwrap_or_default(),
             action: encode_action(payload),
+            lifetime_ms: payload.lifetime_ms,
+            erases_messages: payload.erases_messages,
         }
     }
 }
@@ -218,6 +220,8 @@ impl TryFrom<wire::Payload> for Payload {
             authorization: decode_membership_ids(&message.authorization, "authorization")?,
             content_hash: message.content_hash[..].try_into().ok(),
             is_silent: matches!(message.action, Some(WireAction::Message(wire::NewMessage { is_silent: true }))),
+            lifetime_ms: message.lifetime_ms,
+            erases_messages: message.erases_messages && matches!(message.action, Some(WireAction::MarkRead(_))),
             action: message.action.map_or(Ok(Action::NoOp), decode_action)?,
         })
     }

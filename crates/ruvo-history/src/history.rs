@@ -23,6 +23,7 @@ mod query;
 mod read_state;
 mod readers;
 mod restored;
+mod settings;
 mod state;
 mod supplements;
 mod sync;
@@ -40,6 +41,7 @@ pub use outbox::{Recipients, Sealed};
 pub use prune::PrunedPage;
 pub use query::{ConversationSummary, Digest, Member, Message};
 use ruvo_protocol::{AccountId, DeviceAddress};
+pub use settings::ConversationSettings;
 use state::WorkingSet;
 pub use sync::{SyncCursor, SyncFilter, SyncPage, SyncRequest};
 
@@ -101,6 +103,10 @@ pub struct Changes {
     pub import_groups: BTreeSet<ConversationId>,
     /// What the import of groups has done to their pending operations. Apply it to the outbox before any other call.
     pub converted_outboxes: Vec<ConvertedOutbox>,
+    /// The messages that [`History::erase_message`] must erase, each with the relay's time from which that is due.
+    pub erasures: Vec<(u64, ConversationId, Identity)>,
+    /// The conversations for which [`History::find_mute`] may have a new result.
+    pub mutes: BTreeSet<ConversationId>,
     /// The equivocations that were found.
     pub conflicts: Vec<Conflict>,
     /// The local account's sealed operations that a removal has voided, possibly with repetitions.

@@ -47,7 +47,7 @@ pub use content::Content;
 pub use error::{HistoryError, OperationError, StoreError};
 pub use group_log::{GroupLogEntry, RoleChanges};
 pub use history::{
-    Change, ChangeTag, Changes, Conflict, ConversationSummary, Conversion, ConvertedOutbox, Created, Digest, Draft,
+    Change, ChangeTag, Changes, Conflict, ConversationSettings, ConversationSummary, Conversion, ConvertedOutbox, Created, Digest, Draft,
     FirstCopyNeed, GroupBranch, GroupLogStatus, History, Hole, ImportStatus, IntentStep, LocalDevice, LostRemovals,
     Member, Message, PrunedPage, Recipients, Sealed, StateRepeatNeed, StateScope, SyncCursor, SyncFilter, SyncPage,
     SyncRequest,
@@ -71,6 +71,8 @@ mod wire {
 pub const MAX_OPERATION_BYTES: usize = ruvo_protocol::limits::MAX_BODY_BYTES - (2 << 10);
 /// The size of the body of a message, of an edit or of a state value.
 pub const MAX_CONTENT_BYTES: usize = 96 << 10;
+/// The longest lifetime of a message: ten years.
+pub const MAX_LIFETIME_MS: u64 = 3_653 * 86_400_000;
 /// The size of a content type or of a state key.
 pub const MAX_NAME_BYTES: usize = 255;
 /// The members of a group.

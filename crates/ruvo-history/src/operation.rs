@@ -63,6 +63,10 @@ pub struct Payload {
     pub action: Action,
     /// Whether this is a message that is never unread. It is no part of `action`, which the equivocation rule compares.
     pub is_silent: bool,
+    /// For a message or an edit, how long after its upload the message expires, or 0.
+    pub lifetime_ms: u64,
+    /// Whether this is a read marker that also erases its messages on the account's devices.
+    pub erases_messages: bool,
 }
 
 /// A state of a group's membership: the listed membership operations and all of their ancestors.
@@ -274,6 +278,9 @@ impl Header {
     /// Creates a header without a signature.
     pub fn new(mut payload: Payload, placement: Placement) -> Self {
         payload.is_silent &= payload.action == Action::Message;
+        if payload.action == Action::NoOp {
+            (payload.lifetime_ms, payload.erases_messages) = (0, false);
+        }
         let encoded_payload: Bytes = wire::Payload::from(&payload).encode_to_vec().into();
         let encoded = placement.to_message(encoded_payload.clone()).encode_to_vec().into();
         Self { payload, placement, encoded_payload, encoded, signature: Bytes::new() }
@@ -341,6 +348,15 @@ impl Header {
         let Placement { timestamp, time_ms, .. } = self.placement;
         let timestamp_ms = timestamp >> Position::LOGICAL_BITS;
         (!self.is_pending()).then_some(if time_ms == 0 { timestamp_ms } else { time_ms.min(timestamp_ms) })
+    }
+
+    /// The relay's time by which the operation's message has expired, if it has a lifetime and is not pending.
+    pub fn compute_expiry_ms(&self) -> Option<u64> {
+        let Payload { lifetime_ms, content_hash, .. } = self.payload;
+        Some(
+            self.time_ms().filter(|_| lifetime_ms > 0 && content_hash.is_some())?
+                + lifetime_ms.min(crate::MAX_LIFETIME_MS),
+        )
     }
 
     /// Whether the action is of a later version, and was therefore parsed as a no-op.

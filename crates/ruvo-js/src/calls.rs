@@ -70,6 +70,11 @@ define_calls! {
     listBlockedAccounts(timeoutMs: Timeout) => client.list_blocked_accounts_async(timeoutMs).await?;
     deleteAccount(timeoutMs: Timeout) => client.delete_account_async(timeoutMs).await?;
 
+    sendSignal(conversationId: ConversationId, content: Content, timeoutMs: Timeout) =>
+        client.send_signal_async(conversationId, content.relate_to(None), timeoutMs).await?;
+    sendCallOffer(conversationId: ConversationId, content: Content, timeoutMs: Timeout) =>
+        client.send_call_offer_async(conversationId, content.relate_to(None), timeoutMs).await?;
+
     openDirectConversation(peer: AccountId) => client.open_direct_conversation(peer)?;
     createGroup(members: Vec<AccountId>) => client.create_group(&members)?;
     sendContent(conversationId: ConversationId, content: Content, relatesTo: Option<Identity>, isSilent: Option<bool>) => {
@@ -95,6 +100,11 @@ define_calls! {
         client.submit(conversationId, Change::RemoveAdmins(accountIds))?;
     setGroupPolicy(conversationId: ConversationId, policy: GroupPolicy) =>
         client.set_group_policy(conversationId, policy.into())?;
+    setMessageLifetime(conversationId: ConversationId, lifetimeMs: Option<u64>) =>
+        client.set_message_lifetime(conversationId, lifetimeMs.map(std::time::Duration::from_millis))?;
+    acceptConversation(conversationId: ConversationId) => client.accept_conversation(conversationId)?;
+    setMuted(conversationId: ConversationId, isMuted: bool) => client.set_muted(conversationId, isMuted)?;
+    deleteConversation(conversationId: ConversationId) => client.delete_conversation(conversationId)?;
     setState(conversationId: ConversationId, scope: StateScope, key: String, value: Bytes) =>
         client.submit(conversationId, Change::SetState { scope: scope.into(), key, value: value.bytes.into() })?;
     pruneHistory(conversationId: Option<ConversationId>, before: Date) =>

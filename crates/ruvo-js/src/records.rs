@@ -67,6 +67,9 @@ define_records! {
         "hasGap": conversation.has_gap,
         "hasPrivateGap": conversation.has_private_gap,
         "digest": conversation.digest.to_string(),
+        "messageLifetimeMs": conversation.message_lifetime.map(|lifetime| lifetime.as_millis() as u64),
+        "isRequest": conversation.is_request,
+        "isMuted": conversation.is_muted,
         "holdReason": conversation.hold_reason.to_json(),
     }),
     sdk::Message => |message| json!({
@@ -74,11 +77,9 @@ define_records! {
         "author": message.author,
         "position": Position(message.position),
         "time": message.time_ms().map(|unix_ms| Date { unix_ms }),
+        "expiresAt": message.expires_at_ms.map(|unix_ms| Date { unix_ms }),
         "text": message.text(),
-        "content": message.content.as_ref().filter(|content| content.as_text().is_none()).map(|content| json!({
-            "contentType": content.content_type,
-            "body": Bytes { bytes: content.body.to_vec() },
-        })),
+        "content": message.content.as_ref().filter(|content| content.as_text().is_none()).to_json(),
         "attachment": message.attachment.clone().to_json(),
         "relatesTo": message.content.as_ref().and_then(|content| content.relates_to),
         "isDeleted": message.content.is_none(),
@@ -93,6 +94,7 @@ define_records! {
         "holdReason": message.hold_reason.to_json(),
         "failureReason": message.failure_reason.to_json(),
     }),
+    &sdk::Content => |content| json!({ "contentType": content.content_type, "body": Bytes { bytes: content.body.to_vec() } }),
     sdk::Attachment => |attachment| json!({
         "name": attachment.name,
         "mediaType": attachment.media_type,
@@ -207,6 +209,15 @@ pub fn convert_event(event: sdk::Event) -> Option<Value> {
             event["type"] = "uploadDeferred".into();
             event
         }
+        Event::Signal(signal) => json!({
+            "type": "signal",
+            "conversationId": signal.conversation_id,
+            "sender": signal.sender,
+            "senderDeviceId": signal.sender_device_id,
+            "text": signal.content.as_text(),
+            "content": Some(&signal.content).filter(|content| content.as_text().is_none()).to_json(),
+            "isCallOffer": signal.is_call_offer,
+        }),
         _ => return None,
     })
 }

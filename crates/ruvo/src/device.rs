@@ -209,6 +209,16 @@ impl Invocation {
                     .compute_safety_number(account_id, self.compute_remaining_time())?;
                 json!({"safety_number": number.to_string()})
             }
+            DeviceCommand::SendSignal { conversation_id, text, content_type, call_offer } => {
+                let texts = self.read_texts(text)?;
+                let client = self.open_client_with_warnings()?;
+                let send_signal = if call_offer { Client::send_call_offer } else { Client::send_signal };
+                for text in texts {
+                    let content = Content { content_type: content_type.clone(), body: text.into(), relates_to: None };
+                    send_signal(&client, conversation_id, content, self.compute_remaining_time())?;
+                }
+                json!({"state": "sent"})
+            }
             DeviceCommand::DownloadFile(arguments) => return self.download_file(arguments),
             DeviceCommand::Watch(arguments) => return watch::watch_device(self, arguments).map(|()| ExitCode::SUCCESS),
             DeviceCommand::Sync { audit } => return self.run_sync(audit),
@@ -269,6 +279,13 @@ impl Invocation {
             }
             ChangeCommand::Delete { conversation_id, message_id } => (conversation_id, Change::Delete { message_id }),
             ChangeCommand::MarkRead { conversation_id } => (conversation_id, Change::MarkRead),
+            ChangeCommand::SetMessageLifetime { conversation_id, lifetime } => {
+                (conversation_id, Change::SetMessageLifetime(Some(lifetime)))
+            }
+            ChangeCommand::AcceptConversation { conversation_id } => (conversation_id, Change::AcceptConversation),
+            ChangeCommand::DeleteConversation { conversation_id } => (conversation_id, Change::DeleteConversation),
+            ChangeCommand::Mute { conversation_id } => (conversation_id, Change::SetMuted(true)),
+            ChangeCommand::Unmute { conversation_id } => (conversation_id, Change::SetMuted(false)),
             ChangeCommand::AddMember(member) => (member.conversation_id, Change::AddMembers(member.account_ids)),
             ChangeCommand::RemoveMember(member) => (member.conversation_id, Change::RemoveMembers(member.account_ids)),
             ChangeCommand::AddAdmin(member) => (member.conversation_id, Change::AddAdmins(member.account_ids)),
@@ -343,9 +360,7 @@ impl Invocation {
         is_silent: bool,
     ) -> Result<ExitCode, Failure> {
         let reads_input = content.text == input::STANDARD_INPUT;
-        let texts = if reads_input { input::read_lines(std::io::stdin().lock())? } else { vec![content.text.clone()] };
-        // Waiting for the input does not count toward the timeout.
-        self.started_at = Instant::now();
+        let texts = self.read_texts(content.text.clone())?;
         let client = self.open_client_with_warnings()?;
         if texts.is_empty() {
             client.get_conversation(conversation_id)?;
@@ -357,6 +372,14 @@ impl Invocation {
         let result =
             if reads_input { json!({"message_ids": message_ids}) } else { json!({"message_id": message_ids[0]}) };
         self.finish_change(&client, receipts.into_iter().reduce(|merged, receipt| merged.merge(&receipt)), result)
+    }
+
+    /// Returns `text`, or for `-` the lines of standard input. Waiting for those does not count toward the timeout.
+    fn read_texts(&mut self, text: String) -> Result<Vec<String>, Failure> {
+        let texts =
+            if text == input::STANDARD_INPUT { input::read_lines(std::io::stdin().lock())? } else { vec![text] };
+        self.started_at = Instant::now();
+        Ok(texts)
     }
 
     /// Fails for an account that is known not to exist. Without an answer, the operation becomes pending as usual.

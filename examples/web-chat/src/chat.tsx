@@ -34,7 +34,7 @@ function Layout() {
   const selected = conversations?.find(({ id }) => id === selectedId);
   const contactIds = conversations?.flatMap(({ directPeer }) => directPeer ?? []) ?? [];
 
-  const unreadCount = conversations?.reduce((sum, conversation) => sum + conversation.unreadCount, 0);
+  const unreadCount = conversations?.reduce((sum, { unreadCount, isMuted }) => sum + (isMuted ? 0 : unreadCount), 0);
   useEffect(() => {
     document.title = unreadCount ? `(${unreadCount}) Ruvo chat` : "Ruvo chat";
   }, [unreadCount]);
@@ -74,7 +74,7 @@ function Layout() {
           </div>
         </header>
         <ul>
-          {conversations?.map(({ id, title, lastMessage, unreadCount, hasGap }) => (
+          {conversations?.map(({ id, title, lastMessage, unreadCount, hasGap, isRequest, isMuted }) => (
             <li key={id}>
               <button aria-current={id === selectedId} onClick={() => setSelectedId(id)}>
                 <b dir="auto">{title}</b>
@@ -84,6 +84,8 @@ function Layout() {
                   </span>
                 )}
                 <small>
+                  {isRequest && "Request · "}
+                  {isMuted && "Muted · "}
                   {hasGap && "Incomplete · "}
                   {lastMessage ? (
                     <>

@@ -6,6 +6,8 @@ import { AttachmentView, sendFile } from "./attachment.js";
 import { getErrorCode } from "./device.js";
 import { DetailsDialog } from "./members.js";
 import { concernsConversation, type TitledConversation, useModel, useQuery } from "./model.js";
+import { describeLifetime, RequestBanner, SettingsDialog } from "./settings.js";
+import { MAX_TYPING_MEMBER_COUNT, TypingIndicator, useTypingSignal } from "./typing.js";
 import { ActionButton, describeError } from "./widgets.js";
 
 const PAGE_LENGTH = 50;
@@ -45,6 +47,9 @@ export function ConversationView(props: {
   const firstUnreadKey = useReadMarker(id, messages);
   const [editedMessage, setEditedMessage] = useState<Message>();
   const [hasDetails, setHasDetails] = useState(false);
+  const [hasSettings, setHasSettings] = useState(false);
+  const showsTyping = !conversation.isRequest && members !== undefined && members.length <= MAX_TYPING_MEMBER_COUNT;
+  const reportTyping = useTypingSignal(id, showsTyping && !editedMessage);
   const isFormerMember =
     isGroup && members?.length !== 0 && members?.every((member) => member.accountId !== client.accountId);
   const lastFailure = failures?.at(-1);
@@ -57,7 +62,9 @@ export function ConversationView(props: {
         </button>
         <h2 dir="auto">{title}</h2>
         <button onClick={() => setHasDetails(true)}>{isGroup ? `Members (${members?.length ?? 0})` : "Contact"}</button>
+        <button onClick={() => setHasSettings(true)}>Options</button>
       </header>
+      {conversation.isRequest && <RequestBanner conversation={conversation} />}
       {hasGap && (
         <div class="banner" role="status">
           Messages may be missing here. This device keeps asking for them.
@@ -103,12 +110,20 @@ export function ConversationView(props: {
           ))}
         </ol>
       </div>
+      <TypingIndicator conversationId={id} />
       {isFormerMember ? (
         <p class="hint">You are no longer a member of this group.</p>
       ) : (
-        <Composer conversationId={id} editedMessage={editedMessage} onEditEnd={() => setEditedMessage(undefined)} />
+        <Composer
+          conversationId={id}
+          lifetimeMs={conversation.messageLifetimeMs}
+          onTextChange={reportTyping}
+          editedMessage={editedMessage}
+          onEditEnd={() => setEditedMessage(undefined)}
+        />
       )}
       {hasDetails && members && <DetailsDialog {...props} members={members} onClose={() => setHasDetails(false)} />}
+      {hasSettings && <SettingsDialog conversation={conversation} onClose={() => setHasSettings(false)} />}
     </main>
   );
 }
@@ -158,7 +173,12 @@ function MessageView({
       : upload
         ? "Waiting for the upload"
         : STATE_LABELS[message.state];
-  const details = [time && TIME_FORMAT.format(time), message.isEdited && "Edited", isOwn && !isDeleted && state];
+  const details = [
+    time && TIME_FORMAT.format(time),
+    message.expiresAt && `Disappears ${TIME_FORMAT.format(message.expiresAt)}`,
+    message.isEdited && "Edited",
+    isOwn && !isDeleted && state,
+  ];
   return (
     <li class={["message", isOwn ? "own" : "", message.state, failureReason ? "failed" : ""].join(" ")}>
       {conversation.isGroup && !isOwn && <b dir="auto">{model.getName(author)}</b>}
@@ -189,10 +209,14 @@ const drafts = new Map<string, string>();
 
 function Composer({
   conversationId,
+  lifetimeMs,
   editedMessage,
+  onTextChange,
   onEditEnd,
 }: {
   conversationId: string;
+  lifetimeMs: number | null;
+  onTextChange: (text: string) => void;
   editedMessage: Message | undefined;
   onEditEnd: () => void;
 }) {
@@ -214,6 +238,7 @@ function Composer({
     element.value = "";
     setError(undefined);
     if (!editedMessage) drafts.delete(conversationId);
+    onTextChange("");
     const change = editedMessage
       ? client.editText(conversationId, editedMessage.id, text)
       : client.sendText(conversationId, text);
@@ -260,7 +285,7 @@ function Composer({
         dir="auto"
         rows={1}
         aria-label={editedMessage ? "Edited message" : "Message"}
-        placeholder="Write a message"
+        placeholder={lifetimeMs ? `Disappears after ${describeLifetime(lifetimeMs)}` : "Write a message"}
         onKeyDown={handleKey}
         onPaste={(event) => {
           // A word processor offers a picture of its text too.
@@ -269,6 +294,7 @@ function Composer({
         }}
         onInput={(event) => {
           setError(undefined);
+          onTextChange(event.currentTarget.value);
           if (!editedMessage) drafts.set(conversationId, event.currentTarget.value);
         }}
       />

@@ -145,5 +145,8 @@ export function useQuery<T>(
 export function concernsConversation(id?: ConversationId) {
   return (event: RuvoEvent) =>
     event.type === "gapsChanged" ||
-    (event.type !== "transferProgress" && "conversationId" in event && (!id || event.conversationId === id));
+    (event.type !== "transferProgress" &&
+      event.type !== "signal" &&
+      "conversationId" in event &&
+      (!id || event.conversationId === id));
 }

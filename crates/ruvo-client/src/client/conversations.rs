@@ -1,6 +1,7 @@
 //! Reads and changes conversations. Every call is local: a change takes effect at once and waits in the outbox.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use ruvo_history::{
@@ -49,6 +50,28 @@ impl Client {
     /// Marks only `messages` as read, on all of the account's devices. It ignores those that are not unread.
     pub fn mark_messages_read(&self, conversation_id: ConversationId, messages: &[Identity]) -> Result<Receipt> {
         self.submit_draft(Draft::MarkMessagesRead { conversation_id, messages: messages.to_vec() })
+    }
+
+    /// Makes every member's later messages disappear `lifetime` after their upload, or with `None` stay. A member's device
+    /// follows the setting once it has received it.
+    pub fn set_message_lifetime(&self, conversation_id: ConversationId, lifetime: Option<Duration>) -> Result<Receipt> {
+        self.submit(conversation_id, Change::SetMessageLifetime(lifetime))
+    }
+
+    /// Accepts a [request](Conversation::is_request) on all of the account's devices. So does sending in it.
+    pub fn accept_conversation(&self, conversation_id: ConversationId) -> Result<Receipt> {
+        self.submit(conversation_id, Change::AcceptConversation)
+    }
+
+    /// Sets whether the conversation wakes none of the account's devices. Its messages arrive and count as unread as usual.
+    pub fn set_muted(&self, conversation_id: ConversationId, is_muted: bool) -> Result<Receipt> {
+        self.submit(conversation_id, Change::SetMuted(is_muted))
+    }
+
+    /// Erases the messages that this device has received on all of the account's devices, and removes the conversation from
+    /// their lists until its next message. Other accounts keep theirs. It neither leaves a group nor blocks anyone.
+    pub fn delete_conversation(&self, conversation_id: ConversationId) -> Result<Receipt> {
+        self.submit(conversation_id, Change::DeleteConversation)
     }
 
     /// Makes any change: typed content, a silent message, members, admins or app state.

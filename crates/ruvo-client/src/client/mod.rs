@@ -36,7 +36,7 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 pub use peek::fetch_notification;
 pub use progress::SyncReport;
 use retirement::Retirement;
-use ruvo_protocol::{AccountId, ClientConfig, DeviceId};
+use ruvo_protocol::{AccountId, ClientConfig, DeviceId, Now};
 use ruvo_session::transport::Connector;
 use subscription::Subscriber;
 pub use subscription::Subscription;
@@ -319,8 +319,17 @@ impl Client {
 
     /// Runs `query`, and repeats it after turning the damage that it has met into gaps.
     fn query_device<T>(&self, query: impl Fn(&mut Device) -> Result<T>) -> Result<T> {
+        let mut may_erase = true;
         loop {
             let mut device = self.shared.lock_device()?;
+            if device.read_wall_clock(Now::read_system_clocks().wall_time_ms) && std::mem::take(&mut may_erase) {
+                drop(device);
+                // The history must stay readable on a full disk.
+                if let Err(error) = self.change_device(|_| Ok(())) {
+                    tracing::warn!(%error, "cannot erase expired messages; the next call retries");
+                }
+                continue;
+            }
             let result = device.run_query(&query);
             let is_corrupt = result.as_ref().is_err_and(Error::is_corruption);
             if !is_corrupt && !device.has_damaged_contents() {
@@ -376,7 +385,9 @@ impl Shared {
     ) -> Result<T> {
         let (result, events) = {
             let mut device = self.lock_device()?;
-            let result = change(&mut device).or_else(|error| {
+            let is_erasure_due = device.read_wall_clock(Now::read_system_clocks().wall_time_ms);
+            let erasure = if is_erasure_due { device.erase_expired_messages() } else { Ok(()) };
+            let result = erasure.and_then(|()| change(&mut device)).or_else(|error| {
                 if error.is_corruption() && device.discard_damage(Some(&error))? {
                     change(&mut device)
                 } else {

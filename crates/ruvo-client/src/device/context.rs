@@ -25,6 +25,7 @@ pub struct Context {
     pub prekeys: Prekeys,
     /// The relay's wall clock at the start of the current step.
     pub relay_time_ms: u64,
+    pub expiry_clock: super::expiry::ExpiryClock,
     pub counters: Counters,
     /// The events of committed transactions, followed by those of the open one.
     pub events: Vec<Event>,

@@ -237,7 +237,9 @@ fn send_receipts(
         let (vector, sent_dots) =
             (list_received_dots(context, id, author)?, context.store.receipts().load_sent(id, author)?);
         let is_new = vector.iter().any(|(stream, counters)| !sent_dots.find_missing(stream, counters).is_empty());
-        vectors.extend(is_new.then_some((id, vector)));
+        if is_new && !super::consent::withhold_receipt(context, id, author)? {
+            vectors.push((id, vector));
+        }
     }
     if vectors.is_empty() {
         return Ok(true);

@@ -11,6 +11,7 @@ use crate::history_store::SqliteHistoryStore;
 use crate::store::Store;
 use crate::store::tables::outbox::Prerequisite;
 use crate::{FailedOperation, FailureReason, Result};
+use crate::store::tables::expiries::Expiry;
 
 /// What the merge engine keeps between calls.
 pub struct HistoryAccess {
@@ -37,6 +38,8 @@ pub struct HistoryChanges {
     pub voided: Vec<(ConversationId, OperationId)>,
     /// Handle them before `voided`.
     pub reinstated: BTreeSet<(ConversationId, OperationId)>,
+    pub mutes: BTreeSet<ConversationId>,
+    erasures: Vec<Expiry>,
     pub has_erased_content: bool,
     pub erased_own_handles: Vec<OperationHandle>,
     /// Whether the account may have a new correspondent.
@@ -84,6 +87,8 @@ impl HistoryAccess {
             self.changes.reinstated.insert(operation);
         }
         self.changes.voided.extend(changes.voided);
+        self.changes.mutes.extend(changes.mutes);
+        self.changes.erasures.extend(changes.erasures);
         self.changes.has_erased_content |= changes.has_erased_content;
         self.changes.erased_own_handles.extend(changes.erased_own_handles);
         self.changes.has_control_operation |= !changes.memberships.is_empty();
@@ -145,6 +150,10 @@ impl HistoryAccess {
     /// Makes the device compare its log of the group `id` with the relay's.
     pub fn mark_incomplete_log(&mut self, id: ConversationId) {
         self.changes.incomplete_logs.insert(id);
+    }
+
+    pub fn take_erasures(&mut self) -> Vec<Expiry> {
+        std::mem::take(&mut self.changes.erasures)
     }
 
     pub fn take_changes(&mut self) -> HistoryChanges {

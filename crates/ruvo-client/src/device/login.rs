@@ -217,6 +217,7 @@ impl Device {
         self.context.store.sends().delete_all()?;
         self.context.store.recipient_lists().delete_all()?;
         GroupLogs::invalidate_heads(&self.context)?;
+        self.context.store.consent().repeat_mutes()?;
         self.context.store.backfills().clear_queued_sequences()?;
         self.sync.restart_sync_exchanges(&mut self.context)?;
         let superseded_at = self.context.progress.superseded_at.take();

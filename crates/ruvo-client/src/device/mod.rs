@@ -18,10 +18,12 @@ mod accept;
 mod attachments;
 mod backup;
 mod changes;
+mod consent;
 mod context;
 mod conversation_index;
 mod decryption;
 mod delivery_receipts;
+mod expiry;
 mod former_sends;
 mod group_admission;
 mod group_logs;
@@ -53,7 +55,7 @@ mod uplink;
 use std::sync::Arc;
 
 pub use attachments::{AttachmentTask, Upload, UploadPlan, compute_transferred_bytes};
-pub use backup::{NewSegment, SegmentIndex};
+pub use backup::{NewSegment, SegmentIndex, find_first_expiry_ms};
 use bytes::Bytes;
 pub use changes::ChangeCursor;
 use context::Context;
@@ -108,6 +110,7 @@ pub struct Device {
     overdue_work: overdue_work::OverdueWork,
     record_update: RecordUpdate,
     receipt_schedule: delivery_receipts::ReceiptSchedule,
+    mute_upload: consent::MuteUpload,
     backlog: progress::Backlog,
     last_step_at: Option<Now>,
     /// Why the transaction that held the session's envelopes was rolled back outside a step.
@@ -142,6 +145,7 @@ impl Device {
                 change_tags: Default::default(),
                 group_senders: Default::default(),
                 keeps_groups_unlogged: false,
+                expiry_clock: Default::default(),
             },
             config,
             session_number: 0,
@@ -157,6 +161,7 @@ impl Device {
             overdue_work: Default::default(),
             record_update: RecordUpdate::default(),
             receipt_schedule: Default::default(),
+            mute_upload: Default::default(),
             backlog: 0..0,
             last_step_at: None,
             failure: None,
@@ -164,6 +169,9 @@ impl Device {
         // The history must stay readable on a full disk.
         if let Err(error) = device.discard_used_keys() {
             tracing::warn!(%error, "cannot discard used keys; the next session retries");
+        }
+        if let Err(error) = device.search_earlier_conversations() {
+            tracing::warn!(%error, "cannot search for expired messages; the next process retries");
         }
         if let Err(error) = device.clean_up_attachments() {
             tracing::warn!(%error, "cannot discard incomplete uploads; the next process retries");
@@ -282,13 +290,17 @@ impl Device {
         (self.inbox, self.outbox, self.sync, self.uplink_state, self.record_update) = Default::default();
         (self.backlog, self.last_step_at, self.failure, self.overdue_work) = Default::default();
         (self.context.prekeys, self.context.has_more_work, self.group_logs, self.receipt_schedule) = Default::default();
+        self.mute_upload = Default::default();
     }
 
     /// Reacts to what the history's calls in this transaction have changed.
     fn absorb_history_changes(&mut self) -> Result<()> {
         self.context.history.place_restored_copies(&self.context.store)?;
         self.context.history.discard_damaged_contents(&self.context.store)?;
+        self.run_erasures()?;
         let changes = self.context.history.take_changes();
+        self.mute_upload.record_changes(&mut self.context, &changes.mutes)?;
+        consent::release_receipts(&mut self.context, &changes.conversations)?;
         self.context.counters.applied_count += changes.applied_count;
         self.has_erasures |= changes.has_erased_content;
         outbox::discard_keys_of_erased_operations(&mut self.context, &changes.erased_own_handles)?;

@@ -15,6 +15,9 @@ impl Device {
                 if let Some(receipt) = device.apply_draft_to_attachment(&draft, wall_time_ms)? {
                     return Ok(receipt);
                 }
+                if matches!(draft, Draft::Change { change: ruvo_history::Change::SetMuted(true), .. }) {
+                    super::consent::check_mute_count(&device.context)?;
+                }
                 let draft = match draft {
                     Draft::CreateGroup { members } if device.context.uses_group_logs() => {
                         Draft::CreateLoggedGroup { members }

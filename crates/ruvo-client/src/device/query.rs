@@ -1,6 +1,7 @@
 //! What the app reads: conversations, messages and devices.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ruvo_history::{
@@ -40,6 +41,12 @@ pub struct Conversation {
     pub hold_reason: Option<HoldReason>,
     /// Equal on all devices of the account that show the same history and read state. It ignores unsent operations.
     pub digest: Digest,
+    /// How long after its upload the next message expires.
+    pub message_lifetime: Option<Duration>,
+    /// Whether a stranger has started it, and the account has neither accepted it nor sent in it. It gets no delivery receipt.
+    pub is_request: bool,
+    /// Whether it wakes no device of the account.
+    pub is_muted: bool,
 }
 
 /// A message as it is displayed.
@@ -68,6 +75,8 @@ pub struct Message {
     pub hold_reason: Option<HoldReason>,
     /// Why an own message that this account still shows did not reach its recipient, whatever its `state`.
     pub failure_reason: Option<FailureReason>,
+    /// The relay's time in Unix milliseconds at which the message disappears, if it has a lifetime and is uploaded.
+    pub expires_at_ms: Option<u64>,
     time_ms: Option<u64>,
 }
 
@@ -114,17 +123,25 @@ pub struct DeviceInfo {
 impl Device {
     /// Returns at most `limit` conversations, the one with the latest message first.
     pub fn list_conversations(&mut self, limit: usize) -> Result<Vec<Conversation>> {
-        let mut read_limit = limit;
-        let mut ids = loop {
+        let (mut conversations, mut read_count) = (Vec::new(), 0usize);
+        while conversations.len() < limit {
+            let read_limit = read_count.saturating_mul(2).max(limit);
             let ids = self.context.store.conversation_index().list_recent(read_limit)?;
-            let (is_last, ids) = (ids.len() < read_limit, remove_hidden_groups(&mut self.context, ids)?);
-            if is_last || ids.len() >= limit {
-                break ids;
+            let is_last = ids.len() < read_limit;
+            let ids = remove_hidden_groups(&mut self.context, ids.into_iter().skip(read_count))?;
+            for conversation in self.describe_conversations(ids)? {
+                let is_deleted = |history: &mut ruvo_history::History<'_>| history.is_deleted(conversation.id);
+                if conversation.last_message.is_some() || !self.context.history.run(&self.context.store, is_deleted)? {
+                    conversations.push(conversation);
+                }
             }
-            read_limit = read_limit.saturating_mul(2);
-        };
-        ids.truncate(limit);
-        self.describe_conversations(ids)
+            if is_last {
+                break;
+            }
+            read_count = read_limit;
+        }
+        conversations.truncate(limit);
+        Ok(conversations)
     }
 
     pub fn get_conversation(&mut self, conversation_id: ConversationId) -> Result<Conversation> {
@@ -142,6 +159,9 @@ impl Device {
             has_private_gap: GapView::load_for(&mut self.context, [], None)?.has_private_gap,
             hold_reason: None,
             digest,
+            message_lifetime: None,
+            is_request: false,
+            is_muted: false,
         })
     }
 
@@ -273,7 +293,7 @@ impl Device {
                 let ConversationSummary { direct_peer, unread_count, has_gap, has_private_gap, .. } =
                     history.get_conversation(id)?;
                 let has_gap = has_gap || gaps.affects_conversation(history, id)? || gaps.may_hide_add(history, id)?;
-                let digest = history.compute_digest(id)?;
+                let (digest, settings) = (history.compute_digest(id)?, history.get_settings(id)?);
                 let conversation = Conversation {
                     id,
                     direct_peer,
@@ -283,6 +303,10 @@ impl Device {
                     has_private_gap: has_private_gap || gaps.has_private_gap,
                     hold_reason,
                     digest,
+                    message_lifetime: Some(Duration::from_millis(settings.message_lifetime_ms))
+                        .filter(|it| !it.is_zero()),
+                    is_request: settings.is_request,
+                    is_muted: settings.is_muted,
                 };
                 Ok((conversation, Vec::from_iter(history.find_last_message(id)?)))
             })?;
@@ -305,7 +329,11 @@ impl Device {
         };
         let failure_reasons: BTreeMap<_, _> =
             failures.iter().map(|failure| (failure.operation_id, failure.reason)).collect();
-        let describe_message = |message: ruvo_history::Message| {
+        let describe_message = |mut message: ruvo_history::Message| {
+            // Its erasure waits for an acknowledgement, or for space on the disk.
+            if message.expires_at_ms.is_some_and(|time_ms| self.context.expiry_clock.has_expired(time_ms)) {
+                (message.content, message.attachment) = (None, None);
+            }
             let state = self.find_message_state(&mut receipts, &message)?;
             let is_held = hold_reason.is_some() && self.context.store.holds().contains_operation(message.handle)?;
             let (hold_reason, is_own) = (hold_reason.filter(|_| is_held), message.author == self.context.account_id());
@@ -326,6 +354,7 @@ impl Device {
                 state,
                 hold_reason,
                 failure_reason,
+                expires_at_ms: message.expires_at_ms,
                 time_ms,
             })
         };
@@ -346,6 +375,7 @@ impl Device {
             state: MessageState::Pending,
             hold_reason: None,
             failure_reason: None,
+            expires_at_ms: None,
             time_ms: None,
         }
     }

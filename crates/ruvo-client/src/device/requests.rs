@@ -47,6 +47,7 @@ impl Device {
         }
         self.record_update.start_if_due(context, &mut uplink, &self.sync)?;
         self.sync.request_blocked_accounts(&mut uplink);
+        self.mute_upload.send_request(context, &mut uplink)?;
         self.group_logs.send_requests(context, &mut uplink, now)?;
         Ok(uplink.finish())
     }
@@ -76,6 +77,11 @@ impl Device {
             Err(error) if matches!(purpose, Purpose::LostBlock) && error.code() == wire::ErrorCode::LimitExceeded => {
                 None
             }
+            Err(error) if matches!(purpose, Purpose::Mutes(_)) => {
+                // The session sends no further mute, and the next one repeats these.
+                tracing::warn!(%error, "the relay has refused the mutes");
+                return Ok(uplink.finish());
+            }
             // The relay does not have these requests yet.
             Err(error)
                 if error.code() == wire::ErrorCode::Malformed
@@ -103,6 +109,7 @@ impl Device {
             }
             (Purpose::Publication, _) => context.prekeys.confirm_publication(&mut context.identity, &context.store)?,
             (Purpose::LostRevocation | Purpose::Group(_), _) => {}
+            (Purpose::Mutes(mutes), _) => self.mute_upload.handle_response(context, &mutes)?,
             (Purpose::LostBlock, _) => self.sync.handle_restored_block(&mut uplink),
             (Purpose::ReadRecord, Some(response::Kind::Record(record))) => {
                 self.record_update.handle_record(context, &mut uplink, &mut self.sync, &record)?;

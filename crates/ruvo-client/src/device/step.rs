@@ -75,11 +75,14 @@ impl Device {
             return Ok(false);
         }
         let durability = if self.inbox.has_backlog() { Durability::Deferred } else { Durability::Immediate };
-        let StepOutcome { durability, end } =
-            match self.extend_transaction(durability, |device| device.run_step(session, input, now)) {
-                Err(error) if error.is_corruption() && self.discard_damage(Some(&error))? => return Ok(false),
-                result => result?,
-            };
+        let StepOutcome { durability, end } = match self.extend_transaction(durability, |device| {
+            let relay_time_ms = session.estimate_relay_time_ms(now).filter(|_| session.is_established());
+            device.read_step_clocks(clocks.wall_time_ms, relay_time_ms)?;
+            device.run_step(session, input, now)
+        }) {
+            Err(error) if error.is_corruption() && self.discard_damage(Some(&error))? => return Ok(false),
+            result => result?,
+        };
         let must_sync = durability == Durability::Immediate || end.is_some();
         if must_sync || self.inbox.must_commit(self.count_uncommitted_operations(), now) {
             self.commit_transaction()?;
@@ -117,6 +120,7 @@ impl Device {
             self.receipt_schedule.poll_timeout(now),
             review_at,
             overdue_at,
+            self.context.expiry_clock.poll_timeout(now),
         ]
         .into_iter()
         .flatten()

@@ -192,6 +192,7 @@ impl Device {
             (self.context.progress, self.context.counters) = (transaction.progress, transaction.counters);
             self.context.events.truncate(transaction.event_count);
             self.context.directory.clear_cache();
+            self.context.expiry_clock.invalidate_cache();
             self.context.had_unverified_operations = None;
             self.context.store.roll_back()?;
             self.context.identity = Identity::load(&self.context.store)?;

@@ -93,6 +93,7 @@ pub enum Purpose {
     WithheldChanges,
     MailboxSenders,
     Incarnations,
+    Mutes(Vec<ruvo_protocol::wire::Mute>),
     Group(GroupRequest),
 }
 

@@ -139,3 +139,34 @@ CREATE INDEX voided_requests ON sync_peers (account_id, device_index) WHERE void
 CREATE INDEX group_checks_by_completion ON group_checks (complete_at);
 CREATE INDEX confirmed_group_checks ON group_checks (conversation_id) WHERE confirmed_at > 0;
 CREATE INDEX group_suppliers_by_group ON group_suppliers (conversation_id);
+-- When each message with a lifetime expires, in the relay's time. The row of a message that the device's own clock has
+-- erased stays until the relay's time confirms that.
+CREATE TABLE message_expiries (
+    is_erased INTEGER NOT NULL,
+    expires_at_ms INTEGER NOT NULL,
+    conversation_id BLOB NOT NULL,
+    author BLOB NOT NULL,
+    message_id BLOB NOT NULL,
+    PRIMARY KEY (is_erased, expires_at_ms, conversation_id, author, message_id)
+) WITHOUT ROWID;
+
+-- Each ruvo.v1.Mute of the account, and whether the relay may lack it.
+CREATE TABLE mutes (
+    source_id BLOB PRIMARY KEY,
+    is_muted INTEGER NOT NULL,
+    timestamp INTEGER NOT NULL,
+    is_due INTEGER NOT NULL
+) WITHOUT ROWID;
+
+-- The receipts that wait until the account accepts their conversation, or the direct conversation with its inviter.
+CREATE TABLE withheld_receipts (
+    conversation_id BLOB NOT NULL,
+    account_id BLOB NOT NULL,
+    inviter_conversation_id BLOB NOT NULL,
+    PRIMARY KEY (conversation_id, account_id)
+) WITHOUT ROWID;
+CREATE INDEX withheld_receipts_by_inviter ON withheld_receipts (inviter_conversation_id);
+
+-- The conversations from before this format. They get receipts without being accepted, and are searched once for erasures.
+CREATE TABLE earlier_conversations (id BLOB PRIMARY KEY, is_searched INTEGER NOT NULL) WITHOUT ROWID;
+INSERT INTO earlier_conversations SELECT id, 0 FROM history_conversations WHERE state IS NOT NULL;

@@ -1,6 +1,6 @@
 //! Users send, change and download files while the object store fails, and their devices crash and are restored.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use rand::rngs::Xoshiro256PlusPlus;
@@ -9,15 +9,13 @@ use rand::{RngExt, SeedableRng};
 use ruvo_client::{Client, ConversationId, Direction, Error, FileOptions, Identity, Message, MessageState};
 
 use super::CALL_TIMEOUT;
+use super::device_pairs::{DEVICE_COUNT, DevicePairs};
 use super::devices::synchronize_directory;
-use super::relay_faults::start_nodes;
-use super::theft::{Result, run_call};
+use super::theft::Result;
 use crate::record::DeviceNumber;
 use crate::scenario::Scenario;
 use crate::world;
 
-/// Device 2 is linked to the account of device 0, and device 3 to that of device 1.
-const DEVICE_COUNT: usize = 4;
 const FILE_SIZES: [usize; 6] = [0, 100, 100, 50_000, 1_100_000, 2_200_000];
 const FINAL_ROUND_COUNT: usize = 6;
 
@@ -72,31 +70,25 @@ struct SentFile {
 
 pub struct FileTransfers {
     random: Xoshiro256PlusPlus,
-    directory: PathBuf,
-    /// By device. `None` while the app is closed.
-    clients: [Option<Client>; DEVICE_COUNT],
-    conversation_ids: Vec<ConversationId>,
+    devices: DevicePairs,
     files: Vec<SentFile>,
 }
 
 impl FileTransfers {
     /// The thread's world must have started. The devices' stores will be in `directory`.
     pub fn run(scenario: &Scenario, directory: &Path) -> Result<()> {
-        start_nodes();
         let mut this = Self {
             random: Xoshiro256PlusPlus::seed_from_u64(scenario.seed.rotate_left(16) ^ 4),
-            directory: directory.to_owned(),
-            clients: Default::default(),
-            conversation_ids: Vec::new(),
+            devices: DevicePairs::create(directory)?,
             files: Vec::new(),
         };
         let result = this.run_actions(scenario.action_count);
-        (0..DEVICE_COUNT).for_each(|device| this.close_device(device));
+        (0..DEVICE_COUNT).for_each(|device| this.devices.close_device(device));
         result.and_then(|()| this.check_erasures())
     }
 
     fn run_actions(&mut self, action_count: usize) -> Result<()> {
-        self.create_devices()?;
+        self.run_sync_rounds()?;
         for _ in 0..action_count {
             let (activity, _) =
                 *ACTIVITIES.choose_weighted(&mut self.random, |it| it.1).expect("the weights are positive");
@@ -109,29 +101,9 @@ impl FileTransfers {
         }
         world::access(|world| world.object_store.failure_probability = 0.0);
         // A new connection ends the wait after a failed upload.
-        (0..DEVICE_COUNT).for_each(|device| self.close_device(device));
+        (0..DEVICE_COUNT).for_each(|device| self.devices.close_device(device));
         self.run_sync_rounds()?;
         (0..DEVICE_COUNT).try_for_each(|device| self.check_final_state(device))
-    }
-
-    fn create_devices(&mut self) -> Result<()> {
-        let config = world::access(|world| world.relay.build_client_config());
-        for device in 0..DEVICE_COUNT {
-            world::add_process(&format!("d{device}"));
-            let path = self.get_directory(device);
-            self.clients[device] = Some(if device < 2 {
-                run_call(device, || Client::create_account(&path, &config, None, CALL_TIMEOUT))?.0
-            } else {
-                let code = run_call(device, || Client::request_link(&path, &config, CALL_TIMEOUT))?;
-                self.call(device - 2, |client| client.approve_link(&code, CALL_TIMEOUT))?;
-                run_call(device, || Client::complete_link(&path, CALL_TIMEOUT))?
-            });
-        }
-        let peer = self.call(1, |client| Ok(client.account_id()))?;
-        let receipts =
-            self.call(0, |client| Ok([client.open_direct_conversation(peer)?, client.create_group(&[peer])?]))?;
-        self.conversation_ids = receipts.map(|receipt| receipt.conversation_id).into();
-        self.run_sync_rounds()
     }
 
     fn perform_activity(&mut self, activity: Activity, device: DeviceNumber) -> Result<()> {
@@ -139,8 +111,8 @@ impl FileTransfers {
             Activity::SendFile => self.send_file(device)?,
             // No state of the object store may delay a text.
             Activity::SendText => {
-                let id = self.conversation_ids[0];
-                self.call(device, |client| {
+                let id = self.devices.conversation_ids[0];
+                self.devices.call(device, |client| {
                     client.wait_for_acknowledgement(&client.send_text(id, "text")?, CALL_TIMEOUT)
                 })?;
             }
@@ -152,23 +124,23 @@ impl FileTransfers {
                 }
             }
             Activity::Sync => self.sync_device(device)?,
-            Activity::Connect => self.call(device, Client::connect)?,
-            Activity::Close => self.close_device(device),
-            Activity::Crash => self.replace_files(device, &self.get_directory(device).with_extension("image"), true),
+            Activity::Connect => self.devices.call(device, Client::connect)?,
+            Activity::Close => self.devices.close_device(device),
+            Activity::Crash => self.devices.crash_device(device),
             Activity::ResetConnection => {
                 world::access(|world| world.network.reset_connection(device, &mut world.scheduler))
             }
             Activity::BackUpDevice => {
-                self.close_device(device);
+                self.devices.close_device(device);
                 synchronize_directory(
-                    &self.get_directory(device),
-                    &self.get_directory(device).with_extension("backup"),
+                    &self.devices.get_directory(device),
+                    &self.devices.get_directory(device).with_extension("backup"),
                 );
             }
             Activity::RestoreDevice => self.restore_device(device),
             Activity::SetCacheLimit => {
                 let max_bytes = self.choose(&[0, 1_500_000, u64::MAX]);
-                self.call(device, |client| client.set_attachment_cache_limit(max_bytes))?;
+                self.devices.call(device, |client| client.set_attachment_cache_limit(max_bytes))?;
             }
             Activity::SetStoreFailures => {
                 let probability = self.choose(&[0.0, 0.0, 0.2, 0.5, 1.0]);
@@ -179,10 +151,11 @@ impl FileTransfers {
     }
 
     fn send_file(&mut self, device: DeviceNumber) -> Result<()> {
-        let (conversation_id, size_bytes) = (self.choose(&self.conversation_ids.clone()), self.choose(&FILE_SIZES));
-        let path = self.directory.join("source");
+        let (conversation_id, size_bytes) =
+            (self.choose(&self.devices.conversation_ids.clone()), self.choose(&FILE_SIZES));
+        let path = self.devices.directory.join("source");
         std::fs::write(&path, vec![self.files.len() as u8; size_bytes]).expect("the directory is writable");
-        let (message, attachment) = self.call(device, |client| {
+        let (message, attachment) = self.devices.call(device, |client| {
             let id = client.send_file(conversation_id, &path, FileOptions::default())?.operation_id;
             let message = Identity { author: client.account_id(), id };
             Ok((message, client.get_message(conversation_id, message)?.and_then(|shown| shown.attachment)))
@@ -203,18 +176,20 @@ impl FileTransfers {
     }
 
     fn change_file(&mut self, device: DeviceNumber, is_delete: bool) -> Result<()> {
-        let account_id = self.call(device, |client| Ok(client.account_id()))?;
+        let account_id = self.devices.call(device, |client| Ok(client.account_id()))?;
         let Some(index) = self.choose_shown_file(device, |file| file.message.author == account_id)? else {
             return Ok(());
         };
         let SentFile { conversation_id, message, .. } = self.files[index];
         tracing::info!("d{device} changes #{index}");
         if !is_delete {
-            return self.call(device, |client| client.edit_text(conversation_id, message.id, "caption").map(drop));
+            return self
+                .devices
+                .call(device, |client| client.edit_text(conversation_id, message.id, "caption").map(drop));
         }
         let is_cancellation =
-            self.call(device, |client| Ok(client.delete_message(conversation_id, message.id)?.is_empty()))?;
-        let has_backup = self.get_directory(device).with_extension("backup").exists();
+            self.devices.call(device, |client| Ok(client.delete_message(conversation_id, message.id)?.is_empty()))?;
+        let has_backup = self.devices.get_directory(device).with_extension("backup").exists();
         let file = &mut self.files[index];
         // A backup may have the upload, and no operation records its cancellation.
         file.is_uncertain |= is_cancellation && has_backup;
@@ -230,7 +205,10 @@ impl FileTransfers {
             bytes.extend_from_slice(&part);
             Ok(())
         };
-        match self.call(device, |client| Ok(client.download_stream(conversation_id, message, timeout, write)))? {
+        match self
+            .devices
+            .call(device, |client| Ok(client.download_stream(conversation_id, message, timeout, write)))?
+        {
             Ok(()) if bytes == vec![index as u8; size_bytes] => {
                 world::increment_counter("downloads");
                 Ok(true)
@@ -243,7 +221,7 @@ impl FileTransfers {
     }
 
     fn sync_device(&mut self, device: DeviceNumber) -> Result<()> {
-        if self.call(device, |client| client.sync(Duration::from_mins(5)))?.pending_count == 0 {
+        if self.devices.call(device, |client| client.sync(Duration::from_mins(5)))?.pending_count == 0 {
             self.files.iter_mut().for_each(|file| _ = file.unconfirmed_device.take_if(|it| *it == device));
         }
         Ok(())
@@ -255,37 +233,26 @@ impl FileTransfers {
 
     /// Each backup is restored once, so that the device never needs `resume`.
     fn restore_device(&mut self, device: DeviceNumber) {
-        let backup = self.get_directory(device).with_extension("backup");
+        let backup = self.devices.get_directory(device).with_extension("backup");
         if backup.exists() {
-            self.replace_files(device, &backup, false);
+            self.devices.replace_files(device, &backup, false);
             self.files.iter_mut().for_each(|file| file.is_uncertain |= file.unconfirmed_device == Some(device));
         }
     }
 
-    /// Kills the app, gives it the files of `source`, and removes that. With `is_crash`, those are the files of this moment.
-    fn replace_files(&mut self, device: DeviceNumber, source: &Path, is_crash: bool) {
-        if is_crash {
-            synchronize_directory(&self.get_directory(device), source);
-        }
-        world::kill_process(device);
-        self.clients[device] = None;
-        synchronize_directory(source, &self.get_directory(device));
-        std::fs::remove_dir_all(source).expect("a copy can be removed");
-    }
-
     /// The device must show what the first one does, have each file that it shows, and show each that must exist.
     fn check_final_state(&mut self, device: DeviceNumber) -> Result<()> {
-        for id in self.conversation_ids.clone() {
+        for id in self.devices.conversation_ids.clone() {
             let describe = |message: Message| (message.identity(), message.content, message.attachment, message.state);
             let read_history = |client: &Client| {
                 Ok(Vec::from_iter(
                     client.read_messages(id, Direction::Forward, None, 1 << 20)?.into_iter().map(describe),
                 ))
             };
-            let history = self.call(device, read_history)?;
+            let history = self.devices.call(device, read_history)?;
             if history.iter().any(|(.., state)| *state == MessageState::Pending) {
                 return Err(format!("dead_end: d{device} has a pending message in {id}"));
-            } else if history != self.call(0, read_history)? {
+            } else if history != self.devices.call(0, read_history)? {
                 return Err(format!("diverged: d{device} and d0 differ in {id}"));
             }
         }
@@ -300,13 +267,13 @@ impl FileTransfers {
                 return Err(format!("dead_end: d{device} cannot download #{index}"));
             }
         }
-        self.call(device, |client| client.set_attachment_cache_limit(0))
+        self.devices.call(device, |client| client.set_attachment_cache_limit(0))
     }
 
     /// No closed device may have a local copy, or the key of a deleted file.
     fn check_erasures(&self) -> Result<()> {
-        let paths =
-            (0..DEVICE_COUNT).flat_map(|device| self.get_directory(device).read_dir().expect("a store can be read"));
+        let paths = (0..DEVICE_COUNT)
+            .flat_map(|device| self.devices.get_directory(device).read_dir().expect("a store can be read"));
         for path in paths.flatten().map(|entry| entry.path()) {
             let bytes = std::fs::read(&path).expect("a store can be read");
             let has_key = |file: &SentFile| memchr::memmem::find(&bytes, &file.key).is_some();
@@ -343,28 +310,9 @@ impl FileTransfers {
 
     fn shows_file(&mut self, device: DeviceNumber, index: usize) -> Result<bool> {
         let SentFile { conversation_id, message, .. } = self.files[index];
-        self.call(device, |client| {
+        self.devices.call(device, |client| {
             Ok(client.get_message(conversation_id, message)?.is_some_and(|it| it.attachment.is_some()))
         })
-    }
-
-    /// Opens the app if necessary, and calls its client.
-    fn call<T>(&mut self, device: DeviceNumber, function: impl FnOnce(&Client) -> ruvo_client::Result<T>) -> Result<T> {
-        let directory = self.get_directory(device);
-        run_call(device, || match &mut self.clients[device] {
-            Some(client) => function(client),
-            slot => function(slot.insert(Client::open(directory, Duration::ZERO)?)),
-        })
-    }
-
-    fn close_device(&mut self, device: DeviceNumber) {
-        if let Some(client) = self.clients[device].take() {
-            world::run_as(device, || drop(client));
-        }
-    }
-
-    fn get_directory(&self, device: DeviceNumber) -> PathBuf {
-        self.directory.join(format!("d{device}"))
     }
 
     fn choose<T: Copy>(&mut self, values: &[T]) -> T {

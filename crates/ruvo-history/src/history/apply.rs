@@ -134,6 +134,9 @@ impl History<'_> {
         }
         if let Action::MarkRead(dots) = &payload.action {
             self.merge_read_marker(payload.conversation_id, dots, header.is_pending())?;
+            if payload.erases_messages {
+                self.extend_erased_dots(payload.conversation_id, dots)?;
+            }
         }
         Ok(())
     }
@@ -233,6 +236,8 @@ impl History<'_> {
             }
         }
         self.check_own_message(&records, old_records.len())?;
+        self.report_erasure(subject, &records)?;
+        self.report_mute(subject);
         if let Subject::Register(_, Lane::Control, key) = subject
             && (old_membership.log().is_some() || records.iter().any(|it| it.header.payload.lane == Lane::Message))
         {

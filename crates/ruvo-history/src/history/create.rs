@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
@@ -12,6 +13,7 @@ use ruvo_protocol::{AccountId, GroupId};
 use super::History;
 use super::inherited_state::Repetition;
 use super::logged_groups::deduplicate;
+use super::settings::Setting;
 use crate::error::check_limit;
 use crate::group_log::IntentAction;
 use crate::membership::{Author, MemberChange, Membership, list_action_roles};
@@ -155,11 +157,20 @@ pub enum Change {
     RemoveAdmins(Vec<AccountId>),
     /// Sets what only the admins of a logged group may do, as an admin.
     SetPolicy(GroupPolicy),
+    /// Makes the members' later messages expire this long after their upload, or with `None` stay. It is conversation state.
+    SetMessageLifetime(Option<Duration>),
+    /// Accepts a request, on all devices of the account.
+    AcceptConversation,
+    /// Sets whether the conversation wakes no device of the account.
+    SetMuted(bool),
+    /// Erases the messages that this device has received on all devices of the account, and removes the conversation from their
+    /// lists until its next message. It does not leave a group.
+    DeleteConversation,
     /// Writes a last-writer-wins register.
     SetState {
         /// Who shares the register.
         scope: StateScope,
-        /// The register's name, such as `title` or `muted`.
+        /// The register's name, such as `title`. Those that start with `ruvo.` are reserved.
         key: String,
         /// The new value.
         value: Bytes,
@@ -288,7 +299,7 @@ impl<R: Rng> Builder<'_, '_, R> {
             Draft::SupplementMessages { .. } => self.supplement_messages(),
             Draft::MarkMessagesRead { conversation_id, messages } => {
                 let dots = self.history.list_unread_dots(conversation_id, &messages)?;
-                self.add_markers(&dots)
+                self.add_markers(&dots, false)
             }
             Draft::SendAttachment { message_id, relates_to, attachment, .. } => {
                 let content = attachment.build_content(relates_to);
@@ -300,8 +311,14 @@ impl<R: Rng> Builder<'_, '_, R> {
     }
 
     fn open_direct(&mut self) -> Result<(), HistoryError> {
-        if self.history.load_conversation(self.created.conversation_id)?.exists {
-            return Ok(());
+        let id = self.created.conversation_id;
+        if self.history.load_conversation(id)?.exists {
+            if self.history.is_deleted(id)? {
+                let (key, value) = (Setting::Deleted.key().to_owned(), Setting::encode_value(0));
+                let payload = self.build_auxiliary_payload(Lane::Private, Action::SetState { key, value });
+                self.add_operation(payload, None)?;
+            }
+            return if self.history.is_request(id)? { self.write_setting(Setting::Accepted, 1) } else { Ok(()) };
         }
         self.add_operation(self.build_payload(Lane::Control, Action::NoOp), None)
     }
@@ -435,6 +452,19 @@ impl<R: Rng> Builder<'_, '_, R> {
             Change::RemoveAdmins(account_ids) => self.change_members(MemberChange::Remove(Role::Admin), &account_ids),
             Change::SetPolicy(policy) if self.has_log()? => self.add_intent(IntentAction::SetPolicy(policy)),
             Change::SetPolicy(_) => Err(HistoryError::NoGroupLog { conversation_id: self.created.conversation_id }),
+            Change::SetMessageLifetime(lifetime) => {
+                let lifetime_ms = lifetime.map_or(0, |lifetime| lifetime.as_nanos().div_ceil(1_000_000));
+                let lifetime_s = lifetime_ms.div_ceil(1_000).try_into().unwrap_or(usize::MAX);
+                check_limit("lifetime_seconds", lifetime_s, (crate::MAX_LIFETIME_MS / 1_000) as usize)?;
+                self.write_setting(Setting::MessageLifetime, lifetime_ms as u64)
+            }
+            Change::AcceptConversation => self.write_setting(Setting::Accepted, 1),
+            Change::SetMuted(is_muted) => self.write_setting(Setting::Muted, is_muted.into()),
+            Change::DeleteConversation => {
+                let dots = self.history.list_unerased_dots(self.created.conversation_id)?;
+                self.add_markers(&dots, true)?;
+                self.write_setting(Setting::Deleted, 1)
+            }
             Change::SetState { scope, key, value } => {
                 check_limit("key_bytes", key.len(), MAX_NAME_BYTES)?;
                 check_limit("value_bytes", value.len(), MAX_CONTENT_BYTES)?;
@@ -444,6 +474,11 @@ impl<R: Rng> Builder<'_, '_, R> {
                 self.add_operation(payload, None)
             }
         }
+    }
+
+    fn write_setting(&mut self, setting: Setting, value: u64) -> Result<(), HistoryError> {
+        let (scope, key) = (setting.scope(), setting.key().to_owned());
+        self.add_change(Change::SetState { scope, key, value: Setting::encode_value(value) })
     }
 
     fn edit_message(&mut self, message_id: OperationId, mut content: Content) -> Result<(), HistoryError> {
@@ -465,6 +500,7 @@ impl<R: Rng> Builder<'_, '_, R> {
         let ids = edits.iter().map(|record| record.header.payload.identity.id);
         let supersedes = ids.filter(|id| !superseded.contains(id)).take(MAX_SUPERSEDED_COUNT).collect();
         let payload = self.build_payload(Lane::Message, Action::Edit { target, supersedes });
+        let payload = Payload { lifetime_ms: original.lifetime_ms, ..payload };
         let headers = copies.iter().chain([record]).map(|copy| &*copy.header);
         let widest_copy = self.load_membership()?.find_widest_copy(headers).unwrap_or(&record.header);
         self.add_content(payload, widest_copy.payload.audience.first(), &content, attachment.as_ref())
@@ -502,6 +538,9 @@ impl<R: Rng> Builder<'_, '_, R> {
         };
         let mut payload = self.authorize(payload)?;
         payload.content_hash = Some(Content::compute_hash(&content));
+        if payload.action == Action::Message {
+            payload.lifetime_ms = self.history.read_message_lifetime_ms(payload.conversation_id)?;
+        }
         if let Some(view) = target_view.filter(|view| !payload.audience.contains(view))
             && !self.has_log()?
         {
@@ -544,7 +583,8 @@ impl<R: Rng> Builder<'_, '_, R> {
     fn mark_read(&mut self) -> Result<(), HistoryError> {
         let (conversation_id, membership) = (self.created.conversation_id, self.load_membership()?);
         let (mut dots, mut hidden_dots) = (VersionVector::default(), Vec::new());
-        let has_pruned = self.history.load_conversation(conversation_id)?.state.has_pruned;
+        let state = &self.history.load_conversation(conversation_id)?.state;
+        let has_pruned = state.has_pruned || state.has_erased_messages;
         let mut collect_hidden = |_: &mut History<'_>, record: &Record| {
             let status = record.resolution.status;
             if record.header.payload.action == Action::Message && !status.is_displayed() {
@@ -572,15 +612,15 @@ impl<R: Rng> Builder<'_, '_, R> {
         }
         self.history.scan_waiting(conversation_id, collect_hidden)?;
         hidden_dots.into_iter().for_each(|dot| dots.remove(dot));
-        self.add_markers(&dots)
+        self.add_markers(&dots, false)
     }
 
-    fn add_markers(&mut self, dots: &VersionVector) -> Result<(), HistoryError> {
+    fn add_markers(&mut self, dots: &VersionVector, erases_messages: bool) -> Result<(), HistoryError> {
         for chunk in dots.list_ranges().collect::<Vec<_>>().chunks(MAX_MARKER_RANGE_COUNT) {
             let mut marker = VersionVector::default();
             chunk.iter().for_each(|(stream, range)| marker.insert(*stream, [range.clone()].into()));
             let payload = self.build_auxiliary_payload(Lane::Private, Action::MarkRead(marker));
-            self.add_operation(payload, None)?;
+            self.add_operation(Payload { erases_messages, ..payload }, None)?;
         }
         Ok(())
     }
@@ -690,6 +730,8 @@ impl<R: Rng> Builder<'_, '_, R> {
             content_hash: None,
             action,
             is_silent: false,
+            lifetime_ms: 0,
+            erases_messages: false,
         }
     }
 

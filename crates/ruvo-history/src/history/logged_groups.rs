@@ -236,9 +236,7 @@ impl History<'_> {
         if !self.has_group_log(id)? || !self.store.list_streams(id, None)?.is_empty() {
             return Ok(None);
         }
-        let (log, account_id) = (self.load_group_log(id)?, self.local_account_id());
-        let add = log.list_entries_after(0).iter().rfind(|entry| entry.changes.added.contains(&account_id));
-        Ok(add.map(|entry| entry.author.account_id))
+        self.find_inviter(id)
     }
 
     /// Whether the device waits for entries of the group `id` that the relay lacks too.

@@ -86,6 +86,15 @@ impl History<'_> {
     pub fn mark_changed(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
         let payload = &self.load_record(handle)?.header.payload;
         self.changes.conversations.insert(payload.conversation_id);
+        let is_edit = matches!(payload.action, Action::Edit { .. });
+        if is_edit
+            || payload.lifetime_ms > 0
+            || self.load_conversation(payload.conversation_id)?.state.has_erased_ranges
+        {
+            // An erasure has spared the operation while it was in the outbox.
+            let subject = Subject::from_payload(payload);
+            self.report_erasure(&subject, &self.load_subject(&subject)?)?;
+        }
         if payload.action == Action::Message {
             self.changes.messages.push((payload.conversation_id, payload.identity));
         }

@@ -136,7 +136,7 @@ impl History<'_> {
         Ok(())
     }
 
-    fn has_unacknowledged_record(
+    pub(super) fn has_unacknowledged_record(
         &self,
         records: &[Record],
         is_in_outbox: &impl Fn(OperationHandle) -> Result<bool, StoreError>,

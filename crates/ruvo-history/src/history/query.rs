@@ -51,6 +51,8 @@ pub struct Message {
     pub position: Position,
     /// The relay's time at upload in Unix milliseconds, or `None` while the message is pending.
     pub time_ms: Option<u64>,
+    /// The relay's time at which it expires, if it has a lifetime and is not pending.
+    pub expires_at_ms: Option<u64>,
     /// The latest revision, or `None` if the message is deleted.
     pub content: Option<Content>,
     /// The file of the latest revision.
@@ -253,6 +255,7 @@ impl History<'_> {
             author: header.payload.identity.author,
             position: record.position(),
             time_ms: header.time_ms(),
+            expires_at_ms: header.compute_expiry_ms(),
             content,
             attachment: attachment.flatten(),
             is_edited: resolution.status == Status::Edited,

@@ -7,6 +7,7 @@ mod backup;
 mod calls;
 mod growth;
 mod measured;
+mod signals;
 mod traffic;
 
 use std::path::PathBuf;
@@ -57,6 +58,7 @@ enum Scenario {
     Sending,
     LocalCalls,
     AllCalls,
+    Signals,
     Backup,
 }
 
@@ -165,6 +167,9 @@ fn main() -> Result<()> {
             "SDK calls{}",
             calls::time_sdk_calls(&cluster, &reader_store, Measurement::default())?.format_latencies()
         );
+    }
+    for _ in select_runs(Scenario::Signals, &programs[..1]) {
+        signals::measure_signals(&cluster)?;
     }
     // It is last, since every later link would import the backup.
     if let runs @ [_, ..] = &select_runs(Scenario::Backup, &runs)[..] {

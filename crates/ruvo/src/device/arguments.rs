@@ -119,7 +119,20 @@ pub enum DeviceCommand {
     },
     /// Download and verify a message's file. After an interruption, the command resumes.
     DownloadFile(DownloadArguments),
-    /// Stay connected, and print each message when it arrives or changes. With --json, print one value per line.
+    /// Send a text to the members' connected devices only, where `watch` prints it. Nothing stores it.
+    SendSignal {
+        conversation_id: ConversationId,
+        /// At most 15 KiB. With `-`, each non-blank line of standard input is one signal.
+        #[arg(allow_hyphen_values = true)]
+        text: String,
+        /// A media type, or any name that the app chooses.
+        #[arg(long, default_value = Content::TEXT_TYPE)]
+        content_type: String,
+        /// Also wake the members' devices. One that connects within 30 s gets the signal.
+        #[arg(long)]
+        call_offer: bool,
+    },
+    /// Stay connected, and print each signal, and each message when it arrives or changes. With --json, print one value per line.
     Watch(WatchArguments),
     /// Print the number that you and another user compare to verify each other's devices.
     SafetyNumber { account_id: AccountId },
@@ -206,6 +219,21 @@ pub enum ChangeCommand {
         #[arg(long, group = "policy")]
         state: Option<PermittedRole>,
     },
+    /// Make the members' later messages disappear this long after they are sent.
+    SetMessageLifetime {
+        conversation_id: ConversationId,
+        /// A duration such as 7d, or `off`.
+        #[arg(value_name = "DURATION", value_parser = parse_lifetime)]
+        lifetime: Duration,
+    },
+    /// Accept a stranger's conversation, which then gets delivery receipts. Sending in it accepts it too.
+    AcceptConversation { conversation_id: ConversationId },
+    /// Erase a conversation's messages on the account's devices, and remove it from their lists until its next message.
+    DeleteConversation { conversation_id: ConversationId },
+    /// Let a conversation wake none of the account's devices.
+    Mute { conversation_id: ConversationId },
+    /// End the effect of `mute`.
+    Unmute { conversation_id: ConversationId },
     /// Set a value of a conversation, such as its title.
     SetState {
         #[command(flatten)]
@@ -325,4 +353,8 @@ pub fn select_scope(is_private: bool) -> StateScope {
 fn parse_message_reference(text: &str) -> anyhow::Result<Identity> {
     let (author, message_id) = text.split_once('/').context("expected AUTHOR/MESSAGE_ID")?;
     Ok(Identity { author: author.parse()?, id: message_id.parse()? })
+}
+
+fn parse_lifetime(text: &str) -> Result<Duration, humantime::DurationError> {
+    if text == "off" { Ok(Duration::ZERO) } else { humantime::parse_duration(text) }
 }

@@ -32,6 +32,12 @@ pub struct ConversationRow {
     has_gap: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     has_private_gap: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    request: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    muted: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    message_lifetime_ms: Option<u64>,
     last_message: Option<MessageView>,
 }
 
@@ -78,6 +84,9 @@ impl ConversationRow {
             unread_count,
             has_gap,
             has_private_gap,
+            request: conversation.is_request,
+            muted: conversation.is_muted,
+            message_lifetime_ms: conversation.message_lifetime.map(|lifetime| lifetime.as_millis() as u64),
             last_message: last_message.as_ref().map(MessageView::from),
         })
     }
@@ -94,13 +103,10 @@ impl Row for ConversationRow {
             (None, None) => "group".to_owned(),
         };
         let last_message = self.last_message.as_ref().map(|message| message.shorten(MAX_CELL_LENGTH).to_string());
-        let gap_label = if self.has_gap { " (messages may be missing)" } else { "" };
-        format!(
-            "{}\t{name}\t{}\t{}{gap_label}",
-            self.conversation_id,
-            self.unread_count,
-            last_message.unwrap_or_default()
-        )
+        let labels =
+            [(self.request, " (request)"), (self.muted, " (muted)"), (self.has_gap, " (messages may be missing)")];
+        let labels = String::from_iter(labels.into_iter().filter(|(applies, _)| *applies).map(|(_, label)| label));
+        format!("{}\t{name}\t{}\t{}{labels}", self.conversation_id, self.unread_count, last_message.unwrap_or_default())
     }
 }
 

@@ -1,10 +1,10 @@
-//! The JSON and text forms of messages.
+//! The JSON and text forms of messages and signals.
 
 use std::fmt;
 
 use ruvo_client::{
     AccountId, Client, Content, Conversation, ConversationId, Direction, FailureReason, HoldReason, Message,
-    MessageState, Notification, OperationId, Position,
+    MessageState, Notification, OperationId, Position, Signal,
 };
 use ruvo_protocol::format_time;
 use serde::Serialize;
@@ -47,6 +47,8 @@ pub struct MessageView {
     hold_reason: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     failure_reason: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at: Option<String>,
     /// Shown only in the text form.
     #[serde(skip)]
     time_ms: Option<u64>,
@@ -59,6 +61,41 @@ struct AttachmentView {
     media_type: String,
     #[serde(skip_serializing_if = "String::is_empty")]
     caption: String,
+}
+
+#[derive(Serialize)]
+pub struct SignalView {
+    /// Always true, which tells the line from a message's.
+    signal: bool,
+    author: AccountId,
+    text: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    content_type: Option<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    call_offer: bool,
+    #[serde(skip)]
+    time_ms: u64,
+}
+
+impl From<&Signal> for SignalView {
+    fn from(signal: &Signal) -> Self {
+        Self {
+            signal: true,
+            author: signal.sender,
+            text: String::from_utf8_lossy(&signal.content.body).into_owned(),
+            content_type: Some(signal.content.content_type.clone()).filter(|name| name != Content::TEXT_TYPE),
+            call_offer: signal.is_call_offer,
+            time_ms: signal.time_ms,
+        }
+    }
+}
+
+impl SignalView {
+    /// Has the columns of [`MessageView::format_line`].
+    pub fn format_line(&self) -> String {
+        let kind = if self.call_offer { "(call offer)" } else { "(signal)" };
+        format!("{:20}  {kind:32}  {:.8}  {}", format_time(self.time_ms), self.author, Quoted(&self.text))
+    }
 }
 
 impl HistoryView {
@@ -178,6 +215,7 @@ impl From<&Message> for MessageView {
             delivered: message.state == MessageState::Delivered,
             hold_reason: message.hold_reason.map(HoldReason::code),
             failure_reason: message.failure_reason.map(FailureReason::code),
+            expires_at: message.expires_at_ms.map(format_time),
             time_ms: message.time_ms(),
         }
     }
@@ -216,6 +254,7 @@ impl fmt::Display for MessageView {
         ];
         write_labels(formatter, labels)?;
         self.hold_reason.iter().try_for_each(|code| write!(formatter, " (held: {code})"))?;
+        self.expires_at.iter().try_for_each(|time| write!(formatter, " (expires {time})"))?;
         self.failure_reason.iter().try_for_each(|code| write!(formatter, " (failed: {code})"))
     }
 }

@@ -1,4 +1,4 @@
-//! `ruvo device watch`: stays connected, and prints each message when it arrives or changes.
+//! `ruvo device watch`: stays connected, and prints each signal, and each message when it arrives or changes.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::arguments::WatchArguments;
 use super::command_lock::{CommandLock, LockScope};
 use super::line_writer::LineWriter;
-use super::views::MessageView;
+use super::views::{MessageView, SignalView};
 use super::{Invocation, print_warning};
 use crate::output::Failure;
 
@@ -26,10 +26,10 @@ const MAX_REMEMBERED_COUNT: usize = 100_000;
 type Outcome = Result<ControlFlow<()>, Failure>;
 
 #[derive(Serialize)]
-struct Line {
+struct Line<'a, View> {
     conversation_id: ConversationId,
     #[serde(flatten)]
-    message: MessageView,
+    view: &'a View,
 }
 
 struct Watcher {
@@ -133,6 +133,11 @@ impl Watcher {
                 self.cursor_deadline.get_or_insert(Instant::now() + CURSOR_INTERVAL);
                 return self.print_changed_messages(client, conversation_id, messages);
             }
+            Event::Signal(signal) if self.is_watched(signal.conversation_id) => {
+                let view = SignalView::from(&signal);
+                return self
+                    .print_line(&Line { conversation_id: signal.conversation_id, view: &view }, || view.format_line());
+            }
             Event::Lagged => return self.advance_cursor(client),
             Event::Stopped(error) => return Err(error.into()),
             Event::Disconnected(reason) if !std::mem::replace(&mut self.is_disconnected, true) => {
@@ -162,23 +167,25 @@ impl Watcher {
     /// An own message is printed once it is acknowledged.
     fn print_messages(&mut self, conversation_id: ConversationId, messages: &[Message]) -> Outcome {
         for message in messages.iter().filter(|message| message.state != MessageState::Pending) {
-            let line = Line { conversation_id, message: message.into() };
+            let view = &MessageView::from(message);
             if self.line_hashes.len() == MAX_REMEMBERED_COUNT {
                 self.previous_line_hashes = std::mem::take(&mut self.line_hashes);
             }
-            let (key, hash) = ((conversation_id, message.identity()), self.hasher.hash_one(&line.message));
+            let (key, hash) = ((conversation_id, message.identity()), self.hasher.hash_one(view));
             let printed_hash = self.line_hashes.insert(key, hash).or_else(|| self.previous_line_hashes.remove(&key));
-            if printed_hash != Some(hash) && self.print_line(&line)?.is_break() {
+            if printed_hash != Some(hash)
+                && self.print_line(&Line { conversation_id, view }, || view.format_line())?.is_break()
+            {
                 return Ok(ControlFlow::Break(()));
             }
         }
         Ok(ControlFlow::Continue(()))
     }
 
-    fn print_line(&mut self, line: &Line) -> Outcome {
+    fn print_line(&mut self, line: &Line<'_, impl Serialize>, format_view: impl FnOnce() -> String) -> Outcome {
         let text = match self.is_json {
             true => serde_json::to_string(line)?,
-            false => format!("{:.8}  {}", line.conversation_id, line.message.format_line()),
+            false => format!("{:.8}  {}", line.conversation_id, format_view()),
         };
         self.printed_count += 1;
         self.writer.queue_line(text);

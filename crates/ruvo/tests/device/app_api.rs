@@ -33,6 +33,7 @@ fn connected_clients_report_each_state_of_a_message_across_a_relay_restart() {
     let cluster = TestCluster::start();
     let (laptop, friend) = (SdkDevice::create_account(&cluster), SdkDevice::create_account(&cluster));
     let id = laptop.open_conversation(&friend);
+    friend.open_conversation(&laptop);
     friend.set_delivery_receipts(true).unwrap();
     let (laptop_events, friend_events) = (laptop.subscribe(), friend.subscribe());
     laptop.connect().unwrap();
@@ -69,6 +70,7 @@ fn blocked_account_gets_its_receipt_only_after_the_unblock() {
     let [laptop, stranger] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     let id = stranger.open_conversation(&laptop);
     let message_id = stranger.send(id, "text");
+    laptop.open_conversation(&stranger);
     laptop.set_blocked(stranger.account_id(), true, TIMEOUT).unwrap();
     laptop.set_delivery_receipts(true).unwrap();
     run_sync_rounds(&[&laptop, &stranger]);
@@ -85,6 +87,7 @@ fn receipt_that_a_block_has_withheld_is_repeated_after_the_unblock() {
     let cluster = TestCluster::start();
     let [author, reader] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     reader.set_delivery_receipts(true).unwrap();
+    reader.open_conversation(&author);
     let id = author.open_conversation(&reader);
     let message_id = author.send(id, "text");
     author.set_blocked(reader.account_id(), true, TIMEOUT).unwrap();
@@ -103,6 +106,7 @@ fn receipts_are_optional_and_count_only_for_the_recipients_of_a_message() {
     let phone = laptop.link_device(&cluster);
     for device in [&member, &late_member] {
         device.set_delivery_receipts(true).unwrap();
+        device.open_conversation(&laptop);
     }
     let member = member.restart();
     let id = laptop.upload(laptop.create_group(&[member.account_id()])).conversation_id;

@@ -4,6 +4,7 @@ mod backups;
 mod files;
 mod group_policies;
 mod results;
+mod settings;
 
 use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;

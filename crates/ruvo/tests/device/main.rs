@@ -15,6 +15,7 @@ mod backups;
 mod blocked_admins;
 mod change_tags;
 mod commands;
+mod consent;
 mod damage;
 mod delayed_forwards;
 mod deleted_admins;
@@ -25,6 +26,7 @@ mod device_lists;
 #[allow(dead_code)]
 #[path = "../../../ruvo-client/examples/edit_and_delete.rs"]
 mod example;
+mod expiry;
 #[allow(dead_code)]
 #[path = "../cluster/fixture.rs"]
 mod fixture;

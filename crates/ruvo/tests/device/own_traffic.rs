@@ -12,6 +12,7 @@ fn one_device_of_an_account_confirms_the_messages_of_all_conversations_with_one_
     let (tablet, laptop) = (author.link_device(&cluster), phone.link_device(&cluster));
     let ids =
         [author.open_conversation(&phone), author.upload(author.create_group(&[phone.account_id()])).conversation_id];
+    phone.open_conversation(&author);
     run_sync_rounds(&[&tablet, &laptop, &author, &phone]);
     [&phone, &laptop].iter().for_each(|device| device.set_delivery_receipts(true).unwrap());
     let message_ids = ids.map(|id| author.send(id, "text"));
@@ -41,6 +42,7 @@ fn member_of_a_group_above_32_accounts_sends_a_receipt() {
     let id = author.upload(author.create_group(&members.each_ref().map(|it| it.account_id()))).conversation_id;
     let message_id = author.send(id, "text");
     members[0].set_delivery_receipts(true).unwrap();
+    members[0].open_conversation(&author);
     [&members[0], &author].iter().for_each(|device| _ = device.sync_once());
     let delivery = author.get_delivery(id, message_id).unwrap();
     assert_eq!((delivery.delivered_accounts, delivery.unconfirmed_accounts.len()), (vec![members[0].account_id()], 32));

@@ -44,8 +44,13 @@ impl BackupWriter<'_> {
             return self.editor.put_revision(revision).await.map(|_| None);
         }
         let Some(mut revision) = self.add_segments(revision).await? else { return Ok(None) };
+        let relay_time_ms = self.client.shared.lock_device()?.relay_time_ms();
+        for segment in &mut revision.manifest.segments {
+            segment.has_deleted_content |= (1..=relay_time_ms).contains(&segment.first_expiry_ms);
+        }
         while let Some(range) = select_replaced_segments(&revision.manifest.segments, &damaged_numbers) {
-            let Some(segment) = self.merge_segments(&revision.manifest.segments[range.clone()]).await? else {
+            let Some(segment) = self.merge_segments(&revision.manifest.segments[range.clone()], relay_time_ms).await?
+            else {
                 return self.client.change_device(Device::forget_segments).map(|()| None);
             };
             revision.manifest.segments.splice(range, [segment]);
@@ -112,14 +117,14 @@ impl BackupWriter<'_> {
     }
 
     /// Uploads one segment that replaces `segments`. Returns `None` if one of them is damaged.
-    async fn merge_segments(&self, segments: &[Segment]) -> Result<Option<Segment>> {
+    async fn merge_segments(&self, segments: &[Segment], relay_time_ms: u64) -> Result<Option<Segment>> {
         let (mut merged, mut number) = (SegmentContents::default(), 0);
         for segment in segments {
             let Some(mut contents) = self.client.download_segment(segment, self.deadline).await? else {
                 return Ok(None);
             };
             for batch in contents.batches.iter_mut().filter(|_| segment.has_deleted_content) {
-                *batch = self.client.query_device(|device| device.remove_deleted_contents(batch))?;
+                *batch = self.client.query_device(|device| device.remove_deleted_contents(batch, relay_time_ms))?;
                 // Lets a browser's other tasks run.
                 run_blocking(|| ()).await;
             }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use prost::Message;
-use ruvo_history::{Action, ConversationId, Dot, MAX_OPERATION_BYTES, Operation, SyncCursor, SyncFilter, SyncRequest};
+use ruvo_history::{
+    Action, ConversationId, Dot, MAX_OPERATION_BYTES, Operation, SyncCursor, SyncFilter, SyncRequest, VersionVector,
+};
 
 use super::index::{SegmentIndex, hash_batch, subtract_vector};
 use crate::Result;
@@ -22,8 +24,8 @@ pub struct BackupPage {
     batches: Vec<OperationBatch>,
     /// The dots whose content this device neither has nor awaits.
     erased_dots: Vec<Dot>,
-    /// The revisions of the messages that `operations` delete.
-    deleted_dots: Vec<Dot>,
+    /// The revisions of the messages that `operations` delete or erase.
+    deleted_dots: VersionVector,
     /// The numbers under which earlier segments got their contents.
     outdated_numbers: BTreeSet<u64>,
     pub next_cursor: Option<SyncCursor>,
@@ -46,7 +48,7 @@ impl NewSegment {
         page.operations.iter().for_each(|operation| self.index.add_operation(account_id, operation));
         if !page.erased_dots.is_empty() || !page.deleted_dots.is_empty() {
             let dots = self.index.conversations.entry(page.conversation_id).or_default();
-            self.has_deleted_content |= page.deleted_dots.iter().any(|&dot| dots.contents.contains(dot));
+            self.has_deleted_content |= has_common_dot(&page.deleted_dots, &dots.contents);
             dots.erased.extend(page.erased_dots);
         }
         self.outdated_numbers.extend(page.outdated_numbers);
@@ -69,7 +71,7 @@ impl Device {
         let BackupDots { known, awaited_contents } = store.backups().load_dots(id)?;
         let (mut known, unacknowledged_handles) =
             (subtract_vector(&known, &awaited_contents), store.backups().list_unacknowledged_handles(id)?);
-        let (mut erased_dots, mut deleted_dots) = (Vec::new(), Vec::new());
+        let (mut erased_dots, mut deleted_dots) = (Vec::new(), VersionVector::default());
         let page = history.run(store, |history| {
             for handle in unacknowledged_handles {
                 let header = history.get_operation(handle)?.header;
@@ -88,15 +90,16 @@ impl Device {
             }
             page.operations.retain(|it| it.content.is_some() || !awaited_contents.contains(it.header.dot()));
             for payload in page.operations.iter().map(|operation| &operation.header.payload) {
-                if matches!(payload.action, Action::Delete { .. }) {
-                    deleted_dots.extend(history.list_erased_dots(payload)?);
+                if matches!(payload.action, Action::Delete { .. }) || payload.erases_messages {
+                    let dots = history.list_erased_dots(payload, 0)?;
+                    dots.iter().for_each(|(stream, counters)| deleted_dots.insert(stream, counters.clone()));
                 }
             }
             Ok(page)
         })?;
 
         let mut contents = if deleted_dots.is_empty() { Vec::new() } else { store.backups().load_contents(id)? };
-        contents.retain(|(_, dots)| deleted_dots.iter().any(|&dot| dots.contains(dot)));
+        contents.retain(|(_, dots)| has_common_dot(&deleted_dots, dots));
         let (operations, mut batches) = (page.operations, Vec::new());
         let authors = operations.iter().map(|operation| (operation.header.payload.identity.author, id)).collect();
         for batch in build_abandoned_list_batches(&self.context, authors)? {
@@ -123,13 +126,15 @@ impl Device {
         })
     }
 
-    /// Returns `batch` without the contents of deleted messages. It keeps those that this device has only pruned.
-    pub fn remove_deleted_contents(&mut self, batch: &OperationBatch) -> Result<OperationBatch> {
+    /// Returns `batch` without the contents of the messages that are deleted, or expired at `relay_time_ms`. It keeps those
+    /// that this device has only pruned.
+    pub fn remove_deleted_contents(&mut self, batch: &OperationBatch, relay_time_ms: u64) -> Result<OperationBatch> {
         let mut batch = batch.clone();
         self.context.history.run(&self.context.store, |history| {
             for bytes in &mut batch.operations {
                 if let Ok(Operation { header, content: Some(_) }) = Operation::decode(bytes.clone())
-                    && !history.list_erased_dots(&header.payload)?.is_empty()
+                    && (header.compute_expiry_ms().is_some_and(|time_ms| time_ms <= relay_time_ms)
+                        || !history.list_erased_dots(&header.payload, relay_time_ms)?.is_empty())
                 {
                     *bytes = Operation { header, content: None }.encode();
                 }
@@ -137,4 +142,16 @@ impl Device {
             Ok(batch)
         })
     }
+}
+
+/// Returns the earliest expiry among the operations of `contents` that have their content, or 0.
+pub fn find_first_expiry_ms(contents: &SegmentContents) -> u64 {
+    let operations = contents.batches.iter().flat_map(|batch| &batch.operations);
+    let operations =
+        operations.filter_map(|bytes| Operation::decode(bytes.clone()).ok()).filter(|it| it.content.is_some());
+    operations.filter_map(|operation| operation.header.compute_expiry_ms()).min().unwrap_or(0)
+}
+
+fn has_common_dot(first: &VersionVector, second: &VersionVector) -> bool {
+    first.iter().any(|(stream, counters)| second.find_missing(stream, counters) != *counters)
 }

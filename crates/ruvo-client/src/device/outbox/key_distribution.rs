@@ -11,6 +11,7 @@ use ruvo_protocol::{AccountId, DeviceAddress, derive_trace_id};
 use super::key_waits::{AwaitedAccounts, KeyWaits};
 use crate::Result;
 use crate::crypto::outbound_megolm::{Audience, OutboundSession, delete_sessions_shared_with, record_key_share};
+use crate::device::consent::is_muted;
 use crate::device::context::Context;
 use crate::device::decryption::map_in_parallel;
 use crate::device::group_admission::find_needed_authorization;
@@ -139,6 +140,10 @@ impl PreparedAudience {
             let is_own = recipient.account_id == context.account_id().0[..];
             let notifies = has_notification && !is_own;
             recipient.set_push_priority(if notifies { PushPriority::High } else { PushPriority::Normal });
+            // The relay cannot tell which direct conversation a send to the own account belongs to.
+            if is_own && membership_header.is_none() && is_muted(context, &operations[0].header.payload)? {
+                recipient.set_push_priority(PushPriority::None);
+            }
             recipient.keeps_members = membership_header.is_none() && !notifies;
             // The own account's tags are those of the changes that its send IDs count.
             if let Some(header) = membership_header.filter(|_| change.is_some() || !is_own)

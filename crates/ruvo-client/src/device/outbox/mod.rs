@@ -335,9 +335,15 @@ fn find_first_handle_of_copy(context: &Context) -> Result<Option<OperationHandle
 fn select_prerequisite(draft: &Draft) -> Prerequisite {
     match draft {
         Draft::MarkMessagesRead { .. }
-        | Draft::Change { change: Change::MarkRead | Change::SetState { scope: StateScope::Account, .. }, .. } => {
-            Prerequisite::None
-        }
+        | Draft::Change {
+            change:
+                Change::MarkRead
+                | Change::AcceptConversation
+                | Change::SetMuted(_)
+                | Change::DeleteConversation
+                | Change::SetState { scope: StateScope::Account, .. },
+            ..
+        } => Prerequisite::None,
         // A delete goes to its target's audience.
         Draft::CreateGroup { .. } | Draft::Change { change: Change::Delete { .. }, .. } => {
             Prerequisite::EarlierOperations

@@ -3,10 +3,12 @@
 pub mod attachments;
 pub mod backfills;
 pub mod backups;
+pub mod consent;
 pub mod conversation_gaps;
 pub mod conversation_index;
 pub mod deferred_envelopes;
 pub mod device_lists;
+pub mod expiries;
 pub mod failures;
 pub mod gaps;
 pub mod group_answers;

@@ -191,6 +191,7 @@ fn linked_device_gets_the_next_receipt() {
     let cluster = TestCluster::start();
     let [phone, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
     friend.set_delivery_receipts(true).unwrap();
+    friend.open_conversation(&phone);
     let id = phone.open_conversation(&friend);
     phone.send(id, "first");
     run_sync_rounds(&[&phone, &friend]);

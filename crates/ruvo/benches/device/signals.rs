@@ -1,0 +1,67 @@
+//! Measures signals behind a backlog, and the erasure of that backlog by a deletion and by its expiry.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use ruvo_client::{Change, Client, Content, ConversationId, Direction, Event, Subscription};
+use ruvo_cluster::LocalCluster;
+
+use crate::TIMEOUT;
+use crate::measured::Measurement;
+
+const BACKLOG_COUNT: usize = 100_000;
+const IDLE_SIGNAL_COUNT: usize = 200;
+const SIGNAL_INTERVAL: Duration = Duration::from_millis(10);
+/// Longer than the upload and the catch-up of the backlog.
+const LIFETIME: Duration = Duration::from_secs(60);
+
+pub fn measure_signals(cluster: &LocalCluster) -> Result<()> {
+    let create_account =
+        |name| Client::create_account(cluster.directory().join(name), cluster.client_config(), None, TIMEOUT);
+    let (sender, recipient) = (create_account("caller")?.0, create_account("callee")?.0);
+    let id = sender.open_direct_conversation(recipient.account_id())?.conversation_id;
+    sender.set_message_lifetime(id, Some(LIFETIME))?;
+    recipient.sync(TIMEOUT)?;
+    recipient.disconnect();
+    sender.submit_batch(id, vec![Change::Send(Content::from_text("x".repeat(200))); BACKLOG_COUNT])?;
+    sender.sync(TIMEOUT)?;
+    let (expired_at, mut times) = (Instant::now() + LIFETIME, Measurement::default());
+
+    let events = recipient.subscribe();
+    recipient.connect()?;
+    while !recipient.is_connected() {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    while recipient.get_sync_progress().downloaded_count < BACKLOG_COUNT as u64 {
+        time_signal(&mut times, "signal behind a backlog", &sender, id, &events)?;
+    }
+    recipient.sync(TIMEOUT)?;
+    (0..IDLE_SIGNAL_COUNT).try_for_each(|_| time_signal(&mut times, "signal", &sender, id, &events))?;
+
+    ensure!(recipient.get_conversation(id)?.unread_count == BACKLOG_COUNT as u64, "a message has expired early");
+    times.time_call("delete_conversation", || recipient.delete_conversation(id))?;
+    sender.disconnect();
+    std::thread::sleep(expired_at.saturating_duration_since(Instant::now()));
+    let messages =
+        times.time_call("first call after the expiry", || sender.read_messages(id, Direction::Forward, None, 1))?;
+    ensure!(messages.is_empty(), "a message has not expired");
+    println!("signals{}", times.format_latencies());
+    Ok(())
+}
+
+/// Measures from the call to the recipient's event.
+fn time_signal(
+    times: &mut Measurement,
+    name: &str,
+    sender: &Client,
+    id: ConversationId,
+    events: &Subscription,
+) -> Result<()> {
+    std::thread::sleep(SIGNAL_INTERVAL);
+    let event = times.time_call(name, || {
+        sender.send_signal(id, Content::from_text("typing"), TIMEOUT)?;
+        let mut events = std::iter::from_fn(|| events.wait_for_event(Duration::from_secs(10)));
+        Ok(events.find(|event| matches!(event, Event::Signal(_))))
+    })?;
+    event.map(drop).context("a signal was lost")
+}

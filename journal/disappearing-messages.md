@@ -1,0 +1,23 @@
+# Disappearing messages
+
+## Problem
+
+Every device must erase a message at about the same time, without an operation that says so, and no sync or backup may bring it back. Devices must still agree on their digests.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What an expiry is | A pruning of one message: the header stays and the content is overwritten | As a deletion it would change the digest, so two devices would differ whenever their clocks did |
+| Where the lifetime is | In the message's signed payload. The conversation's setting only supplies it | Reading the setting at the message's time lets a late or concurrent change move an expiry that has already happened |
+| When it starts | At the relay's timestamp | The first reading differs between devices, and would need an operation. The author's clock can be wrong |
+| Edits | They carry their message's lifetime, and are erased with it | An edit that arrives without its message would otherwise stay |
+| The clock | The device's, corrected by its last difference from the relay's | With the relay's alone, nothing expires on a device that is offline |
+| A clock that jumps forward | The early erasure is noticed at the next connection, and the messages are fetched again | Treating it as final loses messages on one wrong setting of the clock |
+| The guard against discarding an only copy | A flag of its own for erased messages | The flag of pruning would have turned the guard off for every conversation with a lifetime |
+| The backup | Each segment records its first expiry, and the next `back_up` after it rewrites that segment | Filtering at recovery leaves the text readable to whoever has the recovery key |
+
+## What remains
+
+- The ciphertext of an expired file stays in the object store for its usual time. No device has its key.
+- The device simulator's `--settings` mode has one direct conversation. Groups have only directed tests.
