@@ -326,3 +326,78 @@ def test_file_may_be_overtaken_but_overtakes_no_text() -> None:
     script = build_file_script()
     script.insert_steps("send 1", script.steps.pop("send 3"))
     assert script.find_kinds() == set()
+
+
+@pytest.mark.parametrize(
+    ("lifetime_s", "messages", "kinds"),
+    [
+        (3600, (), {"lost", "regressed"}),
+        (3600, FINAL_MESSAGES, set()),
+        (5, (), set()),
+        (5, FINAL_MESSAGES, {"not_erased"}),
+    ],
+)
+def test_messages_are_shown_until_their_expiry(
+    script: Script, lifetime_s: float, messages: tuple[Message, ...], kinds: set[str]
+) -> None:
+    script.steps["create"] = record.ConversationCreated("chat", frozenset(["alice", "bob"]), lifetime_s)
+    for device in ("laptop", "phone", "tablet"):
+        script.steps[f"{device} final"] = replace(build_view(device, *messages, is_final=True), start_s=19)
+    del script.steps["store"]
+    assert script.find_kinds() == kinds
+
+
+def test_expired_text_in_a_store(script: Script) -> None:
+    script.steps["create"] = record.ConversationCreated("chat", frozenset(["alice", "bob"]), lifetime_s=5)
+    assert script.find_kinds() == {"not_erased"}
+
+
+def test_deletion_of_a_conversation_erases_only_for_its_account(script: Script) -> None:
+    script.steps["marker"] = Submitted("phone", "chat", Action.DELETE_CONVERSATION)
+    script.steps["after marker"] = build_view("phone")
+    script.steps["phone final"] = build_view("phone", is_final=True)
+    script.steps["tablet final"] = build_view("tablet", UNREAD_EDITED, DELETED, UNREAD, is_final=True)
+    assert script.find_kinds() == {"not_erased", "diverged"}
+    script.steps["tablet final"] = build_view("tablet", is_final=True)
+    assert script.find_kinds() == set()
+    script.steps["laptop final"] = build_view("laptop", is_final=True)
+    assert script.find_kinds() == {"lost", "regressed"}
+
+
+def test_request_has_no_receipt_until_it_is_accepted(script: Script) -> None:
+    script.steps["create"] = record.ConversationCreated("chat", frozenset(["alice", "bob"]), requested_id="bob")
+    assert script.find_kinds() == {"wrong_consent"}
+    for name in ("tablet view", "before marker", "after marker", "phone final", "tablet final"):
+        script.change_snapshot(name, is_request=True)
+    assert script.find_kinds() == set()
+    script.change_snapshot("laptop final", has_receipt=True)
+    assert script.find_kinds() == {"wrong_consent"}
+    script.insert_steps("marker flush", Submitted("phone", "chat", Action.ACCEPT))
+    assert script.find_kinds() == set()
+
+
+def test_mute_needs_a_call_and_reaches_the_other_device(script: Script) -> None:
+    script.change_snapshot("phone final", is_muted=True)
+    assert script.find_kinds() == {"wrong_consent", "diverged"}
+    script.insert_steps("marker flush", Submitted("phone", "chat", Action.MUTE))
+    script.change_snapshot("tablet final", is_muted=True)
+    assert script.find_kinds() == set()
+
+
+RECEIVED_SIGNAL = record.SignalReceived("phone", "chat", "alice", "typing")
+
+
+@pytest.mark.parametrize(
+    ("observations", "kinds"),
+    [
+        ([RECEIVED_SIGNAL], set()),
+        ([RECEIVED_SIGNAL, RECEIVED_SIGNAL], {"duplicated"}),
+        ([replace(RECEIVED_SIGNAL, sender_id="bob")], {"corrupted"}),
+        ([replace(RECEIVED_SIGNAL, text="other")], {"corrupted"}),
+        ([record.Blocked("bob", "alice"), RECEIVED_SIGNAL], {"misdelivered"}),
+        ([record.StoreScanned("phone", frozenset([SECOND_EDIT, THREE, "typing"]))], {"not_erased"}),
+    ],
+)
+def test_signals(script: Script, observations: list[Observation], kinds: set[str]) -> None:
+    script.insert_steps("relay", record.SignalSent("laptop", "chat", "typing"), *observations)
+    assert script.find_kinds() == kinds

@@ -6,6 +6,7 @@ import os
 import tempfile
 import threading
 from collections.abc import Callable
+from datetime import timedelta
 from pathlib import Path
 from typing import TypeVar
 
@@ -27,6 +28,7 @@ NOTABLE_EVENT_KINDS = (
 _Result = TypeVar("_Result")
 _client: ruvo.Client
 _subscription: ruvo.Subscription
+_signal_subscription: ruvo.Subscription
 _last_receipt: ruvo.Receipt
 
 
@@ -110,9 +112,11 @@ def flush_outbox(timeout_s: float) -> None:
     asyncio.run(_client.flush(timeout_s))
 
 
-def create_conversation(account_ids: list[str], title: str, is_group: bool) -> str:
+def create_conversation(account_ids: list[str], title: str, is_group: bool, lifetime_s: float | None) -> str:
     receipt = _client.create_group(account_ids) if is_group else _client.open_direct_conversation(account_ids[0])
     _client.set_state(receipt.conversation_id, ruvo.StateScope.CONVERSATION, "title", title.encode())
+    if lifetime_s:
+        _client.set_message_lifetime(receipt.conversation_id, timedelta(seconds=lifetime_s))
     return str(receipt.conversation_id)
 
 
@@ -124,6 +128,11 @@ def send_text(conversation_id: str, text: str) -> str:
     global _last_receipt
     _last_receipt = _client.send_text(conversation_id, text)
     return str(_last_receipt.message_id)
+
+
+def send_signal(conversation_id: str, text: str, timeout_s: float) -> None:
+    content = ruvo.Content(content_type="text/plain", body=text.encode())
+    asyncio.run(_client.send_signal(conversation_id, content, timeout=timeout_s))
 
 
 def send_file(conversation_id: str, file: File) -> str:
@@ -178,15 +187,34 @@ def mark_read(conversation_id: str) -> None:
     _client.mark_read(conversation_id)
 
 
+def delete_conversation(conversation_id: str) -> None:
+    asyncio.run(_client.delete_conversation(conversation_id))
+
+
+def accept_conversation(conversation_id: str) -> None:
+    _client.accept_conversation(conversation_id)
+
+
+def set_muted(conversation_id: str, is_muted: bool) -> None:
+    _client.set_muted(conversation_id, is_muted)
+
+
 def read_snapshot(conversation_id: str) -> Snapshot:
     """Reads again while the conversation changes between the calls."""
     while True:
         conversation = _client.get_conversation(conversation_id)
         messages = _client.read_messages(conversation_id, ruvo.Direction.FORWARD, None, MAX_MESSAGE_COUNT)
         if conversation == _client.get_conversation(conversation_id):
-            shown = tuple(map(_convert_message, messages))
-            unread_count, digest = conversation.unread_count, conversation.digest
-            return Snapshot(shown, unread_count, conversation.has_gap, digest, conversation.has_private_gap)
+            return Snapshot(
+                tuple(map(_convert_message, messages)),
+                conversation.unread_count,
+                conversation.has_gap,
+                conversation.digest,
+                conversation.has_private_gap,
+                conversation.is_request,
+                conversation.is_muted,
+                any(message.state == ruvo.MessageState.DELIVERED for message in messages),
+            )
 
 
 def take_notable_events() -> list[tuple[str, str]]:
@@ -196,9 +224,16 @@ def take_notable_events() -> list[tuple[str, str]]:
     return [(kinds[type(event)], repr(event)) for event in events if type(event) in kinds]
 
 
+def take_signals() -> list[tuple[str, str, str]]:
+    """Returns the conversation ID, the sender and the text of each."""
+    events = iter(_signal_subscription.take_event, None)
+    signals = [event.signal for event in events if isinstance(event, ruvo.Event.SignalReceived)]
+    return [(signal.conversation_id, signal.sender, signal.content.body.decode()) for signal in signals]
+
+
 def _set_client(client: ruvo.Client) -> None:
-    global _client, _subscription
-    _client, _subscription = client, client.subscribe()
+    global _client, _subscription, _signal_subscription
+    _client, _subscription, _signal_subscription = client, client.subscribe(), client.subscribe()
 
 
 def _convert_message(message: ruvo.Message) -> Message:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 
 from ..checks import Expectations, Violation
-from .model import NEVER, Model, Operation
+from .model import NEVER, PRIVATE_ACTIONS, Model, Operation
 from .record import (
     Action,
     BackupRestored,
@@ -21,6 +21,7 @@ from .record import (
     Synced,
     Viewed,
 )
+from .signal_checks import check_signals
 
 # No device of the workload equivocates or exceeds a limit.
 _UNEXPECTED_EVENT_KINDS = ("Conflict", "DigestMismatch", "OperationRefused")
@@ -58,12 +59,13 @@ def find_violations(model: Model, expectations: Expectations) -> Iterator[Violat
             case Failed(device, description):
                 yield Violation("sdk_error", f"{device} (event {index}): {description}")
             case StoreScanned(device):
-                yield from _check_store(model, observation, states[device])
+                yield from _check_store(model, index, observation, states[device])
             case RelayScanned(findings, has_account_id):
                 yield from (Violation("plaintext_on_relay", finding) for finding in findings)
                 if not has_account_id:
                     yield Violation("scan_failed", f"the relay's files have no account ID (event {index})")
     yield from _check_final_views(model, expectations, final_views)
+    yield from check_signals(model)
 
 
 def count_events(model: Model) -> Counter[str]:
@@ -85,6 +87,9 @@ def count_events(model: Model) -> Counter[str]:
         "EDIT": "edits",
         "DELETE": "deletes",
         "MARK_READ": "read_markers",
+        "DELETE_CONVERSATION": "conversation_deletions",
+        "SignalSent": "signals",
+        "SignalReceived": "received_signals",
         "REMOVE_MEMBER": "removals",
         "Downloaded": "downloads",
         "Viewed": "views",
@@ -115,7 +120,8 @@ class _ViewAudit:
 
     def find_violations(self) -> Iterator[Violation]:
         location = f"{self._view.device} in {self._view.conversation_id} (event {self._index})"
-        for check in (self._check_contents, self._check_order, self._check_previous_view, self._check_operations):
+        checks = (self._check_contents, self._check_order, self._check_previous_view, self._check_operations)
+        for check in (*checks, self._check_consent):
             for kind, description in check():
                 yield Violation(kind, f"{location} {description}")
 
@@ -130,15 +136,13 @@ class _ViewAudit:
             revision = self._model.revisions.get(message.text or "")
             if send is None or send.index > self._index or send.author != message.author:
                 yield "corrupted", f"shows {message}, which its author did not send"
+            elif self._model.has_expired(send, self._view.start_s) and not self._is_reissuable(send):
+                if not message.is_pending:
+                    yield "not_erased", f"shows {message} after its expiry"
             elif message.is_deleted:
                 delete = self._conversation.deletes.get(message.message_id)
-                if (
-                    delete is None
-                    or delete.index > self._index
-                    or message.text is not None
-                    or message.is_edited
-                    or message.file
-                ):
+                is_deleted = (delete and delete.index < self._index) or self._may_be_erased(message.message_id)
+                if not is_deleted or message.text is not None or message.is_edited or message.file:
                     yield "corrupted", f"shows {message}, which was not deleted or keeps its content"
                 yield from self._check_audience(send)
             elif (
@@ -182,7 +186,7 @@ class _ViewAudit:
             return
         for message_id, send in self._conversation.sends.items():
             later = latest.get((send.submitted.device, send.restore_count))
-            is_skipped = later and later.index > send.index and message_id not in self._messages
+            is_skipped = later and later.index > send.index and self._is_missing(message_id)
             if is_skipped and not send.submitted.file and self._account_id in send.required_ids:
                 yield "silent_gap", f"shows {later} without {send}, and no gap"
 
@@ -190,7 +194,9 @@ class _ViewAudit:
         previous = self._state.snapshots.get(self._view.conversation_id)
         for before in previous.messages if previous else ():
             after = self._messages.get(before.message_id)
-            if after is None or (before.is_deleted and not after.is_deleted) or self._is_older(after, before.text):
+            if self._is_missing(before.message_id) or (
+                after and ((before.is_deleted and not after.is_deleted) or self._is_older(after, before.text))
+            ):
                 yield "regressed", f"showed {before}, and now {after}"
 
     def _check_operations(self) -> Iterator[tuple[str, str]]:
@@ -198,6 +204,7 @@ class _ViewAudit:
         due_index = -1 if self._snapshot.has_gap else self._state.sync_index
         is_settled = self._view.is_final and not self._snapshot.has_gap
         read_ids: set[str] = set()
+        erased_ids: set[str] = set()
         for operation in self._conversation.operations:
             if operation.index > self._index:
                 break
@@ -207,20 +214,47 @@ class _ViewAudit:
             if not is_own and not (is_due and self._account_id in operation.required_ids):
                 continue
             message = self._messages.get(submitted.subject)
-            if submitted.action == Action.MARK_READ:
+            if submitted.action in PRIVATE_ACTIONS:
                 if is_own or not self._snapshot.has_private_gap:
-                    read_ids |= operation.marked_ids
-            elif submitted.action == Action.SEND and not message:
+                    (read_ids if submitted.action == Action.MARK_READ else erased_ids).update(operation.marked_ids)
+            elif submitted.action == Action.SEND and self._is_missing(submitted.subject):
                 yield "lost", f"lacks {operation}"
             elif submitted.action == Action.EDIT and message and self._is_older(message, submitted.text):
                 yield "edit_lost", f"shows {message} despite {operation}"
             elif submitted.action == Action.DELETE and message and not message.is_deleted:
                 yield "delete_lost", f"shows {message} despite {operation}"
         for message in self._snapshot.messages:
-            if message.is_unread and message.message_id in read_ids:
-                # A marker covers the dot of one copy, and another copy may represent the message.
-                if not self._is_reissuable(self._conversation.sends[message.message_id]):
+            send = self._conversation.sends.get(message.message_id)
+            # A marker covers the dot of one copy, and another copy may represent the message.
+            if send and not self._is_reissuable(send):
+                if message.is_unread and message.message_id in read_ids:
                     yield "wrong_read_state", f"shows {message} as unread despite a read marker"
+                if not message.is_deleted and message.message_id in erased_ids:
+                    yield "not_erased", f"shows {message} despite the deletion of its conversation"
+
+    def _check_consent(self) -> Iterator[tuple[str, str]]:
+        """Only its own account's calls mute a conversation or accept a request, and a request has no receipt."""
+        operations = [operation for operation in self._conversation.operations if operation.index < self._index]
+        actions = {(operation.author, operation.submitted.action) for operation in operations}
+        is_muted, requested_id = self._snapshot.is_muted, self._conversation.requested_id
+        if is_muted and (self._account_id, Action.MUTE) not in actions:
+            yield "wrong_consent", "is muted, but its account has not muted it"
+        if (
+            self._view.snapshot
+            and requested_id
+            and not {(requested_id, Action.ACCEPT), (requested_id, Action.SEND)} & actions
+        ):
+            if self._account_id == requested_id and not self._snapshot.is_request:
+                yield "wrong_consent", "is not a request, but its account has not accepted it"
+            if self._snapshot.has_receipt:
+                yield "wrong_consent", f"has a receipt, but {requested_id} has not accepted it"
+
+    def _is_missing(self, message_id: str) -> bool:
+        return message_id not in self._messages and not self._may_be_erased(message_id)
+
+    def _may_be_erased(self, message_id: str) -> bool:
+        send = self._conversation.sends.get(message_id)
+        return send is not None and self._model.may_be_erased(send, self._account_id, self._index)
 
     def _is_older(self, message: Message, text: str | None) -> bool:
         """Whether `message` shows a revision that the revision `text` replaced."""
@@ -243,12 +277,15 @@ def _check_download(model: Model, index: int, download: Downloaded) -> Iterator[
         yield Violation("file_lost", description)
 
 
-def _check_store(model: Model, scan: StoreScanned, state: _DeviceState) -> Iterator[Violation]:
+def _check_store(model: Model, index: int, scan: StoreScanned, state: _DeviceState) -> Iterator[Violation]:
     messages = [message for snapshot in state.snapshots.values() for message in snapshot.messages]
     deleted_ids = {message.message_id for message in messages if message.is_deleted}
+    for conversation in model.conversations.values():
+        sends = conversation.sends.items()
+        deleted_ids |= {message_id for message_id, send in sends if model.has_expired(send, model.events[index].time_s)}
     for text in sorted(scan.texts):
         if (revision := model.revisions.get(text)) and revision.submitted.subject in deleted_ids:
-            yield Violation("not_erased", f"the files of {scan.device} have the deleted {revision}")
+            yield Violation("not_erased", f"the files of {scan.device} have the deleted or expired {revision}")
         elif revision and model.devices[scan.device].account_id not in revision.permitted_ids:
             yield Violation("misdelivered", f"the files of {scan.device} have {revision}")
     if any(message.text and message.text not in scan.texts for message in messages):
@@ -301,17 +338,19 @@ def _check_final_views(model: Model, expectations: Expectations, views: list[Vie
 
 def _select_shared(model: Model, conversation_id: str, snapshot: Snapshot, account_ids: set[str]) -> Snapshot:
     """Returns the messages that are addressed to all of `account_ids`, without the accounts' private state."""
-    sends = model.conversations[conversation_id].sends
+    conversation = model.conversations[conversation_id]
+    sends = conversation.sends
     messages = tuple(
         message._replace(is_unread=False)
         for message in snapshot.messages
         if message.message_id in sends and account_ids <= sends[message.message_id].required_ids
+        if not any((account_id, message.message_id) in conversation.erasure_indexes for account_id in account_ids)
     )
-    return replace(snapshot, messages=messages, unread_count=0, digest="")
+    return Snapshot(messages, 0, snapshot.has_gap, "")
 
 
 def _find_difference(first: Snapshot, second: Snapshot) -> str:
     for index, (message, other) in enumerate(zip(first.messages, second.messages, strict=False)):
         if message != other:
             return f"message {index} is {message} and {other}"
-    return " and ".join(f"{len(each.messages)} messages with digest {each.digest}" for each in (first, second))
+    return " and ".join(f"{len(each.messages)} messages in {replace(each, messages=())}" for each in (first, second))

@@ -26,6 +26,8 @@ from .record import (
     Killed,
     Reported,
     SdkRecorder,
+    SignalReceived,
+    SignalSent,
     StoreScanned,
     Submitted,
     Synced,
@@ -35,6 +37,13 @@ from .scan import find_texts
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
+_PRIVATE_CALLS: dict[Action, Callable[[str], None]] = {
+    Action.MARK_READ: calls.mark_read,
+    Action.DELETE_CONVERSATION: calls.delete_conversation,
+    Action.ACCEPT: calls.accept_conversation,
+    Action.MUTE: partial(calls.set_muted, is_muted=True),
+    Action.UNMUTE: partial(calls.set_muted, is_muted=False),
+}
 
 
 class SdkDevice:
@@ -100,6 +109,10 @@ class SdkDevice:
         submitted = Submitted(self.name, conversation_id, Action.SEND, message_id, file.name, file=file)
         self._recorder.record_observation(submitted, slot)
 
+    async def send_signal(self, conversation_id: str, text: str, timeout_s: float) -> None:
+        self._recorder.record_observation(SignalSent(self.name, conversation_id, text))
+        await self.run_call(calls.send_signal, conversation_id, text, timeout_s)
+
     async def download_files(self, conversation_id: str, count: int, timeout_s: float) -> None:
         for message_id, result in await self.run_call(calls.download_recent_files, conversation_id, count, timeout_s):
             self._recorder.record_observation(Downloaded(self.name, conversation_id, message_id, result))
@@ -111,12 +124,12 @@ class SdkDevice:
             submitted = Submitted(self.name, conversation_id, action, message.message_id, text, message.text)
             self._recorder.record_observation(submitted, slot)
 
-    async def mark_read(self, conversation_id: str) -> None:
-        """The views before and after the call bound what the marker covers."""
+    async def change_private_state(self, conversation_id: str, action: Action) -> None:
+        """The views before and after the call bound what a read marker or a deletion covers."""
         await self.view_conversation(conversation_id)
         slot = self._recorder.reserve_slot()
-        await self.run_call(calls.mark_read, conversation_id)
-        self._recorder.record_observation(Submitted(self.name, conversation_id, Action.MARK_READ), slot)
+        await self.run_call(_PRIVATE_CALLS[action], conversation_id)
+        self._recorder.record_observation(Submitted(self.name, conversation_id, action), slot)
         await self.view_conversation(conversation_id)
 
     async def set_member(self, conversation_id: str, account_id: str, is_member: bool) -> None:
@@ -147,6 +160,7 @@ class SdkDevice:
             self._recorder.record_observation(Flushed(self.name))
 
     async def view_conversation(self, conversation_id: str, *, is_final: bool = False) -> None:
+        start_s = self._recorder.read_time_s()
         try:
             snapshot = await self.run_call(calls.read_snapshot, conversation_id)
         except CallError as error:
@@ -155,9 +169,11 @@ class SdkDevice:
             self._recorder.record_observation(Viewed(self.name, conversation_id, None, is_final))
         else:
             snapshot = replace(snapshot, messages=self._recorder.intern_messages(snapshot.messages))
-            self._recorder.record_observation(Viewed(self.name, conversation_id, snapshot, is_final))
+            self._recorder.record_observation(Viewed(self.name, conversation_id, snapshot, is_final, start_s))
         for kind, description in await self.run_call(calls.take_notable_events):
             self._recorder.record_observation(Reported(self.name, kind, description))
+        for received in await self.run_call(calls.take_signals):
+            self._recorder.record_observation(SignalReceived(self.name, *received))
 
     async def close_and_scan(self) -> None:
         await self.run_call(calls.close_device)

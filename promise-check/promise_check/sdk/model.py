@@ -21,6 +21,9 @@ from .record import (
 )
 
 NEVER = sys.maxsize
+# The permitted difference between the checker's clock and a device's estimate of the relay's.
+EXPIRY_TOLERANCE_S = 2
+PRIVATE_ACTIONS = (Action.MARK_READ, Action.DELETE_CONVERSATION, Action.ACCEPT, Action.MUTE, Action.UNMUTE)
 
 
 @dataclass(eq=False)
@@ -36,7 +39,7 @@ class Operation:
     acknowledged_index: int = NEVER
     # `flush` has confirmed that the relay will bring it to all mailboxes.
     is_accepted: bool = False
-    # For a read marker: the messages that its device showed just before the call.
+    # For a private action: the messages that its device showed just before the call.
     marked_ids: frozenset[str] = frozenset()
 
     def __str__(self) -> str:
@@ -49,12 +52,16 @@ class Operation:
 @dataclass
 class Conversation:
     member_ids: frozenset[str]
+    lifetime_s: float | None
+    requested_id: str | None
     operations: list[Operation] = field(default_factory=list)
     sends: dict[str, Operation] = field(default_factory=dict)
     # The first delete of each message.
     deletes: dict[str, Operation] = field(default_factory=dict)
     # By account and message: the first read marker that may cover it.
     read_indexes: dict[tuple[str, str], int] = field(default_factory=dict)
+    # By account and message: the first deletion of the conversation that may cover it.
+    erasure_indexes: dict[tuple[str, str], int] = field(default_factory=dict)
 
 
 class Model:
@@ -82,12 +89,26 @@ class Model:
             replaced_text = revision.submitted.replaced_text
         return text is not None and replaced_text == text
 
+    def may_be_erased(self, send: Operation, account_id: str, index: int) -> bool:
+        """Whether `send` may have expired by the event `index`, or the account may have deleted its conversation."""
+        conversation = self.conversations[send.submitted.conversation_id]
+        age_s = self.events[index].time_s - self.events[send.index].time_s
+        has_expired = conversation.lifetime_s is not None and age_s > conversation.lifetime_s - EXPIRY_TOLERANCE_S
+        return has_expired or conversation.erasure_indexes.get((account_id, send.submitted.subject), NEVER) < index
+
+    def has_expired(self, send: Operation, time_s: float) -> bool:
+        """Whether `send` must have expired by `time_s`."""
+        lifetime_s = self.conversations[send.submitted.conversation_id].lifetime_s
+        if lifetime_s is None or send.acknowledged_index == NEVER:
+            return False
+        return self.events[send.acknowledged_index].time_s + lifetime_s + EXPIRY_TOLERANCE_S < time_s
+
     def _add_event(self, index: int, event: Event) -> None:
         match observation := event.observation:
             case DeviceAdded():
                 self.devices[observation.device] = observation
-            case ConversationCreated(conversation_id, member_ids):
-                self.conversations[conversation_id] = Conversation(member_ids)
+            case ConversationCreated(conversation_id, member_ids, lifetime_s, requested_id):
+                self.conversations[conversation_id] = Conversation(member_ids, lifetime_s, requested_id)
                 self._member_ids[conversation_id] = member_ids
             case Blocked(account_id, blocked_account_id):
                 self.blocker_ids[blocked_account_id].add(account_id)
@@ -118,7 +139,7 @@ class Model:
         device, conversation_id = submitted.device, submitted.conversation_id
         conversation, author = self.conversations[conversation_id], self.devices[device].account_id
         audience = self._member_ids[conversation_id] - self.blocker_ids[author]
-        if submitted.action == Action.MARK_READ:
+        if submitted.action in PRIVATE_ACTIONS:
             audience = frozenset([author])
         operation = Operation(index, submitted, author, self.restore_counts[device], audience, audience)
         match submitted.action:
@@ -126,7 +147,7 @@ class Model:
                 conversation.sends[submitted.subject] = operation
             case Action.DELETE:
                 conversation.deletes.setdefault(submitted.subject, operation)
-            case Action.MARK_READ:
+            case Action.MARK_READ | Action.DELETE_CONVERSATION:
                 if (view := self._last_views.get((device, conversation_id))) and view.snapshot:
                     operation.marked_ids = frozenset(message.message_id for message in view.snapshot.messages)
                 self._unviewed_markers[device, conversation_id] = operation
@@ -147,7 +168,13 @@ class Model:
         key, conversation = (view.device, view.conversation_id), self.conversations[view.conversation_id]
         self._last_views[key] = view
         messages = view.snapshot.messages if view.snapshot else ()
-        if marker := self._unviewed_markers.pop(key, None):
+        marker = self._unviewed_markers.pop(key, None)
+        if marker and marker.submitted.action == Action.DELETE_CONVERSATION:
+            # It also covers what the device knew of and lacked, but no message that the next view still shows.
+            shown_ids = {message.message_id for message in messages if not message.is_deleted}
+            for message_id in conversation.sends.keys() - shown_ids:
+                conversation.erasure_indexes.setdefault((marker.author, message_id), marker.index)
+        elif marker:
             for message in messages:
                 read_key = (marker.author, message.message_id)
                 conversation.read_indexes[read_key] = min(conversation.read_indexes.get(read_key, NEVER), marker.index)

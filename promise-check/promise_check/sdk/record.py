@@ -3,7 +3,7 @@
 import gzip
 import pickle
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import Enum, auto
 from pathlib import Path
 from typing import NamedTuple
@@ -52,6 +52,10 @@ class Snapshot:
     has_gap: bool
     digest: str
     has_private_gap: bool = False
+    is_request: bool = False
+    is_muted: bool = False
+    # Whether any message has a delivery receipt. Devices need not agree on that.
+    has_receipt: bool = field(default=False, compare=False)
 
 
 class Action(Enum):
@@ -59,6 +63,10 @@ class Action(Enum):
     EDIT = auto()
     DELETE = auto()
     MARK_READ = auto()
+    DELETE_CONVERSATION = auto()
+    ACCEPT = auto()
+    MUTE = auto()
+    UNMUTE = auto()
     ADD_MEMBER = auto()
     REMOVE_MEMBER = auto()
 
@@ -74,8 +82,12 @@ class DeviceAdded:
 
 @dataclass(frozen=True)
 class ConversationCreated:
+    """`requested_id` is the account for which a direct conversation starts as a request."""
+
     conversation_id: str
     member_ids: frozenset[str]
+    lifetime_s: float | None = None
+    requested_id: str | None = None
 
 
 @dataclass(frozen=True)
@@ -99,6 +111,23 @@ class Submitted:
     # The revision that the device showed before an edit.
     replaced_text: str | None = None
     file: File | None = None
+
+
+@dataclass(frozen=True)
+class SignalSent:
+    """The event takes its position in the record before the call starts. The call may have failed."""
+
+    device: str
+    conversation_id: str
+    text: str
+
+
+@dataclass(frozen=True)
+class SignalReceived:
+    device: str
+    conversation_id: str
+    sender_id: str
+    text: str
 
 
 class DownloadResult(Enum):
@@ -152,6 +181,8 @@ class Viewed:
     conversation_id: str
     snapshot: Snapshot | None
     is_final: bool = False
+    # When the call started.
+    start_s: float = 0
 
 
 @dataclass(frozen=True)
@@ -214,6 +245,8 @@ Observation = (
     | ConversationCreated
     | Blocked
     | Submitted
+    | SignalSent
+    | SignalReceived
     | Downloaded
     | Flushed
     | Accepted
@@ -245,9 +278,12 @@ class SdkRecorder:
         # Successive views repeat most messages, which are stored once.
         self._messages: dict[Message, Message] = {}
 
+    def read_time_s(self) -> float:
+        return time.monotonic() - self._start_s
+
     def reserve_slot(self) -> int:
         """Returns a position for the result of a call that is about to start. An unused one is left out."""
-        self._slots.append((time.monotonic() - self._start_s, None))
+        self._slots.append((self.read_time_s(), None))
         return len(self._slots) - 1
 
     def record_observation(self, observation: Observation, slot: int | None = None) -> None:

@@ -12,8 +12,10 @@ from pathlib import Path
 from ..checks import Expectations
 from . import calls
 from .device import SdkDevice
+from .model import EXPIRY_TOLERANCE_S
 from .record import (
     TEXT_PREFIX,
+    Action,
     Blocked,
     CallError,
     ConversationCreated,
@@ -28,6 +30,7 @@ from .scan import scan_relay_files
 MEAN_ACTION_INTERVAL_S = 0.3
 CALL_TIMEOUT_S = 3
 SYNC_ROUND_COUNT = 5
+LIFETIME_S = 8
 FILE_SIZES = (0, 2_000, 100_000, 1_500_000)
 # Of each conversation, on each device.
 FINAL_DOWNLOAD_COUNT = 3
@@ -61,7 +64,8 @@ class SdkWorkload:
 
     Account 0 adds and removes account 1 in a group in which only its first device writes, so that the order of that
     device's calls determines each message's audience. Account 2 blocks an extra account. Account 3 restores backups,
-    and account 4 links, recovers and revokes devices. The other conversations keep their members.
+    and account 4 links, recovers and revokes devices. The other conversations keep their members. Accounts 2 to 4 have
+    a group with a lifetime and one that they delete, and account 0 sends account 2 a request.
     """
 
     def __init__(
@@ -85,6 +89,8 @@ class SdkWorkload:
         self._secrets: list[str] = []
         self._text_numbers = itertools.count(1)
         self._guest_group_id = ""
+        self._deleted_group_id = ""
+        self._request_id = ""
         self._is_guest_member = True
         self._has_object_store = False
         self._is_stopping = False
@@ -102,6 +108,10 @@ class SdkWorkload:
         for members in (accounts, accounts[:3], accounts[-3:]):
             await self._create_conversation(members, is_group=True)
         self._guest_group_id = await self._create_conversation(accounts[:3], is_group=True, writer_count=0)
+        # A linked device could write before it has the lifetime.
+        await self._create_conversation(accounts[2:5], is_group=True, writer_count=2, lifetime_s=LIFETIME_S)
+        self._deleted_group_id = await self._create_conversation(accounts[2:5], is_group=True)
+        self._request_id = await self._create_conversation([accounts[0], accounts[2]], is_group=False, writer_count=1)
         await self._create_conversation([blocked, accounts[2]], is_group=False, writer_count=1)
         await self._run_sync_rounds()
         await accounts[2].devices[0].run_call(calls.block_account, blocked.account_id, self._timeout_s)
@@ -121,11 +131,12 @@ class SdkWorkload:
         self._is_stopping = True
 
     async def take_final_views(self) -> None:
-        """First lets each device complete its action and its outbox, and runs five rounds of sync."""
+        """First lets each device complete its action and outbox, syncs five rounds, and awaits every expiry."""
         while self._device_tasks:
             await self._device_tasks.pop()
         await asyncio.gather(*(device.sync_mailbox(self._timeout_s) for device in self._list_devices()))
         await self._run_sync_rounds()
+        await asyncio.sleep(LIFETIME_S + EXPIRY_TOLERANCE_S)
         for account in self._accounts:
             for device, conversation_id in itertools.product(account.devices, account.conversation_ids):
                 await device.view_conversation(conversation_id, is_final=True)
@@ -175,14 +186,23 @@ class SdkWorkload:
         return device
 
     async def _create_conversation(
-        self, members: list[Account], *, is_group: bool, writer_count: int | None = None
+        self,
+        members: list[Account],
+        *,
+        is_group: bool,
+        writer_count: int | None = None,
+        lifetime_s: float | None = None,
     ) -> str:
         """The first `writer_count` members may write, and by default all."""
         member_ids = [account.account_id for account in members]
         creator = members[0].devices[0]
-        conversation_id = await creator.run_call(calls.create_conversation, member_ids[1:], self._draw_text(), is_group)
+        conversation_id = await creator.run_call(
+            calls.create_conversation, member_ids[1:], self._draw_text(), is_group, lifetime_s
+        )
         self._secrets.append(conversation_id.replace("-", ""))
-        self._recorder.record_observation(ConversationCreated(conversation_id, frozenset(member_ids)))
+        requested_id = None if is_group else member_ids[1]
+        created = ConversationCreated(conversation_id, frozenset(member_ids), lifetime_s, requested_id)
+        self._recorder.record_observation(created)
         for index, account in enumerate(members):
             is_writer = writer_count is None or index < writer_count
             (account.writable_conversation_ids if is_writer else account.read_only_conversation_ids).append(
@@ -238,20 +258,27 @@ class SdkWorkload:
             lambda: device.send_text(rng.choice(writable_ids), self._draw_text()): 45,
             lambda: device.change_message(rng.choice(writable_ids), rng.randrange(2), self._draw_text()): 14,
             lambda: device.change_message(rng.choice(writable_ids), rng.randrange(3), None): 5,
-            lambda: device.mark_read(rng.choice(writable_ids)): 3,
+            lambda: device.change_private_state(rng.choice(writable_ids), Action.MARK_READ): 3,
+            lambda: device.change_private_state(rng.choice(writable_ids), rng.choice([Action.MUTE, Action.UNMUTE])): 2,
             lambda: device.view_conversation(rng.choice(account.conversation_ids)): 8,
         }
         if self._has_object_store:
             # A restored device fails the pending files of groups, whose IDs are odd.
             file_ids = [each for each in writable_ids if account is not self._accounts[3] or int(each, 16) % 2 == 0]
             weights[lambda: device.send_file(rng.choice(file_ids), File(self._draw_text(), rng.choice(FILE_SIZES)))] = 4
+        if self._deleted_group_id in writable_ids:
+            weights[lambda: device.change_private_state(self._deleted_group_id, Action.DELETE_CONVERSATION)] = 2
+        if account is self._accounts[2]:
+            weights[lambda: device.change_private_state(self._request_id, Action.ACCEPT)] = 0.3
         if device is self._accounts[0].devices[0]:
             weights[lambda: device.send_text(self._guest_group_id, self._draw_text())] = 25
             weights[lambda: self._toggle_guest(device)] = 4
         return weights
 
     def _list_online_actions(self, account: Account, device: SdkDevice) -> dict[Callable[[], Awaitable[None]], float]:
+        writable_ids = account.writable_conversation_ids
         weights: dict[Callable[[], Awaitable[None]], float] = {
+            lambda: device.send_signal(self._rng.choice(writable_ids), self._draw_text(), CALL_TIMEOUT_S): 6,
             lambda: self._sync_and_view(device, [self._rng.choice(account.conversation_ids)]): 10,
             lambda: self._send_and_flush(account, device): 8,
             lambda: device.download_files(self._rng.choice(account.conversation_ids), 1, CALL_TIMEOUT_S): 4,
