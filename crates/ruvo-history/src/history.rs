@@ -105,7 +105,7 @@ pub struct Changes {
     pub converted_outboxes: Vec<ConvertedOutbox>,
     /// The messages that [`History::erase_message`] must erase, each with the relay's time from which that is due.
     pub erasures: Vec<(u64, ConversationId, Identity)>,
-    /// The conversations for which [`History::find_mute`] may have a new result.
+    /// The conversations for which [`History::find_mute`] may have a new result, or that follow another log.
     pub mutes: BTreeSet<ConversationId>,
     /// The equivocations that were found.
     pub conflicts: Vec<Conflict>,

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use ruvo_history::{ConversationId, HistoryError, Payload};
+use ruvo_history::{ConversationId, HistoryError};
 use ruvo_protocol::AccountId;
 use ruvo_protocol::limits::MAX_MUTE_COUNT;
 use ruvo_protocol::wire::{Mute, SetMutes, request};
 
 use super::context::Context;
+use super::group_logs::find_log_id;
 use super::uplink::{Purpose, Uplink};
 use crate::Result;
 
@@ -24,11 +25,12 @@ impl MuteUpload {
     /// Stores the new mutes of the conversations `ids`. Every device uploads them, since their author's may have an earlier version.
     pub fn record_changes(&mut self, context: &mut Context, ids: &BTreeSet<ConversationId>) -> Result<()> {
         for &id in ids {
-            let (mute, peer) = context
-                .history
-                .run(&context.store, |it| Ok((it.find_mute(id)?, it.get_conversation(id)?.direct_peer)))?;
-            let Some((is_muted, timestamp)) = mute else { continue };
-            context.store.consent().save_mute(peer.map_or(id.0, |peer| peer.0), is_muted, timestamp)?;
+            let Some((is_muted, timestamp)) = context.history.run(&context.store, |it| it.find_mute(id))? else {
+                continue;
+            };
+            let peer = context.history.run(&context.store, |it| it.get_conversation(id))?.direct_peer;
+            let source_id = if let Some(peer) = peer { peer.0 } else { find_log_id(context, id)?.0 };
+            context.store.consent().save_mute(id, source_id, is_muted, timestamp)?;
             if *self == Self::Complete {
                 (*self, context.has_more_work) = (Self::Due, true);
             }
@@ -64,11 +66,6 @@ pub fn check_mute_count(context: &Context) -> Result<()> {
             Err(HistoryError::LimitExceeded { name: "muted conversation count", value, limit: MAX_MUTE_COUNT }.into())
         }
     }
-}
-
-/// Whether the account mutes the conversation of its own operation with `payload`.
-pub fn is_muted(context: &Context, payload: &Payload) -> Result<bool> {
-    context.store.consent().is_muted(payload.direct_peer.map_or(payload.conversation_id.0, |peer| peer.0))
 }
 
 /// If the conversation `id` is a request, keeps the receipt for `author` until it is accepted, and returns true.

@@ -9,9 +9,9 @@ use ruvo_history::{
 
 use crate::history_store::SqliteHistoryStore;
 use crate::store::Store;
+use crate::store::tables::expiries::Expiry;
 use crate::store::tables::outbox::Prerequisite;
 use crate::{FailedOperation, FailureReason, Result};
-use crate::store::tables::expiries::Expiry;
 
 /// What the merge engine keeps between calls.
 pub struct HistoryAccess {

@@ -11,6 +11,7 @@ use web_time::{Duration, Instant};
 
 use super::Device;
 use super::context::Context;
+use super::group_logs::find_log_id;
 use crate::crypto::signal::SignalCipher;
 use crate::wire::SignalPlaintext;
 use crate::{Event, Result};
@@ -124,7 +125,7 @@ impl Device {
         };
         let recipients =
             headers.chunk_by(|first, second| first.0.account_id == second.0.account_id).map(build_recipient);
-        let group_id = if id.is_group() { plaintext.conversation_id } else { Bytes::new() };
+        let group_id = if id.is_group() { find_log_id(context, id)?.to_bytes() } else { Bytes::new() };
         Ok(SendSignal { recipients: recipients.collect(), body, is_call_offer, group_id })
     }
 

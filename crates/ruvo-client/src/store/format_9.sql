@@ -150,12 +150,14 @@ CREATE TABLE message_expiries (
     PRIMARY KEY (is_erased, expires_at_ms, conversation_id, author, message_id)
 ) WITHOUT ROWID;
 
--- Each ruvo.v1.Mute of the account, and whether the relay may lack it.
+-- Each ruvo.v1.Mute of the account, and whether the relay may lack it. An imported group has one per log that it has followed.
 CREATE TABLE mutes (
-    source_id BLOB PRIMARY KEY,
+    conversation_id BLOB NOT NULL,
+    source_id BLOB NOT NULL,
     is_muted INTEGER NOT NULL,
     timestamp INTEGER NOT NULL,
-    is_due INTEGER NOT NULL
+    is_due INTEGER NOT NULL,
+    PRIMARY KEY (conversation_id, source_id)
 ) WITHOUT ROWID;
 
 -- The receipts that wait until the account accepts their conversation, or the direct conversation with its inviter.

@@ -225,6 +225,7 @@ impl History<'_> {
         if std::mem::take(&mut self.working_set.has_switched_log) {
             self.reset_log_progress(id)?;
             self.changes.extended_logs.push((id, 0));
+            self.changes.mutes.insert(id);
         }
         // The account gets the current conversation state by repeats, and nobody supplies the earlier writes.
         if self.has_joined_after_import(id)? {

@@ -83,19 +83,20 @@ impl History<'_> {
         match self.find_inviter(id)? {
             Some(inviter) if inviter == account_id => Ok(false),
             Some(inviter) if id.is_group() => self.is_request(ConversationId::derive_direct(account_id, inviter)),
-            // A group without a log is from version 0.2.0, which had no requests.
+            // The account has joined the group in version 0.2.0, which had no requests.
             _ => Ok(!id.is_group()),
         }
     }
 
-    /// Returns the peer of a direct conversation, or the account that has last added the local one to a logged group.
+    /// Returns the peer of a direct conversation, or the account that has last added the local one to a group's log,
+    /// other than by an import.
     pub fn find_inviter(&mut self, id: ConversationId) -> Result<Option<AccountId>, HistoryError> {
         if !id.is_group() || !self.has_group_log(id)? {
             return Ok(self.load_conversation(id)?.state.decode_direct_peer()?);
         }
         let (log, account_id) = (self.load_group_log(id)?, self.local_account_id());
         let add = log.list_entries_after(0).iter().rfind(|entry| entry.changes.added.contains(&account_id));
-        Ok(add.map(|entry| entry.author.account_id))
+        Ok(add.filter(|entry| entry.import.is_none()).map(|entry| entry.author.account_id))
     }
 
     pub(super) fn read_message_lifetime_ms(&self, id: ConversationId) -> Result<u64, StoreError> {

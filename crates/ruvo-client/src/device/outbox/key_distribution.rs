@@ -11,7 +11,6 @@ use ruvo_protocol::{AccountId, DeviceAddress, derive_trace_id};
 use super::key_waits::{AwaitedAccounts, KeyWaits};
 use crate::Result;
 use crate::crypto::outbound_megolm::{Audience, OutboundSession, delete_sessions_shared_with, record_key_share};
-use crate::device::consent::is_muted;
 use crate::device::context::Context;
 use crate::device::decryption::map_in_parallel;
 use crate::device::group_admission::find_needed_authorization;
@@ -141,7 +140,10 @@ impl PreparedAudience {
             let notifies = has_notification && !is_own;
             recipient.set_push_priority(if notifies { PushPriority::High } else { PushPriority::Normal });
             // The relay cannot tell which direct conversation a send to the own account belongs to.
-            if is_own && membership_header.is_none() && is_muted(context, &operations[0].header.payload)? {
+            if is_own
+                && membership_header.is_none()
+                && context.store.consent().is_muted(operations[0].header.payload.conversation_id)?
+            {
                 recipient.set_push_priority(PushPriority::None);
             }
             recipient.keeps_members = membership_header.is_none() && !notifies;

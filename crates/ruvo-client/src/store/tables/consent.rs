@@ -17,11 +17,12 @@ impl Store {
 }
 
 impl ConsentTables<'_> {
-    /// Makes the mute due, unless it is stored already.
-    pub fn save_mute(&self, source_id: [u8; 16], is_muted: bool, timestamp: u64) -> Result<()> {
-        let sql = "INSERT INTO mutes VALUES (?1, ?2, ?3, 1) ON CONFLICT DO UPDATE SET is_muted = ?2, timestamp = ?3, is_due = 1
-            WHERE is_muted != ?2 OR timestamp != ?3";
-        self.0.execute(sql, (source_id, is_muted, timestamp)).map(drop)
+    /// Makes the mute due for `source_id` and the earlier sources of the conversation `id`, unless it is stored already.
+    pub fn save_mute(&self, id: ConversationId, source_id: [u8; 16], is_muted: bool, timestamp: u64) -> Result<()> {
+        self.0.execute("INSERT OR IGNORE INTO mutes VALUES (?, ?, 0, 0, 0)", (id.0, source_id))?;
+        let sql = "UPDATE mutes SET is_muted = ?2, timestamp = ?3, is_due = 1
+            WHERE conversation_id = ?1 AND (is_muted != ?2 OR timestamp != ?3)";
+        self.0.execute(sql, (id.0, is_muted, timestamp)).map(drop)
     }
 
     /// Returns those that fit one request. The unmuted ones go first, since they free the relay's capacity.
@@ -47,8 +48,8 @@ impl ConsentTables<'_> {
         self.0.query_value("SELECT count(*) FROM mutes WHERE is_muted", ())
     }
 
-    pub fn is_muted(&self, source_id: [u8; 16]) -> Result<bool> {
-        self.0.query_value("SELECT EXISTS (SELECT 1 FROM mutes WHERE source_id = ? AND is_muted)", [source_id])
+    pub fn is_muted(&self, id: ConversationId) -> Result<bool> {
+        self.0.query_value("SELECT EXISTS (SELECT 1 FROM mutes WHERE conversation_id = ? AND is_muted)", [id.0])
     }
 
     pub fn withhold_receipt(

@@ -8,8 +8,10 @@ use ruvo_relay::read_toml_file;
 
 use super::{create_group, get_failure_code};
 use crate::archives::{get_fixture_directory, install_disks, unpack_fixture};
-use crate::fixture::{TestCluster, write_feature_version};
+use crate::fixture::{TIMEOUT, TestCluster, write_feature_version};
+use crate::gateway::Gateway;
 use crate::group_helpers::{build_add, build_removal, build_title, is_member, read_title};
+use crate::push::{count_submitted_wake_ups, disconnect_devices, receive_wake_ups, start_cluster};
 use crate::removals::stores_text;
 use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};
 
@@ -143,4 +145,27 @@ fn import_of_a_former_admin_changes_nothing() {
     run_sync_rounds(&[&former, &successor, &member]);
     assert_converged(&[&successor, &member], group_id, &["secret", "answer"]);
     assert!(!stores_text(&former, "secret") && !is_member(&former, group_id, &former));
+}
+
+#[test]
+fn imported_group_is_no_request_and_keeps_its_mute() {
+    let gateway = Gateway::start("http");
+    let cluster = start_cluster(&gateway);
+    let ([admin, member], group_id) = create_old_group(&cluster, 2, |devices, group_id| {
+        devices[1].upload(devices[1].set_muted(group_id, true));
+        devices
+    });
+    admin.send(group_id, "first");
+    let direct_id = admin.open_conversation(&member);
+    run_sync_rounds(&[&member, &admin]);
+    let conversation = member.get_conversation(group_id).unwrap();
+    assert_eq!((count_entries(&member, group_id), conversation.is_request, conversation.is_muted), (1, false, true));
+
+    member.set_push_token(Some("member"), TIMEOUT).unwrap();
+    disconnect_devices(&cluster, &[&member]);
+    admin.send(group_id, "muted");
+    admin.send_call_offer(group_id, Content::from_text("offer"), TIMEOUT).unwrap();
+    admin.send(direct_id, "not muted");
+    assert_eq!(receive_wake_ups(&gateway, 1)[0].get("is_call"), None);
+    assert_eq!(count_submitted_wake_ups(&cluster), 1);
 }
