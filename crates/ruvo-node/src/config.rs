@@ -55,7 +55,7 @@ pub struct NodeOptions {
     #[serde(skip)]
     pub connection_weight: u32,
     /// The connections that one round redirects, or whose trims it repeats, after an event that concerns all of a replica's.
-    /// A sweep examines a multiple of it.
+    /// A tick examines a multiple of it for takeovers.
     #[serde(skip)]
     pub connection_batch_count: usize,
     /// The memory of the sends that wait for admission. Above half of it, new sends are refused and keep their turn.

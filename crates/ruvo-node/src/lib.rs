@@ -44,7 +44,7 @@ pub use advice::{HistoryConflict, RecoveryAdvisor, RecoveryWait};
 pub use config::{IgnoredSetting, NodeConfig, NodeOptions, RateLimits, Routing};
 pub use context::{Counters, DurationHistogram, MAX_PEER_FRAME_BYTES, Stage, StageDurations};
 pub use control::{BootstrapConflict, DiscardedHistory, build_configuration, build_disk_claim, write_restored_map};
-pub use devices::{EnvelopeState, SendStage, TraceEntry, TraceEvent};
+pub use devices::{DecodedFrame, EnvelopeState, SendStage, TraceEntry, TraceEvent};
 pub use effect::{ConnectionId, Effect, JobResult};
 pub use error::NodeError;
 pub use node::{Node, SweepScope};
@@ -53,7 +53,9 @@ pub use runtime::Runtime;
 pub use ruvo_shard::format::AccountState;
 pub use ruvo_shard::{ACCOUNT_STATE_FEATURE_VERSION, WakeUp, split_state};
 pub use salvage::{collect_member_configurations, salvage_disk};
-pub use shards::{AccountStateChange, UNKNOWN_ACCOUNT_FEATURE_VERSION, write_account_changes};
+pub use shards::{
+    AccountStateChange, ApplyExecutor, ApplyTask, UNKNOWN_ACCOUNT_FEATURE_VERSION, write_account_changes,
+};
 pub use status::{AccountStatus, BranchPosition, HistoryStatus, MailboxStatus, NodeStatus, ShardStatus};
 
 /// The messages between nodes. The simulator decodes them to aim its faults.

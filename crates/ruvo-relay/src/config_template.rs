@@ -52,6 +52,7 @@ mod tests {
                 "#private_key",
                 "#2 ",
                 "#io_thread_count",
+                "#apply_thread_count",
                 "#cache_bytes",
                 "#account_cache_capacity",
                 "#[push]",

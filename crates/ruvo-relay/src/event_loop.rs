@@ -133,6 +133,7 @@ impl EventLoop {
             match event {
                 DeviceEvent::Connected => self.node.handle_device_connected(connection_id, now),
                 DeviceEvent::Frame(frame) => self.node.handle_device_frame(connection_id, frame, now),
+                DeviceEvent::Decoded(frame) => self.node.handle_decoded_frame(connection_id, frame, now),
                 DeviceEvent::Blocked => self.node.handle_device_blocked(connection_id),
                 DeviceEvent::Drained => self.node.handle_device_drained(connection_id),
                 DeviceEvent::Closed => self.node.handle_device_closed(connection_id),

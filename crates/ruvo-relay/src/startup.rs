@@ -25,7 +25,7 @@ use crate::object_store::{ObjectStoreError, S3Store, start_object_store};
 use crate::pending_load::{PendingLoad, prepare_discard};
 use crate::push::start_dispatcher;
 use crate::runtime::RelayRuntime;
-use crate::threads::{lower_thread_priority, spawn_thread};
+use crate::threads::{lower_thread_priority, spawn_apply_threads, spawn_thread};
 use crate::transport::{Transport, TransportSettings, WakingSender, bind_listener};
 use crate::{ConfigError, RelayConfig, TlsConfigError};
 
@@ -119,6 +119,7 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
         max_connection_count,
         cache_bytes,
         io_thread_count = settings.devices.io_thread_count,
+        apply_thread_count = settings.apply_thread_count,
         "starting"
     );
 
@@ -134,6 +135,9 @@ pub fn run_relay(config: &RelayConfig) -> Result<(), RelayError> {
     tracing::info!(condition = ?storage.condition(), "opened the disk");
     let node_config = NodeConfig { node_id: config.node_id, cluster_map, options };
     let mut node = Node::open(node_config, storage.clone(), Now::read_system_clocks(), rand::random())?;
+    if settings.apply_thread_count > 0 {
+        node.set_apply_executor(spawn_apply_threads(settings.apply_thread_count).map_err(RelayError::Runtime)?);
+    }
 
     // Binding after the replay makes a device try another node at once instead of waiting in the backlog.
     let device_listener = bind_address("device", config.listen.device)?;

@@ -81,7 +81,7 @@ pub use mailbox_senders::SenderScan;
 pub use objects::{decode_backup_chunks, encode_backup_chunks};
 pub use outbox::{Outbox, StalledQueue};
 pub use peek::{Peek, PeekStatus};
-pub use recipients::{RecipientView, Recipients};
+pub use recipients::{RecipientView, Recipients, restrict_recipients};
 pub use reclamation::ReclamationWrite;
 pub use record_cache::{LoadPriority, LoadedRecords, RecordLoad, RecordPins};
 pub use repair::repair_state;

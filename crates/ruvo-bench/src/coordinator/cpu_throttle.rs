@@ -12,7 +12,7 @@ use ruvo_relay::admin::name_thread;
 const SAMPLE_INTERVAL: Duration = Duration::from_micros(500);
 /// The threads that count toward the quota. The others are mostly idle, but each pause wakes them twice, which takes them
 /// 6 to 12% of a core at 100 pauses per second. A node with a small quota would spend it on being paused.
-const CHARGED_THREAD_NAMES: [&str; 3] = ["event-loop", "io", "wal"];
+const CHARGED_THREAD_NAMES: [&str; 4] = ["event-loop", "io", "apply", "wal"];
 
 /// The quota of one node. What the node uses beyond it is deducted from the next periods.
 pub struct CpuThrottle {

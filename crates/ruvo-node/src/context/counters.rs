@@ -45,6 +45,9 @@ pub struct Counters {
     /// Times that applying paused because the store was behind.
     #[serde(default)]
     pub apply_pause_count: u64,
+    /// Batches of followers' entries that were handed to another thread.
+    #[serde(default)]
+    pub apply_task_count: u64,
     /// Merges of runs, and steps of the migration from chunks.
     #[serde(default)]
     pub merge_count: u64,

@@ -14,6 +14,7 @@ use ruvo_storage::{StorageError, prefetch};
 use smallvec::SmallVec;
 
 use super::connection_table::{ConnectionTable, ListEntry};
+use super::decoded_frame::{DecodedFrame, DecodedMessage, PreparedSend};
 use super::delivery::Delivery;
 use super::held_logins::HeldLogin;
 use super::login::PendingLogin;
@@ -141,6 +142,20 @@ impl Connection {
         }
     }
 
+    fn check_message_count(&self) -> Result<(), Error> {
+        ruvo_shard::check_limit("unread message count", self.messages.len(), MAX_QUEUED_MESSAGE_COUNT)
+    }
+
+    fn require_device_login(&self) -> Result<(), Error> {
+        match &self.state {
+            ConnectionState::LoggedIn(session) if !session.is_requests_only() => Ok(()),
+            ConnectionState::LoggedIn(_) => {
+                Err(Error::new(ErrorCode::PermissionDenied, "this login only makes requests"))
+            }
+            _ => Err(Error::new(ErrorCode::Unauthenticated, "the message needs a login")),
+        }
+    }
+
     /// Returns the hash of the account that is logging in or logged in.
     pub fn get_shard_hash(&self) -> Option<u64> {
         match &self.state {
@@ -261,6 +276,15 @@ impl DevicesView<'_> {
         self.close_on_rejection(connection_id, result)
     }
 
+    pub fn handle_decoded_frame(
+        &mut self,
+        connection_id: ConnectionId,
+        frame: DecodedFrame,
+    ) -> Result<(), StorageError> {
+        let result = self.dispatch_decoded_frame(connection_id, frame);
+        self.close_on_rejection(connection_id, result)
+    }
+
     pub fn handle_device_closed(&mut self, connection_id: ConnectionId) {
         self.remove_connection(connection_id);
     }
@@ -319,19 +343,33 @@ impl DevicesView<'_> {
         Ok(())
     }
 
-    fn dispatch_frame(&mut self, connection_id: ConnectionId, frame: Bytes) -> Result<(), MessageError> {
-        let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) else { return Ok(()) };
-        connection.last_frame_at = self.context.now.instant;
-        self.context.counters.received_device_bytes += frame.len() as u64;
-        let frame = ruvo_protocol::decode_client_frame(frame)?;
+    fn record_frame(&mut self, connection_id: ConnectionId, frame_bytes: usize) {
+        if let Some(connection) = self.state.connections.by_id.get_mut(&connection_id) {
+            connection.last_frame_at = self.context.now.instant;
+            self.context.counters.received_device_bytes += frame_bytes as u64;
+        }
+    }
+
+    fn dispatch_decoded_frame(&mut self, connection_id: ConnectionId, frame: DecodedFrame) -> Result<(), MessageError> {
+        self.record_frame(connection_id, frame.frame_bytes);
         for message in frame.messages {
             let Some(connection) = self.state.connections.by_id.get(&connection_id) else { break };
-            ruvo_shard::check_limit("unread message count", connection.messages.len(), MAX_QUEUED_MESSAGE_COUNT)?;
-            let is_requests_only = match &connection.state {
-                ConnectionState::LoggedIn(session) => Some(session.is_requests_only()),
-                _ => None,
-            };
-            match (message.kind, is_requests_only) {
+            connection.check_message_count()?;
+            connection.require_device_login()?;
+            match message {
+                DecodedMessage::Send(send) => self.handle_send(connection_id, *send)?,
+                DecodedMessage::Ack(ack) => self.handle_ack(connection_id, ack)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn dispatch_frame(&mut self, connection_id: ConnectionId, frame: Bytes) -> Result<(), MessageError> {
+        self.record_frame(connection_id, frame.len());
+        for message in ruvo_protocol::decode_client_frame(frame)?.messages {
+            let Some(connection) = self.state.connections.by_id.get(&connection_id) else { break };
+            connection.check_message_count()?;
+            match (message.kind, connection) {
                 (None, _) => return Err(Error::new(ErrorCode::Malformed, "the message has no known kind").into()),
                 (Some(Kind::Ping(_)), _) => {
                     let pong = Pong { relay_time_ms: self.context.estimate_cluster_time_ms() };
@@ -346,11 +384,8 @@ impl DevicesView<'_> {
                     self.context.counters.request_count += 1;
                     self.handle_request(connection_id, request)?
                 }
-                (_, None) => return Err(Error::new(ErrorCode::Unauthenticated, "the message needs a login").into()),
-                (_, Some(true)) => {
-                    return Err(Error::new(ErrorCode::PermissionDenied, "this login only makes requests").into());
-                }
-                (Some(Kind::Send(send)), _) => self.handle_send(connection_id, send)?,
+                (_, connection) if let Err(error) = connection.require_device_login() => return Err(error.into()),
+                (Some(Kind::Send(send)), _) => self.handle_send(connection_id, PreparedSend::new(send))?,
                 (Some(Kind::RequestBatch(batch)), _) => {
                     self.context.counters.request_count += 1;
                     self.handle_request_batch(connection_id, batch)?

@@ -10,7 +10,7 @@ use ruvo_storage::SegmentedMap;
 use super::connection::Connection;
 use crate::effect::ConnectionId;
 
-pub const SEGMENT_COUNT: usize = 1_024;
+pub const SEGMENT_COUNT: usize = 64;
 
 #[derive(Default)]
 pub struct ConnectionTable {

@@ -7,6 +7,7 @@ mod capacity;
 mod catch_up;
 mod connection;
 mod connection_table;
+mod decoded_frame;
 mod delivery;
 mod group_requests;
 mod handovers;
@@ -45,6 +46,7 @@ use rand::RngExt;
 use self::admission::Admission;
 use self::catch_up::CatchUpQueue;
 use self::connection::Connections;
+pub use self::decoded_frame::DecodedFrame;
 use self::handovers::Handover;
 use self::held_logins::HeldLogins;
 use self::login_tokens::LoginTokens;
@@ -175,6 +177,7 @@ impl Devices {
         self.connections.has_scheduled_writes()
             || !self.checked_logins.is_empty()
             || !self.retirements.is_empty()
+            || self.sweep.has_work()
             || self.unconfirmed_trims.has_repetitions()
     }
 

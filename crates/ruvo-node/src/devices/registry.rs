@@ -19,7 +19,7 @@ pub struct Registry(BTreeMap<ShardId, ShardDevices>);
 
 pub struct ShardDevices {
     /// The logged-in devices, without the logins that only make requests.
-    pub by_account: SegmentedMap<AccountId, SmallVec<[(DeviceIndex, ConnectionId); 2]>, 64>,
+    pub by_account: SegmentedMap<AccountId, SmallVec<[(DeviceIndex, ConnectionId); 2]>, 16>,
     /// The connections in `by_account`.
     device_list: ConnectionList,
     /// The logins in progress, and those that only make requests.
@@ -129,10 +129,10 @@ impl DevicesView<'_> {
             );
         }
         self.state.leave_replica(connection_id);
-        let devices = self.state.registry.get_mut(shard_id);
-        if devices.by_account.is_empty() {
-            self.context.replication.set_commit_notification(shard_id, true);
+        if self.state.count_connected_accounts(shard_id) == 0 {
+            self.set_has_devices(shard_id, true);
         }
+        let devices = self.state.registry.get_mut(shard_id);
         devices.by_account.get_or_insert_default(device.account_id).push((device.device_index, connection_id));
         self.state.connections.by_id.add_to_list(connection_id, &mut devices.device_list);
     }
@@ -146,7 +146,14 @@ impl DevicesView<'_> {
         session.sends.release_sends(connection_id, &mut self.state.admission, &mut self.state.send_queue);
         devices.remove_connection(session.device.account_id, connection_id);
         if devices.by_account.is_empty() {
-            self.context.replication.set_commit_notification(session.shard_id, false);
+            let shard_id = session.shard_id;
+            self.set_has_devices(shard_id, false);
         }
+    }
+
+    /// A follower with devices learns of commits at once, and applies them on the event loop.
+    pub(super) fn set_has_devices(&mut self, shard_id: ShardId, has_devices: bool) {
+        self.context.replication.set_commit_notification(shard_id, has_devices);
+        self.shards.set_has_devices(shard_id, has_devices);
     }
 }

@@ -31,10 +31,10 @@ impl DevicesView<'_> {
         let mut devices = std::mem::replace(state.registry.get_mut(shard_id), ShardDevices::new(shard_id, table));
         state.registry.get_mut(shard_id).migration = devices.migration.take();
         devices.list_lists_mut().into_iter().for_each(|list| table.retire_list(list));
-        self.context.replication.set_commit_notification(shard_id, false);
+        self.set_has_devices(shard_id, false);
         let replica = self.shards.get_replica(shard_id);
         let (route_key, avoids_self) = (replica.get_route_key(), !replica.is_forwarding());
-        state.retirements.push_back(Retirement { devices, route_key, avoids_self });
+        self.state.retirements.push_back(Retirement { devices, route_key, avoids_self });
     }
 
     /// Redirects this round's share of the hidden connections.

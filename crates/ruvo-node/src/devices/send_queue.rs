@@ -10,9 +10,9 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use prost::Message;
 use ruvo_protocol::ShardId;
-use ruvo_protocol::wire::Send;
 
 use super::admission::{Lane, Work};
+use super::decoded_frame::PreparedSend;
 use crate::effect::ConnectionId;
 
 /// The least time between the turns of one connection's sends, so that a busy device does not delay the others.
@@ -80,7 +80,7 @@ impl SendQueue {
         &mut self,
         connection_id: ConnectionId,
         shard_id: ShardId,
-        send: &Send,
+        send: &PreparedSend,
         work: Work,
         arrived_at: Instant,
     ) -> Result<(), Duration> {
@@ -110,7 +110,7 @@ impl SendQueue {
     }
 
     /// Removes the first send of a connection that has one. `shard_id` is the connection's current shard.
-    pub fn pop(&mut self, connection_id: ConnectionId, shard_id: ShardId, now: Instant) -> (Send, Work) {
+    pub fn pop(&mut self, connection_id: ConnectionId, shard_id: ShardId, now: Instant) -> (PreparedSend, Work) {
         let mut waiting = self.take_connection(connection_id).expect("the connection has a waiting send");
         let send = waiting.sends.pop_front().expect("WaitingSends is not empty");
         waiting.bytes -= send.count_bytes();
@@ -124,7 +124,7 @@ impl SendQueue {
             queue.work += waiting.work;
             self.connections.insert(connection_id, waiting);
         }
-        (Send::decode(send.encoding).expect("push encoded it"), send.work)
+        (PreparedSend::decode(send.encoding).expect("push encoded it"), send.work)
     }
 
     /// Drops the connection's sends, and returns its turn if it had any.
@@ -153,6 +153,8 @@ impl WaitingSend {
 
 #[cfg(test)]
 mod tests {
+    use ruvo_protocol::wire::Send;
+
     use super::*;
 
     const SHARD_ID: ShardId = ShardId(0);
@@ -164,7 +166,7 @@ mod tests {
         recipient_count: usize,
         arrived_at: Instant,
     ) -> Result<(), Duration> {
-        let send = Send { body: vec![0; 1_000].into(), ..Send::default() };
+        let send = PreparedSend::new(Send { body: vec![0; 1_000].into(), ..Send::default() });
         queue.push(ConnectionId(number), SHARD_ID, &send, Work::new(recipient_count, 0, 0), arrived_at)
     }
 

@@ -5,15 +5,16 @@ use std::time::Instant;
 
 use prost::Message;
 use ruvo_protocol::limits::{EXTENDED_SEND_WINDOW, SEND_WINDOW};
-use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, Send, SendAck, SendResult, server_message};
+use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, SendAck, SendResult, server_message};
 use ruvo_protocol::{DeviceAddress, ShardId};
-use ruvo_shard::format::{SendState, command};
-use ruvo_shard::{AnsweredSend, Outbox, Recipients, prepare_send};
+use ruvo_shard::format::{AcceptSend, SendState, command};
+use ruvo_shard::{AnsweredSend, Outbox, Recipients, restrict_recipients};
 use ruvo_storage::StorageError;
 
 use super::DevicesView;
 use super::admission::{Admission, Reservation, Work};
 use super::connection::MessageError;
+use super::decoded_frame::PreparedSend;
 use super::group_requests::require_group_logs;
 use super::rate_limits::Usage;
 use super::send_queue::{MIN_RETRY_DELAY, SendQueue};
@@ -176,22 +177,23 @@ impl DevicesView<'_> {
         }
     }
 
-    pub(super) fn handle_send(&mut self, connection_id: ConnectionId, send: Send) -> Result<(), MessageError> {
+    pub(super) fn handle_send(&mut self, connection_id: ConnectionId, send: PreparedSend) -> Result<(), MessageError> {
         let Some(session) = self.state.connections.get_session(connection_id) else { return Ok(()) };
+        let AcceptSend { send_sequence, confirmed_sequence, .. } = send.command;
         let window = select_send_window(session.sends.uses_partial_acks);
-        if send.send_sequence.saturating_sub(send.confirmed_sequence) > window {
-            let message = format!("send_sequence {} is over {window} above confirmed_sequence", send.send_sequence);
+        if send_sequence.saturating_sub(confirmed_sequence) > window {
+            let message = format!("send_sequence {send_sequence} is over {window} above confirmed_sequence");
             return Err(Error::new(ErrorCode::LimitExceeded, message).into());
         }
         let (shard_id, device, now) = (session.shard_id, session.device, self.context.now.instant);
         let tracker = &mut session.sends;
-        if send.send_sequence <= tracker.accepted_sequence {
+        if send_sequence <= tracker.accepted_sequence {
             self.schedule_send_ack(shard_id, device, None);
             return Ok(());
         }
-        self.context.stages.record_send_arrival(device, send.send_sequence, self.context.now.instant);
-        if send.send_sequence != tracker.next_sequence() {
-            if send.send_sequence > tracker.next_sequence() && !tracker.awaits_retransmission {
+        self.context.stages.record_send_arrival(device, send_sequence, self.context.now.instant);
+        if send_sequence != tracker.next_sequence() {
+            if send_sequence > tracker.next_sequence() && !tracker.awaits_retransmission {
                 let message = tracker.request_retransmission(None);
                 self.state.connections.queue_message(connection_id, message);
             }
@@ -202,19 +204,19 @@ impl DevicesView<'_> {
         if !tracker.has_unaccepted_sends() && tracker.progressed_at.replace(now).is_none() {
             self.state.sending_connections.push(connection_id);
         }
-        let work = Work::new(send.count_recipients(), send.encoded_len(), send.body.len());
+        let work = send.estimate_work();
         let (lane, queue) = (work.select_lane(shard_id), &mut self.state.send_queue);
         if tracker.waiting_count == 0 && !queue.has_waiting_sends(lane) && self.state.admission.has_capacity(lane) {
             return Ok(self.submit_send(connection_id, send, work)?);
         }
-        let kept_turn = tracker.kept_turn.filter(|&(sequence, _)| sequence <= send.send_sequence);
+        let kept_turn = tracker.kept_turn.filter(|&(sequence, _)| sequence <= send_sequence);
         match queue.push(connection_id, shard_id, &send, work, kept_turn.map_or(now, |(_, turn)| turn)) {
             Ok(()) => {
                 tracker.waiting_count += 1;
                 self.context.counters.queued_send_count += 1;
             }
             Err(retry_delay) => {
-                tracker.kept_turn.get_or_insert((send.send_sequence, now));
+                tracker.kept_turn.get_or_insert((send_sequence, now));
                 let refusal = build_overload_error("too many sends wait for admission");
                 self.refuse_next_send(connection_id, refusal.with_retry_delay(retry_delay));
             }
@@ -238,22 +240,12 @@ impl DevicesView<'_> {
     }
 
     /// Submits the connection's next send, which admission has passed, unless another limit refuses it.
-    fn submit_send(&mut self, connection_id: ConnectionId, mut send: Send, work: Work) -> Result<(), StorageError> {
+    fn submit_send(&mut self, connection_id: ConnectionId, send: PreparedSend, work: Work) -> Result<(), StorageError> {
         let session = self.state.connections.get_session(connection_id).expect("only a session sends");
         let (shard_id, device, origin) = (session.shard_id, session.device, session.build_origin());
-        let recipient_count = send.count_recipients();
-        if self.context.cluster_map.feature_version < ruvo_shard::ACCOUNT_LOG_FEATURE_VERSION {
-            // A replica of version 0.1.0 would read the flags as an unknown push priority.
-            send.recipients
-                .iter_mut()
-                .for_each(|recipient| (recipient.keeps_members, recipient.writes_state) = (false, false));
-        }
-        if self.context.cluster_map.feature_version < ruvo_shard::CHANGE_TAG_FEATURE_VERSION {
-            // A replica of an earlier version could not decode the recipients.
-            send.recipients.iter_mut().for_each(|recipient| recipient.change_tag = 0);
-        }
-        let listed_recipients = send.listed_recipients.take();
-        let mut command = prepare_send(origin, send);
+        let (listed_recipients, recipient_count) = (send.listed_recipients, send.recipient_count as usize);
+        let recipients = restrict_recipients(send.command.recipients, self.context.cluster_map.feature_version);
+        let mut command = AcceptSend { origin: Some(origin), recipients, ..send.command };
         let tracker = if listed_recipients.is_none() && command.stored_list.is_none() {
             &mut session.sends
         } else {

@@ -7,21 +7,27 @@ use ruvo_protocol::wire::{Error, ErrorCode};
 use super::DevicesView;
 use super::connection::{Connection, ConnectionState};
 use super::connection_table::SEGMENT_COUNT;
+use crate::effect::ConnectionId;
 use crate::timing::{IDLE_SWEEP_INTERVAL, IDLE_TIMEOUT, LOGIN_TIMEOUT};
 
 const SEGMENT_INTERVAL: Duration = IDLE_SWEEP_INTERVAL.checked_div(SEGMENT_COUNT as u32).expect("the divisor is not 0");
-/// A late tick visits no further segment after this many batches of connections.
-const MAX_SWEPT_BATCH_COUNT: usize = 16;
+const MAX_SWEPT_COUNT: usize = 8_192;
 
 /// Visits each segment of the table of connections once per [`IDLE_SWEEP_INTERVAL`].
 pub struct Sweep {
     segment_index: usize,
     segment_due_at: Instant,
+    /// The connections that it has found and not yet closed.
+    expired_ids: Vec<ConnectionId>,
 }
 
 impl Sweep {
     pub fn new(now: Instant) -> Self {
-        Self { segment_index: 0, segment_due_at: now }
+        Self { segment_index: 0, segment_due_at: now, expired_ids: Vec::new() }
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.expired_ids.is_empty()
     }
 
     /// Returns the next segment, if it is due. After a pause, no segment is due twice.
@@ -44,35 +50,37 @@ impl DevicesView<'_> {
                 self.close_with_error(connection_id, Error::new(ErrorCode::Unavailable, message));
             }
         }
+        // A late tick can have many due segments.
         let mut swept_count = 0;
-        while swept_count < MAX_SWEPT_BATCH_COUNT * self.context.options.connection_batch_count
+        while swept_count < MAX_SWEPT_COUNT
             && let Some(segment_index) = self.state.sweep.pop_due_segment(now)
         {
-            swept_count += self.sweep_segment(segment_index);
+            let connections = self.state.connections.by_id.list_segment(segment_index).inspect(|_| swept_count += 1);
+            let expired =
+                connections.filter(|(_, it)| self.is_silent(it) || self.find_moved_standby_hash(it).is_some());
+            let mut expired_ids = Vec::from_iter(expired.map(|(connection_id, _)| connection_id));
+            expired_ids.sort_unstable();
+            self.state.sweep.expired_ids.append(&mut expired_ids);
         }
     }
 
-    /// Returns the number of connections in the segment.
-    fn sweep_segment(&mut self, segment_index: usize) -> usize {
-        let (mut ended_connections, mut connection_count) = (Vec::new(), 0);
-        for (connection_id, connection) in self.state.connections.by_id.list_segment(segment_index) {
-            connection_count += 1;
-            let moved_hash = self.find_moved_standby_hash(connection);
-            if moved_hash.is_some() || self.context.now.instant >= connection.last_frame_at + IDLE_TIMEOUT {
-                ended_connections.push((connection_id, moved_hash));
-            }
-        }
-        ended_connections.sort_unstable();
-        for (connection_id, moved_hash) in ended_connections {
-            if let Some(hash) = moved_hash {
+    /// Closes this round's share of the connections that the sweep has found, unless they have changed since.
+    pub fn close_swept_connections(&mut self) {
+        for _ in 0..self.context.options.connection_batch_count {
+            let Some(connection_id) = self.state.sweep.expired_ids.pop() else { return };
+            let Some(connection) = self.state.connections.by_id.get(&connection_id) else { continue };
+            if let Some(hash) = self.find_moved_standby_hash(connection) {
                 let key = self.shards.find_route_key(hash, &self.context.cluster_map);
                 self.redirect_to_route(connection_id, key, true);
-            } else {
+            } else if self.is_silent(connection) {
                 let message = format!("the connection was silent for {IDLE_TIMEOUT:?}");
                 self.close_with_error(connection_id, Error::new(ErrorCode::Unavailable, message));
             }
         }
-        connection_count
+    }
+
+    fn is_silent(&self, connection: &Connection) -> bool {
+        self.context.now.instant >= connection.last_frame_at + IDLE_TIMEOUT
     }
 
     /// Returns the hash of the account, if `connection` is a standby whose shard no longer has a replica on this node.

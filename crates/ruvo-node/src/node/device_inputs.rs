@@ -6,6 +6,7 @@ use bytes::Bytes;
 use ruvo_protocol::{DeviceAddress, Now};
 
 use super::Node;
+use crate::devices::DecodedFrame;
 use crate::effect::ConnectionId;
 
 impl Node {
@@ -20,6 +21,14 @@ impl Node {
         self.context.now = now;
         if self.failure.is_none() {
             self.failure = self.devices().handle_frame(connection_id, frame).err();
+        }
+    }
+
+    /// Like [`Self::handle_device_frame`], for a frame that the runtime has decoded on another thread.
+    pub fn handle_decoded_frame(&mut self, connection_id: ConnectionId, frame: DecodedFrame, now: Now) {
+        self.context.now = now;
+        if self.failure.is_none() {
+            self.failure = self.devices().handle_decoded_frame(connection_id, frame).err();
         }
     }
 

@@ -25,7 +25,7 @@ use crate::control::{Control, ControlView, build_configuration, set_map_confirme
 use crate::devices::{Devices, DevicesView};
 use crate::error::NodeError;
 use crate::routing::{Routes, RoutingView};
-use crate::shards::{RestoredAccounts, Shards, ShardsView, preload_state};
+use crate::shards::{ApplyExecutor, RestoredAccounts, Shards, ShardsView, preload_state};
 
 /// One relay node.
 ///
@@ -108,6 +108,11 @@ impl Node {
         node.reconcile_with_map();
         node.handle_replication_events()?;
         Ok(node)
+    }
+
+    /// Lets other threads decode and apply the entries of followers. It changes no result.
+    pub fn set_apply_executor(&mut self, executor: ApplyExecutor) {
+        self.shards.set_apply_executor(executor);
     }
 
     /// The newest map that the node has.

@@ -10,57 +10,79 @@ use ruvo_storage::StorageError;
 use super::Node;
 use crate::effect::{Effect, JobOutput, JobResult};
 use crate::peer_wire::peer_message;
-use crate::shards::ReadWaiter;
+use crate::shards::{ReadWaiter, StepResults, concerns_idle_follower};
 
 impl Node {
     pub(super) fn handle_replication_events(&mut self) -> Result<(), StorageError> {
-        while let Some(event) = self.context.replication.poll_event() {
-            self.needs_full_round |= !matches!(event, Event::SendToPeer { .. } | Event::RunJob(_));
-            if matches!(
-                event,
-                Event::StateLoaded { .. } | Event::ConfigurationChanged { .. } | Event::ReplicaRemoved { .. }
-            ) {
-                self.control.request_reconciliation();
-            }
-            match event {
-                _ if event.get_shard() == Some(CONTROLLER_SHARD_ID) => self.control().handle_controller_event(event)?,
-                Event::SendToPeer { node, message } => {
-                    self.context.output.send_to_peer(node, peer_message::Kind::Replication(message));
-                }
-                Event::RunJob(job) => {
-                    let job = job.map(|result| JobResult(JobOutput::Replication(result)));
-                    self.context.output.effects.push_back(Effect::RunJob(job));
-                }
-                Event::StateLoaded { shard, state, epoch, range } => {
-                    self.load_replica(shard, range.expect("a shard has a range"), state, epoch)?;
-                }
-                Event::Committed { shard, index, data } => {
+        self.end_loans(false)?;
+        loop {
+            while let Some(event) = self.context.replication.poll_event() {
+                let is_output = matches!(event, Event::SendToPeer { .. } | Event::RunJob(_));
+                self.needs_full_round |= !is_output;
+                if let Event::Committed { shard, index, ref data } = event
+                    && self.shards.queue_committed_entry(shard, index, data)
+                {
                     self.context.stages.record_commit(shard, index, self.context.now.instant);
-                    self.apply_entry(shard, index, &data)?;
+                    continue;
                 }
-                Event::EpochChanged { shard, epoch } => {
-                    self.shards.apply_epoch(shard, epoch);
-                    self.handle_new_epoch(shard);
+                if !is_output {
+                    self.end_awaited_loans()?;
+                    event.get_shard().map_or(Ok(()), |shard_id| self.end_loan(shard_id))?;
                 }
-                Event::StatusChanged { shard } => self.update_replica_status(shard),
-                Event::ReadIndexReached { shard, request_id } => self.resume_read_waiters(shard, request_id)?,
-                Event::CheckpointRequired { shard } => self.shards.request_checkpoint(shard),
-                Event::CheckpointCompleted { shard } => self.shards().complete_checkpoint(shard),
-                Event::ConfigurationChanged { shard } => self.shards().update_replica_nodes(shard),
-                Event::SplitCommitted { shard, child, child_range } => {
-                    self.shards().handle_split_committed(shard, child, child_range)
-                }
-                Event::ReplicaRemoved { shard } => {
-                    self.devices().detach_replica(shard);
-                    self.shards().remove_replica(shard);
-                }
-                Event::LogOnlyReplicaChanged { .. } => self.control.request_reconciliation(),
-                Event::ReplicaRequested { shard, requester } => self.control().handle_replica_request(shard, requester),
-                Event::ProcessReplaced => self.control().stop_replaced_process(),
-                Event::PeersChanged => self.context.output.effects.push_back(Effect::UpdatePeers),
+                self.handle_replication_event(event)?;
+            }
+            if !self.end_awaited_loans()? {
+                break;
             }
         }
         self.devices().abandon_handovers();
+        Ok(())
+    }
+
+    fn handle_replication_event(&mut self, event: Event) -> Result<(), StorageError> {
+        if matches!(
+            event,
+            Event::StateLoaded { .. } | Event::ConfigurationChanged { .. } | Event::ReplicaRemoved { .. }
+        ) {
+            self.control.request_reconciliation();
+        }
+        match event {
+            _ if event.get_shard() == Some(CONTROLLER_SHARD_ID) => self.control().handle_controller_event(event)?,
+            Event::SendToPeer { node, message } => {
+                self.context.output.send_to_peer(node, peer_message::Kind::Replication(message));
+            }
+            Event::RunJob(job) => {
+                let job = job.map(|result| JobResult(JobOutput::Replication(result)));
+                self.context.output.effects.push_back(Effect::RunJob(job));
+            }
+            Event::StateLoaded { shard, state, epoch, range } => {
+                self.load_replica(shard, range.expect("a shard has a range"), state, epoch)?;
+            }
+            Event::Committed { shard, index, data } => {
+                self.context.stages.record_commit(shard, index, self.context.now.instant);
+                self.apply_entry(shard, index, &data)?;
+            }
+            Event::EpochChanged { shard, epoch } => {
+                self.shards.apply_epoch(shard, epoch);
+                self.handle_new_epoch(shard);
+            }
+            Event::StatusChanged { shard } => self.update_replica_status(shard),
+            Event::ReadIndexReached { shard, request_id } => self.resume_read_waiters(shard, request_id)?,
+            Event::CheckpointRequired { shard } => self.shards.request_checkpoint(shard),
+            Event::CheckpointCompleted { shard } => self.shards().complete_checkpoint(shard),
+            Event::ConfigurationChanged { shard } => self.shards().update_replica_nodes(shard),
+            Event::SplitCommitted { shard, child, child_range } => {
+                self.shards().handle_split_committed(shard, child, child_range)
+            }
+            Event::ReplicaRemoved { shard } => {
+                self.devices().detach_replica(shard);
+                self.shards().remove_replica(shard);
+            }
+            Event::LogOnlyReplicaChanged { .. } => self.control.request_reconciliation(),
+            Event::ReplicaRequested { shard, requester } => self.control().handle_replica_request(shard, requester),
+            Event::ProcessReplaced => self.control().stop_replaced_process(),
+            Event::PeersChanged => self.context.output.effects.push_back(Effect::UpdatePeers),
+        }
         Ok(())
     }
 
@@ -72,23 +94,43 @@ impl Node {
     fn apply_entry(&mut self, shard_id: ShardId, index: u64, entry: &Bytes) -> Result<(), StorageError> {
         let mut events = std::mem::take(&mut self.shard_events);
         self.shards.apply_entry(shard_id, index, entry, &mut events)?;
-        // Most followers have no connections, and only the leader answers other nodes.
-        let is_leader = self.shards.get_replica(shard_id).is_leader();
-        if !is_leader && self.devices.count_connected_accounts(shard_id) == 0 {
-            use ShardEvent::{AccountStateSet, DevicesChanged, Diverged, PushTokenChanged, RollbackProved};
-            // A login that only makes requests is not counted, and a former leader may have waiting wake-ups.
-            events.retain(|event| {
-                matches!(
-                    event,
-                    RollbackProved
-                        | Diverged
-                        | DevicesChanged { .. }
-                        | AccountStateSet { .. }
-                        | PushTokenChanged { .. }
-                )
-            });
+        if self.shards.get_replica(shard_id).is_idle_follower() {
+            events.retain(concerns_idle_follower);
         }
-        self.devices().prefetch_event_connections(shard_id, &events);
+        self.handle_shard_events(shard_id, &mut events)?;
+        self.shard_events = events;
+        self.shards().forward_new_items(shard_id);
+        Ok(())
+    }
+
+    /// Handles the results of the shards that are back from their tasks, or with `includes_lent`, takes all of them back.
+    pub(super) fn end_loans(&mut self, includes_lent: bool) -> Result<(), StorageError> {
+        while let Some(shard_id) = self.shards.find_loan(includes_lent) {
+            self.end_loan(shard_id)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether there were any.
+    fn end_awaited_loans(&mut self) -> Result<bool, StorageError> {
+        let shard_ids = self.shards().start_awaited_tasks();
+        for &shard_id in &shard_ids {
+            self.end_loan(shard_id)?;
+            self.shards().forward_new_items(shard_id);
+        }
+        Ok(!shard_ids.is_empty())
+    }
+
+    pub(super) fn end_loan(&mut self, shard_id: ShardId) -> Result<(), StorageError> {
+        let Some(StepResults { mut events, error, .. }) = self.shards.end_loan(shard_id) else { return Ok(()) };
+        self.needs_full_round |= !events.is_empty();
+        error.map_or_else(|| self.handle_shard_events(shard_id, &mut events), Err)
+    }
+
+    /// Empties `events`. Only the leader answers other nodes.
+    fn handle_shard_events(&mut self, shard_id: ShardId, events: &mut Vec<ShardEvent>) -> Result<(), StorageError> {
+        let is_leader = self.shards.get_replica(shard_id).is_leader();
+        self.devices().prefetch_event_connections(shard_id, events);
         for event in events.drain(..) {
             match event {
                 ShardEvent::MailboxesExtended { account_id, is_bulk } => {
@@ -146,8 +188,6 @@ impl Node {
                 | ShardEvent::Traced { .. } => {}
             }
         }
-        self.shard_events = events;
-        self.shards().forward_new_items(shard_id);
         Ok(())
     }
 

@@ -78,7 +78,7 @@ impl Node {
             self.shards().flush_replication()?;
             self.handle_replication_events()?;
             if !self.needs_full_round {
-                self.shards().start_record_loads()?;
+                self.start_background_work()?;
                 self.context.output.finish_peer_frames(now.instant);
                 return self.finish_round(runtime, now);
             }
@@ -220,7 +220,7 @@ impl Node {
         self.propose_and_apply()?;
         self.propose_follow_up_commands()?;
         self.advance_logins()?;
-        self.shards().start_record_loads()?;
+        self.start_background_work()?;
         self.write_peer_frames();
         Ok(self.write_device_frames()?)
     }
@@ -257,6 +257,16 @@ impl Node {
         self.handle_replication_events()
     }
 
+    fn start_background_work(&mut self) -> Result<(), StorageError> {
+        self.shards().start_record_loads()?;
+        let small_ids = self.shards().start_remaining_tasks();
+        if !small_ids.is_empty() {
+            small_ids.into_iter().try_for_each(|shard_id| self.end_loan(shard_id))?;
+            self.shards().start_queued_loads();
+        }
+        Ok(())
+    }
+
     fn write_peer_frames(&mut self) {
         self.repeat_lost_messages();
         self.routing().send_probes();
@@ -265,6 +275,7 @@ impl Node {
 
     fn write_device_frames(&mut self) -> Result<(), StorageError> {
         self.devices().advance_retirements();
+        self.devices().close_swept_connections();
         self.devices().write_scheduled_connections()?;
         self.devices().advance_catch_up()
     }
@@ -303,6 +314,8 @@ impl Node {
     }
 
     fn run_tick(&mut self) {
+        let result = self.end_loans(true);
+        self.record_failure(result);
         self.context.output.count_tick();
         self.devices().update_send_windows();
         self.devices().check_sending_connections();

@@ -7,11 +7,12 @@ use ruvo_replication::CheckpointPosition;
 use ruvo_shard::RUN_FEATURE_VERSION;
 
 use super::chunk_checkpoints::select_compact_size;
+use super::shard_cell::ShardSizes;
 use super::splits::SplitState;
 use super::{Shards, ShardsView};
 
 /// The accounts that one shard examines for eviction in a round.
-const EVICTION_STEP_COUNT: usize = 512;
+pub const EVICTION_STEP_COUNT: usize = 512;
 /// One step prepares this fraction of the account cache for a checkpoint's write.
 const CHECKPOINT_STEP_COUNT: usize = 512;
 /// That many take about 0.2 ms.
@@ -55,16 +56,19 @@ impl Shards {
 impl ShardsView<'_> {
     pub fn advance_checkpoints(&mut self) {
         let (now, limit) = (self.context.now.instant, self.context.options.checkpoint_bytes);
-        let shards = || self.state.replicas.values().map(|replica| &replica.shard);
-        let modified_bytes: usize = shards().map(|shard| shard.modified_bytes()).sum();
-        let total_bytes = modified_bytes + shards().map(|shard| shard.checkpoint_bytes()).sum::<usize>();
-        let retained_bytes: usize = shards().map(|shard| shard.get_retained_bytes()).sum();
+        let (mut modified_bytes, mut total_bytes, mut retained_bytes) = (0, 0, 0);
+        for sizes in self.state.replicas.values().map(|replica| replica.shard.get_sizes()) {
+            modified_bytes += sizes.modified_bytes;
+            total_bytes += sizes.modified_bytes + sizes.checkpoint_bytes;
+            retained_bytes += sizes.retained_bytes;
+        }
         let chunk_checkpoints = &mut self.state.chunk_checkpoints;
         chunk_checkpoints.update(retained_bytes, self.context);
         let uses_runs = self.context.cluster_map.feature_version >= RUN_FEATURE_VERSION;
         // Taking only the largest shard staggers the checkpoints and makes their runs large.
         let largest_shard = self.state.replicas.iter().filter(|_| modified_bytes >= limit);
-        let largest_shard = largest_shard.max_by_key(|(_, replica)| replica.shard.modified_bytes()).map(|(&id, _)| id);
+        let largest_shard =
+            largest_shard.max_by_key(|(_, replica)| replica.shard.get_sizes().modified_bytes).map(|(&id, _)| id);
         let is_short_of_memory = total_bytes >= limit * 5 / 2;
         let step_account_count = match self.context.options.get_account_cache_capacity() {
             capacity if self.state.is_apply_paused => capacity.min(MAX_STEP_ACCOUNT_COUNT * CHECKPOINT_STEP_COUNT) + 1,
@@ -74,16 +78,23 @@ impl ShardsView<'_> {
         let mut lacks_disk_space = false;
         for (&shard_id, replica) in &mut self.state.replicas {
             let (shard, is_splitting) = (&mut replica.shard, replica.split.is_applying_paused());
-            shard.evict_accounts(EVICTION_STEP_COUNT);
-            if uses_runs {
+            if uses_runs && !std::mem::replace(&mut replica.uses_runs, true) {
                 shard.enable_runs();
             }
+            let mut has_reclamation_backlog = false;
+            if let Some(shard) = shard.find_present_shard() {
+                shard.evict_accounts(EVICTION_STEP_COUNT);
+                has_reclamation_backlog = shard.has_reclamation_backlog();
+            }
             if let CheckpointState::Idle { began_at } = replica.checkpoint
+                && let ShardSizes { modified_bytes, retained_bytes, .. } = shard.get_sizes()
                 && (largest_shard == Some(shard_id)
                     || replica.is_checkpoint_required
-                    || shard.has_reclamation_backlog()
-                    || chunk_checkpoints.requires_checkpoint(shard, began_at, now)
-                    || (shard.modified_bytes() > 0 && now >= began_at + self.context.options.max_checkpoint_interval))
+                    || has_reclamation_backlog
+                    || chunk_checkpoints.requires_checkpoint(retained_bytes, began_at, now)
+                    || (modified_bytes > 0 && now >= began_at + self.context.options.max_checkpoint_interval))
+                // Its state would lack entries that replication counts as applied.
+                && !shard.has_unreported_divergence()
             {
                 replica.is_checkpoint_required = false;
                 let position = self.context.replication.begin_checkpoint(shard_id);

@@ -37,10 +37,10 @@ impl ChunkCheckpoints {
             self.excess_start.is_some_and(|start| now >= start + RETENTION_GRACE_PERIOD) || retained_bytes >= limit * 6;
     }
 
-    /// Whether `shard`, whose last checkpoint began at `began_at`, must measure its retained memory again.
-    pub fn requires_checkpoint(&self, shard: &Shard, began_at: Instant, now: Instant) -> bool {
+    /// Whether a shard whose last checkpoint began at `began_at` must measure its `retained_bytes` again.
+    pub fn requires_checkpoint(&self, retained_bytes: usize, began_at: Instant, now: Instant) -> bool {
         let remeasured_at = self.excess_start.map(|start| start + RETENTION_GRACE_PERIOD / 2);
-        shard.get_retained_bytes() > 0 && remeasured_at.is_some_and(|time| began_at < time && time <= now)
+        retained_bytes > 0 && remeasured_at.is_some_and(|time| began_at < time && time <= now)
     }
 }
 

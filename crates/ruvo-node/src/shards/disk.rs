@@ -85,7 +85,7 @@ impl Shards {
     fn count_unstored_bytes(&self) -> (u64, u64) {
         let (mut writing_bytes, mut pending_bytes) = (0, 0);
         for replica in self.replicas.values() {
-            let bytes = replica.shard.get_unstored_bytes();
+            let bytes = replica.shard.get_sizes().unstored_bytes;
             let is_writing =
                 matches!(replica.checkpoint, CheckpointState::Preparing { .. } | CheckpointState::Writing { .. });
             writing_bytes += if is_writing { bytes.captured } else { 0 };

@@ -16,6 +16,7 @@ mod group_waits;
 mod leaders;
 mod log_writer;
 mod merges;
+mod offloading;
 mod peeks;
 mod position_checks;
 mod queries;
@@ -25,6 +26,7 @@ mod replica;
 mod replicas;
 mod restored_accounts;
 mod retention;
+mod shard_cell;
 mod splits;
 mod submissions;
 
@@ -44,6 +46,8 @@ pub use self::disk::build_disk_error;
 use self::disk_budget::DiskBudget;
 use self::group_waits::GroupWaits;
 use self::merges::Merges;
+pub use self::offloading::ApplyExecutor;
+use self::offloading::Offloading;
 use self::position_checks::PositionChecks;
 use self::queries::QueryUsage;
 pub use self::read_checks::ReadWaiter;
@@ -52,6 +56,7 @@ use self::replica::Replica;
 pub use self::replicas::preload_state;
 pub use self::restored_accounts::{RestoredAccounts, write_account_changes};
 pub use self::retention::convert_to_ms;
+pub use self::shard_cell::{ApplyTask, StepResults, concerns_idle_follower};
 pub use self::splits::CompletedSplit;
 use self::submissions::Submissions;
 use crate::context::Context;
@@ -61,6 +66,7 @@ use crate::routing::{RouteKey, Routes, RoutingView};
 pub struct Shards {
     replicas: BTreeMap<ShardId, Replica>,
     is_apply_paused: bool,
+    offloading: Offloading,
     chunk_checkpoints: ChunkCheckpoints,
     /// The nodes whose disks are not at the normal level: this one and its replication peers.
     disk_levels: BTreeMap<NodeId, DiskLevel>,
@@ -104,6 +110,7 @@ impl Shards {
         Self {
             replicas: BTreeMap::new(),
             is_apply_paused: false,
+            offloading: Offloading::default(),
             chunk_checkpoints: ChunkCheckpoints::new(Arc::clone(&store)),
             disk_levels: BTreeMap::new(),
             disk_budget: None,

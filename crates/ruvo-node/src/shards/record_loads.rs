@@ -44,19 +44,29 @@ impl ShardsView<'_> {
     /// Flushes replication, which passes on the committed entries whose records are cached.
     pub fn flush_replication(&mut self) -> Result<(), StorageError> {
         let now = self.context.now;
-        self.prepare_entries(|replication, prepare_entry| replication.flush_prepared(now, prepare_entry))
+        self.prepare_entries(false, |replication, prepare_entry| replication.flush_prepared(now, prepare_entry))?;
+        // The entries that have just committed may lend the shard until its next ones.
+        if self.state.has_apply_executor() {
+            self.start_queued_loads();
+        }
+        Ok(())
     }
 
     /// Starts the loads for new entries, and for everything else that has missed a record.
     pub fn start_record_loads(&mut self) -> Result<(), StorageError> {
-        self.prepare_entries(Replication::announce_new_entries)?;
+        self.prepare_entries(true, Replication::announce_new_entries)?;
+        self.start_queued_loads();
+        Ok(())
+    }
+
+    /// Starts the loads of the shards that are not lent.
+    pub fn start_queued_loads(&mut self) {
         for priority in [LoadPriority::Entry, LoadPriority::Request] {
             while self.start_record_load(priority) {}
         }
-        for replica in self.state.replicas.values_mut() {
-            self.context.counters.blocking_read_count += replica.shard.take_blocking_read_count();
+        for shard in self.state.replicas.values_mut().filter_map(|replica| replica.shard.find_present_shard()) {
+            self.context.counters.blocking_read_count += shard.take_blocking_read_count();
         }
-        Ok(())
     }
 
     pub fn complete_record_load(&mut self, shard_id: ShardId, priority: LoadPriority, records: LoadedRecords) {
@@ -71,13 +81,13 @@ impl ShardsView<'_> {
     fn start_record_load(&mut self, priority: LoadPriority) -> bool {
         let Shards { replicas, record_loads: RecordLoads { job_counts, last_shard_id }, .. } = self.state;
         let free_job_count = MAX_JOB_COUNT - job_counts[priority as usize];
-        let candidates = replicas.iter_mut().filter(|(_, replica)| replica.shard.count_queued_loads(priority) > 0);
+        let shards = replicas.iter_mut().filter_map(|(id, replica)| Some((id, replica.shard.find_present_shard()?)));
+        let candidates = shards.filter(|(_, shard)| shard.count_queued_loads(priority) > 0);
         let next = candidates.min_by_key(|&(&shard_id, _)| (Some(shard_id) <= *last_shard_id, shard_id));
-        let Some((&shard_id, replica)) = next.filter(|_| free_job_count > 0) else { return false };
+        let Some((&shard_id, shard)) = next.filter(|_| free_job_count > 0) else { return false };
         *last_shard_id = Some(shard_id);
-        let record_count = replica.shard.count_queued_loads(priority).div_ceil(free_job_count);
-        if let Some(load) =
-            replica.shard.start_record_load(priority, record_count.min(MAX_RECORDS_PER_JOB[priority as usize]))
+        let record_count = shard.count_queued_loads(priority).div_ceil(free_job_count);
+        if let Some(load) = shard.start_record_load(priority, record_count.min(MAX_RECORDS_PER_JOB[priority as usize]))
         {
             job_counts[priority as usize] += 1;
             self.context.counters.loaded_record_count += load.record_count() as u64;
@@ -88,12 +98,17 @@ impl ShardsView<'_> {
         true
     }
 
+    /// With `may_offload`, the results that `visit_entries` gets are meaningless.
     fn prepare_entries(
         &mut self,
+        may_offload: bool,
         visit_entries: impl FnOnce(&mut Replication, &mut EntryPreparer<'_>),
     ) -> Result<(), StorageError> {
         let mut result = Ok(());
         visit_entries(&mut self.context.replication, &mut |shard_id, index, data: &Bytes| {
+            if may_offload && self.state.queue_new_entry(shard_id, index, data) {
+                return true;
+            }
             // The controller's group has no shard.
             let Some(replica) = self.state.replicas.get_mut(&shard_id) else { return true };
             replica.shard.prepare_entry(index, data).unwrap_or_else(|error| {

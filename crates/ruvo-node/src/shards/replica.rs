@@ -14,6 +14,7 @@ use super::checkpoints::CheckpointState;
 use super::forwarding::Streams;
 use super::log_writer::LogWriter;
 use super::read_checks::ReadChecks;
+use super::shard_cell::ShardCell;
 use super::splits::SplitState;
 use crate::peer_wire::LeaderHint;
 use crate::routing::RouteKey;
@@ -24,7 +25,7 @@ const MAX_SPLIT_BACKLOG_BYTES: u64 = 16 << 20;
 
 /// One shard's replica on this node.
 pub struct Replica {
-    pub(super) shard: Shard,
+    pub(super) shard: ShardCell,
     /// The shard's voters, in order of preference for leadership.
     pub(super) nodes: Vec<NodeId>,
     /// The time that the distance between the voters adds to an election.
@@ -32,6 +33,8 @@ pub struct Replica {
     pub(super) term: u64,
     pub(super) leader: Option<NodeId>,
     pub(super) is_leader: bool,
+    /// Whether a device is logged in for more than requests.
+    pub(super) has_devices: bool,
     pub(super) availability: Availability,
     /// The nodes that have submitted commands or asked for the leader, each with the key and the time of its last message.
     pub(super) leader_subscribers: BTreeMap<NodeId, (RouteKey, Instant)>,
@@ -42,6 +45,8 @@ pub struct Replica {
     pub(super) read_checks: ReadChecks,
     pub(super) checkpoint: CheckpointState,
     pub(super) is_checkpoint_required: bool,
+    /// Whether [`Shard::enable_runs`] has been called.
+    pub(super) uses_runs: bool,
     pub(super) log_writer: LogWriter,
     /// Where the requests for trims continue, by the first hash of the shard that answers them.
     pub(super) next_trimmed_account_ids: BTreeMap<u64, Bytes>,
@@ -59,14 +64,15 @@ pub enum Availability {
 }
 
 impl Replica {
-    pub(super) fn new(shard: Shard, read_checks: ReadChecks, now: Instant) -> Self {
+    pub(super) fn new(shard: Box<Shard>, read_checks: ReadChecks, now: Instant) -> Self {
         Self {
-            shard,
+            shard: ShardCell::new(shard),
             nodes: Vec::new(),
             election_delay: Duration::ZERO,
             term: 0,
             leader: None,
             is_leader: false,
+            has_devices: false,
             availability: Availability::Unavailable { since: now },
             leader_subscribers: BTreeMap::new(),
             split: SplitState::None,
@@ -76,6 +82,7 @@ impl Replica {
             read_checks,
             checkpoint: CheckpointState::Idle { began_at: now },
             is_checkpoint_required: false,
+            uses_runs: false,
             log_writer: LogWriter::new(now),
             next_trimmed_account_ids: BTreeMap::new(),
         }
@@ -95,6 +102,11 @@ impl Replica {
 
     pub fn is_leader(&self) -> bool {
         self.is_leader
+    }
+
+    /// Whether no device and no other node waits for the events of its entries.
+    pub fn is_idle_follower(&self) -> bool {
+        !self.is_leader && !self.has_devices
     }
 
     pub fn preferred_node(&self) -> Option<NodeId> {

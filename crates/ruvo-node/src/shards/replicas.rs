@@ -67,8 +67,8 @@ impl ShardsView<'_> {
     ) -> Result<(), StorageError> {
         let now = self.context.now.instant;
         let mut shard = match self.context.replication.take_preloaded_state(shard_id) {
-            Some(shard) => *shard.downcast().expect("preload_state returns a Shard for a range"),
-            None => load_shard(range, state)?,
+            Some(shard) => shard.downcast().expect("preload_state returns a Shard for a range"),
+            None => Box::new(load_shard(range, state)?),
         };
         shard.apply_epoch(epoch);
         let read_checks =

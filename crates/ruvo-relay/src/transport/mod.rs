@@ -1,4 +1,4 @@
-//! All sockets of a node, as events and commands. Nothing here depends on the node's state machine.
+//! All sockets of a node, as events and commands. Nothing here depends on the node's state.
 
 mod counters;
 mod device;

@@ -22,12 +22,14 @@ const MAX_PREALLOCATED_DESCRIPTOR_COUNT: usize = 1 << 18;
 const REDIRECT_SOCKET_DIVISOR: usize = 32;
 /// The node's thread cannot keep more I/O threads busy.
 const MAX_DEFAULT_IO_THREAD_COUNT: usize = 4;
+const MAX_DEFAULT_APPLY_THREAD_COUNT: usize = 2;
 
 /// Everything that a [`super::Transport`] needs besides its listeners.
 pub struct TransportSettings {
     pub devices: DeviceSettings,
     pub peers: PeerSettings,
     pub max_flush_interval: Duration,
+    pub apply_thread_count: usize,
 }
 
 impl TransportSettings {
@@ -42,7 +44,8 @@ impl TransportSettings {
             max_buffered_bytes: options.max_buffered_bytes,
             counters: counters.clone(),
         };
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let machine_core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let core_count = count_own_cores(config.node_id, cluster_map, machine_core_count);
         let ingress = (config.load_balancer != LoadBalancerOptions::default()).then(|| IngressSettings {
             options: config.load_balancer.clone(),
             node_id: config.node_id,
@@ -57,9 +60,7 @@ impl TransportSettings {
         let devices = DeviceSettings {
             server,
             ingress,
-            io_thread_count: options
-                .io_thread_count
-                .unwrap_or_else(|| choose_io_thread_count(config.node_id, cluster_map, core_count)),
+            io_thread_count: options.io_thread_count.unwrap_or(choose_io_thread_count(core_count)),
             max_socket_count: compute_max_socket_count(file_limit, cluster_map.nodes.len()),
         };
         let peers = PeerSettings {
@@ -75,7 +76,8 @@ impl TransportSettings {
             peer_timeout: options.peer_timeout,
             counters,
         };
-        Self { devices, peers, max_flush_interval: options.max_flush_interval }
+        let apply_thread_count = options.apply_thread_count.unwrap_or(choose_apply_thread_count(core_count));
+        Self { devices, peers, max_flush_interval: options.max_flush_interval, apply_thread_count }
     }
 
     /// The devices that the node may admit.
@@ -103,12 +105,20 @@ pub fn list_refused_nodes(node_id: NodeId, cluster_map: &ClusterMap) -> BTreeSet
     removed_nodes.map(|node| node.node_id).chain([node_id]).collect()
 }
 
-/// Returns one I/O thread for every two cores of the node's share of the machine. Threads add capacity only if they
-/// have cores of their own, and they cost a fifth more CPU per operation.
-fn choose_io_thread_count(node_id: NodeId, cluster_map: &ClusterMap, core_count: usize) -> usize {
+/// Returns the node's share of the machine's cores.
+fn count_own_cores(node_id: NodeId, cluster_map: &ClusterMap, machine_core_count: usize) -> usize {
     let machine = cluster_map.find_node(node_id).map(NodeInfo::get_machine);
     let local_node_count = cluster_map.list_members().filter(|node| Some(node.get_machine()) == machine).count();
-    (core_count / local_node_count.max(1) / 2).min(MAX_DEFAULT_IO_THREAD_COUNT)
+    machine_core_count / local_node_count.max(1)
+}
+
+/// Threads add capacity only if they have cores of their own, and they cost a fifth more CPU per operation.
+fn choose_io_thread_count(core_count: usize) -> usize {
+    (core_count / 2).min(MAX_DEFAULT_IO_THREAD_COUNT)
+}
+
+fn choose_apply_thread_count(core_count: usize) -> usize {
+    (core_count / 4).min(MAX_DEFAULT_APPLY_THREAD_COUNT)
 }
 
 /// Returns the limit that is in effect afterwards.
@@ -161,10 +171,10 @@ mod tests {
     #[test]
     fn nodes_on_one_host_divide_its_cores() {
         let mut cluster_map = TestCluster::new(3).cluster_map;
-        let thread_counts =
-            [1, 5, 6, 16, 64].map(|core_count| choose_io_thread_count(NodeId(0), &cluster_map, core_count));
+        let thread_counts = [1, 5, 6, 16, 64]
+            .map(|core_count| choose_io_thread_count(count_own_cores(NodeId(0), &cluster_map, core_count)));
         assert_eq!(thread_counts, [0, 0, 1, 2, 4]);
         cluster_map.nodes[0].peer_address = "[::1]:7401".to_owned();
-        assert_eq!(choose_io_thread_count(NodeId(0), &cluster_map, 6), 3);
+        assert_eq!(choose_io_thread_count(count_own_cores(NodeId(0), &cluster_map, 6)), 3);
     }
 }

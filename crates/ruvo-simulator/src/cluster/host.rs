@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ruvo_controller::{ClusterMap, Command};
-use ruvo_node::{ConnectionId, DiscardedHistory, Effect, JobResult, Node, NodeConfig, NodeError, Runtime};
+use ruvo_node::{
+    ApplyExecutor, ApplyTask, ConnectionId, DecodedFrame, DiscardedHistory, Effect, JobResult, Node, NodeConfig,
+    NodeError, Runtime,
+};
 use ruvo_protocol::{DeviceAddress, NodeId, Now, ShardId};
 use ruvo_replication::RecoveryScope;
 use ruvo_storage::{DiskCondition, Job, JobQueue, SimulatedDisk, Storage, StorageError};
@@ -227,7 +230,10 @@ impl Host {
     pub fn start_process(&mut self, storage: Storage, scheduler: &mut Scheduler) -> Result<(), NodeError> {
         scheduler.add_count(&format!("starts.{:?}", storage.condition()), 1);
         let seed = std::array::from_fn(|_| scheduler.random.draw_nonzero() as u8);
-        let node = Node::open(self.config.clone(), storage.clone(), self.read_clocks(scheduler), seed)?;
+        let mut node = Node::open(self.config.clone(), storage.clone(), self.read_clocks(scheduler), seed)?;
+        if self.has_threads() {
+            node.set_apply_executor(build_apply_executor(seed[0]));
+        }
         self.generation += 1;
         self.heard_node_ids.clear();
         self.process = Some(Process {
@@ -268,6 +274,7 @@ impl Host {
     /// those that the relay would have executed, also before an error.
     pub fn run_round(&mut self, effects: &mut Vec<Effect>, scheduler: &mut Scheduler) -> Result<bool, NodeError> {
         let now = self.read_clocks(scheduler);
+        let has_threads = self.has_threads();
         let Some(process) = &mut self.process else { return Ok(false) };
         let is_due = process.input_alarm.take_if_due(scheduler.now) | process.timeout_alarm.take_if_due(scheduler.now);
         if !is_due || process.is_paused {
@@ -312,6 +319,12 @@ impl Host {
         for input in process.inputs.drain(..) {
             match input {
                 Input::DeviceConnected(connection_id) => node.handle_device_connected(connection_id, now),
+                // As with I/O threads.
+                Input::DeviceFrame(connection_id, frame)
+                    if has_threads && let Some(frame) = DecodedFrame::decode(&frame) =>
+                {
+                    node.handle_decoded_frame(connection_id, frame, now)
+                }
                 Input::DeviceFrame(connection_id, frame) => node.handle_device_frame(connection_id, frame, now),
                 Input::DeviceBlocked(connection_id) => node.handle_device_blocked(connection_id),
                 Input::DeviceDrained(connection_id) => node.handle_device_drained(connection_id),
@@ -399,10 +412,30 @@ impl Host {
         (self.disk_latency / READS_PER_SYNC * charged_count as u32).min(MAX_JOB_LATENCY)
     }
 
+    /// Whether the node works as on a machine with several cores. With the default limits, it does not.
+    fn has_threads(&self) -> bool {
+        self.config.options.connection_batch_count % 2 == 1
+    }
+
     fn read_clocks(&self, scheduler: &Scheduler) -> Now {
         let wall_time_ms = read_correct_wall_time_ms(scheduler).saturating_add_signed(self.clock_offset_ms);
         Now { instant: scheduler.instant(), wall_time_ms }
     }
+}
+
+/// Runs each task at once, with the next task, or never. `seed` selects the smallest task.
+fn build_apply_executor(seed: u8) -> ApplyExecutor {
+    let (mut task_count, mut delayed_task) = (0, None::<ApplyTask>);
+    let start_task = move |task: ApplyTask| {
+        delayed_task.take().into_iter().for_each(ApplyTask::run);
+        task_count += 1;
+        match task_count % 3 {
+            0 => task.run(),
+            1 => delayed_task = Some(task),
+            _ => {}
+        }
+    };
+    ApplyExecutor { start_task: Box::new(start_task), min_task_bytes: usize::from(seed.saturating_sub(128)) }
 }
 
 pub fn read_correct_wall_time_ms(scheduler: &Scheduler) -> u64 {

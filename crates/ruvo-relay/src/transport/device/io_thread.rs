@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use ruvo_node::ConnectionId;
+use ruvo_node::{ConnectionId, DecodedFrame};
 
 use super::server::{DeviceServer, ServerSettings};
 use super::{AcceptedSocket, DeviceCommand, DeviceEvent, DeviceEvents};
@@ -182,10 +182,19 @@ impl IoLoop {
         if self.server.events.is_empty() {
             return;
         }
-        let events = std::mem::take(&mut self.server.events);
-        let frame_sizes =
-            events.iter().map(|(_, event)| if let DeviceEvent::Frame(frame) = event { frame.len() } else { 0 });
-        let size_bytes = frame_sizes.sum::<usize>() + events.len() * QUEUE_ITEM_BYTES;
+        let mut events = std::mem::take(&mut self.server.events);
+        let mut size_bytes = events.len() * QUEUE_ITEM_BYTES;
+        for (_, event) in &mut events {
+            let DeviceEvent::Frame(frame) = event else { continue };
+            // A decoded frame can be far larger, so the limit ends the decoding too.
+            match (size_bytes < MAX_QUEUED_EVENT_BYTES).then(|| DecodedFrame::decode(frame)).flatten() {
+                Some(decoded) => {
+                    size_bytes += decoded.count_bytes();
+                    *event = DeviceEvent::Decoded(decoded);
+                }
+                None => size_bytes += frame.len(),
+            }
+        }
         self.queue_sizes.event_bytes.fetch_add(size_bytes, Ordering::Relaxed);
         self.event_sender.send(EventBatch { events, size_bytes });
     }

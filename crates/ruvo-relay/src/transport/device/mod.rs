@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::event::Event;
-use ruvo_node::ConnectionId;
+use ruvo_node::{ConnectionId, DecodedFrame};
 use ruvo_protocol::limits::MAX_FRAME_BYTES;
 
 pub use self::ingress::{Ingress, IngressSettings};
@@ -33,12 +33,14 @@ const MAX_ROUND_ACCEPT_COUNT: usize = 128;
 pub const MIN_BUFFERED_BYTES: usize = 2 * MAX_FRAME_BYTES;
 
 /// What happened on a connection. `Connected` is its first event and `Closed` its last, whichever side closed it.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq)]
 pub enum DeviceEvent {
     /// The TLS handshake and the WebSocket upgrade are complete.
     Connected,
     /// A binary message arrived.
     Frame(Bytes),
+    /// Replaces `Frame` if an I/O thread could decode it.
+    Decoded(DecodedFrame),
     /// The socket did not take all of the output.
     Blocked,
     /// The socket has taken all of the output, after `Blocked`.
