@@ -27,7 +27,7 @@ const LINK_DELAY_DIVISOR: u32 = 2;
 const MIN_BLOCKING_LINK_DELAY: Duration = Duration::from_millis(250);
 /// Links' delays move load only if they are this many times the peaks of nearly all peers. A link that is nearly full has a short
 /// queue most of the time, and no room for another leadership.
-const MIN_LINK_RATIO: u32 = 4;
+const MIN_LINK_RATIO: u32 = 10;
 /// The factor by which such a peak decays in each tick.
 const LINK_PEAK_DECAY: f64 = 0.97;
 const DISK_DELAY_DIVISOR: u32 = 5;

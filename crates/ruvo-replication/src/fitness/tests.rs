@@ -238,5 +238,5 @@ fn node_with_full_links_sheds_nothing_to_peers_whose_links_were_just_full() {
         cluster.transit_ms = [[90, 0, 0]; 3];
         assert_eq!(cluster.run_ticks(9, [1.0; 3]), [1.0; 3]);
     }
-    assert!(cluster.run_ticks(80, [1.0; 3])[0] < 0.5);
+    assert!(cluster.run_ticks(90, [1.0; 3])[0] < 0.5);
 }

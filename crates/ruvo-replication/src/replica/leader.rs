@@ -334,7 +334,12 @@ impl Replica {
         follower.is_suspended = response.is_suspended;
         follower.needs_rebuild = response.needs_rebuild;
         follower.is_node_catching_up = response.is_node_catching_up;
-        follower.needs_commit_notification = response.needs_commit_notification;
+        if !std::mem::replace(&mut follower.needs_commit_notification, response.needs_commit_notification)
+            && response.needs_commit_notification
+        {
+            // A commit that waits behind deferred entries counts as sent.
+            context.peers.mark_due_if_waiting(from);
+        }
         let message = build_raft_message(MessageType::MsgHeartbeatResponse, from, self.raft.term());
         self.step_raft(Message { context: response.read_context, ..message }, context);
 

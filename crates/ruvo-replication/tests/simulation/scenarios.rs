@@ -183,6 +183,20 @@ fn only_a_follower_that_asks_is_notified_of_commits() {
 }
 
 #[test]
+fn deferred_follower_gets_its_entries_as_soon_as_it_needs_commit_notifications() {
+    for (phase_ms, delay_ms) in (0..6).flat_map(|phase| (0..6).map(move |delay| (phase * 50, delay * 50))) {
+        let mut cluster = start_cluster(1, Options::default());
+        cluster.run_for(1000 + phase_ms);
+        run_load(&mut cluster, 1);
+        cluster.run_for(delay_ms);
+        cluster.update_node(2, |process, _| process.replication.set_commit_notification(SHARD, true));
+        cluster.run_for(10);
+        let commit_indexes = [0, 2].map(|node| cluster.get_status(node, SHARD).unwrap().commit_index);
+        assert_eq!(commit_indexes[0], commit_indexes[1], "phase_ms {phase_ms}, delay_ms {delay_ms}");
+    }
+}
+
+#[test]
 fn a_restarted_leader_catches_up_from_the_wal_and_leads_again() {
     let mut cluster = start_cluster(1, Options { max_cached_bytes: 16 << 10, ..Options::default() });
     cluster.stop_node(0, true);
