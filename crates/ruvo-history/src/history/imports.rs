@@ -70,13 +70,13 @@ impl History<'_> {
     pub fn find_import_status(&mut self, id: ConversationId) -> Result<Option<ImportStatus>, HistoryError> {
         let Some(state) = self.load_conversation(id)?.state.imports.clone() else { return Ok(None) };
         let (membership, account_id) = (self.load_membership(id)?, self.local_account_id());
-        let has_former_member = membership.list_former_members().next().is_some();
+        let has_former_member = || membership.list_former_members().next().is_some();
         Ok(membership.log_choice().map(|choice| {
             let needs_import = choice.log_id.is_none() && membership.has_role(account_id, Role::Member);
             ImportStatus {
                 log_id: choice.log_id,
                 needs_import,
-                is_import_due: needs_import && (choice.has_outdated_log || (state.is_complete && has_former_member)),
+                is_import_due: needs_import && (choice.has_outdated_log || (state.is_complete && has_former_member())),
                 is_reviewed: state.is_reviewed,
                 is_final: state.is_confirmed || (state.is_reviewed && !membership.was_added_by_operation(account_id)),
             }
