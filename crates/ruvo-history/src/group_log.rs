@@ -208,6 +208,11 @@ impl GroupLog {
         list_terms(&self.member_terms, account_id).iter().rfind(|term| term.contains(&version)).map(|term| term.start)
     }
 
+    /// Returns the versions that have added `account_id`, in ascending order.
+    pub fn list_join_versions(&self, account_id: AccountId) -> impl DoubleEndedIterator<Item = u64> {
+        list_terms(&self.member_terms, account_id).iter().map(|term| term.start)
+    }
+
     /// Returns the version that has first added `account_id`.
     pub fn find_first_join_version(&self, account_id: AccountId) -> Option<u64> {
         list_terms(&self.member_terms, account_id).first().map(|term| term.start)

@@ -36,7 +36,9 @@ pub use create::{Change, Created, Draft, StateScope};
 pub use first_copies::FirstCopyNeed;
 pub use holes::Hole;
 pub use imports::{Conversion, ConvertedOutbox, ImportStatus};
-pub use logged_groups::{GroupBranch, GroupLogStatus, IntentStep, LostRemovals, StateRepeatNeed};
+pub use logged_groups::{
+    GroupBranch, GroupLogStatus, IntentStep, LostRemovals, RegisterSummary, StateRepeatNeed, StateSummary,
+};
 pub use outbox::{Recipients, Sealed};
 pub use prune::PrunedPage;
 pub use query::{ConversationSummary, Digest, Member, Message};

@@ -49,8 +49,8 @@ pub use group_log::{GroupLogEntry, RoleChanges};
 pub use history::{
     Change, ChangeTag, Changes, Conflict, ConversationSettings, ConversationSummary, Conversion, ConvertedOutbox,
     Created, Digest, Draft, FirstCopyNeed, GroupBranch, GroupLogStatus, History, Hole, ImportStatus, IntentStep,
-    LocalDevice, LostRemovals, Member, Message, PrunedPage, Recipients, Sealed, StateRepeatNeed, StateScope,
-    SyncCursor, SyncFilter, SyncPage, SyncRequest,
+    LocalDevice, LostRemovals, Member, Message, PrunedPage, Recipients, RegisterSummary, Sealed, StateRepeatNeed,
+    StateScope, StateSummary, SyncCursor, SyncFilter, SyncPage, SyncRequest,
 };
 pub use ids::{ConversationId, Dot, Identity, Lane, MembershipId, OperationId, Position, Stream};
 pub use membership::MembershipCache;

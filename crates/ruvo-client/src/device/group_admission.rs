@@ -67,7 +67,9 @@ impl GroupAdmission {
         let needed = match header.payload.find_group_right() {
             None => None,
             // A log with the conversation's own ID is its only one, so the ordinary case reads nothing.
-            Some(right) if authorization == Some(GroupAuthorization { group_id: GroupId(id.0), right }) => authorization,
+            Some(right) if authorization == Some(GroupAuthorization { group_id: GroupId(id.0), right }) => {
+                authorization
+            }
             Some(_) => context.history.run(&context.store, |history| find_needed_authorization(history, header))?,
         };
         if needed.is_some() && needed == authorization {

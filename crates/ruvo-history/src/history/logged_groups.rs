@@ -22,6 +22,7 @@ pub use lost_changes::LostRemovals;
 use prost::Message;
 use ruvo_protocol::wire::{GroupEntry, GroupHead, GroupPosition, GroupRight};
 use ruvo_protocol::{AccountId, GroupError, GroupId, GroupState};
+pub use state_keys::{RegisterSummary, StateSummary};
 pub use state_repeats::StateRepeatNeed;
 pub(super) use state_repeats::build_marker_subject;
 

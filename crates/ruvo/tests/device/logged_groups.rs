@@ -216,6 +216,37 @@ fn former_adder_ends_the_gap_of_a_member_that_lacks_no_state() {
 }
 
 #[test]
+fn gap_ends_after_two_accounts_with_gaps_have_replaced_each_other() {
+    let cluster = TestCluster::start();
+    let ([phone, other], group_id) = create_group(&cluster, 1);
+    phone.send(group_id, "gives the laptop a gap");
+    let laptop = phone.link_device(&cluster);
+    for (adder, added) in [(&laptop, &other), (&other, &laptop), (&laptop, &other)] {
+        adder.sync_once();
+        adder.publish_all(group_id, [build_add(added), build_removal(adder)]);
+    }
+    other.sync_once();
+    assert!(other.has_gap(group_id));
+
+    run_sync_rounds(&[&phone, &laptop, &other]);
+    assert!(!other.has_gap(group_id));
+}
+
+#[test]
+fn returning_member_has_a_gap_while_it_shows_an_overwritten_value() {
+    let cluster = TestCluster::start();
+    let ([phone, member], group_id) = create_group(&cluster, 2);
+    phone.publish_all(group_id, [build_title("overwritten"), build_removal(&member)]);
+    member.sync_once();
+    phone.publish(group_id, build_title("current"));
+    let laptop = phone.link_device(&cluster);
+    laptop.sync_once();
+    laptop.publish_all(group_id, [build_add(&member), build_removal(&laptop)]);
+    run_sync_rounds(&[&member, &phone, &laptop]);
+    assert_eq!((read_title(&member, group_id).as_deref(), member.has_gap(group_id)), (Some("overwritten"), true));
+}
+
+#[test]
 fn policy_limits_posts_to_admins_and_the_log_names_the_authors() {
     let cluster = TestCluster::start();
     let ([admin, member], group_id) = create_group(&cluster, 2);

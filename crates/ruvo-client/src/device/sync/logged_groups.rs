@@ -1,8 +1,11 @@
 //! What an answer has about a logged group besides its operations: the entries that the relay has lost and cannot take back,
-//! and the names of the registers that no member can supply.
+//! and a summary of the registers that no member can supply.
 
 use prost::Message;
-use ruvo_history::{ConversationId, GroupBranch, MAX_OPERATION_BYTES, SyncFilter, VersionVector};
+use ruvo_history::{
+    ConversationId, GroupBranch, MAX_OPERATION_BYTES, Position, RegisterSummary, StateSummary, SyncFilter,
+    VersionVector,
+};
 use ruvo_protocol::wire::{GroupEntry, GroupPosition};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
@@ -12,6 +15,7 @@ use crate::device::context::Context;
 use crate::device::group_logs::has_log;
 use crate::device::parse_ids;
 use crate::device::uplink::Uplink;
+use crate::wire::group_state_keys::Register;
 use crate::wire::{self, ConversationVersion, GroupStateKeys, OperationBatch, SyncRequest};
 
 /// Leaves room for the other fields of a `GroupBranch`.
@@ -71,9 +75,17 @@ impl HistorySync {
         let version = version.awaited_state_version;
         if version > 0
             && !self.may_lack_state_writes(context, id)?
-            && let Some(keys) = context.history.run(&context.store, |it| it.list_state_keys(id, account_id, version))?
+            && let Some(StateSummary { complete_version, registers }) =
+                context.history.run(&context.store, |it| it.summarize_state(id, account_id, version))?
         {
-            let group_state_keys = Some(GroupStateKeys { group_id: id.to_bytes(), version, keys });
+            let encode_register = |RegisterSummary { key, position, value_hash }| Register {
+                key,
+                position: position.to_bytes().into(),
+                value_hash,
+            };
+            let registers = registers.into_iter().map(encode_register).collect();
+            let group_state_keys =
+                Some(GroupStateKeys { group_id: id.to_bytes(), version, registers, complete_version });
             let batch = OperationBatch { group_state_keys, ..OperationBatch::default() };
             batches.extend((batch.encoded_len() <= MAX_OPERATION_BYTES).then_some(batch));
         }
@@ -100,9 +112,12 @@ pub fn build_branch_batches(
 
 pub fn verify_state_keys(context: &mut Context, peer: DeviceAddress, keys: GroupStateKeys) -> Result<()> {
     let Ok(id) = ConversationId::try_from(&keys.group_id[..]) else { return Ok(()) };
-    context
-        .history
-        .run(&context.store, |history| history.verify_state_keys(id, peer.account_id, keys.version, keys.keys))
+    let decode_register = |Register { key, position, value_hash }| {
+        Some(RegisterSummary { key, position: Position::from_bytes(&position)?, value_hash })
+    };
+    let Some(registers) = keys.registers.into_iter().map(decode_register).collect() else { return Ok(()) };
+    let summary = StateSummary { complete_version: keys.complete_version, registers };
+    context.history.run(&context.store, |history| history.verify_state(id, peer.account_id, keys.version, summary))
 }
 
 pub fn store_supplied_branch(context: &mut Context, peer: DeviceAddress, branch: wire::GroupBranch) -> Result<()> {

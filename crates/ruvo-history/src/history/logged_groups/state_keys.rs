@@ -1,15 +1,39 @@
 //! Ends the gap of a new member once every account that had the group's earlier conversation state has left.
 //!
-//! A former member cannot write, but it can name the registers. If each has a later write, or there is none, nothing is missing.
+//! A former member cannot write, but it can describe its registers. If the new member has the same or a later value in each, or if
+//! there is none, nothing is missing.
 
+use bytes::Bytes;
 use ruvo_protocol::AccountId;
 
-use super::state_repeats::find_first_version;
 use crate::merge::Subject;
-use crate::{ConversationId, GroupRecordKind, History, HistoryError, Lane, StoreError};
+use crate::{
+    Action, ConversationId, GroupRecordKind, History, HistoryError, Lane, Position, Record, StoreError,
+    compute_short_hash,
+};
 
 /// The former members that a device asks, besides the account that has added it.
 const MAX_ASKED_ACCOUNT_COUNT: usize = 8;
+
+/// What a device has of a logged group's conversation state.
+#[derive(Clone, Debug)]
+pub struct StateSummary {
+    /// The last version at which its account had all of the state, or 0. It has only the writes of its terms since then.
+    pub complete_version: u64,
+    /// One for each register that has a value.
+    pub registers: Vec<RegisterSummary>,
+}
+
+/// The latest write to a register.
+#[derive(Clone, Debug)]
+pub struct RegisterSummary {
+    /// The register's name.
+    pub key: String,
+    /// The write's position.
+    pub position: Position,
+    /// Identifies a repeat of the value, which has another position. It may be empty.
+    pub value_hash: Bytes,
+}
 
 impl History<'_> {
     /// Returns the version of the account's add to the group `id`, if it lacks the earlier state and so does every member.
@@ -23,41 +47,54 @@ impl History<'_> {
         Ok(log.find_join_version(self.local_account_id()).filter(|_| has_no_supplier))
     }
 
-    /// Returns the names of the registers of the group `id`, if `account_id` joined at `version`, and this device has had all
-    /// of them since before that. The caller must have no gap in the group.
-    pub fn list_state_keys(
+    /// Returns what this device has of the conversation state of the group `id`, if its account was a member when `account_id`
+    /// joined at `version`. The caller must have no gap in the group.
+    pub fn summarize_state(
         &mut self,
         id: ConversationId,
         account_id: AccountId,
         version: u64,
-    ) -> Result<Option<Vec<String>>, HistoryError> {
+    ) -> Result<Option<StateSummary>, HistoryError> {
         let log = self.load_group_log(id)?;
-        let is_added = log.find_entry(version).is_some_and(|add| add.changes.added.contains(&account_id));
-        match log.find_term_start(self.local_account_id(), version).filter(|_| is_added) {
-            Some(join_version) if !self.lacks_state_before(id, join_version)? => {
-                let keys = self.store.list_group_records(id, GroupRecordKind::StateKey)?.into_iter();
-                let keys: Result<_, _> = keys.map(|key| String::from_utf8(key.into())).collect();
-                Ok(Some(keys.map_err(StoreError::new)?))
-            }
-            _ => Ok(None),
+        let is_added = log.find_join_version(account_id) == Some(version);
+        let Some(start) = log.find_term_start(self.local_account_id(), version).filter(|_| is_added) else {
+            return Ok(None);
+        };
+        let (complete_version, mut registers) = (self.find_complete_state_version(id)?, Vec::new());
+        for key in self.store.list_group_records(id, GroupRecordKind::StateKey)? {
+            registers.extend(self.summarize_register(id, String::from_utf8(key.into()).map_err(StoreError::new)?)?);
         }
+        // A value may then have been overwritten before the add.
+        if complete_version < start {
+            registers.iter_mut().for_each(|register| register.value_hash.clear());
+        }
+        Ok(Some(StateSummary { complete_version, registers }))
     }
 
-    /// Takes the result of [`Self::list_state_keys`] on a device of `supplier`.
-    pub fn verify_state_keys(
+    /// Takes the result of [`Self::summarize_state`] on a device of `supplier`.
+    pub fn verify_state(
         &mut self,
         id: ConversationId,
         supplier: AccountId,
         version: u64,
-        keys: Vec<String>,
+        summary: StateSummary,
     ) -> Result<(), HistoryError> {
         let log = self.load_group_log(id)?;
         if self.find_awaited_state_version(id)? != Some(version) || log.find_term_start(supplier, version).is_none() {
             return Ok(());
         }
-        for key in keys {
-            let write = self.find_latest(&Subject::Register(id, Lane::Control, key))?;
-            if write.and_then(|write| find_first_version(&log, &write)) < Some(version) {
+        // One of the two accounts must have been a member at each version since either had all of the state.
+        let complete_version = self.find_complete_state_version(id)?.max(summary.complete_version);
+        let mut first_version = version;
+        while first_version > complete_version {
+            let starts = [supplier, self.local_account_id()].map(|it| log.find_term_start(it, first_version - 1));
+            let Some(start) = starts.into_iter().flatten().min() else { return Ok(()) };
+            first_version = start;
+        }
+        for expected in summary.registers {
+            let stored = self.summarize_register(id, expected.key)?;
+            let stored = stored.filter(|it| it.position.timestamp < Position::FIRST_PENDING_TIMESTAMP);
+            if !stored.is_some_and(|it| it.position >= expected.position || it.value_hash == expected.value_hash) {
                 return Ok(());
             }
         }
@@ -77,5 +114,23 @@ impl History<'_> {
         let witnesses = log.list_former_members().filter(|&it| log.find_term_start(it, version).is_some());
         let adder = log.find_entry(version).map(|add| add.author.account_id);
         Ok(adder.into_iter().chain(witnesses.take(MAX_ASKED_ACCOUNT_COUNT)).collect())
+    }
+
+    fn summarize_register(&mut self, id: ConversationId, key: String) -> Result<Option<RegisterSummary>, StoreError> {
+        let write = self.find_latest(&Subject::Register(id, Lane::Control, key))?;
+        Ok(write.and_then(|Record { header, .. }| {
+            let Action::SetState { key, value } = &header.payload.action else { return None };
+            let value_hash = Bytes::from_owner(compute_short_hash([&id.0[..], value]));
+            Some(RegisterSummary { key: key.clone(), position: header.position(), value_hash })
+        }))
+    }
+
+    /// Returns the last version of the group `id` at which the account had all of the conversation state, or 0.
+    fn find_complete_state_version(&mut self, id: ConversationId) -> Result<u64, StoreError> {
+        let (log, account_id) = (self.load_group_log(id)?, self.local_account_id());
+        let mut starts = log.list_join_versions(account_id).rev();
+        let start = starts.find(|&version| log.find_entry(version).is_some_and(|add| !add.awaits_state));
+        let state = self.load_conversation(id)?.state.log.as_ref();
+        Ok(state.map_or(0, |it| it.marker_version.max(it.verified_state_version)).max(start.unwrap_or(0)))
     }
 }
