@@ -21,3 +21,17 @@ The rejected options were reasoned about, and none was built.
 | A pending membership operation | An intent at its position in the outbox. Its record becomes a private no-op | Sending it in the old format: it would be late for the import that follows it |
 
 The simulator's monitor took an empty outbox for an acknowledgement, although the failure's event waited for a deferred commit. It now reads the failures too.
+
+## Results
+
+Scans with `--imports`, before the deletion of holds:
+
+| Seeds | Options besides `--all-features --churn` | Failed |
+|---|---|---|
+| 400 from 1000 | `--only membership,expiry,link,block` | 1045, a false gap |
+| 300 from 2000 | | 2214: a stale importer omitted an add, which the oracle now allows |
+| 150 from 3000 | `--only membership,link,revocation,relay-restore,device-restore,recovery` | none |
+| 600 from 7000 | `--only membership,expiry,block` | 5 false gaps, and stale state in 7245 |
+
+The false gaps and the stale state were defects of all logged groups. A former member named its registers, and any write since the add counted as current, including the returning member's repeat of its own old value.
+It now sends positions. It also answered only if it had all state, so two accounts that replaced each other with gaps kept them forever. With both changes, 330 seeds from 7000 pass, which include those six.

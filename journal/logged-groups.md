@@ -65,6 +65,7 @@ took 31.6 and 67.1 ms. These are medians of 40 alternating runs of a development
 
 ## Open
 
+- A new member keeps its gap if three or more accounts that all lacked state have replaced each other, because it combines its own terms with only one other account's.
 - Append an entry after a revocation, so that the log shows it. Until then only the relay refuses the revoked key. It gains little, since a relay that accepts that key can withhold the entry too, and it costs a head for every member of each group.
 - An operation lists the previous counter of each new member, so after thousands of adds one with nearly 96 KiB of content fails with `members_changed`.
 - A former member can keep a hole open with a no-op, which needs no right. That stops an admin's repeats of state too.
