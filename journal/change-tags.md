@@ -14,7 +14,7 @@ The first is true only without new evidence. The second is wrong, because a tag 
 
 ## Fix
 
-Each send of a membership operation has a [change tag](../docs/encryption.md#change-tags), which the relay keeps beyond its envelope.
+Each send of a membership operation has a change tag, which the relay keeps beyond its envelope.
 
 - The tag of a removal that the device lacks outweighs all answers of members. The confirmation of the admin's removal, which would void it, waits for a release too.
 - A count holds only the groups of its tags, provided that there are as many tags as the count. A send without a tag, or a discarded tag, thus holds as before.

@@ -666,7 +666,7 @@ lose no quorum.
 
 Seed 32017492 at 405a82d failed with `endless_hold`. The only admin of two groups sent a removal, which expired for every recipient, and was
 then restored from an earlier backup. The relay's count shows a lost change of members and names no group, so both groups stay
-[held until a release](../docs/sending.md#holds). The restored outbox has that removal too, but nothing proves that it is the counted change.
+held until a release. The restored outbox has that removal too, but nothing proves that it is the counted change.
 
 `can_confirm_members` already expects this hold when an admin has lost a change, but it took the admins from the holder's own view. That
 view includes pending operations, and the admin's own held leaving had removed it. The holder's account now also counts as an admin if it

@@ -16,5 +16,5 @@ Numbering such incarnations on the relay would be simpler, but replaying a store
 
 | Run | Cause |
 |---|---|
-| Blocks, adds and a device restore | An admin's two acknowledged changes were withheld by the other member's block, and then lost by its restore. Its store had both of their tags. The evidence of a lost change [holds the group](../docs/sending.md#holds) |
+| Blocks, adds and a device restore | An admin's two acknowledged changes were withheld by the other member's block, and then lost by its restore. Its store had both of their tags. The evidence of a lost change holds the group |
 | Links, revocations and a relay restore | By its log, the group had two members, and a device of its admin was revoked after the restore without having answered. That device [may have removed the other member](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost). Three more runs of that seed did not repeat the hold |

@@ -3,6 +3,7 @@
 Each test asserts the promised behavior and is expected to fail in its last assertion. `D` is the module `known_issues` of
 `cargo test -p ruvo --test device`, which runs real clusters. `M` is that of `cargo test -p ruvo-history --test merge`, which applies operations
 without a relay. Every finder is a model, or the device simulator. Unless a row links to an attempt, none was made when these tests were written.
+The bugs of holds [went with them](deleting-holds.md). Those that name voiding, confirmations or claims concern only operations from before a group's import.
 
 ## Lost data and security
 
@@ -11,48 +12,33 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | A revoked key forges operations through a member during a recovery | A tester | The only copy of the valid history [looks the same](revoked-key-with-a-member.md#what-no-cutoff-can-decide) | D `member_supplies_no_forgery_to_an_account_that_has_lost_all_of_its_devices` |
 | A revoked key forges changes of members for a device that fetches the group, if nobody supplies the cutoff within an hour | A tester | Narrowed by [a real attempt](forged-add-during-a-fetch.md#what-remains); the rest looks like an author that has left | `device::tests::admission::key_cutoffs::member_cannot_supply_a_forged_add_to_a_device_that_fetches_the_group` of `ruvo-client` |
 | A device of an earlier version passes forgeries on | A tester | It does not mark them. [Refusing unmarked ones was built, and lost valid history](recovered-device-passed-forgeries-on.md) | `cutoff_also_decides_about_what_the_own_and_the_authors_account_pass_on` of `ruvo-client` |
-| A member that the sender did not know lacks a message until the sending device returns | Testers | Only that device can [address it again](omitted-members.md#what-remains). An attempt to show a gap meanwhile [kept it for good](omitted-members.md#a-gap-until-the-supplement-arrives), and none is possible without an online member | D `member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away` |
-| A member keeps a message's earlier text if an edit races with its supplement, and the account then leaves | A tester | [Narrowed](edit-before-a-leaving.md#what-remains) from any offline edit. The cutoff voids a later copy | M `edit_that_races_with_a_supplement_reaches_the_added_member_although_its_account_then_leaves` |
-| A released add gives overwritten state | The simulator | An attempt [lost the current value without a gap](indistinguishable-executions.md#a-released-add) | D `released_add_gives_no_overwritten_state` |
 | A restore in place during a new epoch is undetected | The simulator | The files keep their identity, and the relay has lost the send count: [impossible](limits-of-evidence.md#a-restore-in-place-during-a-new-epoch) | D `restore_in_place_during_a_new_epoch_shows_a_gap` |
 | A rollback before `finalize-upgrade` skips messages | Reading | That log has no branches | D `rollback_before_the_upgrade_is_finalized_skips_no_message` |
 | A former member hides its own message | A review | An attempt [kept voided messages for good](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_ignores_the_confirmation_of_a_removed_admin` |
 | A removal that is lost everywhere is undone | A review | No [evidence](lost-removals.md) survives: [a proof](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost) | D `removal_that_the_relay_and_every_store_have_lost_still_protects_later_messages` |
 | A direct conversation that is lost everywhere shows no gap when it is opened again | The simulator | Its next opening looks like its first: [impossible](limits-of-evidence.md#a-conversation-that-is-lost-everywhere). The account shows a gap | D `conversation_that_the_relay_and_every_store_have_lost_shows_a_gap_when_it_is_opened_again` |
 | A retry reaches a member that was removed after its encryption | Reading | The message precedes the removal, so no promise is broken. [An attempt passes the test](removed-recipients.md#an-attempt-for-unaccepted-sends), but renews every session at each such reconnect, and was left out without a test under load | D `retry_of_an_unaccepted_send_omits_a_removed_member` |
-| The relay loses a leaving | The simulator | The device that left looks like any absent one: [a proof and two attempts](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost) | D `leaving_that_the_relay_has_lost_holds_the_group_although_another_own_device_answers` |
-| A leaving misses an add of a blocked admin if no other member can supply it | The simulator; a tester | [Nobody can be asked](blocked-admins.md#a-leaving), and an attempt [held the leaving for the whole block](indistinguishable-executions.md#a-leaving-during-a-block) | D `account_that_leaves_while_it_blocks_the_only_other_member_gets_no_message_of_an_added_one` |
-| A member reads on if every member lacks its removal by a former admin, and the relay has no tag of it | A tester | An earlier version of the admin or the relay, or a relay restore. Narrowed by [change tags](change-tags.md); [waiting without one was built, and held the group for good](blocked-admins.md#a-confirmation) | D `removal_by_a_former_admin_protects_later_messages_before_the_upgrade_is_finalized` |
-| An add races with a leaving | The simulator | The added account has what it would have without the leaving. An attempt with two steps [still leaked when another member supplied the add](indistinguishable-executions.md#an-add-that-races-with-a-leaving) | M `member_whose_add_raced_with_a_leaving_does_not_address_the_former_member` |
 | A relay restore reverts a revocation | Reading | Only devices have the later entry: [impossible](limits-of-evidence.md#a-revoked-device-after-a-relay-restore) | D `revoked_device_stays_revoked_after_a_relay_restore` |
 | An admin's modified client plants a bad signature, after which later members cannot send | A tester | It [looks like an admin of version 0.1.0](limits-of-evidence.md#an-admins-bad-signature); two refusals were built, and failed honest cases | `device::tests::admission::admin_cannot_plant_a_change_that_later_members_cannot_verify` of `ruvo-client` |
 | A modified client backdates operations | Reading | Its author chooses an operation's time and view, so it looks concurrent: [impossible](limits-of-evidence.md#backdated-operations) | M `creator_that_left_cannot_backdate_a_removal`, `removed_member_cannot_insert_a_backdated_message_before_the_cutoff_is_complete`, `deleted_admin_cannot_undo_the_changes_of_its_successor` |
 | A disk fails some reads for a while, and the device discards those contents | A tester | [Narrowed three times](unreadable-blocks.md). Until the reads succeed, it looks like a bad sector. Keeping such contents for a later read was not attempted | D `content_survives_read_errors_that_end_while_other_blocks_stay_readable` |
-| A blocked admin delays the confirmation of its removal, during which its modified client can backdate operations | Reading | [Confirming at once voided an add](blocked-admins.md#a-confirmation) | M `removed_member_cannot_insert_a_backdated_message_before_the_cutoff_is_complete` shows the effect |
 
-## Wrong answers, holds and hangs
+## Wrong answers and hangs
 
 | Bug | Found by | Cause | Test |
 |---|---|---|---|
-| A later message overtakes a held one | A tester | [Every alternative breaks another promise](order-across-conversations.md#a-held-message), unless evidence ends the hold. An attempt made a direct message time out behind the held one | D `direct_message_follows_an_earlier_held_message_to_the_same_recipient` |
 | A backup that is restored twice misorders messages | The simulator | Each restore estimates their times anew, and [the attempt without an estimate lost a write](restored-copies.md#a-backup-that-is-restored-twice) | M `messages_of_a_backup_that_is_restored_twice_keep_their_order_if_several_copies_are_lost` |
 | A snapshot's pending message follows later ones if a new epoch hides its restore | The simulator | [An attempt backdated every offline message, and hid one from a new member](order-after-an-undetected-restore.md#an-attempt-that-was-reverted) | D `message_from_a_snapshot_precedes_later_ones_although_a_new_epoch_hides_the_restore` |
-| A backup that has not connected cancels a message that its original has sent | The simulator, with seed 103004180 at 1fe9fb53 | Only a later sync withdraws the failure, and that seed loses the device first. [A refusal was rejected on paper](device-simulator.md#faults-that-it-found-after-those-fixes); not attempted | D `offline_backup_does_not_cancel_a_message_that_its_original_has_sent` |
-| A backup sends a cancelled message | The simulator | Only the lost store knew of the cancellation: [a proof](indistinguishable-executions.md#a-cancellation-that-reached-nobody) | D `backup_does_not_send_a_cancelled_message_whose_no_op_reached_nobody` |
 | A preview shows a message that a later removal voids | A review | [Its mailbox has nothing of that removal yet](preview-after-removal.md#a-removal-that-is-not-confirmed-yet): narrowed, and the rest is indistinguishable | `notification::tests::known_issues` of `ruvo-client` |
 | A client that Kotlin's `withTimeout` discards keeps other processes out until the call is repeated or it is collected | Reading | [Narrowed](discarded-recovery-key.md#a-discarded-client). Until a second call, it looks like one that the scope has passed on | Kotlin's `knownIssueDiscardedClientReleasesItsDirectoryToAnotherProcess` |
 | An app opens a device whose `create_account` result it never got, which erases the recovery key | Reading | [It looks like an app that has shown the key](discarded-recovery-key.md), unless the app confirms that with a new call. Not attempted | Python's `test_known_issue_open_keeps_the_recovery_key_of_a_discarded_account` |
 | A former member keeps a voided message | The simulator | It may not read the later confirmation: [a proof](indistinguishable-executions.md#what-a-former-member-cannot-verify) | M `former_member_hides_a_message_that_is_voided_after_its_removal` |
-| Members diverge after a reverted deletion | A review | It looks like a forged notice. An attempt [let any member depose the admins](indistinguishable-executions.md#a-reverted-deletion) | D `members_converge_after_a_relay_restore_has_reverted_the_deletion_of_an_admin` |
 | After a relay restore and a lost store, a correspondent that returns late keeps a false gap, also in later groups | A tester | [A regression](late-correspondents.md#what-remains), kept because a silent loss was worse; found too late for an attempt | D `late_correspondent_has_no_gap_in_a_group_that_follows_the_recovery` |
 | Two restored accounts keep a false gap | Reading | Nothing records the conversation of a lost operation. An attempt [hid lost notes](indistinguishable-executions.md#counts-that-name-no-conversation) | D `two_restored_accounts_have_no_gap_for_an_operation_of_another_conversation` |
 | An outsider opens a gap for an hour, and for as long as an admin is away | A tester | [Narrowed](outsider-holes.md#the-gap-lasted-for-good). Until then, a new member whose add is delayed looks the same | M `outsider_that_names_an_unknown_add_opens_no_gap` |
-| A restored outbox stays held after another device's add, or after damage to every copy of its cancellation | The simulator | Narrowed. [No device can exclude a first copy](restored-outbox-holds.md#what-remains): a proof for a restored relay, and otherwise not attempted | D `restored_outbox_is_sent_or_fails_after_an_add_of_another_device_and_the_loss_of_its_first_copy`, `restored_outbox_reports_a_cancellation_whose_only_no_op_is_damaged` |
 | Thousands of invalid claims slow a device | A tester | One evaluation per claim. [A cache was built, and failed the test](membership-claims-cost.md) | `chain_of_adds_and_invalid_claims_is_evaluated_with_linear_work` of `ruvo-history`'s `merge` tests, which counts work |
-| Only a release ends a `membership_gap` hold | The simulator | Narrowed by [change tags](change-tags.md). Proofs for a restored relay: [an offline member](indistinguishable-executions.md#a-leaving-that-the-relay-has-lost), and [a group of two](indistinguishable-executions.md#an-operation-that-the-relay-and-every-store-have-lost). Counts that repeated restores leave incomplete now [hold only the account's other devices](holds-after-repeated-restores.md) | D `hold_after_a_relay_restore_ends_although_one_member_stays_offline`, `hold_of_a_group_of_two_ends_after_the_relay_has_lost_its_counts` |
 | A large restored outbox slows the device | A tester | Each step that applies first copies moves every later restored copy: [narrowed](restored-copies.md#the-cost-of-first-copies) from each page | M `first_copies_of_a_restored_outbox_are_applied_with_linear_work`, which counts updates |
 | A clock that is set back after a restore in place misplaces operations | Reading | Only the clock tells an operation of the backup from one that an earlier process has created since the restore: the files are the same | D `message_after_a_restore_in_place_keeps_its_position_although_the_clock_is_set_back` |
-| A deleted account stays listed in a group | Reading | [The wait for answers ends after an hour](deletion-with-hidden-groups.md). A removal by an admin that learns of the deletion was not attempted | D `deleted_account_leaves_a_group_that_no_device_has_revealed_within_an_hour` |
 | A send after a deletion that was cancelled or timed out fails with `account_deleted` | A tester | Without the response, the device cannot know whether the relay has the request. Refusing sends until it does would stop an offline device; not attempted | D `send_after_a_deletion_that_timed_out_is_refused_or_delivered` |
 | `watch` keeps the text of an edit that a removal voids while another command has the device open | A tester | [Its cursor names only new, pending and buffered operations](watch-of-an-undone-edit.md). Found too late for an attempt | `change_cursor_names_the_target_of_an_edit_that_a_removal_voids` of `ruvo-client` |
 | Repeating a `recoverAccount` whose result Kotlin's `withTimeout` has discarded fails with `DeviceExists`, although `openDevice` works | A tester | A recovery refuses any complete store. Found too late for an attempt | Kotlin's `knownIssueDiscardedRecoveryCanBeRepeated` |
@@ -67,7 +53,6 @@ without a relay. Every finder is a model, or the device simulator. Unless a row 
 | Devices of earlier versions ignore a successor, hide or misorder messages, evict sessions, and leave no evidence of a removal | Reviews; testers | Their released rules | The suites build no earlier version, and only an upgrade helps |
 | An earlier version's backup over a killed app mixes two states; its header damage is undetected | A tester; the simulator | It has no log file and no checksums | The same |
 | A device with a standby notices a dead network within 170 s | Reading | Its ping interval | It takes minutes, and is only a delay |
-| A revoked device's valid messages are missing, with a gap, while no member has the promised cutoff | A tester | Narrowed. The rest is [indistinguishable from a forgery](waiting-for-a-cutoff.md#what-remains) | An ordinary test, `refused_message_is_a_gap_that_does_not_hold_the_group`, shows the gap |
+| A revoked device's valid messages are missing, with a gap, while no member has the promised cutoff | A tester | Narrowed. The rest is [indistinguishable from a forgery](waiting-for-a-cutoff.md#what-remains) | An ordinary test, `refused_message_is_a_gap_that_delays_no_send`, shows the gap |
 | Keys stay in freed memory; a relay withholds a revocation; fallback keys lack forward secrecy at first | An advisory; reading | [The design](../docs/security.md) | No API shows it, or it needs a modified relay |
 | A store that an earlier version has closed does not open without a free inode | A tester | SQLite must create its log, which those versions delete. Not attempted | Only root can mount such a file system |
-| On a node of 0.1.0, a connected device misses its account's block, and sends to a member that the blocked admin has removed | A tester | That node does not announce a changed block. Not attempted | The suites build no earlier version |

@@ -461,21 +461,6 @@ export class Client {
     return this.#caller.call("listGaps");
   }
 
-  /** Returns the held operations of one group or of all. Each group's are in creation order. */
-  listHeldOperations(conversationId?: ConversationId): Promise<UndeliveredOperation[]> {
-    return this.#caller.call("listHeldOperations", conversationId);
-  }
-
-  /** Sends a group's held operations to the members that this device knows, although one of them may have been removed. */
-  releaseHeldOperations(conversationId: ConversationId): Promise<Receipt> {
-    return this.#caller.call("releaseHeldOperations", conversationId);
-  }
-
-  /** Undoes one held operation of a group or all of them, along with those that depend on it, and returns their IDs. */
-  cancelHeldOperations(conversationId: ConversationId, messageId?: MessageId): Promise<MessageId[]> {
-    return this.#caller.call("cancelHeldOperations", conversationId, messageId);
-  }
-
   /** Returns the own operations that have failed in one conversation or in all, oldest first. */
   listFailedOperations(conversationId?: ConversationId): Promise<UndeliveredOperation[]> {
     return this.#caller.call("listFailedOperations", conversationId);

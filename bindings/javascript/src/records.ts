@@ -56,7 +56,7 @@ export interface Upload extends TransferProgress {
   reason: Reason | null;
 }
 
-/** Why an operation is held or has failed. */
+/** Why an operation has failed. */
 export interface Reason {
   /** A stable identifier, such as `not_member`. */
   code: string;
@@ -89,8 +89,6 @@ export interface Message extends MessageReference {
    * device. `delivered` is an own message for which every other recipient account has sent a delivery receipt.
    */
   state: "pending" | "acknowledged" | "delivered";
-  /** Why a pending message is held. */
-  holdReason: Reason | null;
   /** Why an own message did not reach its recipient, whatever its `state`. */
   failureReason: Reason | null;
 }
@@ -116,8 +114,6 @@ export interface Conversation {
   isRequest: boolean;
   /** Whether it wakes no device of the account. */
   isMuted: boolean;
-  /** Why the group's unsent operations are held. */
-  holdReason: Reason | null;
 }
 
 /** What another device has sent to connected devices only. It is at most 30 s old, and nothing stores it. */
@@ -201,8 +197,6 @@ export interface SyncReport {
   appliedCount: number;
   /** The own operations that are not acknowledged. */
   pendingCount: number;
-  /** How many of them are held. */
-  heldCount: number;
   /** The own operations that have newly failed. */
   failedCount: number;
   /** The operations that wait for a dependency. */
@@ -238,7 +232,7 @@ export interface Gap {
   cause: string;
 }
 
-/** An own operation that is held or has failed. */
+/** An own operation that has failed. */
 export interface UndeliveredOperation {
   conversationId: ConversationId;
   /** The `messageId` of its receipt. */
@@ -276,8 +270,6 @@ export type RuvoEvent =
   | { type: "operationRefused"; conversationId: ConversationId; reason: string }
   /** An own operation did not reach its recipients, or they hide it. */
   | ({ type: "operationFailed" } & UndeliveredOperation)
-  /** A group's unsent operations are held for `reason`, or without one no longer are. */
-  | { type: "holdChanged"; conversationId: ConversationId; reason: Reason | null }
   /** This device has uploaded or downloaded another chunk of the file of `message`. */
   | ({ type: "transferProgress"; conversationId: ConversationId; message: MessageReference } & TransferProgress)
   /** The upload of a file has failed for a new reason. Its message stays pending, and the client tries again. */

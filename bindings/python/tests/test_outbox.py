@@ -1,4 +1,4 @@
-"""Failed operations, and the calls for holds, which only groups from before version 0.3.0 have."""
+"""Operations that fail, and those that do not wait for a gap."""
 
 import shutil
 from pathlib import Path
@@ -23,7 +23,7 @@ async def test_message_of_a_removed_member_fails(laptop: Client, friend: Client)
     assert (failure.message_id, failure.reason.code) == (receipt.message_id, "not_member")
 
 
-async def test_gap_holds_no_message(friend: Client, config: str, tmp_path: Path) -> None:
+async def test_gap_delays_no_message(friend: Client, config: str, tmp_path: Path) -> None:
     with (await ruvo.create_account(tmp_path / "admin", config)).client as admin:
         group_id = admin.create_group([friend.account_id()]).conversation_id
         await admin.sync()
@@ -32,15 +32,9 @@ async def test_gap_holds_no_message(friend: Client, config: str, tmp_path: Path)
         await admin.wait_for_acknowledgement(admin.send_text(group_id, "after the backup"))
 
     with await ruvo.open_device(tmp_path / "backup") as restored:
-        receipt = restored.send_text(group_id, "after the restore")
-        assert (await restored.sync()).held_count == 0
+        restored.send_text(group_id, "after the restore")
+        assert (await restored.sync()).pending_count == 0
         assert (friend.account_id(), "restore") in [(gap.account_id, gap.cause) for gap in restored.list_gaps()]
-        assert restored.list_held_operations() == []
-        assert restored.get_conversation(group_id).hold_reason is None
-        with pytest.raises(RuvoError.NotHeld):
-            restored.release_held_operations(group_id)
-        with pytest.raises(RuvoError.NotHeld):
-            restored.cancel_held_operations(group_id, receipt.message_id)
 
     await friend.sync()
     texts = [message.text for message in friend.read_messages(group_id, Direction.FORWARD)]

@@ -4,13 +4,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ruvo_history::{ConversationId, HistoryError, OperationId};
+use ruvo_history::{HistoryError, OperationId};
 use ruvo_protocol::wire::{self, ErrorCode};
 use ruvo_protocol::{AccountId, DeviceId, DeviceListError, TokenError};
 use ruvo_session::transport::TransportError;
 use ruvo_session::{DisconnectReason, SendError, StopReason};
 
-use crate::{FailedOperation, HoldReason};
+use crate::FailedOperation;
 
 /// The result of an SDK call.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -76,10 +76,6 @@ pub enum Error {
     Send(#[from] SendError),
     #[error(transparent)]
     OperationFailed(FailedOperation),
-    #[error("conversation {conversation_id} has no held operation{}", operation_id.map(|id| format!(" {id}")).unwrap_or_default())]
-    NotHeld { conversation_id: ConversationId, operation_id: Option<OperationId> },
-    #[error("held operation {operation_id} cannot be cancelled: it is a delete, or it may have been uploaded before")]
-    NotCancellable { operation_id: OperationId },
     #[error("message {message_id} has no attachment")]
     NoAttachment { message_id: OperationId },
     #[error("the attachment of message {message_id} has expired, and the object store no longer has it")]
@@ -150,9 +146,9 @@ pub enum TimeoutCause {
         "it has yet to store a send for all of its recipients; if that lasts, a recipient's shard is unavailable or has a full disk"
     )]
     SendIncomplete,
-    /// The operation is held. The app may release or cancel it.
-    #[error("the operation is held: {0}")]
-    Held(HoldReason),
+    /// The relay has no group logs yet, which a group's operations need.
+    #[error("a group's operations stay pending until the relay's operator runs `ruvo admin finalize-upgrade`")]
+    UnfinalizedUpgrade,
     /// The deletion of the account waits for answers, because a gap may hide a group that the account must leave.
     #[error("a gap may hide a group that the account must leave; other devices have up to an hour to answer")]
     HiddenGroups,
@@ -201,8 +197,6 @@ impl Error {
             Self::History(error) => classify_history_error(error),
             Self::Send(_) => "limit_exceeded",
             Self::OperationFailed(failure) => failure.reason.code(),
-            Self::NotHeld { .. } => "not_held",
-            Self::NotCancellable { .. } => "not_cancellable",
             Self::NoAttachment { .. } => "no_attachment",
             Self::AttachmentExpired { .. } => "attachment_expired",
             Self::AttachmentDamaged { .. } => "attachment_damaged",
@@ -244,14 +238,6 @@ impl Error {
             return None;
         };
         (error.code() == ErrorCode::RateLimited).then(|| Duration::from_millis(error.retry_after_ms.into()))
-    }
-
-    /// If the call timed out because an operation is held, returns why.
-    pub fn find_hold_reason(&self) -> Option<HoldReason> {
-        match self {
-            Self::Timeout { source: Some(TimeoutCause::Held(reason)), .. } => Some(*reason),
-            _ => None,
-        }
     }
 
     pub(crate) fn build_io(path: &std::path::Path) -> impl FnOnce(std::io::Error) -> Self {

@@ -4,7 +4,7 @@ use ruvo_history::{Conflict, ConversationId, Identity, OperationId};
 use ruvo_protocol::{AccountId, DeviceAddress, wire};
 use ruvo_session::DisconnectReason;
 
-use crate::{Error, FailedOperation, HoldReason};
+use crate::{Error, FailedOperation};
 
 /// A notification from [`Client::subscribe`](crate::Client::subscribe). Whatever it reports is already stored, apart from a signal.
 #[derive(Clone, Debug)]
@@ -53,13 +53,6 @@ pub enum Event {
     },
     /// An own operation did not reach its recipients, or they hide it.
     OperationFailed(FailedOperation),
-    /// A group's unsent operations are held, or no longer are.
-    HoldChanged {
-        /// The group.
-        conversation_id: ConversationId,
-        /// `None` if the hold has ended.
-        reason: Option<HoldReason>,
-    },
     /// Another device has sent a signal, which is not stored.
     Signal(crate::Signal),
     /// This device has uploaded or downloaded another chunk of a file.

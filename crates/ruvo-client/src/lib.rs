@@ -45,8 +45,8 @@ pub use client::{
 #[doc(hidden)]
 pub use device::ChangeCursor;
 pub use device::{
-    Conversation, Delivery, DeviceInfo, FailedOperation, FailureReason, HeldOperation, HoldReason, Message,
-    MessageState, Receipt, SyncProgress, Upload,
+    Conversation, Delivery, DeviceInfo, FailedOperation, FailureReason, Message, MessageState, Receipt, SyncProgress,
+    Upload,
 };
 pub use device::{MAX_SIGNAL_CONTENT_BYTES, Signal};
 pub use error::{Error, Result, TimeoutCause};

@@ -1,6 +1,6 @@
 //! The stored state that is not in a table of its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use ruvo_protocol::wire::{Cursor, HistoryPosition};
 use ruvo_protocol::{AccountId, ClientConfig, ClusterId, DeviceAddress};
@@ -11,10 +11,9 @@ use crate::crypto::inbound_megolm::PendingAdvances;
 use crate::recovery::RecoverySecret;
 use crate::store::Store;
 
-/// The bits of a send ID that hold the operation count.
-pub const SEND_ID_COUNT_MASK: u64 = (1 << SEND_ID_CHANGE_COUNT_SHIFT) - 1;
-/// The offset of the 8 bits of a send ID that count changes of members. The upper 32 stay random, and reveal clones.
-pub const SEND_ID_CHANGE_COUNT_SHIFT: u32 = 24;
+/// The bits of a send ID that hold the operation count. The upper 32 are random, and reveal clones. Those between are zero,
+/// which tells a device of version 0.2.0 that no change of members is among the operations.
+pub const SEND_ID_COUNT_MASK: u64 = (1 << 24) - 1;
 
 /// More than many readings within one millisecond can add.
 const MAX_SYNC_CLOCK_LEAD_MS: u64 = 600_000;
@@ -112,16 +111,6 @@ pub struct Progress {
     #[serde(default)]
     pub group_search_started_at: u64,
     pub own_gap: OwnGap,
-    /// For the own gap, by device index and incarnation: the last send IDs whose counted changes of members no
-    /// comparison has found.
-    #[serde(default)]
-    pub unmatched_send_ids: BTreeMap<u32, BTreeMap<u64, u64>>,
-    /// For those of `unmatched_send_ids` whose missing changes all had a tag on the relay, these tags.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub lost_change_tags: BTreeMap<u64, Vec<ruvo_history::ChangeTag>>,
-    /// The sync clock when `unmatched_send_ids` last gained a send ID.
-    #[serde(default)]
-    pub send_ids_saved_at: u64,
     /// The sync clock when the relay last lost envelopes of unknown senders, or 0.
     #[serde(default)]
     pub unknown_senders_at: u64,
@@ -154,9 +143,6 @@ pub struct Progress {
     /// Whether `first_handle_of_copy` has replaced that of an earlier copy.
     #[serde(default)]
     pub is_copy_of_copy: bool,
-    /// The held groups whose reason is `HoldReason::RestoredOutbox`.
-    #[serde(default)]
-    pub restored_hold_group_ids: BTreeSet<[u8; 16]>,
     /// Whether a lost or restored device may have written read markers or account state that no device has.
     pub has_lost_private_operations: bool,
     /// Whether the recovery record must be read, and extended with new correspondents.
@@ -202,9 +188,6 @@ pub struct Incarnation {
     pub confirmed_send_id: u64,
     /// The operations outside the private lane that this incarnation has encrypted.
     pub shared_operation_count: u64,
-    /// The changes of members among them, modulo 256.
-    #[serde(default)]
-    pub member_change_count: u8,
 }
 
 impl Incarnation {
@@ -215,8 +198,7 @@ impl Incarnation {
     /// Returns the ID of the next send, which is never 0.
     pub fn generate_send_id(&self) -> u64 {
         let random_bits = rand::random_range(1 << 32..=u64::MAX) & (u64::MAX << 32);
-        let change_bits = u64::from(self.member_change_count) << SEND_ID_CHANGE_COUNT_SHIFT;
-        random_bits | change_bits | (self.shared_operation_count & SEND_ID_COUNT_MASK)
+        random_bits | (self.shared_operation_count & SEND_ID_COUNT_MASK)
     }
 }
 
@@ -244,12 +226,6 @@ pub struct OwnGap {
     /// Only the private lane may still lack operations.
     #[serde(default)]
     pub has_shared_operations: bool,
-    /// The relay has counted changes of members that the device lacks.
-    #[serde(default)]
-    pub lacks_counted_changes: bool,
-    /// The relay has the counts of every device whose operations may be missing, so no other change is missing.
-    #[serde(default)]
-    pub has_all_counts: bool,
 }
 
 /// What the relay's last accepted send revealed about another copy of the device.

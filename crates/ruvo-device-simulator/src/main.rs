@@ -53,9 +53,6 @@ struct Arguments {
     /// It leaves out the features that lose data.
     #[arg(long)]
     departures: bool,
-    /// Create groups without a log, as version 0.2.0 does, and accept their holds and voided operations.
-    #[arg(long)]
-    unlogged_groups: bool,
     /// Start with groups from before logs, and then upgrade all devices, which import those.
     #[arg(long)]
     imports: bool,
@@ -133,7 +130,7 @@ fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome 
     };
     let mut scenario = Scenario::generate(seed, arguments.all_features, is_allowed);
     scenario.has_churn |= arguments.churn;
-    (scenario.has_departures, scenario.has_group_logs) = (arguments.departures, !arguments.unlogged_groups);
+    scenario.has_departures = arguments.departures;
     scenario.has_imports = arguments.imports;
     world::start(&scenario, Duration::from_secs(arguments.cpu_timeout));
     if arguments.theft || has_own_actions {
@@ -154,7 +151,7 @@ fn simulate_seed(seed: u64, arguments: &Arguments, directory: &Path) -> Outcome 
     let (trace_hash, mut counters) = world::take_results();
 
     let mut first_violations = BTreeMap::new();
-    for violation in oracle::find_violations(record, arguments.departures, !arguments.unlogged_groups) {
+    for violation in oracle::find_violations(record, arguments.departures) {
         tracing::info!("VIOLATION {}: {}", violation.kind, violation.description);
         first_violations.entry(violation.kind).or_insert(violation.description);
     }

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::rc::{Rc, Weak};
 use std::sync::mpsc::{Receiver, channel};
 
@@ -11,8 +11,8 @@ use ruvo_client::{
 };
 
 use crate::record::{
-    Action, Cancellation, ConversationNumber, DeviceNumber, DisplayedMessage, EarlierCopy, NEVER, Observation,
-    Operation, OperationNumber, Record, Reordering, Stage, TEXT_PREFIX, View, parse_text,
+    Action, ConversationNumber, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, OperationNumber, Record,
+    Reordering, Stage, TEXT_PREFIX, View, parse_text,
 };
 use crate::system::{self, Time};
 use crate::world;
@@ -29,15 +29,13 @@ pub struct Monitor {
     client: Weak<Client>,
     events: Receiver<Event>,
     record: Rc<RefCell<Record>>,
-    /// The parent directory of all devices' stores.
-    directory: PathBuf,
     /// The last announced `has_gap` of each listed conversation, and since when a query has returned another.
     gap_states: RefCell<BTreeMap<ConversationId, (bool, Option<Time>)>>,
 }
 
 impl Monitor {
     /// Makes the world call a new monitor after each poll of the device.
-    pub fn attach(device: DeviceNumber, client: &Rc<Client>, record: &Rc<RefCell<Record>>, directory: &Path) {
+    pub fn attach(device: DeviceNumber, client: &Rc<Client>, record: &Rc<RefCell<Record>>) {
         let (sender, events) = channel();
         client.set_listener(move |event| drop(sender.send(event)));
         let monitor = Self {
@@ -45,7 +43,6 @@ impl Monitor {
             client: Rc::downgrade(client),
             events,
             record: Rc::clone(record),
-            directory: directory.into(),
             gap_states: RefCell::default(),
         };
         world::access(|world| world.processes[device].observer = Some(Box::new(move || monitor.update_record())));
@@ -101,18 +98,8 @@ impl Monitor {
             operations
                 .filter(|it| failures.iter().all(|failure| failure.operation_id != it.id))
                 .for_each(Operation::acknowledge);
-            record.resolve_cancellations(self.device, Cancellation::Acknowledged);
         }
-        if record.list_unsettled_operations(self.device).any(|operation| !operation.was_held) {
-            let held_ids: Vec<_> = client.list_held_operations(None)?.iter().map(|held| held.operation_id).collect();
-            for operation in record.list_unsettled_operations(self.device).filter(|it| held_ids.contains(&it.id)) {
-                if !std::mem::replace(&mut operation.was_held, true) {
-                    tracing::info!("#{} is held", operation.number);
-                    world::increment_counter("held_operations");
-                }
-            }
-        }
-        self.record_missing_copies(client, record)
+        Ok(())
     }
 
     /// Reports each change of `has_gap` that none of `events` announces.
@@ -140,25 +127,6 @@ impl Monitor {
                 (*announced_value, *changed_at) = (has_gap, None);
             } else {
                 changed_at.get_or_insert(now);
-            }
-        }
-        Ok(())
-    }
-
-    /// Updates `earlier_copy` of the held changes of members. Once one is sent, its ID no longer identifies that copy.
-    fn record_missing_copies(&self, client: &Client, record: &mut Record) -> Result<()> {
-        for change in record.operations.iter_mut().filter(|it| it.device == self.device && it.action.changes_members())
-        {
-            if matches!(change.earlier_copy, EarlierCopy::Acknowledged | EarlierCopy::Missing)
-                && change.settled_at == NEVER
-                && client.list_held_operations(None)?.iter().any(|held| held.operation_id == change.id)
-            {
-                let devices = record.devices.iter().enumerate();
-                let is_stored = devices.filter(|(number, it)| *number != self.device && !it.is_lost).any(|(_, it)| {
-                    let headers = std::fs::read(self.directory.join(&it.name).join("headers")).unwrap_or_default();
-                    memchr::memmem::find(&headers, &change.id.0).is_some()
-                });
-                change.earlier_copy = if is_stored { EarlierCopy::Acknowledged } else { EarlierCopy::Missing };
             }
         }
         Ok(())

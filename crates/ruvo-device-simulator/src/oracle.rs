@@ -24,8 +24,6 @@ struct Oracle<'a> {
     record: &'a Record,
     /// One for each device that is left at the end.
     final_observations: Vec<&'a Observation>,
-    /// Whether the groups are logged groups, to which the excuses of holds and voided operations do not apply.
-    has_group_logs: bool,
 }
 
 /// Collects the violations of one observation.
@@ -41,13 +39,11 @@ impl Findings<'_> {
 }
 
 /// If the seed `is_lossless`, a gap does not excuse a missing operation.
-pub fn find_violations(mut record: Record, is_lossless: bool, has_group_logs: bool) -> Vec<Violation> {
-    if has_group_logs {
-        lost_changes::postpone_lost_changes(&mut record);
-    }
+pub fn find_violations(mut record: Record, is_lossless: bool) -> Vec<Violation> {
+    lost_changes::postpone_lost_changes(&mut record);
     let record = &record;
     let final_observations = record.observations.iter().filter(|it| it.stage == Stage::Final).collect();
-    let (oracle, mut violations) = (Oracle { record, final_observations, has_group_logs }, record.violations.clone());
+    let (oracle, mut violations) = (Oracle { record, final_observations }, record.violations.clone());
     for observation in &record.observations {
         let (name, Observation { time, stage, .. }) = (&record.devices[observation.device].name, observation);
         let findings =
@@ -71,9 +67,7 @@ pub fn find_violations(mut record: Record, is_lossless: bool, has_group_logs: bo
         oracle.check_results(number, findings);
         oracle.check_reorderings(number, findings);
         oracle.check_revocations(number, findings);
-        if has_group_logs {
-            oracle.check_logged_results(number, findings);
-        }
+        oracle.check_late_failures(number, findings);
     }
     violations
 }
@@ -83,12 +77,9 @@ impl Oracle<'_> {
         self.record.devices[observation.device].account
     }
 
-    /// With group logs, no operation of `device` is held, and none fails after its acknowledgement.
-    fn check_logged_results(&self, device: DeviceNumber, findings: &mut Findings) {
+    /// No operation of `device` fails after its acknowledgement, and none is sent after the removal before it has failed.
+    fn check_late_failures(&self, device: DeviceNumber, findings: &mut Findings) {
         for operation in self.record.operations.iter().filter(|it| it.device == device) {
-            if operation.was_held {
-                findings.report("held", format_args!("has held {operation}"));
-            }
             // A restored backup does not know of the acknowledgement, and withdraws its failure once it has the first copy.
             let failed_at = match operation.is_restored {
                 true if self.may_lack_first_copy(operation) || !self.has_reachable_author(operation) => NEVER,
@@ -135,25 +126,7 @@ impl Oracle<'_> {
 
     /// Whether `operation` was acknowledged before `time`, and nothing can take its effect away.
     fn is_binding(&self, operation: &Operation, time: Time) -> bool {
-        operation.has_succeeded()
-            && !operation.is_untraceable
-            && operation.acknowledged_at < time
-            // A failure could not be reported to a device that no longer has the operation.
-            && (self.has_group_logs
-                || self.find_author_status(operation) == Status::Member
-                // A restored outbox may send a voided operation again, after its author was added again.
-                || self.has_reachable_author(operation) && (!operation.is_restored || operation.settled_at < time) && !self.may_be_voided_until_loss(operation, time))
-    }
-
-    /// Whether a removal of the author of `operation` existed at `time`, and its only copy may have been lost since. The
-    /// author is then never told of a failure.
-    fn may_be_voided_until_loss(&self, operation: &Operation, time: Time) -> bool {
-        self.record.list_operations(operation.conversation).any(|it| {
-            it.action == Action::Remove(operation.account)
-                && it.created_at < operation.acknowledged_at
-                && (time..NEVER).contains(&it.discarded_at)
-                && !self.is_durable(it)
-        })
+        operation.has_succeeded() && !operation.is_untraceable && operation.acknowledged_at < time
     }
 
     /// Whether the device of `observation` must have `operation`, or show a gap.
@@ -202,12 +175,12 @@ impl Oracle<'_> {
     /// Whether some device is certain to have `operation`, or to get it.
     fn is_durable(&self, operation: &Operation) -> bool {
         // Neither blocks nor the retention affect a group's log.
-        if self.has_group_logs && self.record.is_in_log(operation) {
+        if self.record.is_in_log(operation) {
             return operation.settled_at != lost_changes::UNBOUND
                 && (operation.acknowledged_at != NEVER || operation.discarded_at == NEVER);
         }
-        let is_held_again = operation.is_restored && operation.settled_at == NEVER;
-        operation.discarded_at == NEVER && !is_held_again || !self.may_lose_uploaded_copy(operation)
+        let is_pending_again = operation.is_restored && operation.settled_at == NEVER;
+        operation.discarded_at == NEVER && !is_pending_again || !self.may_lose_uploaded_copy(operation)
     }
 
     /// Whether the recipients of `operation` may never get its uploaded copy, or may have lost it.

@@ -86,7 +86,6 @@ pub struct Device {
     pub was_restored: bool,
     /// When it was last restored or lost.
     pub discarded_store_at: Time,
-    pub restore_count: usize,
     /// The operations whose ID was in a damaged header without a second copy: their own, or that of an edit or a delete.
     pub damaged_headers: BTreeSet<OperationNumber>,
     /// Whether a bit of its files has flipped.
@@ -101,12 +100,8 @@ pub struct Device {
     pub displayed_messages: BTreeSet<OperationNumber>,
     /// The messages of which it has had a damaged copy.
     pub damaged_messages: BTreeSet<OperationNumber>,
-    /// The groups whose held operations its user has released, each with the time of the first release.
-    pub released_groups: BTreeMap<ConversationNumber, Time>,
     /// The operations whose texts were in its files at its end.
     pub stored_texts: BTreeSet<OperationNumber>,
-    /// The operations whose IDs were in its headers at its end.
-    pub stored_headers: BTreeSet<OperationNumber>,
 }
 
 pub struct Conversation {
@@ -162,7 +157,7 @@ pub struct Operation {
     pub membership_time: Time,
     /// When its user was told that it is acknowledged.
     pub acknowledged_at: Time,
-    /// When its user was told that it has failed, or cancelled it.
+    /// When its user was told that it has failed.
     pub failed_at: Time,
     /// The first such time, which neither a restore nor a withdrawal resets.
     pub first_failed_at: Time,
@@ -172,12 +167,8 @@ pub struct Operation {
     pub settled_at: Time,
     /// When its device was lost, or restored from a backup that lacks it.
     pub discarded_at: Time,
-    pub was_held: bool,
-    pub cancellation: Option<Cancellation>,
     /// Whether an earlier copy of its store may have uploaded it.
     pub is_restored: bool,
-    /// What became of the copies that earlier copies of its store had uploaded.
-    pub earlier_copy: EarlierCopy,
     /// Whether its author's shard was restored from a backup that may precede its last upload.
     pub is_lost_by_relay: bool,
     /// For an entry of a group's log, when a restore of the relay may first have lost it. Only the oracle sets it.
@@ -187,29 +178,6 @@ pub struct Operation {
     /// Whether a restore in place took it from its device, and a restore of the relay took the evidence of that before
     /// the device connected. Neither can then know that it existed.
     pub is_untraceable: bool,
-    /// Whether its user accepted that it may be sealed with an outdated membership.
-    pub is_released: bool,
-}
-
-/// An acknowledged copy of an operation that a restored outbox has again. Only changes of members become missing.
-#[derive(Clone, Copy, PartialEq)]
-pub enum EarlierCopy {
-    None,
-    Acknowledged,
-    /// No other device stored it when the restored outbox last held the operation.
-    Missing,
-    /// It was missing until that outbox's copy was acknowledged, which has the same ID.
-    Replaced,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Cancellation {
-    /// Another copy of the store may have uploaded the operation, or may still upload it.
-    Unreliable,
-    /// The no-op that replaces the operation may still be in the outbox.
-    Pending,
-    /// That no-op is acknowledged.
-    Acknowledged,
 }
 
 /// How far a seed was when a device was observed.
@@ -330,49 +298,14 @@ impl Record {
             || self.blocks.iter().any(|it| it.blocked == operation.account && it.started_at <= operation.settled_at)
     }
 
-    /// Whether the relay may have lost `operation` by `time`.
-    pub fn may_be_lost_before(&self, operation: &Operation, time: Time) -> bool {
-        let has_expiry = self.last_loss_at == NEVER;
-        has_expiry || self.relay_restores.iter().any(|it| (operation.created_at..=time).contains(&it.time))
-    }
-
-    /// Returns the blocks that may have withheld `operation` from `account`.
-    pub fn list_withholding_blocks(
-        &self,
-        operation: &Operation,
-        account: AccountNumber,
-    ) -> impl Iterator<Item = &Block> {
-        self.blocks
-            .iter()
-            .filter(move |it| (it.blocker, it.blocked) == (account, operation.account) && it.overlaps(operation))
-    }
-
-    /// Changes each [`Cancellation::Pending`] of `device` to `result`.
-    pub fn resolve_cancellations(&mut self, device: DeviceNumber, result: Cancellation) {
-        let operations = self.operations.iter_mut().filter(|it| it.device == device);
-        for operation in operations.filter(|it| it.cancellation == Some(Cancellation::Pending)) {
-            operation.cancellation = Some(result);
-        }
-    }
-
     pub fn report_violation(&mut self, kind: &'static str, device: DeviceNumber, description: impl fmt::Display) {
         let description = format!("{} at {:.3?}: {description}", self.devices[device].name, system::get_time());
         self.violations.push(Violation { kind, description });
     }
 }
 
-impl Block {
-    /// Whether it may have been in effect while `operation` was on its way.
-    pub fn overlaps(&self, operation: &Operation) -> bool {
-        self.started_at <= operation.settled_at && operation.created_at <= self.ended_at
-    }
-}
-
 impl Operation {
     pub fn acknowledge(&mut self) {
-        if self.earlier_copy == EarlierCopy::Missing && self.failed_at == NEVER {
-            self.earlier_copy = EarlierCopy::Replaced;
-        }
         tracing::info!("#{} is acknowledged", self.number);
         self.settled_at = system::get_time();
         self.acknowledged_at = self.acknowledged_at.min(self.settled_at);

@@ -84,8 +84,6 @@ pub struct Scenario {
     pub has_churn: bool,
     /// Whether senders vanish after an acknowledgement and devices stay away for weeks, while nothing is lost.
     pub has_departures: bool,
-    /// Whether the groups are logged groups.
-    pub has_group_logs: bool,
     /// Whether the first groups are from before logs.
     pub has_imports: bool,
 }
@@ -107,7 +105,6 @@ impl Scenario {
             node_count: if features.contains(&Feature::Outage) { 4 } else { 1 },
             has_churn: random.random_bool(0.1) && features.contains(&Feature::Membership),
             has_departures: false,
-            has_group_logs: true,
             has_imports: false,
             features,
         }

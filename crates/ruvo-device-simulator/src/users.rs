@@ -45,7 +45,7 @@ enum Activity {
     MarkRead,
     SetState,
     ChangeMembers,
-    ResolveHold,
+    Open,
     Sync,
     Connect,
     Close,
@@ -70,7 +70,7 @@ enum Activity {
     Damage,
     DamageHeader,
     LeaveDuringBlock,
-    RestoreCancelledOperation,
+    SendAroundRestore,
     SendAndVanish,
     StayAway,
 }
@@ -84,7 +84,7 @@ const ACTIVITIES: [(Activity, u32, Option<Feature>); 34] = [
     (Activity::Delete, 4, None),
     (Activity::MarkRead, 5, None),
     (Activity::SetState, 7, None),
-    (Activity::ResolveHold, 3, None),
+    (Activity::Open, 3, None),
     (Activity::Sync, 20, None),
     (Activity::Connect, 4, None),
     (Activity::Close, 5, None),
@@ -99,7 +99,7 @@ const ACTIVITIES: [(Activity, u32, Option<Feature>); 34] = [
     (Activity::Recover, 2, Some(Feature::Recovery)),
     (Activity::BackUpDevice, 3, Some(Feature::DeviceRestore)),
     (Activity::RestoreDevice, 3, Some(Feature::DeviceRestore)),
-    (Activity::RestoreCancelledOperation, 1, Some(Feature::DeviceRestore)),
+    (Activity::SendAroundRestore, 1, Some(Feature::DeviceRestore)),
     (Activity::Crash, 4, Some(Feature::Crash)),
     (Activity::ResetConnection, 4, Some(Feature::Crash)),
     (Activity::Expire, 3, Some(Feature::Expiry)),
@@ -139,7 +139,7 @@ impl Users {
         let last_loss_at = if scenario.has_feature(Feature::Expiry) { NEVER } else { Duration::ZERO };
         Self {
             random: Xoshiro256PlusPlus::seed_from_u64(scenario.seed.rotate_left(16) ^ 2),
-            is_before_logs: scenario.has_imports || !scenario.has_group_logs,
+            is_before_logs: scenario.has_imports,
             scenario,
             directory: directory.to_owned(),
             config: world::access(|world| world.relay.build_client_config()),
@@ -154,7 +154,7 @@ impl Users {
 
     pub fn run(&mut self) {
         self.set_up();
-        if self.scenario.has_imports && self.scenario.has_group_logs {
+        if self.scenario.has_imports {
             self.run_phase_before_logs();
         }
         let mut weights = Vec::new();
@@ -168,10 +168,7 @@ impl Users {
         if self.scenario.has_departures {
             weights.extend([(Activity::SendAndVanish, 24), (Activity::StayAway, 4)]);
         }
-        for index in 0..self.scenario.action_count {
-            if self.scenario.has_imports && self.is_before_logs && index == self.scenario.action_count / 2 {
-                self.upgrade_devices();
-            }
+        for _ in 0..self.scenario.action_count {
             let (activity, _) =
                 *weights.choose_weighted(&mut self.random, |it| it.1).expect("the weights are positive");
             match self.list_active_devices().choose(&mut self.random) {
@@ -220,7 +217,7 @@ impl Users {
             Activity::MarkRead => self.mark_read(device),
             Activity::SetState => self.set_state(device),
             Activity::ChangeMembers => self.change_members(device),
-            Activity::ResolveHold => self.resolve_hold(device),
+            Activity::Open => _ = self.call(device, |_| Ok(())),
             Activity::Sync => {
                 self.sync_device(device);
                 self.end_call(device);
@@ -236,7 +233,7 @@ impl Users {
             Activity::Recover => self.recover_after_loss(self.get_account(device)),
             Activity::BackUpDevice => self.back_up_device(device),
             Activity::RestoreDevice => self.restore_any_device(),
-            Activity::RestoreCancelledOperation => self.restore_cancelled_operation(device),
+            Activity::SendAroundRestore => self.send_around_restore(device),
             Activity::LeaveDuringBlock => self.leave_during_block(device),
             Activity::SendAndVanish => self.send_and_vanish(device),
             Activity::StayAway => self.stay_away(device),

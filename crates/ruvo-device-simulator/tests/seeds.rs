@@ -30,7 +30,7 @@ fn seeds_with_sampled_features_have_no_violation() {
 
 #[test]
 fn repeated_answers_about_a_group_end() {
-    assert_no_violation("--seed 103003276 --unlogged-groups");
+    assert_no_violation("--seed 103003276");
 }
 
 #[test]
@@ -53,7 +53,7 @@ fn acknowledged_operations_are_readable_without_their_senders() {
 
 #[test]
 fn groups_from_before_logs_are_imported() {
-    let counters = &assert_no_violation("--seed 0 --seed-count 12 --imports --all-features --churn")["counters"];
+    let counters = &assert_no_violation("--seed 2 --seed-count 12 --imports --all-features --churn")["counters"];
     assert!(counters["activities.ChangeMembers"].as_u64() > Some(0), "{counters}");
 }
 
@@ -63,12 +63,6 @@ const RESTORE_OPTIONS: &str = "--all-features --churn --only membership,link,rev
 fn changes_of_members_survive_restores_of_the_relay() {
     let summary = assert_no_violation(&format!("--seed 0 --seed-count 23 {RESTORE_OPTIONS}"));
     assert!(summary["counters"]["activities.RestoreRelay"].as_u64() > Some(0));
-}
-
-#[test]
-fn groups_without_a_log_have_no_violation() {
-    let counters = &assert_no_violation("--seed 0 --seed-count 20 --all-features --unlogged-groups")["counters"];
-    assert!(counters["held_operations"].as_u64() > Some(0), "{counters}");
 }
 
 #[test]

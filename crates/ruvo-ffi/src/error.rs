@@ -117,12 +117,8 @@ define_errors! {
     MissingMembership = "missing_membership",
     /// A change of the group's members made a pending operation invalid.
     MembersChanged = "members_changed",
-    /// The app cancelled the held operation.
+    /// The app cancelled the operation.
     OperationCancelled = "operation_cancelled",
-    /// The operation is not held, or no longer.
-    NotHeld = "not_held",
-    /// The held operation is a delete, or may have been uploaded before.
-    NotCancellable = "not_cancellable",
     /// A size or a count is above its limit.
     LimitExceeded = "limit_exceeded",
     /// The message has no file.

@@ -45,8 +45,6 @@ pub enum Event {
     OperationRefused { conversation_id: ConversationId, reason: String },
     /// An own operation did not reach its recipients, or they hide it. `message_id` is that of its `Receipt`.
     OperationFailed { conversation_id: ConversationId, message_id: MessageId, reason: Reason },
-    /// A group's unsent operations are held for `reason`, or without one no longer are.
-    HoldChanged { conversation_id: ConversationId, reason: Option<Reason> },
     /// An envelope was malformed or forged, and was discarded.
     InvalidEnvelope { sender: AccountId, reason: String },
     /// An account created two different operations where there can be only one. Every device chooses the same.
@@ -92,9 +90,6 @@ pub fn publish_event(sender: &Sender<Event>, event: sdk::Event) {
         }
         sdk::Event::OperationFailed(sdk::FailedOperation { conversation_id, operation_id, reason, .. }) => {
             Event::OperationFailed { conversation_id, message_id: operation_id, reason: reason.into() }
-        }
-        sdk::Event::HoldChanged { conversation_id, reason } => {
-            Event::HoldChanged { conversation_id, reason: reason.map(Into::into) }
         }
         sdk::Event::InvalidEnvelope { sender, reason } => Event::InvalidEnvelope { sender: sender.account_id, reason },
         sdk::Event::Conflict(Conflict::Dot(conversation_id, _) | Conflict::Identity(conversation_id, _)) => {

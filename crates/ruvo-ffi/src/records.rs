@@ -28,9 +28,6 @@ pub struct Conversation {
     pub has_private_gap: bool,
     /// Equal on all devices of the account that show the same history and read state.
     pub digest: String,
-    /// Why the group's unsent operations are held, if they are.
-    #[uniffi(default = None)]
-    pub hold_reason: Option<Reason>,
     /// How long after its upload the next message expires.
     #[uniffi(default = None)]
     pub message_lifetime: Option<Duration>,
@@ -57,7 +54,6 @@ impl From<sdk::Conversation> for Conversation {
             message_lifetime: conversation.message_lifetime,
             is_request: conversation.is_request,
             is_muted: conversation.is_muted,
-            hold_reason: conversation.hold_reason.map(Into::into),
         }
     }
 }
@@ -87,9 +83,6 @@ pub struct Message {
     pub is_unread: bool,
     /// How far the message has come.
     pub state: MessageState,
-    /// Why a pending message is held, if it is.
-    #[uniffi(default = None)]
-    pub hold_reason: Option<Reason>,
     /// Why an own message that this account still shows did not reach its recipient, whatever its `state`.
     #[uniffi(default = None)]
     pub failure_reason: Option<Reason>,
@@ -126,7 +119,6 @@ impl From<sdk::Message> for Message {
             expires_at: message.expires_at_ms.map(convert_time),
             attachment: message.attachment.map(Into::into),
             state,
-            hold_reason: message.hold_reason.map(Into::into),
             failure_reason: message.failure_reason.map(Into::into),
         }
     }
@@ -249,9 +241,6 @@ pub struct SyncReport {
     pub buffered_count: u64,
     /// Whether the relay reported missing envelopes.
     pub resync_required: bool,
-    /// How many of the pending operations are held.
-    #[uniffi(default = 0)]
-    pub held_count: u64,
     /// The own operations that have newly failed.
     #[uniffi(default = 0)]
     pub failed_count: u64,
@@ -259,16 +248,9 @@ pub struct SyncReport {
 
 impl From<sdk::SyncReport> for SyncReport {
     fn from(report: sdk::SyncReport) -> Self {
-        let sdk::SyncReport {
-            applied_count,
-            pending_count,
-            buffered_count,
-            resync_required,
-            held_count,
-            failed_count,
-            ..
-        } = report;
-        Self { applied_count, pending_count, buffered_count, resync_required, held_count, failed_count }
+        let sdk::SyncReport { applied_count, pending_count, buffered_count, resync_required, failed_count, .. } =
+            report;
+        Self { applied_count, pending_count, buffered_count, resync_required, failed_count }
     }
 }
 

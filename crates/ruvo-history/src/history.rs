@@ -1,7 +1,6 @@
 //! The engine. Its methods are in submodules, by task.
 
 mod apply;
-mod change_tags;
 mod checkpoints;
 mod create;
 mod damage;
@@ -11,7 +10,6 @@ mod holes;
 mod imports;
 mod inherited_state;
 mod logged_groups;
-mod maintenance;
 mod migration;
 mod outbox;
 mod outsiders;
@@ -21,19 +19,15 @@ mod provenance;
 mod prune;
 mod query;
 mod read_state;
-mod readers;
 mod restored;
 mod settings;
 mod state;
-mod supplements;
 mod sync;
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 
-pub use change_tags::ChangeTag;
 pub use create::{Change, Created, Draft, StateScope};
-pub use first_copies::FirstCopyNeed;
 pub use holes::Hole;
 pub use imports::{Conversion, ConvertedOutbox, ImportStatus};
 pub use logged_groups::{
@@ -111,7 +105,8 @@ pub struct Changes {
     pub mutes: BTreeSet<ConversationId>,
     /// The equivocations that were found.
     pub conflicts: Vec<Conflict>,
-    /// The local account's sealed operations that a removal has voided, possibly with repetitions.
+    /// The local account's sealed messages, edits and state from before a group's log that a removal of that time has voided,
+    /// possibly with repetitions.
     pub voided: Vec<(ConversationId, OperationId)>,
     /// Operations of the local account that take effect although they may have been reported as failed: they are no
     /// longer voided, or another copy of this device has sent them. One that is also in `voided` was voided later.

@@ -47,10 +47,10 @@ pub use content::Content;
 pub use error::{HistoryError, OperationError, StoreError};
 pub use group_log::{GroupLogEntry, RoleChanges};
 pub use history::{
-    Change, ChangeTag, Changes, Conflict, ConversationSettings, ConversationSummary, Conversion, ConvertedOutbox,
-    Created, Digest, Draft, FirstCopyNeed, GroupBranch, GroupLogStatus, History, Hole, ImportStatus, IntentStep,
-    LocalDevice, LostRemovals, Member, Message, PrunedPage, Recipients, RegisterSummary, Sealed, StateRepeatNeed,
-    StateScope, StateSummary, SyncCursor, SyncFilter, SyncPage, SyncRequest,
+    Change, Changes, Conflict, ConversationSettings, ConversationSummary, Conversion, ConvertedOutbox, Created, Digest,
+    Draft, GroupBranch, GroupLogStatus, History, Hole, ImportStatus, IntentStep, LocalDevice, LostRemovals, Member,
+    Message, PrunedPage, Recipients, RegisterSummary, Sealed, StateRepeatNeed, StateScope, StateSummary, SyncCursor,
+    SyncFilter, SyncPage, SyncRequest,
 };
 pub use ids::{ConversationId, Dot, Identity, Lane, MembershipId, OperationId, Position, Stream};
 pub use membership::MembershipCache;

@@ -16,9 +16,7 @@ mod graph;
 mod import;
 mod log_choice;
 mod logged;
-mod omitted_members;
 mod rescan;
-mod resignations;
 mod withholding;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +25,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 pub use cache::MembershipCache;
 pub(crate) use changes::{Author, MemberChange};
-use confirmations::{UnconfirmedGrant, list_confirmed_grants};
+use confirmations::list_confirmed_grants;
 use evaluation::Evaluation;
 use fixedbitset::FixedBitSet;
 use foldhash::HashMap;
@@ -35,7 +33,6 @@ use graph::list_required_roles;
 pub(crate) use graph::{list_action_roles, list_new_roles};
 pub(crate) use log_choice::{ImportContext, LogChoice};
 use logged::LoggedPart;
-pub(crate) use omitted_members::CurrentAdd;
 pub(crate) use rescan::Rescan;
 use ruvo_protocol::AccountId;
 
@@ -62,7 +59,6 @@ pub(crate) struct Membership {
     heads: View,
     members: Arc<[AccountId]>,
     successor: Option<AccountId>,
-    unconfirmed_grants: Vec<UnconfirmedGrant>,
     cached_views: Mutex<Vec<(View, Arc<Evaluation>)>>,
     logged: Option<LoggedPart>,
 }
@@ -114,7 +110,6 @@ impl Membership {
         membership.heads = membership.find_heads();
         membership.members = membership.collect_members(std::slice::from_ref(&membership.current));
         membership.successor = membership.find_successor(&membership.current);
-        membership.unconfirmed_grants = membership.find_unconfirmed_grants();
         membership
     }
 
@@ -169,11 +164,6 @@ impl Membership {
         account_ids.chain(self.log().into_iter().flat_map(|log| log.list_added_accounts())).collect()
     }
 
-    /// One of the latest valid operations that added `account_id`.
-    pub fn find_last_add(&self, account_id: AccountId) -> Option<MembershipId> {
-        self.list_published_adds(account_id).last().map(|grant| self.get_id(grant))
-    }
-
     /// The operations that authorize what `account_id` does as a member.
     pub fn list_authorization(&self, account_id: AccountId) -> Vec<MembershipId> {
         let grants = self.list_live_grants(account_id, Role::Member, &self.current);
@@ -207,52 +197,6 @@ impl Membership {
         grants.map(|grant| self.get_id(grant)).collect()
     }
 
-    /// Whether the grants that `action` lists are ended.
-    pub fn has_ended_grants(&self, action: &Action) -> bool {
-        action.removals().iter().all(|removal| {
-            let unended_ids = BTreeSet::from_iter(self.list_unended_grants(removal.account_id, removal.role));
-            !removal.grants.iter().any(|id| unended_ids.contains(id))
-        })
-    }
-
-    /// The accounts that may not know of the removal of the admin that added them, each with the latest timestamp of
-    /// both operations. An admin `observer` gets those whose add is voided. Another account gets those that it added, also
-    /// while no confirmation has decided on the add.
-    pub fn list_uninformed_accounts(&self, observer: AccountId) -> Vec<(AccountId, u64)> {
-        if self.logged.is_some()
-            || self.heads.len() == 1 && self.current.is_effective.iter().all(|&is_effective| is_effective)
-        {
-            return Vec::new();
-        }
-        let is_admin = self.is_admin(observer);
-        let find_timestamp = |account_id| {
-            let is_member = self.members.binary_search(&account_id).is_ok();
-            let adds = self.list_published_adds(account_id).filter(|add| {
-                let is_undecided = !is_admin && self.heads.contains(&self.get_id(add));
-                !self.current.ends_grant(add)
-                    && (is_admin || self.nodes[add.node_index].author() == observer)
-                    && (!is_member || is_undecided)
-            });
-            let node_indexes = adds.flat_map(|add| {
-                let author_grants = self.grants.get(&self.nodes[add.node_index].payload().identity.author);
-                author_grants.into_iter().flatten().flat_map(|grant| &grant.removal_indexes).chain([&add.node_index])
-            });
-            let copies = node_indexes.flat_map(|&index| self.nodes[index].list_published_copies());
-            Some((account_id, copies.map(|copy| copy.placement.timestamp).max()?))
-        };
-        self.grants.keys().copied().filter_map(find_timestamp).collect()
-    }
-
-    /// Returns the dots of the published operations with which `account_id` left, unless it is a member again.
-    pub fn list_leaving_dots(&self, account_id: AccountId) -> Vec<crate::Dot> {
-        if self.has_role(account_id, Role::Member) {
-            return Vec::new();
-        }
-        let indexes = self.list_grants(account_id, Role::Member).flat_map(|grant| &grant.removal_indexes);
-        let leavings = indexes.map(|&index| &self.nodes[index]).filter(|node| node.author() == account_id);
-        leavings.flat_map(|node| node.list_published_copies()).map(Header::dot).collect()
-    }
-
     /// Whether `account_id` is in every audience that includes `other_id`: it was a member at each add of that account,
     /// and was never removed.
     pub fn is_in_all_audiences_of(&self, account_id: AccountId, other_id: AccountId) -> bool {
@@ -269,24 +213,6 @@ impl Membership {
             && self.list_grants(other_id, Role::Member).all(is_member_at)
     }
 
-    /// Whether `view` or its ancestors include an operation through which `account_id` is currently a member.
-    pub fn includes_current_add(&self, view: &View, account_id: AccountId) -> bool {
-        if let Some(log) = self.log() {
-            return log.find_join_version(account_id).is_some_and(|version| Some(version) <= log.find_version(view));
-        }
-        let mut adds = self.list_live_grants(account_id, Role::Member, &self.current);
-        self.expand_view(view).is_some_and(|indexes| adds.any(|add| indexes.contains(add.node_index)))
-    }
-
-    /// Whether `other_id` was added, and each of its adds includes a current add of `account_id`.
-    pub fn precedes_all_adds_of(&self, account_id: AccountId, other_id: AccountId) -> bool {
-        if self.logged.is_some() {
-            return self.was_added(other_id) && self.is_in_all_audiences_of(account_id, other_id);
-        }
-        let mut views = self.list_published_adds(other_id).map(|add| vec![self.get_id(add)]).peekable();
-        views.peek().is_some() && views.all(|view| self.includes_current_add(&view, account_id))
-    }
-
     /// Whether `account_id` may currently manage the members, if necessary after a claim.
     pub fn is_admin(&self, account_id: AccountId) -> bool {
         self.is_successor(account_id)
@@ -298,20 +224,22 @@ impl Membership {
         self.logged.is_none() && self.successor == Some(account_id)
     }
 
-    /// Whether a successor has ever claimed the admin role.
-    pub fn has_claim(&self) -> bool {
-        self.nodes.iter().any(|node| node.is_valid && node.payload().is_claim())
-    }
-
-    /// Whether `view` is complete and lacks a current member.
-    pub fn omits_member(&self, view: View) -> bool {
-        self.list_audience(&[view])
-            .is_some_and(|audience| self.members.iter().any(|account_id| audience.binary_search(account_id).is_err()))
-    }
-
     /// Whether a stored operation that names an add of `account_id` can be voided now.
     pub fn may_void(&self, account_id: AccountId) -> bool {
         self.list_grants(account_id, Role::Member).any(|grant| !self.is_live(grant, &self.current))
+    }
+
+    /// Whether the grants that `action` lists are ended.
+    pub fn has_ended_grants(&self, action: &Action) -> bool {
+        action.removals().iter().all(|removal| {
+            let unended_ids = BTreeSet::from_iter(self.list_unended_grants(removal.account_id, removal.role));
+            !removal.grants.iter().any(|id| unended_ids.contains(id))
+        })
+    }
+
+    /// Whether a successor has ever claimed the admin role.
+    pub fn has_claim(&self) -> bool {
+        self.nodes.iter().any(|node| node.is_valid && node.payload().is_claim())
     }
 
     /// The sets of overwritten conversation state that the adds of `account_id` omit, each with whether the add is
@@ -320,20 +248,6 @@ impl Membership {
         self.list_grants(account_id, Role::Member).flat_map(|grant| {
             let copies = self.nodes[grant.node_index].copies.iter();
             copies.map(|copy| (&copy.placement.omitted, self.current.is_effective[grant.node_index]))
-        })
-    }
-
-    /// The copies of the effective adds of current members that list the conversation state `write` as overwritten.
-    pub fn list_adds_that_omit(&self, write: &Header) -> impl Iterator<Item = &Header> {
-        self.list_adds_with_omitted_state().filter(|copy| copy.placement.omitted.contains(write.dot()))
-    }
-
-    /// The copies of the effective adds of current members that list any conversation state as overwritten.
-    pub fn list_adds_with_omitted_state(&self) -> impl Iterator<Item = &Header> {
-        let nodes = self.nodes.iter().zip(&self.current.is_effective).filter(|(_, is_effective)| **is_effective);
-        nodes.flat_map(|(node, _)| node.list_published_copies()).filter(|copy| {
-            !copy.placement.omitted.is_empty()
-                && list_new_roles(&copy.payload).any(|(account_id, _)| self.members.binary_search(&account_id).is_ok())
         })
     }
 
@@ -356,23 +270,6 @@ impl Membership {
             }
         }
         ranges
-    }
-
-    /// Whether the conversation state `write` was not sent to a member, and neither its add nor a no-op named it for that
-    /// member. It is false while the view of `write` is incomplete.
-    pub fn is_unrevealed(&self, write: &Header) -> bool {
-        let Some(audience) = self.list_audience(&write.payload.audience) else { return false };
-        let (withheld_ids, mut account_ids) = (self.list_withheld_accounts(write), self.members.to_vec());
-        account_ids.retain(|id| audience.binary_search(id).is_err() || withheld_ids.binary_search(id).is_ok());
-        let copies = self.nodes.iter().flat_map(Node::list_published_copies);
-        for Header { payload, .. } in copies.filter(|copy| copy.placement.current_state.contains(write.dot())) {
-            let informed_ids: BTreeSet<_> = match &payload.action {
-                Action::ChangeMembers { add_members, .. } => add_members.iter().copied().collect(),
-                _ => self.list_audience(&payload.audience).unwrap_or_default().iter().copied().collect(),
-            };
-            account_ids.retain(|id| !informed_ids.contains(id));
-        }
-        !account_ids.is_empty()
     }
 
     /// Decides on an operation that is not a membership operation.

@@ -167,7 +167,7 @@ pub struct Placement {
     pub time_ms: u64,
     /// For a pending copy, whether its views must stay because an earlier copy may have been sent.
     pub keeps_views: bool,
-    /// For a pending copy, whether it is a supplement, or a membership operation that was sealed before.
+    /// For a pending copy, whether it is a membership operation that was sealed before.
     pub keeps_payload: bool,
     /// For a pending copy of an operation that was sealed before, the timestamp that it will get. Otherwise 0.
     pub reserved_timestamp: u64,
@@ -322,7 +322,7 @@ impl Header {
         self.placement.timestamp == 0
     }
 
-    /// Whether the operation is sealed, or is a supplement or a membership operation that was sealed before its reissue.
+    /// Whether the operation is sealed, or is a membership operation that was sealed before its reissue.
     pub(crate) fn is_published(&self) -> bool {
         !self.is_pending() || self.placement.keeps_payload
     }

@@ -105,15 +105,14 @@ impl<S: HistoryStore> TestDevice<S> {
         history.create(draft, wall_time_ms, &mut self.rng)
     }
 
-    /// Seals a pending operation with the current membership.
+    /// Seals a pending operation.
     pub fn seal(&mut self, handle: OperationHandle, relay_time_ms: u64) -> Sealed {
         let signing_key = TestDevice::derive_signing_key(self.local_device.address);
         let sign_text = |text: &[u8]| signing_key.sign(text).to_bytes();
         let has_gap = self.has_gap;
         let mut history = self.open_history();
         let mut seal_operation = || {
-            history.update_pending_operations(history.get_operation(handle)?.header.payload.conversation_id)?;
-            if history.list_recipients(handle)?.is_confirmation && !has_gap {
+            if history.get_operation(handle)?.header.payload.action.is_confirmation() && !has_gap {
                 history.complete_cutoff(handle)?;
             }
             history.seal(handle, relay_time_ms, sign_text)

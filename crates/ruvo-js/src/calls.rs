@@ -137,9 +137,5 @@ define_calls! {
     };
     listGaps() => client.list_gaps()?;
 
-    listHeldOperations(conversationId: Option<ConversationId>) => client.list_held_operations(conversationId)?;
-    releaseHeldOperations(conversationId: ConversationId) => client.release_held_operations(conversationId)?;
-    cancelHeldOperations(conversationId: ConversationId, messageId: Option<OperationId>) =>
-        client.cancel_held_operations(conversationId, messageId)?;
     listFailedOperations(conversationId: Option<ConversationId>) => client.list_failed_operations(conversationId)?;
 }

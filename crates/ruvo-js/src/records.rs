@@ -1,8 +1,8 @@
 //! The JSON form of the SDK's records and events. `records.ts` declares and documents each.
 
 use ruvo_client::{
-    self as sdk, AccountId, Conflict, ConversationId, DeviceId, FailedOperation, FailureReason, HeldOperation,
-    HoldReason, Identity, MessageState, OperationId,
+    self as sdk, AccountId, Conflict, ConversationId, DeviceId, FailedOperation, FailureReason, Identity, MessageState,
+    OperationId,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -51,7 +51,6 @@ define_records! {
     sdk::LinkCode => |code| code.to_string().into(),
     sdk::RecoveryKey => |key| key.to_string().into(),
     sdk::SafetyNumber => |number| number.to_string().into(),
-    HoldReason => |reason| json!({ "code": reason.code(), "description": reason.to_string() }),
     FailureReason => |reason| json!({ "code": reason.code(), "description": reason.to_string() }),
     sdk::Receipt => |receipt| json!({
         "conversationId": receipt.conversation_id,
@@ -70,7 +69,6 @@ define_records! {
         "messageLifetimeMs": conversation.message_lifetime.map(|lifetime| lifetime.as_millis() as u64),
         "isRequest": conversation.is_request,
         "isMuted": conversation.is_muted,
-        "holdReason": conversation.hold_reason.to_json(),
     }),
     sdk::Message => |message| json!({
         "id": message.id,
@@ -91,7 +89,6 @@ define_records! {
             MessageState::Acknowledged => "acknowledged",
             MessageState::Delivered => "delivered",
         },
-        "holdReason": message.hold_reason.to_json(),
         "failureReason": message.failure_reason.to_json(),
     }),
     &sdk::Content => |content| json!({ "contentType": content.content_type, "body": Bytes { bytes: content.body.to_vec() } }),
@@ -131,7 +128,6 @@ define_records! {
         "unconfirmedAccounts": delivery.unconfirmed_accounts,
     }),
     sdk::Gap => |gap| json!({ "accountId": gap.account_id, "cause": gap.cause.code() }),
-    HeldOperation => |held| build_undelivered_operation(held.conversation_id, held.operation_id, held.reason),
     FailedOperation => |failed| build_undelivered_operation(failed.conversation_id, failed.operation_id, failed.reason),
     sdk::BackupStatus => |status| json!({
         "sizeBytes": status.size_bytes,
@@ -140,7 +136,6 @@ define_records! {
     sdk::SyncReport => |report| json!({
         "appliedCount": report.applied_count,
         "pendingCount": report.pending_count,
-        "heldCount": report.held_count,
         "failedCount": report.failed_count,
         "bufferedCount": report.buffered_count,
         "resyncRequired": report.resync_required,
@@ -186,9 +181,6 @@ pub fn convert_event(event: sdk::Event) -> Option<Value> {
             let mut event = failed.to_json();
             event["type"] = "operationFailed".into();
             event
-        }
-        Event::HoldChanged { conversation_id, reason } => {
-            json!({ "type": "holdChanged", "conversationId": conversation_id, "reason": reason.to_json() })
         }
         Event::InvalidEnvelope { sender, reason } => {
             json!({ "type": "invalidEnvelope", "sender": sender.account_id, "reason": reason })

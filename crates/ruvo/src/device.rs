@@ -26,8 +26,8 @@ use group_log::{GroupChangeRow, PermittedRole, PolicyView};
 use lists::{ConversationRow, DeviceRow, MemberRow, OperationRow, Row};
 use progress::{print_notice, show_progress};
 use ruvo_client::{
-    AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, FailureReason, Gap, HoldReason,
-    Receipt, StoreOptions, fetch_notification,
+    AccountId, Change, Client, ClientConfig, Content, ConversationId, Error, Event, FailureReason, Gap, Receipt,
+    StoreOptions, fetch_notification,
 };
 use ruvo_protocol::{Now, format_time};
 use serde_json::{Value, json};
@@ -77,7 +77,7 @@ pub fn run_command(arguments: DeviceArguments, output: Output) -> Result<ExitCod
         output,
         command_lock: OnceCell::new(),
     };
-    let stores_operation = matches!(command, DeviceCommand::Change(_) | DeviceCommand::Release { .. });
+    let stores_operation = matches!(command, DeviceCommand::Change(_));
     invocation.run(command).or_else(|mut failure| {
         if let Some(error) = failure.error.downcast_ref::<Error>() {
             failure.code = error.code().to_owned();
@@ -118,14 +118,6 @@ impl Invocation {
                     _ = client.flush(self.compute_remaining_time().min(MAX_PRUNING_REPORT_WAIT));
                 }
                 json!({"pruned_count": pruned_count})
-            }
-            DeviceCommand::Release { conversation_id } => {
-                let client = self.open_client_with_warnings()?;
-                let receipt = client.release_held_operations(conversation_id)?;
-                return self.finish_change(&client, Some(receipt), json!({}));
-            }
-            DeviceCommand::Cancel { conversation_id, operation_id } => {
-                json!({"operation_ids": self.open_client()?.cancel_held_operations(conversation_id, operation_id)?})
             }
             _ if self.is_offline => {
                 return Err(Failure {
@@ -402,15 +394,8 @@ impl Invocation {
     }
 
     /// Prints `result` with the `outcome` of [`Self::upload_outbox`], which is `None` offline.
-    fn print_outcome(
-        &self,
-        outcome: Option<Result<Option<HoldReason>, Error>>,
-        mut result: Value,
-    ) -> Result<ExitCode, Failure> {
-        result["state"] = if matches!(outcome, Some(Ok(None))) { "acknowledged" } else { "pending" }.into();
-        if let Some(Ok(Some(reason))) = outcome {
-            result["hold_reason"] = reason.code().into();
-        }
+    fn print_outcome(&self, outcome: Option<Result<(), Error>>, mut result: Value) -> Result<ExitCode, Failure> {
+        result["state"] = if matches!(outcome, Some(Ok(()))) { "acknowledged" } else { "pending" }.into();
         let Some(Err(error)) = outcome else { return self.print_fields(&result).map(|()| ExitCode::SUCCESS) };
         let (code, cause) = (error.code(), format!("{:#}", anyhow!(error.clone())));
         let pending_message = format!("{cause}; a later command uploads what is pending");
@@ -436,17 +421,13 @@ impl Invocation {
                 if let Some(delay) = error.find_rate_limit_delay() {
                     result["retry_after_ms"] = json!(delay.as_millis());
                 }
-                if let Some(reason) = error.find_hold_reason() {
-                    result["hold_reason"] = reason.code().into();
-                }
                 eprintln!("error: {pending_message}");
                 self.print_fields(&result).map(|()| TIMEOUT_EXIT_CODE.into())
             }
         }
     }
 
-    /// Without a new operation, it returns why others are held. It does not wait for those, since a hold can last for days.
-    fn upload_outbox(&self, client: &Client, receipt: Option<Receipt>) -> Result<Option<HoldReason>, Error> {
+    fn upload_outbox(&self, client: &Client, receipt: Option<Receipt>) -> Result<(), Error> {
         if let Some(receipt) = &receipt {
             client.wait_for_acknowledgement(receipt, self.compute_remaining_time())?;
         }
@@ -454,13 +435,13 @@ impl Invocation {
         if receipt.is_none_or(|receipt| receipt.is_empty()) {
             client.flush(self.compute_remaining_time())?;
             return match client.get_sync_report()?.pending_count {
-                0 => Ok(None),
-                _ => client.wait_for_unheld_operations(self.compute_remaining_time()),
+                0 => Ok(()),
+                _ => client.wait_for_pending_operations(self.compute_remaining_time()),
             };
         }
         // The command's own operations are saved, and the next command repeats whatever this leaves undone.
         let _ = client.flush(FLUSH_TIMEOUT.min(self.compute_remaining_time()));
-        Ok(None)
+        Ok(())
     }
 
     /// It closes the device before it prints, because the reader of a long output may wait for another command.
@@ -488,10 +469,6 @@ impl Invocation {
             QueryCommand::ListMembers { conversation_id } => {
                 let members = self.query_client(|client| client.list_members(conversation_id))?;
                 self.print_rows(members.into_iter().map(MemberRow::from).collect())
-            }
-            QueryCommand::ListHeld { conversation_id } => {
-                let operations = self.query_client(|client| client.list_held_operations(conversation_id))?;
-                self.print_rows(operations.into_iter().map(OperationRow::from).collect())
             }
             QueryCommand::ListFailed { conversation_id } => {
                 let operations = self.query_client(|client| client.list_failed_operations(conversation_id))?;
@@ -582,11 +559,6 @@ fn print_warning(event: Event) {
             format!("the relay refused an operation in conversation {conversation_id}: {error}")
         }
         Event::OperationFailed(failure) if failure.reason != FailureReason::Refused => failure.to_string(),
-        Event::HoldChanged { conversation_id, reason: Some(reason) } => {
-            format!(
-                "operations in conversation {conversation_id} are held: {reason}; see list-held, release and cancel"
-            )
-        }
         Event::UploadDeferred { message_id, error, .. } => {
             format!("the file of message {message_id} is not uploaded yet: {:#}", anyhow!(error))
         }

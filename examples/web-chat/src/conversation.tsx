@@ -30,7 +30,7 @@ export function ConversationView(props: {
   onBack: () => void;
 }) {
   const { conversation } = props;
-  const { id, title, isGroup, hasGap, holdReason, unreadCount } = conversation;
+  const { id, title, isGroup, hasGap, unreadCount } = conversation;
   const { client } = useModel();
   const [limit, setLimit] = useState(PAGE_LENGTH);
   const page = useQuery((client) => client.readMessages(id, "backward", { limit }), concernsConversation(id), [limit]);
@@ -68,20 +68,6 @@ export function ConversationView(props: {
       {hasGap && (
         <div class="banner" role="status">
           Messages may be missing here. This device keeps asking for them.
-        </div>
-      )}
-      {holdReason && (
-        <div class="banner" role="status">
-          Your messages are held. {describeError(holdReason.description)}
-          <ActionButton
-            action={() => client.releaseHeldOperations(id)}
-            question="A removed member may read them. Send anyway?"
-          >
-            Send anyway
-          </ActionButton>
-          <ActionButton action={() => client.cancelHeldOperations(id)} question="Discard the held messages?">
-            Discard
-          </ActionButton>
         </div>
       )}
       {lastFailure && (
@@ -164,15 +150,13 @@ function MessageView({
   onEdit: () => void;
 }) {
   const model = useModel();
-  const { author, time, failureReason, holdReason, isDeleted, attachment } = message;
+  const { author, time, failureReason, isDeleted, attachment } = message;
   const isOwn = author === model.client.accountId;
   const state = failureReason
     ? `Not delivered: ${failureReason.description}`
-    : holdReason
-      ? "Held"
-      : upload
-        ? "Waiting for the upload"
-        : STATE_LABELS[message.state];
+    : upload
+      ? "Waiting for the upload"
+      : STATE_LABELS[message.state];
   const details = [
     time && TIME_FORMAT.format(time),
     message.expiresAt && `Disappears ${TIME_FORMAT.format(message.expiresAt)}`,

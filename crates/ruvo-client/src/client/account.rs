@@ -1,6 +1,5 @@
 //! What the relay does for the account: push wake-ups, blocking, and deletion.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::TryFutureExt;
@@ -68,7 +67,7 @@ impl Client {
     /// [`Error::AccountDeleted`], and keep their directories until the app removes them. The call may be repeated.
     /// While it runs, creating an operation fails with [`Error::Retiring`].
     ///
-    /// It first empties the outbox, so release or cancel held operations before. It then leaves all groups, so that each
+    /// It first empties the outbox. It then leaves all groups, so that each
     /// keeps an admin. While a gap may hide a group, as on a new device, it waits for the devices that it has asked, for up
     /// to an hour across calls. After an error, the account may have left its groups.
     pub async fn delete_account_async(&self, timeout: impl Into<Deadline>) -> Result<()> {
@@ -111,15 +110,6 @@ impl Client {
                 // `submit` refuses operations during the deletion.
                 let draft = Draft::Change { conversation_id: id, change: Change::RemoveMembers(vec![account_id]) };
                 self.change_device(|device| device.submit([draft.clone()], Now::read_system_clocks().wall_time_ms))?;
-            }
-        }
-        self.flush_async(deadline).await?;
-        // Leaving reveals no text to a member that may have been removed.
-        let held_ids = BTreeSet::from_iter(self.list_held_operations(None)?.iter().map(|held| held.conversation_id));
-        for id in held_ids {
-            match self.release_held_operations(id) {
-                Ok(_) | Err(Error::NotHeld { .. }) => {}
-                Err(error) => return Err(error),
             }
         }
         self.wait_for_operations(Call::EmptyOutbox, None, deadline).await

@@ -5,8 +5,8 @@ use std::path::Path;
 use super::runtime::block_on;
 use super::{BackupStatus, Client, Deadline, PendingAccount, PendingRecovery, SyncReport};
 use crate::{
-    AccountId, ClientConfig, Content, ConversationId, DeviceId, FileOptions, HoldReason, Identity, LinkCode, Receipt,
-    RecoveryKey, Result, SafetyNumber, StoreOptions, SyncProgress,
+    AccountId, ClientConfig, Content, ConversationId, DeviceId, FileOptions, Identity, LinkCode, Receipt, RecoveryKey,
+    Result, SafetyNumber, StoreOptions, SyncProgress,
 };
 
 /// Defines each `$name`, which blocks on `$async_name`. A method has `&self;` before its parameters.
@@ -57,9 +57,9 @@ define_blocking_calls! {
     wait_for_acknowledgement = wait_for_acknowledgement_async(
         &self; receipt: &Receipt, timeout: impl Into<Deadline>
     ) -> Result<()>;
-    wait_for_unheld_operations = wait_for_unheld_operations_async(
+    wait_for_pending_operations = wait_for_pending_operations_async(
         &self; timeout: impl Into<Deadline>
-    ) -> Result<Option<HoldReason>>;
+    ) -> Result<()>;
 
     send_file = send_file_async(
         &self; conversation_id: ConversationId, path: impl AsRef<Path>, options: FileOptions

@@ -44,8 +44,8 @@ pub enum Call {
     UploadComplete,
     /// Every own operation is acknowledged or has failed, and every send is complete.
     EmptyOutbox,
-    /// The same, apart from held operations.
-    UnheldOperations,
+    /// The same, apart from files and overdue work.
+    PendingOperations,
     Sync,
     /// The same, before and after the retirement of a key. It makes the device answer no request of its own account.
     Cutoffs,
@@ -122,6 +122,7 @@ struct Status {
     request_refusal: Option<wire::Error>,
     /// As of the last step.
     has_incomplete_send: bool,
+    is_waiting_for_upgrade: bool,
     /// Why the thread has ended.
     failure: Option<Error>,
 }
@@ -131,7 +132,9 @@ impl Status {
     fn find_timeout_cause(&self, is_request: bool) -> Option<TimeoutCause> {
         let send_cause = self.send_refusal.clone().filter(|_| !is_request).map(TimeoutCause::SendDeferred);
         let request_cause = self.request_refusal.clone().map(TimeoutCause::RequestDeferred);
-        let last_cause = (self.has_incomplete_send && !is_request).then_some(TimeoutCause::SendIncomplete);
+        let upgrade_cause = self.is_waiting_for_upgrade.then_some(TimeoutCause::UnfinalizedUpgrade);
+        let last_cause =
+            self.has_incomplete_send.then_some(TimeoutCause::SendIncomplete).or(upgrade_cause).filter(|_| !is_request);
         self.disconnect_reason.clone().map(TimeoutCause::Disconnected).or(send_cause).or(request_cause).or(last_cause)
     }
 }
@@ -440,6 +443,7 @@ impl Worker {
             let handle = self.handle.clone();
             runtime::spawn_decryption(job, move |batch| handle.send_command(Command::Decrypted(batch)));
         }
+        self.handle.status.lock().is_waiting_for_upgrade = device.is_waiting_for_upgrade();
         self.handle.status.lock().has_incomplete_send =
             self.session.last_sequence() > self.session.completed_sequence();
         let replies =
@@ -551,7 +555,7 @@ impl Worker {
                 Call::UploadIdle
                 | Call::UploadComplete
                 | Call::EmptyOutbox
-                | Call::UnheldOperations
+                | Call::PendingOperations
                 | Call::SyncWithFiles
                     if has_due_attachment_task =>
                 {
@@ -565,7 +569,7 @@ impl Worker {
                 Call::UploadComplete => device.is_upload_complete(&self.session),
                 Call::EmptyOutbox if device.count_unsent_uploads().is_ok_and(|count| count > 0) => Ok(false),
                 Call::EmptyOutbox => device.is_outbox_empty(&self.session),
-                Call::UnheldOperations => device.are_unheld_operations_complete(&self.session),
+                Call::PendingOperations => device.are_operations_complete(&self.session),
                 Call::Sync | Call::SyncWithFiles | Call::Cutoffs => device.is_synced(&self.session, pending.session_id),
             };
             if matches!(is_complete, Ok(false)) {
@@ -590,6 +594,6 @@ fn start_call(session: &mut Session, call: &Call) -> u64 {
         | Call::UploadIdle
         | Call::UploadComplete
         | Call::EmptyOutbox
-        | Call::UnheldOperations => 0,
+        | Call::PendingOperations => 0,
     }
 }

@@ -176,7 +176,8 @@ impl Client {
         self.query_device(|device| device.get_delivery(conversation_id, message_id))
     }
 
-    /// Makes this client create groups without a log, as it does before the relay's `finalize-upgrade`. It is for tests.
+    /// Makes this client create groups without a log, as version 0.2.0 did, for tests of their import. It seals their
+    /// operations as they were created, so it is wrong if members change concurrently.
     #[doc(hidden)]
     pub fn set_unlogged_groups(&self, is_enabled: bool) -> Result<()> {
         self.shared.lock_device().map(|mut device| device.set_unlogged_groups(is_enabled))

@@ -88,7 +88,7 @@ impl Client {
     /// Revokes a device of the account, which may be this one but not the last. The relay then refuses it, and senders
     /// replace their keys when they learn of it. The call may be repeated.
     ///
-    /// This device revokes itself only once its outbox is empty, so release or cancel held operations first, and after a
+    /// This device revokes itself only once its outbox is empty, and after a
     /// sync that answers the requests in its mailbox. Creating an operation fails with [`Error::Retiring`] during that
     /// call, and with [`Error::DeviceRevoked`] after its success.
     ///

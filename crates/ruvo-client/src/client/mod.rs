@@ -44,7 +44,7 @@ pub use subscription::Subscription;
 use crate::device::Device;
 use crate::process::{ProcessId, reseed_after_fork};
 use crate::profile::Membership;
-use crate::{ConversationId, Error, Event, HoldReason, Receipt, Result, SyncProgress, TimeoutCause};
+use crate::{ConversationId, Error, Event, Receipt, Result, SyncProgress, TimeoutCause};
 
 /// How long [`Client::flush`] waits for the recipients' shards.
 const MAX_COMPLETION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -210,7 +210,7 @@ impl Client {
     }
 
     /// Waits until the relay has accepted everything that the device can send, including keys for devices that its
-    /// last operations omitted. It does not wait for held operations, or for a file once an attempt to upload it has
+    /// last operations omitted. It does not wait for a file once an attempt to upload it has
     /// failed. Call it before the app exits or is suspended.
     ///
     /// Only a recipient's shard reports omitted devices. For one that is down, this waits 10 s, or half of `timeout`.
@@ -224,20 +224,9 @@ impl Client {
         }
     }
 
-    /// Like [`Self::flush`], and also waits until every own operation is acknowledged, has failed or is held. Returns the
-    /// reason of a hold, or `None` if the outbox is empty.
-    pub async fn wait_for_unheld_operations_async(&self, timeout: impl Into<Deadline>) -> Result<Option<HoldReason>> {
-        let deadline = &timeout.into();
-        // A hold may end between the wait and the query.
-        loop {
-            self.wait_for_call(Call::UnheldOperations, deadline).await?;
-            let device = self.shared.lock_device()?;
-            if !device.has_unacknowledged_operations()? {
-                return Ok(None);
-            } else if let Some(reason) = device.find_hold_reason(None)? {
-                return Ok(Some(reason));
-            }
-        }
+    /// Like [`Self::flush`], and also waits until every own operation is acknowledged or has failed.
+    pub async fn wait_for_pending_operations_async(&self, timeout: impl Into<Deadline>) -> Result<()> {
+        self.wait_for_call(Call::PendingOperations, timeout).await
     }
 
     /// After [`Error::DeviceSuperseded`], makes this copy of the device replace the
@@ -268,7 +257,7 @@ impl Client {
         self.change_device(Device::schedule_audit)
     }
 
-    /// Waits for `call`, which a hold in `conversation_id`, or with `None` in any conversation, delays.
+    /// Waits for `call`, which a file in `conversation_id`, or with `None` in any conversation, may delay.
     async fn wait_for_operations(
         &self,
         call: Call,
@@ -280,8 +269,7 @@ impl Client {
             Err(Error::Timeout { timeout, source: source @ (None | Some(TimeoutCause::SendIncomplete)) }) => {
                 let device = self.shared.lock_device()?;
                 let upload_cause = if waits_for_files { device.find_upload_delay(conversation_id)? } else { None };
-                let hold_cause = device.find_hold_reason(conversation_id)?.map(TimeoutCause::Held);
-                Err(Error::Timeout { timeout, source: upload_cause.or(hold_cause).or(source) })
+                Err(Error::Timeout { timeout, source: upload_cause.or(source) })
             }
             result => result,
         }

@@ -18,9 +18,6 @@ pub struct SyncReport {
     pub applied_count: u64,
     /// The own operations that are not acknowledged.
     pub pending_count: u64,
-    /// How many of them are held.
-    #[serde(skip_serializing_if = "is_zero")]
-    pub held_count: u64,
     /// The own operations that have newly failed.
     #[serde(skip_serializing_if = "is_zero")]
     pub failed_count: u64,
@@ -76,7 +73,6 @@ impl Client {
         Ok(SyncReport {
             applied_count: device.counters().applied_count - old_counters.applied_count,
             pending_count: device.count_pending_operations()? + device.count_unsent_uploads()?,
-            held_count: device.count_held_operations()?,
             failed_count: device.counters().failed_count - old_counters.failed_count,
             buffered_count: device.count_buffered_operations()?,
             resync_required: device.counters().resync_count > old_counters.resync_count,

@@ -9,8 +9,10 @@ use ruvo_history::{AuthenticOperation, ConversationId, Header, Lane, Operation, 
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceList};
 
 use super::context::Context;
+use super::context::Refusal;
+use super::failures::record_shared_failure;
+use super::gap_state::start_wait;
 use super::get_thread_pool;
-use super::outbox::record_shared_failure;
 use super::retired_keys::{Provenance, RetiredKeys, refresh_revocations, refuse_unexpected_operations};
 use super::unproven::{UnprovenDots, is_marked};
 use crate::directory::forks::{count_common_entries, keep_abandoned_list, load_usable_lists};
@@ -271,7 +273,7 @@ fn judge_signer(
             let provenance =
                 retired_keys.find_provenance(context, supplier, header, key.fork.as_ref().map(|fork| fork.version))?;
             if provenance == Provenance::Postponed {
-                super::sync::start_wait(context, author)?;
+                start_wait(context, author)?;
             }
             match provenance {
                 Provenance::Genuine => return keep_used_list(context, header, key).map(|()| Verdict::Accepted),
@@ -285,12 +287,11 @@ fn judge_signer(
                     Verdict::Unconfirmed
                 }
                 Provenance::Unconfirmed | Provenance::Postponed => {
-                    context.refusals.insert(super::sync::Refusal {
+                    context.refusals.insert(Refusal {
                         device: header.device(),
                         conversation_id: header.payload.conversation_id.0,
                         supplier,
                         list_version: context.directory.load_list(&context.store, author)?.version(),
-                        changes_members: header.payload.is_membership_operation(),
                         is_postponed: provenance == Provenance::Postponed,
                         repeated_at: None,
                     });

@@ -6,7 +6,7 @@ mod uploads;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ruvo_history::{Attachment, OperationId};
+use ruvo_history::{Attachment, ConversationId, Identity, OperationId};
 use ruvo_protocol::ObjectId;
 use tokio::sync::watch;
 pub use uploads::{Upload, UploadPlan};
@@ -35,10 +35,6 @@ struct Deferral {
 
 #[derive(Default)]
 pub(super) struct AttachmentState {
-    /// Whether the store is known to have no upload and no deletion, which saves most steps and queries a statement.
-    is_idle: bool,
-    /// Whether a file may have lost its row.
-    must_remove_files: bool,
     /// The first upload since the store was opened. No restored backup contained it or a later one.
     first_created_id: Option<i64>,
     copied_chunk_counts: BTreeMap<OperationId, watch::Receiver<usize>>,
@@ -48,7 +44,7 @@ pub(super) struct AttachmentState {
 impl Device {
     /// Returns the task that is due first, and when it is due if its last attempt has failed.
     pub fn find_attachment_task(&mut self) -> Result<Option<(AttachmentTask, Option<Instant>)>> {
-        if self.attachments.is_idle {
+        if self.has_no_attachment_tasks {
             return Ok(None);
         }
         let tables = self.context.store.attachments();
@@ -58,7 +54,7 @@ impl Device {
             .chain(deletions.map(|(object_id, size_bytes)| AttachmentTask::Delete { object_id, size_bytes }))
             .collect();
         // A rollback could bring rows back.
-        self.attachments.is_idle = self.transaction.is_none() && !tables.has_uploads_or_deletions()?;
+        self.has_no_attachment_tasks = self.transaction.is_none() && !tables.has_uploads_or_deletions()?;
         let deferrals = &mut self.attachments.deferrals;
         deferrals.retain(|task, _| tasks.contains(task));
         let schedule = tasks.into_iter().map(|task| (task, deferrals.get(&task).map(|deferral| deferral.retry_at)));
@@ -92,6 +88,40 @@ impl Device {
     /// Makes all tasks due.
     pub fn retry_attachment_tasks(&mut self) {
         self.attachments.deferrals.clear();
+    }
+
+    /// Follows the changes of the ascending `messages`: a file ends with its attachment, and an upload with its acknowledgement.
+    pub(super) fn update_attachment_files(&mut self, id: ConversationId, messages: &[Identity]) -> Result<()> {
+        let account_id = self.context.account_id();
+        for (_, identity) in self.context.store.attachments().list_files(account_id, Some(id))? {
+            if messages.binary_search(&identity).is_err() {
+                continue;
+            }
+            let has_attachment = self.find_history_message(id, identity)?.is_some_and(|it| it.attachment.is_some());
+            let upload =
+                self.context.store.attachments().find_upload(identity.id)?.filter(|_| identity.author == account_id);
+            match upload {
+                Some(row) if has_attachment && row.outbox_position.is_some() => {
+                    self.end_upload_if_acknowledged(&row)?
+                }
+                // Without a position, the original of this restored store has sent the message.
+                Some(row) => self.delete_upload(&row)?,
+                None => {}
+            }
+            if !has_attachment {
+                self.context.store.attachments().delete_copy(id, identity)?;
+                self.has_unused_files = true;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes what a killed process has left.
+    pub(super) fn clean_up_attachments(&mut self) -> Result<()> {
+        self.has_unused_files = true;
+        self.discard_uncopied_uploads()?;
+        self.remove_unused_attachment_files();
+        self.find_attachment_task().map(drop)
     }
 }
 

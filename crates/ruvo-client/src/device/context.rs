@@ -1,12 +1,12 @@
 //! What all components of the device share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceList};
+use serde::{Deserialize, Serialize};
 
 use super::history_access::HistoryAccess;
 use super::prekeys::Prekeys;
-use super::step::Counters;
 use crate::Event;
 use crate::crypto::identity::Identity;
 use crate::crypto::olm::OlmChannel;
@@ -25,13 +25,14 @@ pub struct Context {
     pub prekeys: Prekeys,
     /// The relay's wall clock at the start of the current step.
     pub relay_time_ms: u64,
-    pub expiry_clock: super::expiry::ExpiryClock,
+    pub expiry_clock: super::expiry_clock::ExpiryClock,
     pub counters: Counters,
     /// The events of committed transactions, followed by those of the open one.
     pub events: Vec<Event>,
     /// Whether the last step stopped at a limit on its duration.
     pub has_more_work: bool,
-    pub sent_receipts: super::delivery_receipts::SentReceipts,
+    /// For each author, the conversations of the receipts that it was sent since the device was opened.
+    pub sent_receipts: BTreeMap<AccountId, BTreeSet<ruvo_history::ConversationId>>,
     /// Increases whenever the account may have a new correspondent.
     pub correspondent_version: u64,
     /// Increases whenever the gaps may have changed.
@@ -41,11 +42,9 @@ pub struct Context {
     /// The groups in which a call has failed with `not_admin`, until the relay is asked whether their admins are deleted.
     pub admin_check_group_ids: BTreeSet<ruvo_history::ConversationId>,
     /// The operations that were refused for lack of a key cutoff, until their gap is opened.
-    pub refusals: BTreeSet<super::sync::Refusal>,
+    pub refusals: BTreeSet<Refusal>,
     /// As of the last [`Self::report_verification_change`], or `None` if that is unknown.
     pub had_unverified_operations: Option<bool>,
-    /// Those of the relay's last list of blocked accounts.
-    pub change_tags: super::sync::ReceivedChangeTags,
     /// The logged groups and accounts of the sends that this step has received with the relay's authorization.
     pub group_senders: BTreeSet<(ruvo_history::ConversationId, AccountId)>,
     /// Whether the device starts no log, although the relay has logs. Only tests of groups from before those set it.
@@ -116,4 +115,38 @@ impl Context {
             self.events.push(Event::GapsChanged);
         }
     }
+
+    pub fn require_active_device(&self) -> crate::Result<()> {
+        if self.progress.has_revoked_itself {
+            Err(crate::Error::DeviceRevoked)
+        } else if self.progress.has_deleted_account {
+            Err(crate::Error::AccountDeleted)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Totals since the device was opened.
+#[derive(Clone, Copy, Default)]
+pub struct Counters {
+    pub applied_count: u64,
+    pub resync_count: u64,
+    pub failed_count: u64,
+}
+
+/// Refused operations of one retired device in one conversation.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Refusal {
+    pub device: DeviceAddress,
+    pub conversation_id: [u8; 16],
+    pub supplier: DeviceAddress,
+    /// That of the device's account when the supplier was last asked.
+    pub list_version: u32,
+    /// It lasts only until the wait for the cutoff times out.
+    #[serde(default)]
+    pub is_postponed: bool,
+    /// The ID of the request to the supplier that followed that, or the arrival of the cutoff.
+    #[serde(default)]
+    pub repeated_at: Option<u64>,
 }

@@ -13,7 +13,6 @@ use ruvo_protocol::{AccountId, DeviceAddress};
 use web_time::{Duration, Instant};
 
 use super::context::Context;
-use super::sync::HistorySync;
 use super::uplink::{MAX_HEADER_MESSAGE_BYTES, Uplink};
 use crate::wire::{DeliveryReceipt, DeliveryReceipts, device_message};
 use crate::{Event, HistoryError, Result};
@@ -39,9 +38,6 @@ pub struct ReceiptSchedule {
     /// That of the current step's input.
     pub is_delay_allowed: bool,
 }
-
-/// For each author, the conversations of the receipts that it was sent since the device was opened.
-pub type SentReceipts = BTreeMap<AccountId, BTreeSet<ConversationId>>;
 
 /// Which of the other accounts that an own message was sent to have received it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -106,14 +102,14 @@ impl ReceiptSchedule {
         &mut self,
         context: &mut Context,
         uplink: &mut Uplink<'_>,
-        sync: &HistorySync,
+        is_blocked: impl Fn(AccountId) -> bool,
         now: Instant,
     ) -> Result<()> {
-        if !context.progress.sends_delivery_receipts || !sync.is_ready() {
+        if !context.progress.sends_delivery_receipts {
             return Ok(());
         }
         let (old_deadlines, mut ids_by_author) = (std::mem::take(&mut self.deadlines), BTreeMap::<_, Vec<_>>::new());
-        for (id, author) in context.store.receipts().list_due()?.into_iter().filter(|it| !sync.is_blocked(it.1)) {
+        for (id, author) in context.store.receipts().list_due()?.into_iter().filter(|it| !is_blocked(it.1)) {
             let deadline = match old_deadlines.get(&(author, id)) {
                 _ if !self.is_delay_allowed => now,
                 Some(&deadline) => deadline,

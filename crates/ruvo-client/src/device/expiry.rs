@@ -4,7 +4,6 @@
 //! its next login.
 
 use ruvo_history::StoreError;
-use web_time::{Duration, Instant};
 
 use super::Device;
 use super::context::Context;
@@ -15,37 +14,6 @@ use crate::store::tables::expiries::Expiry;
 const MAX_OFFSET_ERROR_MS: u64 = 250;
 /// A message that the device's clock has erased more than this before its expiry is fetched again.
 const MAX_EARLINESS_MS: u64 = 10_000;
-/// A timer waits at least this long, so that the expiries of a burst of messages share a commit.
-const MIN_TIMER_DELAY: Duration = Duration::from_millis(100);
-
-#[derive(Default)]
-pub struct ExpiryClock {
-    /// The relay's time at the start of the current call or step.
-    now_ms: u64,
-    /// Whether the relay has reported it, as opposed to the device's clock.
-    is_confirmed: bool,
-    /// No stored message expires before it. It is 0 while that is unknown.
-    next_expiry_ms: u64,
-    /// Whether the store is known to have no erasure that the relay's time has yet to confirm.
-    are_erasures_confirmed: bool,
-}
-
-impl ExpiryClock {
-    pub fn has_expired(&self, expires_at_ms: u64) -> bool {
-        expires_at_ms <= self.now_ms
-    }
-
-    /// Forgets what it knows of the store, whose transaction was rolled back.
-    pub fn invalidate_cache(&mut self) {
-        (self.next_expiry_ms, self.are_erasures_confirmed) = (0, false);
-    }
-
-    /// Returns when a step must erase the next message, given the time of the last step.
-    pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
-        let delay = Duration::from_millis(self.next_expiry_ms.saturating_sub(self.now_ms));
-        (self.next_expiry_ms < u64::MAX).then(|| now + delay.clamp(MIN_TIMER_DELAY, Duration::from_hours(24)))
-    }
-}
 
 impl Device {
     /// Estimates the relay's time for the next call. Returns whether that call must follow [`Self::erase_expired_messages`].

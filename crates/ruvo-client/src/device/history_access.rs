@@ -180,7 +180,6 @@ impl HistoryAccess {
 /// Gives the positions of an imported group's pending membership operations to their intents, and appends their no-ops.
 fn convert_outbox(store: &Store, &ConvertedOutbox { conversation_id, ref operations }: &ConvertedOutbox) -> Result<()> {
     let outbox = store.outbox();
-    store.holds().delete(conversation_id)?;
     for &(handle, conversion) in operations {
         let Some(position) = outbox.find_entry(handle)?.map(|entry| entry.position) else { continue };
         match conversion {

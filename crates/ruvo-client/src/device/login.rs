@@ -9,8 +9,7 @@ use web_time::Instant;
 
 use super::former_sends::FormerSends;
 use super::group_logs::GroupLogs;
-use super::step::SessionEnd;
-use super::sync::{check_replacement_delay, record_replaced_copy};
+use super::sync::{check_replacement_delay, describe_replaced_copy};
 use super::uplink::Uplink;
 use super::{Device, outbox};
 use crate::crypto::{olm, outbound_megolm};
@@ -109,7 +108,7 @@ impl Device {
     /// Replaces the copy of the store that has published prekeys which this one lacks.
     pub(super) fn handle_lost_prekeys(&mut self, welcome: &Welcome) -> Result<()> {
         let last_send_id = welcome.send_state.as_ref().map_or(0, |state| state.accepted_send_id);
-        let replaced_copy = record_replaced_copy(&mut self.context, last_send_id);
+        let replaced_copy = describe_replaced_copy(&self.context, last_send_id);
         self.handle_restore(self.context.progress.incarnation.id, replaced_copy)
     }
 
@@ -125,7 +124,7 @@ impl Device {
         }
         match reason {
             StopReason::CloneDetected { accepted_send_id, .. } => {
-                let replaced_copy = record_replaced_copy(&mut self.context, accepted_send_id);
+                let replaced_copy = describe_replaced_copy(&self.context, accepted_send_id);
                 self.handle_restore(incarnation, replaced_copy)?
             }
             StopReason::EpochChanged { replaced_incarnations, .. } => {
@@ -231,4 +230,11 @@ impl Device {
     fn build_clock_reading(&self, relay_time_ms: u64) -> ClockReading {
         ClockReading { relay_time_ms, wall_time_ms: self.last_step_at.map_or(0, |clocks| clocks.wall_time_ms) }
     }
+}
+
+/// Why the current session ends.
+pub(super) enum SessionEnd {
+    /// The next session has a new incarnation, offers device list entries, or repeats sends without their recipient list.
+    Restart,
+    Failure(Error),
 }

@@ -8,8 +8,10 @@
 //! [`Device`] owns the transactions and sequences these components, each of which may call only later ones:
 //!
 //! - [`Inbox`] stores the mailbox's envelopes.
-//! - [`HistorySync`] records and repairs gaps.
 //! - [`Outbox`] seals and uploads own operations.
+//! - [`HistorySync`] records and repairs gaps.
+//! - `accept` authenticates received operations, `drafts` creates own ones, and `failures` reports those that fail.
+//! - `gap_state` tells which conversations the stored gaps affect.
 //! - [`GroupLogs`] fetches and appends the entries of logged groups.
 //! - [`Uplink`](uplink::Uplink) gives the session sends and requests.
 //! - [`Context`] has the store and its caches.
@@ -23,8 +25,12 @@ mod context;
 mod conversation_index;
 mod decryption;
 mod delivery_receipts;
+mod drafts;
 mod expiry;
+mod expiry_clock;
+mod failures;
 mod former_sends;
+mod gap_state;
 mod group_admission;
 mod group_logs;
 mod history_access;
@@ -38,6 +44,7 @@ mod prekeys;
 mod progress;
 mod prune;
 mod query;
+mod receipt;
 mod recipient_lists;
 mod recovery_record;
 mod registration;
@@ -59,26 +66,28 @@ pub use backup::{NewSegment, SegmentIndex, find_first_expiry_ms};
 use bytes::Bytes;
 pub use changes::ChangeCursor;
 use context::Context;
+pub use context::Counters;
 #[cfg(target_family = "wasm")]
 pub use decryption::remote::decrypt_request;
 pub use decryption::{DecryptedBatch, DecryptionJob, get_thread_pool};
 pub use delivery_receipts::Delivery;
+pub use failures::{FailedOperation, FailureReason};
 pub use group_admission::find_needed_authorization;
 use group_logs::GroupLogs;
 use history_access::HistoryAccess;
 use inbox::Inbox;
 pub use login::build_session_config;
 use outbox::Outbox;
-pub use outbox::{FailedOperation, FailureReason, HeldOperation, HoldReason, Receipt};
 pub use progress::SyncProgress;
 pub use query::{Conversation, DeviceInfo, Message, MessageState};
+pub use receipt::Receipt;
 use recovery_record::RecordUpdate;
 pub use recovery_record::extend_record;
 use ruvo_history::LocalDevice;
 use ruvo_protocol::wire::DeviceListEntry;
 use ruvo_protocol::{AccountId, ClientConfig, DeviceList, Now};
 pub use signals::{MAX_SIGNAL_CONTENT_BYTES, Signal, check_signal_content};
-pub use step::{Counters, StepInput};
+pub use step::StepInput;
 use sync::HistorySync;
 pub use sync::open_enrollment_gap;
 use uplink::UplinkState;
@@ -97,6 +106,10 @@ pub struct Device {
     transaction: Option<transaction::OpenTransaction>,
     /// Whether the files may still contain erased text.
     has_erasures: bool,
+    /// Whether an attachment's file may have lost its row.
+    has_unused_files: bool,
+    /// Whether the store is known to have no upload and no deletion, which saves most steps and queries a statement.
+    has_no_attachment_tasks: bool,
     registration: registration::Registration,
     attachments: attachments::AttachmentState,
     signals: signals::SignalState,
@@ -142,13 +155,14 @@ impl Device {
                 sent_receipts: Default::default(),
                 admin_check_group_ids: Default::default(),
                 refusals: Default::default(),
-                change_tags: Default::default(),
                 group_senders: Default::default(),
                 keeps_groups_unlogged: false,
                 expiry_clock: Default::default(),
             },
             config,
             session_number: 0,
+            has_unused_files: false,
+            has_no_attachment_tasks: false,
             transaction: None,
             registration: registration::Registration::default(),
             attachments: Default::default(),
@@ -268,6 +282,11 @@ impl Device {
         })
     }
 
+    /// Whether a gap may hide one of the account's groups, and an answer about it is still awaited.
+    pub fn search_hidden_groups(&mut self) -> Result<bool> {
+        self.run_transaction(|device| device.sync.search_hidden_groups(&mut device.context))
+    }
+
     /// Makes the device fetch the blocked accounts again.
     pub fn invalidate_blocks(&mut self) -> Result<()> {
         self.sync.invalidate_blocked_accounts();
@@ -307,8 +326,8 @@ impl Device {
         if changes.has_control_operation {
             self.context.invalidate_recovery_record();
         }
-        outbox::withdraw_failures(&mut self.context, changes.reinstated.iter().copied())?;
-        outbox::record_voided_operations(&mut self.context, &changes.voided)?;
+        failures::withdraw_failures(&mut self.context, changes.reinstated.iter().copied())?;
+        failures::record_voided_operations(&mut self.context, &changes.voided)?;
         self.sync.record_changes(&mut self.context, &changes.conversations)?;
         for &(id, old_version) in &changes.extended_logs {
             self.sync.record_group_entries(&mut self.context, id, old_version)?;

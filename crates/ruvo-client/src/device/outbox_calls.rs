@@ -1,15 +1,18 @@
-//! The app's calls that add to the outbox, change it or ask about it.
+//! The app's calls that add to the outbox or ask about it.
 
-use ruvo_history::{ConversationId, Draft, HistoryError, OperationId};
+use ruvo_history::{ConversationId, Draft, HistoryError};
 
 use super::Device;
-use super::outbox::{self, FailedOperation, HeldOperation, HoldReason, Receipt};
+use super::failures;
+use super::failures::FailedOperation;
+use super::outbox::{self};
+use super::receipt::Receipt;
 use crate::{Error, Result};
 
 impl Device {
     /// Applies `drafts` locally and adds them to the outbox, all or none.
     pub fn submit(&mut self, drafts: impl IntoIterator<Item = Draft>, wall_time_ms: u64) -> Result<Vec<Receipt>> {
-        self.require_active_device()?;
+        self.context.require_active_device()?;
         let result = self.run_transaction(|device| {
             let add_draft = |draft| {
                 if let Some(receipt) = device.apply_draft_to_attachment(&draft, wall_time_ms)? {
@@ -19,7 +22,7 @@ impl Device {
                     super::consent::check_mute_count(&device.context)?;
                 }
                 let draft = match draft {
-                    Draft::CreateGroup { members } if device.context.uses_group_logs() => {
+                    Draft::CreateGroup { members } if !device.context.keeps_groups_unlogged => {
                         Draft::CreateLoggedGroup { members }
                     }
                     draft => draft,
@@ -40,16 +43,6 @@ impl Device {
             self.context.admin_check_group_ids.insert(conversation_id);
         }
         result
-    }
-
-    pub(super) fn require_active_device(&self) -> Result<()> {
-        if self.context.progress.has_revoked_itself {
-            Err(Error::DeviceRevoked)
-        } else if self.context.progress.has_deleted_account {
-            Err(Error::AccountDeleted)
-        } else {
-            Ok(())
-        }
     }
 
     /// Makes every later [`Self::submit`] fail.
@@ -86,36 +79,12 @@ impl Device {
         self.context.store.outbox().count_entries()
     }
 
-    pub fn count_held_operations(&self) -> Result<u64> {
-        self.context.store.holds().count_operations()
-    }
-
-    /// Returns why operations are held in one conversation, or with `None` in any.
-    pub fn find_hold_reason(&self, conversation_id: Option<ConversationId>) -> Result<Option<HoldReason>> {
-        outbox::find_hold_reason(&self.context, conversation_id)
-    }
-
-    pub fn list_held_operations(&mut self, conversation_id: Option<ConversationId>) -> Result<Vec<HeldOperation>> {
-        outbox::list_held_operations(&mut self.context, conversation_id)
-    }
-
-    pub fn release_held_operations(&mut self, conversation_id: ConversationId) -> Result<Receipt> {
-        self.run_transaction(|Self { outbox, context, sync, .. }| {
-            outbox.release_held_operations(context, sync, conversation_id)
-        })
-    }
-
-    pub fn cancel_held_operations(
-        &mut self,
-        conversation_id: ConversationId,
-        operation_id: Option<OperationId>,
-    ) -> Result<Vec<OperationId>> {
-        self.run_transaction(|device| {
-            outbox::cancel_held_operations(&mut device.context, conversation_id, operation_id)
-        })
-    }
-
     pub fn list_failed_operations(&mut self, conversation_id: Option<ConversationId>) -> Result<Vec<FailedOperation>> {
-        outbox::list_failed_operations(&mut self.context, conversation_id)
+        failures::list_failed_operations(&mut self.context, conversation_id)
+    }
+
+    /// Whether the outbox has an operation. The session gets those only while it is logged in.
+    pub fn has_unacknowledged_operations(&self) -> Result<bool> {
+        Ok(self.context.store.outbox().find_bounds()?.is_some())
     }
 }

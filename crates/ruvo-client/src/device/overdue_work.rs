@@ -7,13 +7,11 @@ use ruvo_session::Session;
 use web_time::{Duration, Instant};
 
 use super::Device;
+use super::uplink::LatestWork;
 use crate::Result;
 
 /// How long a call waits for such work. It exceeds a failover.
 const REMOTE_SHARD_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// The sequence of the last incomplete send, and the ID of the last unanswered request.
-pub type LatestWork = (Option<u64>, Option<u64>);
 
 #[derive(Default)]
 pub struct OverdueWork {
@@ -40,7 +38,7 @@ impl Device {
         work.is_overdue = work.deadline.is_some_and(|deadline| deadline <= now);
     }
 
-    /// Whether only overdue sync messages, receipts and lookups for other accounts remain, besides held operations.
+    /// Whether only overdue sync messages, receipts and lookups for other accounts remain.
     pub(super) fn has_only_overdue_work(&self, session: &Session) -> Result<bool> {
         Ok(self.overdue_work.is_overdue
             && self.is_waiting_only_for_answers(session)
@@ -48,6 +46,16 @@ impl Device {
             && self.uplink_state.has_only_lookups(self.context.account_id())
             && session.count_unavailable_requests() == session.request_count()
             && self.context.directory.compute_refresh_timeout(self.context.relay_time_ms).is_none()
-            && self.are_all_operations_held()?)
+            && !self.has_unacknowledged_operations()?)
+    }
+
+    pub(super) fn is_waiting_only_for_answers(&self, session: &Session) -> bool {
+        session.is_established()
+            && session.accepted_sequence() == session.last_sequence()
+            && self.uplink_state.has_operation_capacity(session)
+            && !self.context.has_more_work
+            && !self.outbox.is_waiting_for_groups()
+            && !self.sync.is_awaiting_cutoff_check()
+            && !self.outbox.is_waiting_for_acceptance()
     }
 }

@@ -12,10 +12,10 @@ use ruvo_protocol::{AccountId, DeviceId};
 
 use super::Device;
 use super::delivery_receipts::{Delivery, Receipts};
-use super::sync::GapView;
+use super::gap_state::GapView;
 use crate::history_store::SqliteHistoryStore;
 use crate::store::tables::attachments::UploadRow;
-use crate::{Error, FailureReason, GroupLogEntry, GroupPolicy, HoldReason, Result};
+use crate::{Error, FailureReason, GroupLogEntry, GroupPolicy, Result};
 
 /// Plus its ID, the timestamp of an upload. It follows every pending message, which will overtake it.
 const FIRST_UPLOAD_TIMESTAMP: u64 = Position::FIRST_PENDING_TIMESTAMP + Dot::MAX_COUNTER + 1;
@@ -37,8 +37,6 @@ pub struct Conversation {
     /// Whether the account's read markers or account state may be missing, so that messages may count as unread again.
     /// Only the account's own devices can supply them.
     pub has_private_gap: bool,
-    /// Why the group's unsent operations are held, if they are.
-    pub hold_reason: Option<HoldReason>,
     /// Equal on all devices of the account that show the same history and read state. It ignores unsent operations.
     pub digest: Digest,
     /// How long after its upload the next message expires.
@@ -71,8 +69,6 @@ pub struct Message {
     pub is_silent: bool,
     /// How far the message has come.
     pub state: MessageState,
-    /// Why a pending message is held, if it is.
-    pub hold_reason: Option<HoldReason>,
     /// Why an own message that this account still shows did not reach its recipient, whatever its `state`.
     pub failure_reason: Option<FailureReason>,
     /// The relay's time in Unix milliseconds at which the message disappears, if it has a lifetime and is uploaded.
@@ -157,7 +153,6 @@ impl Device {
             last_message: None,
             has_gap: true,
             has_private_gap: GapView::load_for(&mut self.context, [], None)?.has_private_gap,
-            hold_reason: None,
             digest,
             message_lifetime: None,
             is_request: false,
@@ -288,7 +283,6 @@ impl Device {
     fn describe_conversations(&mut self, ids: Vec<ConversationId>) -> Result<Vec<Conversation>> {
         let gaps = GapView::load_for(&mut self.context, ids.iter().copied(), None)?;
         let describe_conversation = |id| {
-            let hold_reason = self.find_hold_reason(Some(id))?;
             let (conversation, last_messages) = self.context.history.run(&self.context.store, |history| {
                 let ConversationSummary { direct_peer, unread_count, has_gap, has_private_gap, .. } =
                     history.get_conversation(id)?;
@@ -301,7 +295,6 @@ impl Device {
                     last_message: None,
                     has_gap,
                     has_private_gap: has_private_gap || gaps.has_private_gap,
-                    hold_reason,
                     digest,
                     message_lifetime: Some(Duration::from_millis(settings.message_lifetime_ms))
                         .filter(|it| !it.is_zero()),
@@ -322,11 +315,7 @@ impl Device {
     fn describe_messages(&mut self, id: ConversationId, messages: Vec<ruvo_history::Message>) -> Result<Vec<Message>> {
         let has_own_message = messages.iter().any(|message| message.author == self.context.account_id());
         let mut receipts = Receipts::new(id);
-        let (hold_reason, failures) = if has_own_message {
-            (self.find_hold_reason(Some(id))?, self.context.store.failures().list(Some(id))?)
-        } else {
-            Default::default()
-        };
+        let failures = if has_own_message { self.context.store.failures().list(Some(id))? } else { Vec::new() };
         let failure_reasons: BTreeMap<_, _> =
             failures.iter().map(|failure| (failure.operation_id, failure.reason)).collect();
         let describe_message = |mut message: ruvo_history::Message| {
@@ -335,8 +324,7 @@ impl Device {
                 (message.content, message.attachment) = (None, None);
             }
             let state = self.find_message_state(&mut receipts, &message)?;
-            let is_held = hold_reason.is_some() && self.context.store.holds().contains_operation(message.handle)?;
-            let (hold_reason, is_own) = (hold_reason.filter(|_| is_held), message.author == self.context.account_id());
+            let is_own = message.author == self.context.account_id();
             let failure_reason = failure_reasons
                 .get(&message.id)
                 .copied()
@@ -352,7 +340,6 @@ impl Device {
                 is_unread,
                 is_silent: message.is_silent,
                 state,
-                hold_reason,
                 failure_reason,
                 expires_at_ms: message.expires_at_ms,
                 time_ms,
@@ -373,7 +360,6 @@ impl Device {
             is_unread: false,
             is_silent: false,
             state: MessageState::Pending,
-            hold_reason: None,
             failure_reason: None,
             expires_at_ms: None,
             time_ms: None,
@@ -389,6 +375,22 @@ impl Device {
         }
         let is_delivered = receipts.is_delivered(&mut self.context, message)?;
         Ok(if is_delivered { MessageState::Delivered } else { MessageState::Acknowledged })
+    }
+
+    pub(super) fn list_unsent_uploads(&self, conversation_id: Option<ConversationId>) -> Result<Vec<UploadRow>> {
+        if self.has_no_attachment_tasks {
+            Ok(Vec::new())
+        } else {
+            self.context.store.attachments().list_unsent_uploads(conversation_id)
+        }
+    }
+
+    pub(super) fn find_unsent_upload(&self, id: ConversationId, message: Identity) -> Result<Option<UploadRow>> {
+        if self.has_no_attachment_tasks || message.author != self.context.account_id() {
+            return Ok(None);
+        }
+        let row = self.context.store.attachments().find_upload(message.id)?;
+        Ok(row.filter(|row| row.conversation_id == id && row.is_copied && row.outbox_position.is_none()))
     }
 }
 

@@ -119,15 +119,12 @@ impl Device {
             (Purpose::BlockedAccounts, Some(response::Kind::BlockedAccounts(blocked))) => {
                 self.sync.handle_blocked_accounts(context, &mut uplink, &blocked)?;
             }
-            (Purpose::WithheldChanges, Some(response::Kind::BlockedAccounts(blocked))) => {
-                self.sync.handle_withheld_changes(context, &blocked)?;
-            }
             (Purpose::MailboxSenders, response) => self.record_update.handle_senders(&mut uplink, response),
             (Purpose::Incarnations, Some(response::Kind::Incarnations(list))) => {
-                self.sync.handle_incarnations(context, &list)?
+                self.sync.handle_incarnations(context, &list)
             }
-            (Purpose::Incarnations, _) => self.sync.handle_incarnations(context, &Default::default())?,
-            (Purpose::BlockedAccounts | Purpose::WithheldChanges, _) => {
+            (Purpose::Incarnations, _) => self.sync.handle_incarnations(context, &Default::default()),
+            (Purpose::BlockedAccounts, _) => {
                 return Err(Error::InvalidResponse { name: "list of blocked accounts" });
             }
         }

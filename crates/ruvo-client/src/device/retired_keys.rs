@@ -8,8 +8,8 @@ use ruvo_history::{Action, ConversationId, Header, Lane, OperationError};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::context::Context;
+use super::gap_state::{GapView, has_wait_timed_out};
 use super::key_cutoffs::Cutoffs;
-use super::sync::{GapView, has_wait_timed_out};
 use crate::Result;
 use crate::directory::retirements::Retirements;
 use crate::store::tables::unverified::SuppliedOperation;

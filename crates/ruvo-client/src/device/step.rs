@@ -8,12 +8,14 @@ use ruvo_protocol::wire::ErrorCode;
 use ruvo_session::{DisconnectReason, Event as SessionEvent, Session};
 use web_time::{Duration, Instant};
 
+use super::context::Counters;
+use super::login::SessionEnd;
 use super::requests::Lookups;
 use super::sync::upload_pruning_report;
 use super::uplink::Uplink;
 use super::{DecryptedBatch, Device, outbox};
 use crate::store::Durability;
-use crate::{Error, Event, Result};
+use crate::{Event, Result};
 
 /// A shorter suspension of the system does not end the session.
 const MIN_SUSPENSION_MS: u128 = 10_000;
@@ -30,21 +32,6 @@ pub struct StepInput {
     pub defers_own_answers: bool,
     /// Whether the app stays connected and waits for no sync, so that delivery receipts may wait for further messages.
     pub delays_receipts: bool,
-}
-
-/// Totals since the device was opened.
-#[derive(Clone, Copy, Default)]
-pub struct Counters {
-    pub applied_count: u64,
-    pub resync_count: u64,
-    pub failed_count: u64,
-}
-
-/// Why the current session ends.
-pub(super) enum SessionEnd {
-    /// The next session has a new incarnation, offers device list entries, or repeats sends without their recipient list.
-    Restart,
-    Failure(Error),
 }
 
 /// What a step requires of its transaction and its session.
@@ -137,39 +124,24 @@ impl Device {
         Ok(self.is_upload_idle(session) || self.has_only_overdue_work(session)?)
     }
 
-    pub(super) fn is_waiting_only_for_answers(&self, session: &Session) -> bool {
-        session.is_established()
-            && session.accepted_sequence() == session.last_sequence()
-            && self.uplink_state.has_operation_capacity(session)
-            && !self.context.has_more_work
-            && !self.outbox.is_waiting_for_mailbox()
-            && !self.outbox.is_waiting_for_groups()
-            && !self.sync.is_awaiting_cutoff_check()
-            && !self.outbox.is_waiting_for_acceptance()
-    }
-
     /// Whether a step is due when the session's `accepted_sequence` increases, which causes no event.
     pub fn is_waiting_for_acceptance(&self, session: &Session) -> bool {
         self.outbox.is_waiting_for_acceptance() || !self.uplink_state.has_sync_capacity(session)
     }
 
-    /// Whether the outbox has an operation. The session gets those only while it is logged in.
-    pub fn has_unacknowledged_operations(&self) -> Result<bool> {
-        Ok(self.context.store.outbox().find_bounds()?.is_some())
+    /// Whether a group's operation needs the relay's `finalize-upgrade`.
+    pub fn is_waiting_for_upgrade(&self) -> bool {
+        self.outbox.find_upgrade_check_time().is_some()
     }
 
-    /// Whether the device has nothing more to send, not even a held operation, and every send is complete.
+    /// Whether the device has nothing more to send, and every send is complete.
     pub fn is_outbox_empty(&self, session: &Session) -> Result<bool> {
         Ok(self.has_no_pending_work(session) && !self.has_unacknowledged_operations()?)
     }
 
-    /// Like [`Self::is_outbox_empty`], apart from held operations and overdue work.
-    pub fn are_unheld_operations_complete(&self, session: &Session) -> Result<bool> {
-        Ok(self.is_upload_complete(session)? && self.are_all_operations_held()?)
-    }
-
-    pub(super) fn are_all_operations_held(&self) -> Result<bool> {
-        Ok(self.count_pending_operations()? == self.context.store.holds().count_waiting_entries()?)
+    /// Like [`Self::is_outbox_empty`], apart from overdue work.
+    pub fn are_operations_complete(&self, session: &Session) -> Result<bool> {
+        Ok(self.is_upload_complete(session)? && !self.has_unacknowledged_operations()?)
     }
 
     /// Whether the upload is complete, and the mailbox was processed through the `CaughtUp` for `check_id`.
@@ -228,6 +200,9 @@ impl Device {
         if session.is_established() {
             outcome.require(self.upload(session, now)?);
             self.absorb_history_changes()?;
+            if self.outbox.find_upgrade_check_time().is_some_and(|time| time <= now) {
+                outcome.end = Some(SessionEnd::Restart);
+            }
         } else {
             self.outbox.handle_disconnection();
         }
@@ -253,7 +228,14 @@ impl Device {
                 context.has_more_work |= self.outbox.is_waiting_for_review() && self.sync.has_reviewed_gaps();
             }
             self.sync.publish_cutoffs(context, &mut uplink, self.inbox.passed_check_id())?;
-            self.receipt_schedule.upload_receipts(context, &mut uplink, &self.sync, now)?;
+            if self.sync.is_ready() {
+                self.receipt_schedule.upload_receipts(
+                    context,
+                    &mut uplink,
+                    |account_id| self.sync.is_blocked(account_id),
+                    now,
+                )?;
+            }
         }
         upload_pruning_report(context, &mut uplink)?;
         Ok(uplink.finish())

@@ -268,30 +268,6 @@ fn refused_message_is_undone_and_a_no_op_fills_its_dot() {
 }
 
 #[test]
-fn group_operation_waits_for_a_check_of_the_mailbox_that_follows_its_creation() {
-    let mut device = ScriptedDevice::new();
-    let group_id = device.device.submit([Draft::CreateGroup { members: Vec::new() }], 0).unwrap()[0].conversation_id;
-    let send_to_group = |device: &mut ScriptedDevice| {
-        let draft = Draft::Change { conversation_id: group_id, change: Change::Send(Content::from_text("text")) };
-        device.device.submit([draft], 0).unwrap();
-    };
-    let answer_check = |device: &mut ScriptedDevice, check_id| {
-        device.answer_requests();
-        device.receive(server_message::Kind::CaughtUp(CaughtUp { sequence: 0, check_id })).len()
-    };
-    send_to_group(&mut device);
-    assert_eq!(device.log_in().len(), 2, "the direct conversation and the group's creation need no check");
-    assert_eq!(answer_check(&mut device, 1), 1);
-
-    // The device stays connected, and its checks overlap.
-    for _ in 0..2 {
-        send_to_group(&mut device);
-        assert!(device.run_step().is_empty());
-    }
-    assert_eq!([1, 2, 3].map(|check_id| answer_check(&mut device, check_id)), [0, 1, 1]);
-}
-
-#[test]
 fn unavailable_device_list_delays_the_mailbox_only_until_its_timeout() {
     let mut device = ScriptedDevice::new();
     device.log_in();
@@ -642,7 +618,6 @@ fn mutated_device_messages_cause_no_error() {
         let gaps = Some(ReportedGaps { account_ids: vec![peer.account_id().to_bytes()], ..ReportedGaps::default() });
         kinds.push(device_message::Kind::SyncRequestFragment(SyncRequestFragment { offset: 0, data, is_last: true }));
         let damaged_conversations = vec![crate::wire::DamagedConversation {
-            no_op_dots: None,
             conversation_id: version.conversation_id.clone(),
             dots: version.version_vector.clone(),
             direct_peer: peer.account_id().to_bytes(),

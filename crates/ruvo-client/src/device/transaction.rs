@@ -199,4 +199,16 @@ impl Device {
         }
         result
     }
+
+    /// Removes the files without a row. No transaction may be open.
+    pub(super) fn remove_unused_attachment_files(&mut self) {
+        if self.has_unused_files {
+            let store = &self.context.store;
+            let messages = store.attachments().list_files(self.context.account_id(), None);
+            match messages.and_then(|messages| store.retain_attachment_files(&messages)) {
+                Ok(()) => self.has_unused_files = false,
+                Err(error) => tracing::warn!(%error, "cannot remove attachment files; the next transaction retries"),
+            }
+        }
+    }
 }

@@ -9,11 +9,9 @@ use ruvo_protocol::limits::{MAX_HEADER_BYTES, SEND_WINDOW};
 use ruvo_protocol::wire::{ClaimPrekeys, DeviceHeader, ErrorCode, Prekey, Recipient, Send, request};
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceList, GroupAuthorization};
 use ruvo_session::Session;
-use web_time::Instant;
 
 use super::context::Context;
 use super::decryption::map_in_parallel;
-use super::overdue_work::LatestWork;
 use super::recipient_lists::compress_send;
 use crate::Result;
 use crate::crypto::identity::PublicKeys;
@@ -90,7 +88,6 @@ pub enum Purpose {
     ReadRecord,
     WriteRecord,
     BlockedAccounts,
-    WithheldChanges,
     MailboxSenders,
     Incarnations,
     Mutes(Vec<ruvo_protocol::wire::Mute>),
@@ -213,11 +210,6 @@ impl<'a> Uplink<'a> {
 
     pub fn are_requests_rate_limited(&self) -> bool {
         self.session.find_request_refusal().is_some_and(|error| error.code() == ErrorCode::RateLimited)
-    }
-
-    /// Sends a ping, or another after the answer to an outstanding one. Its `Pong` renews the estimate of the relay's time.
-    pub fn request_relay_time(&mut self, now: Instant) {
-        self.session.probe_connection(now);
     }
 
     /// Subscribes if necessary, and returns the ID of a new check of the mailbox.
@@ -487,3 +479,6 @@ pub fn build_recipient(list: &DeviceList, headers: Vec<DeviceHeader>, explicit_d
         ..Recipient::default()
     }
 }
+
+/// The sequence of the last incomplete send, and the ID of the last unanswered request.
+pub type LatestWork = (Option<u64>, Option<u64>);

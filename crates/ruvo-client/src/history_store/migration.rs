@@ -1,11 +1,10 @@
 //! Brings the history of a store of format 5 to the current tables and merge rules.
 
 use ruvo_history::{History, HistoryError, LocalDevice, MembershipCache, Operation, Record};
-use ruvo_protocol::DeviceIndex;
 
 use super::SqliteHistoryStore;
 use crate::Result;
-use crate::profile::{Enrollment, Profile, Progress};
+use crate::profile::{Enrollment, Profile};
 use crate::store::Store;
 
 /// Adds the tables and header copies of format 6, and updates the stored resolutions. A store without an account has none.
@@ -21,16 +20,7 @@ pub(crate) fn migrate(store: &Store) -> Result<()> {
     history_store.operations.get_mut().add_header_copies().map_err(HistoryError::from)?;
     let mut history = History::new(&mut history_store, &mut membership_cache, local_device);
     history.migrate_resolutions()?;
-    initialize_member_change_count(store, &mut history, membership.address.device_index)?;
     move_notices_to_unverified(store, local_device)
-}
-
-/// Format 5 did not count changes of members. A restored copy compares the count with all that its incarnation has stored.
-fn initialize_member_change_count(store: &Store, history: &mut History<'_>, device_index: DeviceIndex) -> Result<()> {
-    let (mut progress, counts) = (Progress::load(store)?, history.count_member_changes()?);
-    let incarnation = &mut progress.incarnation;
-    incarnation.member_change_count = counts.get(&(device_index, incarnation.id)).map_or(0, |&count| count as u8);
-    progress.save(store)
 }
 
 /// Removes the deletion notices from the history until the relay has confirmed them.

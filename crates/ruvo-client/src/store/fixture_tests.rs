@@ -12,7 +12,6 @@ use super::migration::OLDEST_FORMAT_VERSION;
 use super::tests::{copy_files, create_store};
 use super::{FORMAT_VERSION, Store, StoreKey, StoreOptions};
 use crate::device::tests::ScriptedDevice;
-use crate::profile::{Progress, SEND_ID_CHANGE_COUNT_SHIFT, SEND_ID_COUNT_MASK};
 use crate::test_sender::TestSender;
 
 const WRITE_COMMAND: &str = "RUVO_WRITE_FIXTURES=1 cargo test -p ruvo-client --lib fixture";
@@ -161,17 +160,6 @@ fn migration_recognizes_silent_messages() {
     assert_eq!(read_texts(&mut device, conversation.id), ["question", "+1"]);
     assert_eq!((conversation.unread_count, conversation.last_message.unwrap().text()), (1, Some("question")));
     assert!(conversation.digest.to_string().starts_with("6303469a5d94b5ef"), "the digest is that of version 0.1.0");
-}
-
-/// Version 0.1.0 wrote this store. It created a group, added a member, wrote a message and removed another member.
-/// Only the add counts, because a removal of that version has the form of a confirmation.
-#[test]
-fn send_ids_count_the_changes_of_members_that_preceded_the_migration() {
-    let copy = tempfile::tempdir().unwrap();
-    copy_files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/store-5/admin"), copy.path());
-    let store = Store::open(&copy, Duration::ZERO).unwrap();
-    let send_id = Progress::load(&store).unwrap().incarnation.generate_send_id();
-    assert_eq!((send_id & SEND_ID_COUNT_MASK, (send_id >> SEND_ID_CHANGE_COUNT_SHIFT) as u8), (4, 1));
 }
 
 #[test]

@@ -137,7 +137,6 @@ CREATE INDEX block_gaps ON gaps (account_id) WHERE cause = 5;
 CREATE INDEX due_requests ON sync_peers (account_id, device_index) WHERE request_state != 0;
 CREATE INDEX voided_requests ON sync_peers (account_id, device_index) WHERE voided_at >= requested_at;
 CREATE INDEX group_checks_by_completion ON group_checks (complete_at);
-CREATE INDEX confirmed_group_checks ON group_checks (conversation_id) WHERE confirmed_at > 0;
 CREATE INDEX group_suppliers_by_group ON group_suppliers (conversation_id);
 -- When each message with a lifetime expires, in the relay's time. The row of a message that the device's own clock has
 -- erased stays until the relay's time confirms that.
@@ -172,3 +171,13 @@ CREATE INDEX withheld_receipts_by_inviter ON withheld_receipts (inviter_conversa
 -- The conversations from before this format. They get receipts without being accepted, and are searched once for erasures.
 CREATE TABLE earlier_conversations (id BLOB PRIMARY KEY, is_searched INTEGER NOT NULL) WITHOUT ROWID;
 INSERT INTO earlier_conversations SELECT id, 0 FROM history_conversations WHERE state IS NOT NULL;
+-- A group's log decides its members, so no gap delays an operation.
+DROP TABLE held_groups;
+DROP TABLE withheld_changes;
+DELETE FROM state WHERE name IN ('withheld_writes', 'missing_removals', 'restored_incarnation');
+ALTER TABLE holes DROP COLUMN is_control;
+ALTER TABLE group_checks DROP COLUMN confirmed_at;
+ALTER TABLE group_checks DROP COLUMN created_at;
+-- The answer has reported the group as complete.
+ALTER TABLE group_answers RENAME COLUMN coverage TO is_complete;
+UPDATE group_answers SET is_complete = is_complete = 2;

@@ -40,25 +40,12 @@ impl Oracle<'_> {
             let (other_account, name) = (self.get_account(other), &self.record.devices[other.device].name);
             for (conversation, view) in observation.views.iter().filter(|(_, view)| !view.has_gap) {
                 let Some(other_view) = other.views.get(conversation).filter(|view| !view.has_gap) else { continue };
-                // A held operation takes effect only on its own device.
-                let is_held = |is_selected: fn(&Action) -> bool| {
-                    self.record.list_operations(*conversation).any(|it| {
-                        it.settled_at == NEVER
-                            && [observation.device, other.device].contains(&it.device)
-                            && is_selected(&it.action)
-                    })
-                };
-                let holds_change = is_held(Action::changes_members);
-                let holds_state = is_held(|it| matches!(it, Action::SetState(_)));
                 let are_members =
                     view.members.contains_key(&account) && other_view.members.contains_key(&other_account);
                 let is_same_account = account == other_account && !view.has_private_gap && !other_view.has_private_gap;
                 let differences = [
-                    ("members", are_members && !holds_change && view.members != other_view.members),
-                    (
-                        "conversation state",
-                        are_members && !holds_state && view.conversation_state != other_view.conversation_state,
-                    ),
+                    ("members", are_members && view.members != other_view.members),
+                    ("conversation state", are_members && view.conversation_state != other_view.conversation_state),
                     ("account state", is_same_account && view.account_state != other_view.account_state),
                     ("digest", is_same_account && view.digest != other_view.digest),
                 ];
@@ -76,12 +63,6 @@ impl Oracle<'_> {
         let is_member = |account| self.find_status(message.conversation, account, &window) == Status::Member;
         self.final_observations.iter().copied().find(|supplier| {
             let supplier_account = self.get_account(supplier);
-            // A held message is not sent yet, and a held delete has erased the text.
-            let is_held = |it: &Operation| {
-                it.device == supplier.device
-                    && it.settled_at == NEVER
-                    && (it.number == message.number || it.action == Action::Delete(message.number))
-            };
             // An edit that is not for the account may be all that is left after pruning or damage.
             let has_readable_text = |displayed: &DisplayedMessage| {
                 let revision = &self.record.operations[displayed.revision.unwrap_or(message.number)];
@@ -91,7 +72,6 @@ impl Oracle<'_> {
                     || self.find_addressee_status(revision, account) == Status::Member
             };
             supplier.find_message(message).is_some_and(has_readable_text)
-                && !self.record.list_operations(message.conversation).any(is_held)
                 && (supplier_account == account
                     || is_member(account) && (supplier_account == message.account || is_member(supplier_account)))
         })
@@ -142,13 +122,13 @@ impl Oracle<'_> {
         let account = self.get_account(observation);
         let is_member =
             self.find_status(conversation, account, &Window::cover_observation(observation)) == Status::Member;
-        let is_witness = |other: &&Observation| {
+        let is_complete = |other: &&Observation| {
             let other_account = self.get_account(other);
             other.views.get(&conversation).is_some_and(|view| !view.has_gap)
                 && (other_account == account || is_member && was_always_member(other_account))
         };
         (0..self.record.account_ids.len()).filter(|&it| was_member(it)).all(|it| self.has_all_headers(it, conversation))
-            || self.final_observations.iter().any(is_witness)
+            || self.final_observations.iter().any(is_complete)
     }
 
     /// Whether no device of `account` was lost or restored.

@@ -1,6 +1,6 @@
 //! Who is certainly a member, and who is certainly none.
 
-use super::{Findings, MAX_CLOCK_ERROR, Oracle, is_earlier_in_store};
+use super::{Findings, Oracle, is_earlier_in_store};
 use crate::record::{
     AccountNumber, Action, ConversationNumber, DeviceNumber, NEVER, Observation, Operation, Stage, View,
 };
@@ -26,13 +26,11 @@ pub struct Window<'a> {
     /// When the first copy of the operation, and when the last, had reached the relay.
     first_end: Time,
     last_end: Time,
-    /// Whether it is an observation after all blocks and all traffic have ended.
-    is_settled: bool,
 }
 
 impl<'a> Window<'a> {
     pub fn cover_operation(operation: &'a Operation) -> Self {
-        let removal_time = if operation.is_released { Time::ZERO } else { operation.membership_time };
+        let removal_time = operation.membership_time;
         Self {
             device: operation.device,
             operation: Some(operation),
@@ -40,27 +38,12 @@ impl<'a> Window<'a> {
             removal_time,
             first_end: operation.acknowledged_at.min(operation.settled_at),
             last_end: operation.settled_at,
-            is_settled: false,
         }
-    }
-
-    /// Lasts from the creation of `operation`, with the members that its device had to know without a release, to `end`.
-    pub fn cover_since_creation(operation: &'a Operation, end: Time) -> Self {
-        let start = operation.created_at.min(operation.membership_time).saturating_sub(MAX_CLOCK_ERROR);
-        Self { start, removal_time: start, first_end: end, last_end: end, ..Self::cover_operation(operation) }
     }
 
     pub fn cover_observation(observation: &Observation) -> Self {
         let &Observation { device, synced_at, time, .. } = observation;
-        Self {
-            device,
-            operation: None,
-            start: synced_at,
-            removal_time: synced_at,
-            first_end: time,
-            last_end: time,
-            is_settled: observation.stage >= Stage::Settled,
-        }
+        Self { device, operation: None, start: synced_at, removal_time: synced_at, first_end: time, last_end: time }
     }
 
     /// Whether the device had to know `change`, if it was acknowledged before `time`.
@@ -114,7 +97,6 @@ impl Oracle<'_> {
                         it.settled_at <= self.record.upgraded_at || removal.binding_at <= window.removal_time
                     })
                     && self.is_effective(removal)
-                    && (self.has_group_logs || !self.may_omit_device(removal, window))
             };
             !window.may_know(add, window.last_end) || removals.iter().any(ends_add)
         };
@@ -125,66 +107,6 @@ impl Oracle<'_> {
         } else {
             Status::Uncertain
         }
-    }
-
-    /// Whether `removal` is a leaving during a block that may have withheld the add of the window's account, and no member
-    /// had to supply that add; or whether it voided such an add that another device of its author was uploading, and
-    /// that device has not synced since. That account has no sign of the leaving until a device that knows both reveals it.
-    fn may_omit_device(&self, removal: &Operation, window: &Window) -> bool {
-        let account = self.record.devices[window.device].account;
-        let is_withheld = |add: &Operation| {
-            matches!(add.action, Action::Add(_))
-                && add.created_at <= removal.settled_at
-                && self.record.list_withholding_blocks(add, removal.account).next().is_some()
-                && self
-                    .record
-                    .blocks
-                    .iter()
-                    .any(|it| (it.blocker, it.blocked) == (removal.account, add.account) && it.overlaps(removal))
-                && !self.must_await_add(removal, add)
-        };
-        let is_voided_concurrently = |add: &Operation| {
-            (add.account == removal.account && add.device != removal.device)
-                && add.compute_earliest_upload_time() <= removal.settled_at
-                && (removal.compute_earliest_upload_time()..NEVER).contains(&add.failed_at)
-                && !self.record.observations.iter().any(|it| {
-                    it.device == add.device && removal.acknowledged_at < it.synced_at && it.time <= window.removal_time
-                })
-        };
-        let has_revealed_leaving = |observation: &Observation| {
-            let knows_both = |view: &View| {
-                view.members.contains_key(&account)
-                    && !view.members.contains_key(&removal.account)
-                    && !view.has_gap
-                    && (observation.device == removal.device
-                        || view.members.get(&self.get_account(observation)) == Some(&true))
-            };
-            removal.settled_at < observation.synced_at
-                && observation.time <= window.removal_time
-                && (observation.stage >= Stage::Settled
-                    || observation.views.get(&removal.conversation).is_some_and(knows_both))
-        };
-        removal.action == Action::Remove(removal.account)
-            && account != removal.account
-            && !window.is_settled
-            && self.list_adds(removal.conversation, account).any(|it| is_withheld(it) || is_voided_concurrently(it))
-            && !self.record.observations.iter().any(has_revealed_leaving)
-    }
-
-    /// Whether `leaving` had to wait for the answer of a member that has the earlier `add`.
-    fn must_await_add(&self, leaving: &Operation, add: &Operation) -> bool {
-        let is_witness = |account| {
-            let mut blocks = self.record.blocks.iter();
-            ![leaving.account, add.account].contains(&account)
-                && self.has_original_device(account)
-                && blocks.all(|it| it.blocker != account && it.blocked != account)
-                && self.list_adds(add.conversation, account).any(|it| matches!(it.action, Action::CreateGroup(_)))
-                && self.record.list_operations(add.conversation).all(|it| it.action != Action::Remove(account))
-        };
-        add.acknowledged_at < leaving.created_at
-            && !leaving.is_released
-            && self.record.last_loss_at < add.created_at
-            && (0..self.record.account_ids.len()).any(is_witness)
     }
 
     pub(super) fn list_adds(

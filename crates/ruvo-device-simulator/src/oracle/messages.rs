@@ -2,12 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use super::membership::{Status, Window};
+use super::membership::Status;
 use super::{Findings, Oracle, is_earlier_in_store};
-use crate::record::{
-    Action, Cancellation, ConversationNumber, Device, DeviceNumber, DisplayedMessage, EarlierCopy, NEVER, Observation,
-    Operation, Stage, View,
-};
+use crate::record::{Action, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, Stage, View};
 
 impl Oracle<'_> {
     pub(super) fn check_messages(&self, observation: &Observation, findings: &mut Findings) {
@@ -37,31 +34,8 @@ impl Oracle<'_> {
             message.action == Action::Send
                 && message.created_at >= observation.pruned_before
                 && observation.find_message(message).is_none()
-                && (self.is_required(message, observation)
-                    || self.is_shown_elsewhere(message, observation)
-                    || self.must_be_supplemented(message, observation))
+                && (self.is_required(message, observation) || self.is_shown_elsewhere(message, observation))
         })
-    }
-
-    /// Whether the device of the released `message` has had the chance to send it to the account of `observation`.
-    fn must_be_supplemented(&self, message: &Operation, observation: &Observation) -> bool {
-        let window = Window::cover_since_creation(message, NEVER);
-        let has_stayed = |account| self.find_status(message.conversation, account, &window) == Status::Member;
-        let is_able_author = |author: &&Observation| {
-            author.device == message.device
-                && message.created_at >= author.pruned_before
-                && !author.shows_gap(message.conversation)
-                && !self.record.devices[author.device].damaged_messages.contains(&message.number)
-        };
-        let is_held = |it: &Operation| it.device == message.device && it.settled_at == NEVER;
-        observation.stage == Stage::Final
-            && message.is_released
-            && !message.is_restored
-            && self.is_binding(message, observation.synced_at)
-            && self.has_reachable_author(message)
-            && self.final_observations.iter().any(is_able_author)
-            && !self.record.list_operations(message.conversation).any(is_held)
-            && [message.account, self.get_account(observation)].into_iter().all(has_stayed)
     }
 
     /// Checks the files of `device`, in which no query may find what it must not have.
@@ -93,19 +67,11 @@ impl Oracle<'_> {
     /// Checks what `device` reported about its own operations.
     pub(super) fn check_results(&self, device: DeviceNumber, findings: &mut Findings) {
         for operation in self.record.operations.iter().filter(|operation| operation.device == device) {
-            if operation.failed_at != NEVER && operation.cancellation.is_none() && self.must_succeed(operation) {
+            if operation.failed_at != NEVER && self.must_succeed(operation) {
                 findings.report("wrong_failure", format_args!("reports the authorized {operation} as failed"));
             }
-            let observation = self.final_observations.iter().find(|observation| observation.device == device);
-            match observation.filter(|_| operation.settled_at == NEVER) {
-                Some(_) if !operation.was_held => {
-                    findings.report("dead_end", format_args!("never sends {operation}, and shows no hold"));
-                }
-                Some(observation) if self.can_confirm_members(operation.conversation, observation) => {
-                    findings
-                        .report("endless_hold", format_args!("holds {operation}, although its members can be known"));
-                }
-                _ => {}
+            if operation.settled_at == NEVER && self.final_observations.iter().any(|it| it.device == device) {
+                findings.report("dead_end", format_args!("never sends {operation}"));
             }
         }
     }
@@ -133,10 +99,10 @@ impl Oracle<'_> {
             }
     }
 
-    /// Whether `operation` has failed with its device's earlier removal in a logged group, so as not to reach that account.
+    /// Whether `operation` has failed with its device's earlier removal , so as not to reach that account.
     fn follows_failed_removal(&self, operation: &Operation) -> bool {
         let is_simultaneous = |it: &Operation| [it.first_failed_at, it.failed_at].contains(&operation.failed_at);
-        self.has_group_logs && self.list_failed_removals_before(operation).any(is_simultaneous)
+        self.list_failed_removals_before(operation).any(is_simultaneous)
     }
 
     /// Returns the removals that failed while `operation` waited behind them.
@@ -178,54 +144,10 @@ impl Oracle<'_> {
             && (self.record.may_be_undelivered(operation) || !(0..self.record.account_ids.len()).any(has_first_copy))
     }
 
-    /// Whether no account of the group has lost a store, or the relay's counts or two other accounts that are certainly
-    /// members can tell. One cannot confirm its own membership. Nobody can if a change of the members is lost.
-    fn can_confirm_members(&self, conversation: ConversationNumber, observation: &Observation) -> bool {
-        let is_intact = |account| {
-            self.has_all_headers(account, conversation) || self.list_adds(conversation, account).next().is_none()
-        };
-        if (0..self.record.account_ids.len()).all(is_intact) {
-            return true;
-        }
-        let (account, window) = (self.get_account(observation), Window::cover_observation(observation));
-        let Some(View { members, .. }) = observation.views.get(&conversation) else { return false };
-        let is_witness = |it| it != account && self.find_status(conversation, it, &window) == Status::Member;
-        // A restore of the relay can take the tag that names the group of a counted change.
-        let may_hold_group = |change: &Operation| {
-            members.get(&change.account) == Some(&true)
-                && (change.conversation == conversation || self.record.relay_restored_at > Some(change.created_at))
-        };
-        (members.keys().filter(|&&it| is_witness(it)).count() > 1 || self.has_complete_counts(conversation))
-            && !self.record.operations.iter().any(|change| may_hold_group(change) && self.is_lost_member_change(change))
-    }
-
-    /// Whether the accounts of the group have lost only one store, and nothing else was lost or withheld. They then have
-    /// every operation that the relay has counted.
-    fn has_complete_counts(&self, conversation: ConversationNumber) -> bool {
-        let devices = self.record.devices.iter().filter(|it| self.list_adds(conversation, it.account).next().is_some());
-        let count_losses = |it: &Device| it.restore_count + usize::from(it.is_lost);
-        self.record.last_loss_at.is_zero()
-            && self.record.blocks.is_empty()
-            && self.record.devices.iter().all(|device| device.damaged_headers.is_empty())
-            && devices.map(count_losses).sum::<usize>() <= 1
-    }
-
-    /// Whether `change` is a change of members that may have been uploaded, and that no device of its author has got back.
-    fn is_lost_member_change(&self, change: &Operation) -> bool {
-        let mut devices = self.record.devices.iter().filter(|it| it.account == change.account && !it.is_lost);
-        change.action.changes_members()
-            && (matches!(change.earlier_copy, EarlierCopy::Missing | EarlierCopy::Replaced)
-                && self.may_lose_uploaded_copy(change)
-                || change.compute_earliest_upload_time() <= change.discarded_at
-                    && !self.is_durable(change)
-                    && devices.all(|device| !device.stored_headers.contains(&change.number)))
-    }
-
     pub(super) fn check_reorderings(&self, device: DeviceNumber, findings: &mut Findings) {
         for reordering in self.record.reorderings.iter().filter(|reordering| reordering.device == device) {
             let [earlier, later] = [reordering.earlier, reordering.later].map(|number| &self.record.operations[number]);
             if is_earlier_in_store(earlier, later)
-                && !earlier.was_held
                 && self.is_binding(earlier, NEVER)
                 && self.find_addressee_status(earlier, self.record.devices[device].account) == Status::Member
             {
@@ -240,28 +162,10 @@ impl Oracle<'_> {
             other.device != message.device
                 && !other.shows_gap(message.conversation)
                 && other.find_message(message).is_some()
-                && !self.may_miss_voiding(message, other)
         };
         observation.stage == Stage::Final
             && self.final_observations.iter().any(displays_message)
             && self.find_addressee_status(message, self.get_account(observation)) == Status::Member
-    }
-
-    /// Whether a removal of its author voided `operation` when the account of `observation` may have been removed too.
-    /// A former member gets no later change of members.
-    fn may_miss_voiding(&self, operation: &Operation, observation: &Observation) -> bool {
-        let (account, conversation) = (self.get_account(observation), operation.conversation);
-        operation.failed_at != NEVER
-            && operation.cancellation.is_none()
-            && self.precedes_failure(&Action::Remove(operation.account), operation)
-            && self.precedes_failure(&Action::Remove(account), operation)
-            && self.find_status(conversation, account, &Window::cover_observation(observation)) != Status::Member
-    }
-
-    /// Whether a user performed `action` in the conversation of `operation` before that failed.
-    fn precedes_failure(&self, action: &Action, operation: &Operation) -> bool {
-        let mut operations = self.record.list_operations(operation.conversation);
-        operations.any(|it| it.action == *action && it.created_at < operation.failed_at)
     }
 
     fn check_order(&self, view: &View, findings: &mut Findings) {
@@ -289,27 +193,13 @@ impl Oracle<'_> {
         if displayed.revision.is_some() && self.find_addressee_status(operation, account) == Status::NonMember {
             findings.report("leak", format_args!("displays {operation}"));
         }
-        if account != operation.account && self.must_stay_cancelled(operation) {
-            findings.report("failed_but_shown", format_args!("displays the cancelled {operation}"));
-        }
-        if account != operation.account
-            && !view.has_gap
-            && observation.stage == Stage::Final
-            && !self.may_miss_voiding(operation, observation)
-        {
+        if account != operation.account && !view.has_gap && observation.stage == Stage::Final {
             if operation.failed_at != NEVER {
                 findings.report("failed_but_shown", format_args!("displays {operation}, which was reported as failed"));
             } else if self.find_author_status(operation) == Status::NonMember {
                 findings.report("removed_author", format_args!("displays {operation} of a former member"));
             }
         }
-    }
-
-    /// Whether a backup with `operation` in its outbox can learn of its cancellation before the hold ends.
-    fn must_stay_cancelled(&self, operation: &Operation) -> bool {
-        operation.cancellation == Some(Cancellation::Acknowledged)
-            && !(operation.is_restored && operation.is_released)
-            && !self.may_lack_first_copy(operation)
     }
 
     fn check_revision(

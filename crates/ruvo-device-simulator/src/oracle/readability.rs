@@ -22,7 +22,7 @@ impl Oracle<'_> {
                 && operation.created_at >= observation.pruned_before
                 && self.is_required(operation, observation)
                 && self.is_in_mailbox(operation, observation)
-                && (self.has_group_logs && operation.created_at > self.record.upgraded_at
+                && (operation.created_at > self.record.upgraded_at
                     || self.has_earlier_membership(operation, observation))
             {
                 findings.report("unreadable", format_args!("does not show the acknowledged {operation}"));

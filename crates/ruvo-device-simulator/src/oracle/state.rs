@@ -51,15 +51,6 @@ impl Oracle<'_> {
         })
     }
 
-    /// Whether the author of `add` may have lacked `write` through a block or a loss, and had released a hold by then.
-    fn is_released_without(&self, add: &Operation, write: &Operation) -> bool {
-        let released_at = self.record.devices[add.device].released_groups.get(&add.conversation);
-        let is_withheld = released_at.is_some_and(|&time| time <= add.settled_at)
-            && self.record.list_withholding_blocks(write, add.account).next().is_some();
-        let is_lost = add.is_released && self.record.may_be_lost_before(write, add.settled_at);
-        (is_withheld || is_lost) && !is_earlier_in_store(write, add)
-    }
-
     /// An account that a write did not address may have its value only if that was current when the account joined.
     pub(super) fn check_stored_state(&self, write: &Operation, account: AccountNumber, findings: &mut Findings) {
         if self.find_addressee_status(write, account) != Status::NonMember {
@@ -70,7 +61,6 @@ impl Oracle<'_> {
                 later.action == write.action
                     && is_overwritten(write, later)
                     && self.is_binding(later, add.created_at.min(add.membership_time))
-                    && !self.is_released_without(add, later)
                     && self.is_durable(later)
             };
             add.settled_at >= write.created_at && !self.record.list_operations(write.conversation).any(hides_value)

@@ -5,15 +5,12 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use ruvo_client::{
-    AccountId, Change, Client, Content, ConversationId, Error, HeldOperation, OperationId, Receipt, StateScope,
-};
+use ruvo_client::{AccountId, Change, Client, Content, ConversationId, Receipt, StateScope};
 
 use super::Users;
 use crate::monitor::{self, STATE_KEY};
 use crate::record::{
-    AccountNumber, Action, Block, Cancellation, Conversation, ConversationNumber, DeviceNumber, EarlierCopy, NEVER,
-    Operation, View, format_text,
+    AccountNumber, Action, Block, Conversation, ConversationNumber, DeviceNumber, NEVER, Operation, View, format_text,
 };
 use crate::system::{self, Time};
 use crate::world;
@@ -119,38 +116,6 @@ impl Users {
         is_chosen
     }
 
-    /// Cancels a held operation, or releases those of its group.
-    pub(super) fn resolve_hold(&mut self, device: DeviceNumber) {
-        let held_operations = self.call(device, |client| client.list_held_operations(None)).unwrap_or_default();
-        let Some(held) = held_operations.choose(&mut self.random) else { return };
-        let conversation = self.record.borrow().find_conversation(held.conversation_id).expect("a user created it");
-        if self.random.random() {
-            self.cancel_operation(device, held);
-        } else if self.call(device, |client| client.release_held_operations(held.conversation_id)).is_ok() {
-            self.log_action(device, format_args!("releases its operations in c{conversation}"));
-            let record = &mut *self.record.borrow_mut();
-            record.devices[device].released_groups.entry(conversation).or_insert(system::get_time());
-            let operations = record.list_unsettled_operations(device).filter(|it| it.conversation == conversation);
-            operations.for_each(|operation| operation.is_released = true);
-        }
-    }
-
-    pub(super) fn cancel_operation(&mut self, device: DeviceNumber, held: &HeldOperation) {
-        self.log_action(device, format_args!("cancels {}", held.operation_id));
-        let may_be_refused = self.may_be_irrevocable(held.operation_id);
-        let cancel = |client: &Client| match client.cancel_held_operations(held.conversation_id, held.operation_id) {
-            Err(Error::NotCancellable { .. }) if may_be_refused => Ok(Vec::new()),
-            result => result,
-        };
-        let cancelled_ids = self.call(device, cancel).unwrap_or_default();
-        let record = &mut *self.record.borrow_mut();
-        for operation in record.operations.iter_mut().filter(|it| cancelled_ids.contains(&it.id)) {
-            let cancellation = if operation.is_restored { Cancellation::Unreliable } else { Cancellation::Pending };
-            operation.cancellation.get_or_insert(cancellation);
-            operation.fail(device);
-        }
-    }
-
     pub(super) fn toggle_block(&mut self, device: DeviceNumber) {
         let (account, is_blocked) = (self.choose_other_account(device), self.random.random());
         self.set_blocked(device, account, is_blocked);
@@ -202,16 +167,6 @@ impl Users {
         let receipt = self.call(device, |client| client.submit(conversation_id, change)).ok()?;
         self.record_operation(device, conversation, action, &receipt, view_time);
         Some(receipt)
-    }
-
-    /// Whether the held operation `id` is a delete, or may have been uploaded before a restore.
-    fn may_be_irrevocable(&self, id: OperationId) -> bool {
-        let record = self.record.borrow();
-        record.operations.iter().filter(|it| it.id == id).any(|operation| {
-            matches!(operation.action, Action::Delete(_))
-                || operation.is_restored
-                || record.relay_restored_at > Some(operation.created_at)
-        })
     }
 
     fn choose_member_change(&mut self, account: AccountNumber, view: &View) -> Option<Action> {
@@ -333,15 +288,11 @@ impl Users {
             failing_devices: Default::default(),
             settled_at: NEVER,
             discarded_at: NEVER,
-            was_held: false,
-            cancellation: None,
             is_restored: false,
-            earlier_copy: EarlierCopy::None,
             is_lost_by_relay: false,
             lost_at: NEVER,
             binding_at: Time::ZERO,
             is_untraceable: false,
-            is_released: view_time.is_zero() && state.released_groups.contains_key(&conversation),
         };
         tracing::info!("{} creates {operation} as {}", state.name, operation.id);
         if operation.action == Action::Send {

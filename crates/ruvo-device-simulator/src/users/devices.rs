@@ -11,7 +11,7 @@ use ruvo_client::{Client, DeviceId, Error, Result, StateScope};
 
 use super::{CALL_TIMEOUT, Users};
 use crate::monitor::{self, Monitor};
-use crate::record::{AccountNumber, Action, Cancellation, Device, DeviceNumber, EarlierCopy, NEVER, Operation, Stage};
+use crate::record::{AccountNumber, Action, Device, DeviceNumber, NEVER, Operation, Stage};
 use crate::scenario::Feature;
 use crate::system::{self, Time};
 use crate::world;
@@ -56,7 +56,7 @@ impl Users {
     pub(super) fn attach_client(&mut self, device: DeviceNumber, client: Client) {
         client.set_unlogged_groups(self.is_before_logs).expect("the client belongs to this process");
         let client = Rc::new(client);
-        Monitor::attach(device, &client, &self.record, &self.directory);
+        Monitor::attach(device, &client, &self.record);
         if self.apps[device].id.replace(client.device_id()).is_none() {
             self.record.borrow_mut().devices[device].enrolled_at = system::get_time();
         }
@@ -89,12 +89,8 @@ impl Users {
             "only_copy" => has_second_device(),
             "last_device" => has_feature(Feature::Revocation),
             "link_pending" | "link_expired" => self.apps[device].id.is_none(),
-            "members_changed" if is_relay_restored && self.scenario.has_group_logs => true,
+            "members_changed" if is_relay_restored => true,
             "not_member" | "not_admin" | "senior_admin" | "members_changed" => has_member_change(),
-            // The user has edited a backup's message that the original store has cancelled.
-            "operation_cancelled" => {
-                record.operations.iter().any(|it| it.device == device && it.is_restored && it.cancellation.is_some())
-            }
             "last_admin" => has_feature(Feature::Membership),
             "missing_membership" => {
                 has_second_device()
@@ -146,9 +142,7 @@ impl Users {
         }
         let record = Rc::clone(&self.record);
         record.borrow_mut().devices[device].synced_at = started_at;
-        let held_operations = self.call(device, |client| client.list_held_operations(None)).unwrap_or_default();
-        let is_sent = |it: &&mut Operation| held_operations.iter().all(|held| held.operation_id != it.id);
-        record.borrow_mut().list_unsettled_operations(device).filter(is_sent).for_each(Operation::acknowledge);
+        record.borrow_mut().list_unsettled_operations(device).for_each(Operation::acknowledge);
         let Ok(observation) = self.call(device, |it| monitor::observe_device(it, &record.borrow(), device, stage))
         else {
             return false;
@@ -244,18 +238,13 @@ impl Users {
             // It is in the restored outbox, and may succeed this time.
             if operation.settled_at > backup_time {
                 (operation.settled_at, operation.is_restored) = (NEVER, true);
-                if operation.earlier_copy == EarlierCopy::None && operation.has_succeeded() {
-                    operation.earlier_copy = EarlierCopy::Acknowledged;
-                }
                 if operation.failed_at != NEVER {
                     (operation.failed_at, operation.acknowledged_at) = (NEVER, NEVER);
                 }
             }
         }
-        record.resolve_cancellations(device, Cancellation::Unreliable);
         let state = &mut record.devices[device];
         (state.was_restored, state.synced_at, state.pruned_before) = (true, Time::ZERO, pruned_before);
-        state.restore_count += 1;
         state.displayed_messages.clear();
         state.has_undetected_restore = is_snapshot;
         record.mark_untraceable_operations();
@@ -315,11 +304,7 @@ impl Users {
 
     pub(super) fn record_stored_texts(&self, device: DeviceNumber) {
         let texts = monitor::find_stored_texts(&self.get_directory(device)).expect("a store can be read");
-        let headers = fs::read(self.get_directory(device).join("headers")).unwrap_or_default();
-        let record = &mut *self.record.borrow_mut();
-        let operations = record.operations.iter().filter(|it| memchr::memmem::find(&headers, &it.id.0).is_some());
-        record.devices[device].stored_headers = operations.map(|operation| operation.number).collect();
-        record.devices[device].stored_texts = texts;
+        self.record.borrow_mut().devices[device].stored_texts = texts;
     }
 
     /// Records that `device` no longer has the operations that it created from `first_number` on.

@@ -31,7 +31,7 @@ impl Users {
             world::increment_counter("seeds_with_gaps_before_retry");
             let retried_at = system::get_time();
             self.wait_for_retries();
-            // An add that the first retry has released can extend a gap to its group.
+            // An add that was uploaded during the first retry can extend a gap to its group.
             let is_late_add =
                 |it: &Operation| matches!(it.action, Action::Add(_)) && (retried_at..NEVER).contains(&it.settled_at);
             if self.record.borrow().operations.iter().any(is_late_add) {

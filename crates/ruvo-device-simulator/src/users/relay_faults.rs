@@ -61,7 +61,7 @@ impl Users {
         let is_shared = |it: &Operation| {
             matches!(it.action, Action::Send | Action::Edit { .. } | Action::Delete(_) | Action::SetState(_))
         };
-        if self.scenario.has_group_logs && record.borrow().operations.iter().any(|it| is_shared(it) && is_waiting(it)) {
+        if record.borrow().operations.iter().any(|it| is_shared(it) && is_waiting(it)) {
             return;
         }
         if let Ok(true) = self.call(recipient, |client| monitor::is_silently_missing(client, &record.borrow(), number))

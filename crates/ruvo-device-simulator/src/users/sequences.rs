@@ -1,14 +1,11 @@
 //! Sequences of actions that independent draws almost never produce.
 
-use std::time::Duration;
-
 use rand::RngExt;
 
 use super::Users;
 use crate::record::{Action, DeviceNumber, Observation};
 use crate::scenario::Feature;
 use crate::system::Time;
-use crate::world;
 
 impl Users {
     /// In a new group, a member blocks `admin` and leaves, after `admin` has added another account.
@@ -36,23 +33,14 @@ impl Users {
         }
     }
 
-    /// Restores `device` from a backup whose outbox has a message that was cancelled afterwards.
-    pub(super) fn restore_cancelled_operation(&mut self, device: DeviceNumber) {
-        // The first restore causes the hold.
+    /// Restores `device` from a backup that lacks its last messages, and sends further ones.
+    pub(super) fn send_around_restore(&mut self, device: DeviceNumber) {
         self.back_up_device(device);
         self.send_messages(device);
         self.sync_device(device);
         self.restore_device(device);
         self.send_messages(device);
         self.sync_device(device);
-        let held_operations = self.call(device, |client| client.list_held_operations(None)).unwrap_or_default();
-        let Some(held) = held_operations.last() else { return };
-        self.back_up_device(device);
-        // The record tells by their times that the backup lacks the cancellation.
-        world::run_for(Duration::from_millis(1));
-        self.cancel_operation(device, held);
-        self.run_sync_rounds();
-        self.restore_device(device);
     }
 
     /// Syncs every active device often enough for a request, its answer, and the upload that the answer allows.

@@ -114,11 +114,7 @@ impl Theft {
         let change_count = self.random.random_range(1..=3);
         changes.shuffle(&mut self.random);
         for change in changes.into_iter().take(change_count) {
-            self.publish(OWNER, |client| {
-                let receipt = client.submit(id, change)?;
-                // The victims never answer on this relay.
-                if client.sync(CALL_TIMEOUT)?.held_count > 0 { client.release_held_operations(id) } else { Ok(receipt) }
-            })?;
+            self.publish(OWNER, |client| client.submit(id, change))?;
         }
         self.sync_device(ACCOMPLICE, id)?;
         if !self.shows_forgery(ACCOMPLICE, id)? {

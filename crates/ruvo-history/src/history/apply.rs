@@ -235,7 +235,6 @@ impl History<'_> {
                 self.prune_replaced_revisions(&records)?;
             }
         }
-        self.check_own_message(&records, old_records.len())?;
         self.report_erasure(subject, &records)?;
         self.report_mute(subject);
         if let Subject::Register(_, Lane::Control, key) = subject
@@ -246,29 +245,8 @@ impl History<'_> {
         if let (Subject::Message(.., identity), true) = (subject, is_display_changed) {
             self.changes.messages.push((conversation_id, *identity));
         }
-        if records[old_records.len()..].iter().any(|record| match record.header.payload.action {
-            Action::SetState { .. } => record.header.payload.audience.iter().any(|view| view != old_membership.heads()),
-            Action::ChangeMembers { .. } => true,
-            _ => false,
-        }) {
-            self.edit_conversation(conversation_id)?.may_have_unrevealed_state = true;
-        }
-        // The original of this restored device may have sent or undone a pending operation.
-        let is_from_original = |it: &Record| !it.header.is_pending() && it.header.device() == self.local_device.address;
-        if conversation_id.is_group() && records[old_records.len()..].iter().any(is_from_original) {
-            self.edit_conversation(conversation_id)?.must_update_pending = true;
-        }
         if let Some(new_membership) = new_membership {
-            // Own operations are addressed in order, so only another device's can outdate them.
-            self.edit_conversation(conversation_id)?.must_update_pending |=
-                records[old_records.len()..].iter().any(|record| !record.header.is_pending());
             self.register_omitted_state(conversation_id, &new_membership)?;
-            if new_membership.log().is_none()
-                && let Some(timestamp) = new_membership.find_earliest_new_add(&old_membership)
-                && timestamp < self.load_conversation(conversation_id)?.state.last_timestamp
-            {
-                self.schedule_supplements(conversation_id, timestamp)?;
-            }
             self.rescan(conversation_id, &old_membership, &new_membership)?;
             if new_membership.log_choice().is_some() {
                 self.complete_log_choice(conversation_id)?;
@@ -328,8 +306,7 @@ impl History<'_> {
         })?;
         self.flush()?;
         let (rescan, local_account_id) = (Rescan::compare(old, new), self.local_account_id());
-        let mut voided_ids = new.list_voided_changes(old, local_account_id);
-        let mut reinstated_ids = old.list_voided_changes(new, local_account_id);
+        let (mut voided_ids, mut reinstated_ids) = (Vec::new(), Vec::new());
         let is_reinstated = |header: &Header| {
             header.payload.identity.author == local_account_id
                 && is_in_effect(header, new)

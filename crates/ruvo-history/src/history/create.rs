@@ -11,7 +11,6 @@ use ruvo_protocol::wire::GroupPolicy;
 use ruvo_protocol::{AccountId, GroupId};
 
 use super::History;
-use super::inherited_state::Repetition;
 use super::logged_groups::deduplicate;
 use super::settings::Setting;
 use crate::error::check_limit;
@@ -20,15 +19,11 @@ use crate::membership::{Author, MemberChange, Membership, list_action_roles};
 use crate::merge::{Subject, collect_superseded, derive_id_key};
 use crate::version_vector::subtract;
 use crate::{
-    Action, Attachment, Content, ConversationId, Header, HistoryError, Identity, Lane, MAX_CONTENT_BYTES,
-    MAX_MEMBER_COUNT, MAX_NAME_BYTES, MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Placement, Position,
-    Record, Removal, Role, StoreError, VersionVector, View, wire,
+    Action, Attachment, Content, ConversationId, HistoryError, Identity, Lane, MAX_CONTENT_BYTES, MAX_MEMBER_COUNT,
+    MAX_NAME_BYTES, MAX_OPERATION_BYTES, OperationHandle, OperationId, Payload, Placement, Record, Role, StoreError,
+    VersionVector, View, wire,
 };
 
-/// The heads of a view. Beyond it, a no-op merges them, so that messages do not grow with concurrent changes.
-const MAX_HEAD_COUNT: usize = 32;
-/// The heads that one no-op merges.
-const MAX_MERGED_HEAD_COUNT: usize = 1_000;
 /// The edits that an edit supersedes. The timestamps decide against any others.
 const MAX_SUPERSEDED_COUNT: usize = 64;
 /// The ranges of one read marker. A larger marker is split.
@@ -69,14 +64,6 @@ pub enum Draft {
         /// The group.
         conversation_id: ConversationId,
     },
-    /// Shows a group's members the control operations that they lack, which they then sync, and confirms removals.
-    /// [`History::plan_maintenance`] returns it.
-    MergeMembership {
-        /// The group.
-        conversation_id: ConversationId,
-        /// The removals to confirm.
-        removals: Vec<Removal>,
-    },
     /// Ends the roles of a member that the relay reports as deleted, as if it had left. If it was the last admin, the
     /// earliest member succeeds it.
     ReportDeletion {
@@ -92,11 +79,6 @@ pub enum Draft {
         conversation_id: ConversationId,
         /// The operation.
         handle: OperationHandle,
-    },
-    /// Sends this device's messages to the members that they omitted, if [`History::must_supplement_messages`].
-    SupplementMessages {
-        /// The group.
-        conversation_id: ConversationId,
     },
     /// Marks some of the messages that this device shows as read, unlike [`Change::MarkRead`].
     MarkMessagesRead {
@@ -249,12 +231,10 @@ impl History<'_> {
                 }
                 (ConversationId(derive_id(identity).0), None)
             }
-            Draft::MergeMembership { conversation_id, .. }
-            | Draft::RepeatState { conversation_id }
+            Draft::RepeatState { conversation_id }
             | Draft::SupplyOmittedMembers { conversation_id }
             | Draft::ReportDeletion { conversation_id, .. }
             | Draft::RevealOperation { conversation_id, .. }
-            | Draft::SupplementMessages { conversation_id }
             | Draft::MarkMessagesRead { conversation_id, .. }
             | Draft::SendAttachment { conversation_id, .. }
             | Draft::Change { conversation_id, .. } => {
@@ -293,10 +273,8 @@ impl<R: Rng> Builder<'_, '_, R> {
             Draft::ReportDeletion { account_id, .. } if self.has_log()? => {
                 self.add_intent(IntentAction::RemoveDeleted(vec![account_id]))
             }
-            Draft::MergeMembership { removals, .. } => self.merge_membership(removals),
             Draft::ReportDeletion { account_id, .. } => self.report_deletion(account_id),
             Draft::RevealOperation { handle, .. } => self.reveal_operation(handle),
-            Draft::SupplementMessages { .. } => self.supplement_messages(),
             Draft::MarkMessagesRead { conversation_id, messages } => {
                 let dots = self.history.list_unread_dots(conversation_id, &messages)?;
                 self.add_markers(&dots, false)
@@ -359,57 +337,10 @@ impl<R: Rng> Builder<'_, '_, R> {
         Ok(())
     }
 
-    fn merge_membership(&mut self, removals: Vec<Removal>) -> Result<(), HistoryError> {
-        let (conversation_id, membership) = (self.created.conversation_id, self.load_membership()?);
-        let partitions = membership.partition_confirmations(removals);
-        let mut actions: Vec<_> = partitions.map(|removals| Action::from_removals(removals, false)).collect();
-        let has_unrevealed_state = self.history.has_unrevealed_state(conversation_id)?;
-        if actions.is_empty() || has_unrevealed_state {
-            actions.push(Action::NoOp);
-        }
-        if has_unrevealed_state && membership.is_admin(self.history.local_account_id()) {
-            self.repeat_omitted_writes()?;
-        }
-        let state = self.history.edit_conversation(conversation_id)?;
-        state.last_state_view.clear();
-        state.may_have_unrevealed_state = false;
-        for (index, action) in actions.into_iter().enumerate() {
-            let payload = match index {
-                0 => self.build_payload(Lane::Control, action),
-                _ => self.build_auxiliary_payload(Lane::Control, action),
-            };
-            self.add_merge_operation(payload)?;
-        }
-        Ok(())
-    }
-
-    /// Writes the current state again that a member does not show because of what its add omits.
-    fn repeat_omitted_writes(&mut self) -> Result<(), HistoryError> {
-        for Repetition { write, previous_timestamp } in self.history.list_repetitions(self.created.conversation_id)? {
-            let payload = self.build_auxiliary_payload(Lane::Control, write.payload.action.clone());
-            let reserved_timestamp = (previous_timestamp + 1).min(Position::FIRST_PENDING_TIMESTAMP - 1);
-            let payload = self.authorize(payload)?;
-            self.add_operation_with(payload, None, |placement| Placement { reserved_timestamp, ..placement })?;
-        }
-        Ok(())
-    }
-
-    fn add_merge_operation(&mut self, mut payload: Payload) -> Result<(), HistoryError> {
-        let membership = self.load_membership()?;
-        if membership.has_role(payload.identity.author, Role::Member) {
-            payload = self.authorize(payload)?;
-        } else {
-            // It has no effect, but its dot shows the members what they lack.
-            payload.audience = vec![list_merged_heads(&membership)];
-            payload.authorization = Vec::from_iter(membership.find_last_add(payload.identity.author));
-        }
-        self.add_operation(payload, None)
-    }
-
     fn report_deletion(&mut self, account_id: AccountId) -> Result<(), HistoryError> {
         let membership = self.load_membership()?;
         let action = self.build_author(&membership).plan_deletion_notice(account_id)?;
-        let audience = vec![list_merged_heads(&membership)];
+        let audience = vec![membership.heads().clone()];
         self.add_operation(Payload { audience, ..self.build_payload(Lane::Control, action) }, None)
     }
 
@@ -424,14 +355,6 @@ impl<R: Rng> Builder<'_, '_, R> {
         };
         let payload = self.build_payload(lane, Action::NoOp);
         self.add_operation(Payload { audience, authorization: authorization.clone(), ..payload }, None)
-    }
-
-    fn supplement_messages(&mut self) -> Result<(), HistoryError> {
-        for supplement in self.history.plan_supplements(self.created.conversation_id)? {
-            let (payload, content) = (supplement.payload.clone(), supplement.content.clone());
-            self.add_operation_with(payload, content, |placement| supplement.complete_placement(placement))?;
-        }
-        Ok(())
     }
 
     fn add_change(&mut self, change: Change) -> Result<(), HistoryError> {
@@ -647,27 +570,17 @@ impl<R: Rng> Builder<'_, '_, R> {
         if let MemberChange::Remove(role) = change {
             account_ids.iter().try_for_each(|&account_id| author.check_role(account_id, role))?;
         }
-        while self.add_member_change(change, account_ids)? {}
-        Ok(())
-    }
-
-    /// Adds the operations for `change`, and returns whether they end only a part of the grants.
-    fn add_member_change(&mut self, change: MemberChange, account_ids: &[AccountId]) -> Result<bool, HistoryError> {
-        let membership = self.load_membership()?;
-        let author = self.build_author(&membership);
-        let Some(action) = author.plan_change(change, account_ids)? else { return Ok(false) };
+        let Some(action) = author.plan_change(change, account_ids)? else { return Ok(()) };
         let removals = action.is_provisional().then(|| action.removals().to_vec());
-        // A removal, the promotion before it and its confirmation share an ID, so that they are cancelled together.
-        for action in author.plan_succession(&action, &[]).into_iter().chain([action]) {
+        // A removal, the promotion before it and its confirmation share an ID.
+        for action in author.plan_succession(&action).into_iter().chain([action]) {
             let payload = self.authorize(self.build_payload(Lane::Control, action))?;
             self.add_operation(payload, None)?;
         }
-        let Some(removals) = removals else { return Ok(false) };
+        let Some(removals) = removals else { return Ok(()) };
         let removal = self.history.load_record(self.created.handles[self.created.handles.len() - 1])?.header;
         let (action, audience) = (Action::from_removals(removals, false), vec![vec![removal.compute_membership_id()]]);
-        self.add_operation(Payload { action, audience, ..removal.payload.clone() }, None)?;
-        let new_membership = self.load_membership()?;
-        Ok(author.is_partial(change, account_ids) && new_membership.has_ended_grants(&removal.payload.action))
+        self.add_operation(Payload { action, audience, ..removal.payload.clone() }, None)
     }
 
     /// Makes the local account an admin if it is the successor.
@@ -705,15 +618,8 @@ impl<R: Rng> Builder<'_, '_, R> {
         if list_action_roles(&payload).contains(&Role::Admin) {
             self.claim_admin_role()?;
         }
-        let mut membership = self.load_membership()?;
+        let membership = self.load_membership()?;
         payload.authorization = self.build_author(&membership).list_authorization(&payload)?;
-        while membership.heads().len() > MAX_HEAD_COUNT {
-            let heads = list_merged_heads(&membership);
-            let no_op = self.build_auxiliary_payload(Lane::Control, Action::NoOp);
-            let no_op = Payload { audience: vec![heads], authorization: payload.authorization.clone(), ..no_op };
-            self.add_operation(no_op, None)?;
-            membership = self.load_membership()?;
-        }
         payload.audience = vec![membership.heads().clone()];
         Ok(payload)
     }
@@ -762,15 +668,7 @@ impl<R: Rng> Builder<'_, '_, R> {
             self.created.handles.push(self.history.insert_pending(no_op, placement, None)?);
             placement = self.history.assign_placement(&payload)?;
         }
-        if payload.changes_roles() {
-            self.history.check_omitted_state(&Header::new(payload.clone(), placement.clone()))?;
-        }
         self.created.handles.push(self.history.insert_pending(payload, complete_placement(placement), content)?);
         Ok(())
     }
-}
-
-/// Returns the heads of `membership` that fit in the view of one operation.
-pub(super) fn list_merged_heads(membership: &Membership) -> View {
-    membership.heads().iter().copied().take(MAX_MERGED_HEAD_COUNT).collect()
 }

@@ -8,9 +8,8 @@ use ruvo_protocol::AccountId;
 use super::History;
 use crate::membership::list_new_roles;
 use crate::merge::Subject;
-use crate::version_vector::subtract;
 use crate::{
-    Content, ConversationId, Header, HistoryError, Lane, OperationHandle, Record, RemovedRecord, Status, StoreError,
+    Content, ConversationId, Header, HistoryError, Lane, OperationHandle, Record, RemovedRecord, StoreError,
     VersionVector,
 };
 
@@ -43,10 +42,6 @@ impl History<'_> {
                 let state = self.edit_stream(conversation_id, dot.stream)?;
                 state.known.remove(dot.counter..=dot.counter);
                 state.last_removed_counter = state.last_removed_counter.max(dot.counter);
-                // A no-op of the message lane has no other status.
-                if dot.stream.lane == Lane::Message && resolution.status != Status::Inactive {
-                    state.lost_messages.insert(dot.counter..=dot.counter);
-                }
             }
             if subject_key == Subject::Members(conversation_id).key() {
                 group_ids.insert(conversation_id);
@@ -77,38 +72,6 @@ impl History<'_> {
     pub fn precedes_damage(&mut self, header: &Header) -> Result<bool, HistoryError> {
         let dot = header.dot();
         Ok(dot.counter <= self.load_stream(header.payload.conversation_id, dot.stream)?.last_removed_counter)
-    }
-
-    /// Returns those of the damaged `dots` of the conversation `id` that may have been a no-op.
-    pub fn select_possible_no_ops(
-        &mut self,
-        id: ConversationId,
-        dots: &VersionVector,
-    ) -> Result<VersionVector, HistoryError> {
-        let mut no_op_dots = VersionVector::default();
-        for (stream, counters) in dots.iter() {
-            no_op_dots.insert(stream, subtract(counters, &self.load_stream(id, stream)?.lost_messages));
-        }
-        Ok(no_op_dots)
-    }
-
-    /// Records that only `no_op_dots` among a supplier's damaged `dots` may have been a no-op.
-    pub fn add_lost_messages(
-        &mut self,
-        id: ConversationId,
-        dots: &VersionVector,
-        no_op_dots: &VersionVector,
-    ) -> Result<(), HistoryError> {
-        for (stream, counters) in dots.iter().filter(|(stream, _)| stream.lane == Lane::Message) {
-            let mut missing = self.load_stream(id, stream)?.select_missing(counters);
-            for (_, no_op_counters) in no_op_dots.iter().filter(|entry| entry.0 == stream) {
-                missing = subtract(&missing, no_op_counters);
-            }
-            if !missing.is_empty() {
-                self.edit_stream(id, stream)?.lost_messages.extend(missing);
-            }
-        }
-        Ok(self.flush()?)
     }
 
     /// Turns the missing ones of a supplier's damaged `dots` into holes. An unknown conversation `id` is created, for
@@ -152,12 +115,6 @@ impl History<'_> {
             })?;
         }
         Ok(account_ids)
-    }
-
-    /// Whether the own operation `handle` names a membership operation that damage has removed. Its recipients are then
-    /// unknown.
-    pub fn lacks_membership(&self, handle: OperationHandle) -> Result<bool, HistoryError> {
-        Ok(self.load_record(handle)?.resolution.lacks_membership)
     }
 
     /// Resolves every operation of the group `id`, whose previous membership is no longer available for a comparison.

@@ -16,8 +16,6 @@ pub struct Hole {
     pub account_id: AccountId,
     /// The missing counters and contents, and the membership operations that are buffered or that are named but missing.
     pub missing_count: u64,
-    /// Whether a membership operation may be missing.
-    pub is_control: bool,
 }
 
 impl History<'_> {
@@ -29,28 +27,25 @@ impl History<'_> {
             return Ok(Vec::new());
         }
         let mut holes = BTreeMap::new();
-        let mut add_hole = |account_id, missing_count: u64, is_control| {
-            let hole = holes.entry(account_id).or_insert(Hole { account_id, missing_count: 0, is_control: false });
+        let mut add_hole = |account_id, missing_count: u64| {
+            let hole = holes.entry(account_id).or_insert(Hole { account_id, missing_count: 0 });
             hole.missing_count = hole.missing_count.saturating_add(missing_count).min(i64::MAX as u64);
-            hole.is_control |= is_control;
         };
         let mut streams = self.list_streams(conversation_id, None)?;
         streams.retain(|(stream, state)| state.has_hole() && (summary.has_gap || stream.lane == Lane::Private));
         for (stream, state) in &streams {
             let missing = state.list_missing(state.last_known_counter());
             let missing_count = missing.iter().map(|range| range.end() - range.start() + 1).sum();
-            add_hole(stream.device.account_id, missing_count, stream.lane == Lane::Control);
+            add_hole(stream.device.account_id, missing_count);
         }
         if !summary.has_gap {
             return Ok(holes.into_values().collect());
         }
         if self.lacks_lost_entries(conversation_id)? {
-            add_hole(self.local_account_id(), 1, true);
+            add_hole(self.local_account_id(), 1);
         }
-        self.list_unchecked_importers(conversation_id)?
-            .into_iter()
-            .for_each(|account_id| add_hole(account_id, 1, true));
-        self.list_state_witnesses(conversation_id)?.into_iter().for_each(|account_id| add_hole(account_id, 1, false));
+        self.list_unchecked_importers(conversation_id)?.into_iter().for_each(|account_id| add_hole(account_id, 1));
+        self.list_state_witnesses(conversation_id)?.into_iter().for_each(|account_id| add_hole(account_id, 1));
         let (membership, mut unusable_ids) = (self.load_membership(conversation_id)?, BTreeSet::new());
         self.scan_waiting(conversation_id, |_, Record { header, resolution, .. }| {
             let (payload, author) = (&header.payload, header.payload.identity.author);
@@ -58,7 +53,7 @@ impl History<'_> {
             let ids = payload.list_membership_references().copied().chain(own_id);
             let id_count = ids.filter(|id| !membership.contains(id) && unusable_ids.insert((author, *id))).count();
             let awaits_content = resolution.status == Status::AwaitsContent;
-            add_hole(author, id_count as u64 + u64::from(awaits_content), resolution.lacks_membership);
+            add_hole(author, id_count as u64 + u64::from(awaits_content));
             Ok(())
         })?;
         self.list_refuted_outsiders(conversation_id)?.iter().for_each(|(account_id, _)| _ = holes.remove(account_id));
@@ -85,15 +80,6 @@ impl History<'_> {
             Ok(())
         })?;
         Ok(missing)
-    }
-
-    /// Whether the membership operation `id` is stored and not buffered.
-    pub fn contains_membership(
-        &mut self,
-        conversation_id: ConversationId,
-        id: MembershipId,
-    ) -> Result<bool, HistoryError> {
-        Ok(self.load_membership(conversation_id)?.contains(&id))
     }
 
     /// Records the missing control operations that the applied `header` names as holes: in a complete cutoff, or as

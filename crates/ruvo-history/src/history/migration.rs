@@ -17,7 +17,6 @@ impl History<'_> {
         for conversation_id in self.list_conversation_ids()? {
             if conversation_id.is_group() {
                 self.resolve_subject(&Subject::Members(conversation_id))?;
-                self.edit_conversation(conversation_id)?.must_update_pending = true;
             }
             self.migrate_streams(conversation_id)?;
             self.flush()?;

@@ -35,16 +35,18 @@ pub struct Recipients {
     pub withheld_accounts: Vec<AccountId>,
     /// The readers that this operation adds to an existing group. They need its earlier control operations.
     pub added_accounts: Vec<AccountId>,
-    /// Whether the operation confirms a removal, and voids what this device has not applied. Seal it only after the
-    /// relay has accepted the conversation's earlier operations, and after a later check of the mailbox is applied.
-    pub is_confirmation: bool,
 }
 
 impl History<'_> {
     /// Returns the accounts to which the own operation `handle` is sent if it is sealed now. Seal it only when it can
     /// be encrypted for them at once, because later removals do not affect it.
     pub fn list_recipients(&mut self, handle: OperationHandle) -> Result<Recipients, HistoryError> {
-        Ok(self.address_operation(&self.load_record(handle)?.header)?.0)
+        self.address_operation(&self.load_record(handle)?.header)
+    }
+
+    /// Whether the own operation `handle` names a membership operation that damage has removed. Its recipients are then unknown.
+    pub fn lacks_membership(&self, handle: OperationHandle) -> Result<bool, HistoryError> {
+        Ok(self.load_record(handle)?.resolution.lacks_membership)
     }
 
     /// Returns the [`Recipients::readers`] of the sealed own operation `handle`, or `None` if damage has removed a part of
@@ -58,7 +60,7 @@ impl History<'_> {
 
     /// Gives the pending operation `handle` its timestamp and its signature. A sealed operation is returned unchanged.
     ///
-    /// Seal operations in the order of their creation, and after [`Self::update_pending_operations`].
+    /// Seal operations in the order of their creation, and those of a logged group after [`Self::address_group_operation`].
     pub fn seal(
         &mut self,
         handle: OperationHandle,
@@ -73,10 +75,9 @@ impl History<'_> {
             record = self.load_record(handle)?;
         }
         let payload = &record.header.payload;
-        let (recipients, withheld) = self.address_operation(&record.header)?;
+        let recipients = self.address_operation(&record.header)?;
         if record.header.is_pending() {
-            let placement = Placement { withheld, ..self.complete_placement(&record.header, relay_time_ms)? };
-            self.record_state_view(payload)?;
+            let placement = self.complete_placement(&record.header, relay_time_ms)?;
             self.replace_header(&record, Header::new(payload.clone(), placement).sign(sign_text))?;
         }
         Ok(Sealed { operation: Operation { header: self.load_record(handle)?.header, content }, recipients, is_undone })
@@ -178,9 +179,7 @@ impl History<'_> {
             withheld: record.header.placement.withheld.clone(),
             keeps_views,
             keeps_payload: record.header.is_published()
-                && (payload.is_membership_operation()
-                    || record.header.is_pending()
-                    || self.is_supplement(&record.header)?),
+                && (payload.is_membership_operation() || record.header.is_pending()),
             // It keeps its position among the device's other operations, and the first copy still represents it.
             reserved_timestamp: if timestamp == 0 {
                 reserved_timestamp
@@ -193,7 +192,6 @@ impl History<'_> {
             ..self.assign_placement(&payload)?
         };
         let state = self.edit_conversation(payload.conversation_id)?;
-        state.must_update_pending = true;
         if may_have_copy && placement.reserved_timestamp == 0 && placement.min_timestamp == 0 {
             let min_timestamp = min_time_ms.saturating_mul(1 << Position::LOGICAL_BITS);
             placement.min_timestamp = state.last_timestamp.max(min_timestamp).saturating_add(placement.counter);
@@ -215,21 +213,12 @@ impl History<'_> {
         Ok(records[records.len() - 1].handle)
     }
 
-    /// Returns the recipients of an own operation, and its [`Placement::withheld`].
-    fn address_operation(&mut self, header: &Header) -> Result<(Recipients, Bytes), HistoryError> {
+    /// Returns the recipients of an own operation.
+    fn address_operation(&mut self, header: &Header) -> Result<Recipients, HistoryError> {
         let payload = &header.payload;
         let membership = self.load_membership(payload.conversation_id)?;
-        let mut bitmap = header.placement.withheld.clone();
-        if header.is_pending() && payload.can_be_withheld() && membership.log().is_none() {
-            let is_edit = matches!(payload.action, Action::Edit { .. });
-            let records =
-                if is_edit { self.load_current_records(&Subject::from_payload(payload))? } else { Vec::new() };
-            let headers = records.iter().map(|record| &*record.header);
-            let target_copies: Vec<_> = headers.filter(|header| header.payload.action == Action::Message).collect();
-            bitmap = membership.build_withheld_bitmap(payload, &target_copies, &self.list_excluded_accounts(header)?);
-        }
         let mut readers = self.compute_recipients(payload)?;
-        let mut withheld_accounts = membership.decode_withheld_bitmap(payload, &bitmap);
+        let mut withheld_accounts = membership.list_withheld_accounts(header);
         if !withheld_accounts.is_empty() {
             readers = readers.iter().copied().filter(|id| withheld_accounts.binary_search(id).is_err()).collect();
         }
@@ -242,8 +231,7 @@ impl History<'_> {
             }
             _ => Vec::new(),
         };
-        let is_confirmation = payload.action.is_confirmation();
-        if is_confirmation {
+        if payload.action.is_confirmation() {
             // A removed account learns from it which of its operations are voided.
             let removed_ids = payload.action.list_member_removals().map(|removal| removal.account_id);
             let removed_ids = removed_ids.filter(|&account_id| membership.may_read_control(header, account_id));
@@ -255,7 +243,7 @@ impl History<'_> {
             withheld_accounts = other_ids.take(readers.len() - MAX_MEMBER_COUNT).collect();
             readers = readers.iter().copied().filter(|id| withheld_accounts.binary_search(id).is_err()).collect();
         }
-        Ok((Recipients { readers, withheld_accounts, added_accounts, is_confirmation }, bitmap))
+        Ok(Recipients { readers, withheld_accounts, added_accounts })
     }
 
     /// Returns the accounts that an own operation addresses, including those from which it is withheld.

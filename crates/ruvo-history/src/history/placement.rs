@@ -11,11 +11,9 @@ use ruvo_protocol::AccountId;
 use super::History;
 use super::state::decode_state;
 use crate::codec::{decode_account_counters, decode_ids, encode_accounts};
-use crate::error::check_limit;
-use crate::membership::Authority;
 use crate::{
     Action, ConversationId, Dot, Header, HistoryError, Lane, MAX_OPERATION_BYTES, OperationHandle, Payload, Placement,
-    Position, Record, Removal, StoreError, Stream, VersionVector, compute_short_hash, wire,
+    Position, Record, StoreError, Stream, VersionVector, compute_short_hash, wire,
 };
 
 /// How far other timestamps can push a new one beyond the relay's time: 100 years. Without a limit, a forged timestamp
@@ -102,13 +100,10 @@ impl History<'_> {
         }
         let max_bytes = count_free_bytes(header);
         let max_dot_count = max_bytes / MAX_DOT_BYTES;
-        if *action == Action::NoOp && header.payload.is_membership_operation() {
-            placement.current_state = truncate_dots(&self.list_unrevealed_state(conversation_id)?, max_bytes);
-        }
         let Action::ChangeMembers { add_members, .. } = action else { return Ok(placement) };
         if !add_members.is_empty() {
             let state = self.classify_state(conversation_id)?;
-            // Only a reissue can exceed the limit, and it keeps the list of its first copy.
+            // Beyond the limit, a reissue keeps the list of its first copy.
             if count_dot_bytes(&state.overwritten_dots) <= max_bytes {
                 placement.omitted = state.overwritten_dots;
             }
@@ -118,16 +113,14 @@ impl History<'_> {
                 truncate_dots(&current_dots, max_bytes.saturating_sub(count_dot_bytes(&placement.omitted)));
         } else if !header.is_published() {
             placement.cutoff.clear();
-            let membership = self.load_membership(conversation_id)?;
-            for (removal, confirmations) in
-                action.list_member_removals().flat_map(|removal| membership.list_limited_grants(removal))
-            {
-                placement.cutoff.extend(self.build_cutoff(conversation_id, &removal, &confirmations)?);
+            for removal in action.list_member_removals() {
+                for (stream, state) in self.list_streams(conversation_id, Some(removal.account_id))? {
+                    let counter = state.last_known_counter();
+                    placement
+                        .cutoff
+                        .extend((counter > 0 && stream.lane != Lane::Private).then_some(Dot { stream, counter }));
+                }
             }
-            // Admins then confirm the accounts separately. No honest account has too many streams by itself.
-            placement.is_cutoff_complete &=
-                placement.cutoff.len() <= max_dot_count || action.list_member_removals().count() == 1;
-            placement.cutoff.truncate(max_dot_count);
         } else if placement.cutoff.iter().any(|dot| dot.stream.device == self.local_device.address) {
             // The operations before a reissued leaving were reissued with it, and it would void their new dots.
             for stream in [Lane::Control, Lane::Message].map(|lane| self.local_stream(lane)) {
@@ -137,29 +130,6 @@ impl History<'_> {
             placement.cutoff.truncate(max_dot_count);
         }
         Ok(placement)
-    }
-
-    /// Fails if `header` is an add that cannot list all overwritten state, which its accounts would then get.
-    pub(super) fn check_omitted_state(&mut self, header: &Header) -> Result<(), HistoryError> {
-        let is_add =
-            matches!(&header.payload.action, Action::ChangeMembers { add_members, .. } if !add_members.is_empty());
-        if !is_add || header.is_published() {
-            return Ok(());
-        }
-        let dots = self.classify_state(header.payload.conversation_id)?.overwritten_dots;
-        check_limit("overwritten_state_bytes", count_dot_bytes(&dots), count_free_bytes(header))
-    }
-
-    /// Whether the operation of the group `id` that is sealed next fails [`Self::check_omitted_state`].
-    pub(super) fn is_next_add_too_large(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
-        let Some(next) = self.find_first_pending(id, Lane::Control)? else { return Ok(false) };
-        if self.find_first_pending(id, Lane::Message)?.is_some_and(|message| message.handle < next.handle) {
-            return Ok(false);
-        }
-        match self.check_omitted_state(&next.header) {
-            Err(HistoryError::LimitExceeded { .. }) => Ok(true),
-            result => result.map(|()| false),
-        }
     }
 
     pub(super) fn find_first_pending(&mut self, id: ConversationId, lane: Lane) -> Result<Option<Record>, StoreError> {
@@ -223,35 +193,6 @@ impl History<'_> {
             earlier_recipients: earlier_counters.into_iter().map(Into::into).collect(),
         };
         self.store.put_addressed_counters(conversation_id, &counters.encode_to_vec())
-    }
-
-    /// Returns, for each shared stream of the account that `removal` names, the highest dot that the earlier
-    /// `confirmations` do not void.
-    fn build_cutoff(
-        &mut self,
-        conversation_id: ConversationId,
-        removal: &Removal,
-        confirmations: &[&Header],
-    ) -> Result<Vec<Dot>, StoreError> {
-        let membership = self.load_membership(conversation_id)?;
-        let mut cutoff = Vec::new();
-        for (stream, state) in self.list_streams(conversation_id, Some(removal.account_id))? {
-            let mut counter = state.last_known_counter();
-            if !confirmations.is_empty() {
-                let limits = confirmations.iter().flat_map(|confirmation| &confirmation.placement.cutoff);
-                counter = limits.filter(|dot| dot.stream == stream).map(|dot| dot.counter).max().unwrap_or(0);
-                self.scan_stream(conversation_id, stream, counter + 1, |_, Record { header, .. }| {
-                    if header.payload.authorization.iter().any(|id| removal.grants.contains(id))
-                        && membership.check_authority(header) == Authority::Granted
-                    {
-                        counter = header.placement.counter;
-                    }
-                    Ok(())
-                })?;
-            }
-            cutoff.extend((counter > 0 && stream.lane != Lane::Private).then_some(Dot { stream, counter }));
-        }
-        Ok(cutoff)
     }
 
     /// Returns a timestamp above all of the conversation's. While a wrong clock has left those ahead of the relay's time,

@@ -124,6 +124,15 @@ impl History<'_> {
         Ok(account_ids.iter().map(build_member).collect())
     }
 
+    /// Returns the members of a group without the effects of pending operations.
+    pub fn list_published_members(&mut self, conversation_id: ConversationId) -> Result<Vec<Member>, HistoryError> {
+        let membership = self.load_membership(conversation_id)?;
+        let published = membership.exclude_pending_operations();
+        let membership = published.as_ref().unwrap_or(&membership);
+        let build_member = |&account_id| Member { account_id, is_admin: membership.is_admin(account_id) };
+        Ok(membership.members().iter().map(build_member).collect())
+    }
+
     /// Returns at most `limit` messages in `direction`, starting beyond `after` or at that end of the history.
     pub fn read_messages(
         &mut self,

@@ -15,8 +15,8 @@ use crate::membership::Membership;
 use crate::merge::Subject;
 use crate::version_vector::{decode_ranges, encode_ranges, subtract};
 use crate::{
-    Action, ConversationId, Counters, Dot, Header, HistoryError, OperationHandle, Record, Resolution, StoreError,
-    Stream, compute_short_hash, wire,
+    ConversationId, Counters, Dot, HistoryError, OperationHandle, Record, Resolution, StoreError, Stream,
+    compute_short_hash, wire,
 };
 
 /// The state that the current transaction has used.
@@ -51,7 +51,6 @@ pub(super) struct StreamState {
     pub copied: Counters,
     pub erased: Counters,
     pub reported: Counters,
-    pub lost_messages: Counters,
     pub unread_count: u64,
     pub last_issued_counter: u64,
     pub last_audience_hash: Bytes,
@@ -285,11 +284,6 @@ impl StreamState {
         self.known.last().map_or(0, |range| *range.end()).max(self.last_removed_counter)
     }
 
-    /// Whether no earlier operation of the stream has a greater timestamp than `header`. A supplement has an old one.
-    pub fn is_in_upload_order(&self, header: &Header) -> bool {
-        header.payload.action == Action::Message && !self.copied.contains(&header.placement.counter)
-    }
-
     /// Whether a counter through [`Self::last_known_counter`] or a reported one is missing.
     pub fn has_hole(&self) -> bool {
         self.has_hole_through(self.known.last().map_or(0, |last| *last.start() - 1).max(self.last_removed_counter))
@@ -319,7 +313,6 @@ impl StreamState {
             sealed_read: decode_ranges(&message.sealed_read_ranges).map_err(StoreError::new)?,
             omitted: decode_ranges(&message.omitted_ranges).map_err(StoreError::new)?,
             reported: decode_ranges(&message.reported_ranges).map_err(StoreError::new)?,
-            lost_messages: decode_ranges(&message.lost_message_ranges).map_err(StoreError::new)?,
             copied: decode_ranges(&message.copied_ranges).map_err(StoreError::new)?,
             erased: decode_ranges(&message.erased_ranges).map_err(StoreError::new)?,
             unread_count: message.unread_count,
@@ -340,7 +333,6 @@ impl StreamState {
             sealed_read_ranges: encode_ranges(&self.sealed_read),
             omitted_ranges: encode_ranges(&self.omitted),
             reported_ranges: encode_ranges(&self.reported),
-            lost_message_ranges: encode_ranges(&self.lost_messages),
             copied_ranges: encode_ranges(&self.copied),
             erased_ranges: encode_ranges(&self.erased),
             unread_count: self.unread_count,

@@ -1,4 +1,4 @@
-//! Decides what an account may do in a group, when an operation is created and again before it is sealed.
+//! Builds changes of members as version 0.2.0 did. Only tests create them, to evaluate and import groups without a log.
 
 use std::collections::BTreeSet;
 
@@ -7,9 +7,6 @@ use ruvo_protocol::AccountId;
 use super::{Membership, list_action_roles};
 use crate::error::check_limit;
 use crate::{Action, ConversationId, HistoryError, MAX_MEMBER_COUNT, MembershipId, Payload, Removal, Role};
-
-/// The grants of one role and account that one operation ends.
-const MAX_REMOVED_GRANT_COUNT: usize = 1_000;
 
 /// What a change of members does to the accounts that it names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,15 +66,8 @@ impl Author<'_> {
         }
     }
 
-    /// Whether the action of [`Self::plan_change`] ends only a part of the grants, so that another must follow it.
-    pub fn is_partial(self, change: MemberChange, account_ids: &[AccountId]) -> bool {
-        matches!(change, MemberChange::Remove(role)
-            if find_partial_removal(&self.build_removals(list_ended_roles(role), account_ids)).is_some())
-    }
-
-    /// Returns the promotion of the earliest member that `action` leaves alone, if `action` removes all admins. It is
-    /// one of the ascending `avoided_ids` only if no other member remains.
-    pub fn plan_succession(self, action: &Action, avoided_ids: &[AccountId]) -> Option<Action> {
+    /// Returns the promotion of the earliest member that `action` leaves alone, if `action` removes all admins.
+    pub fn plan_succession(self, action: &Action) -> Option<Action> {
         let membership = self.membership;
         let removed_ids = BTreeSet::from_iter(action.removals().iter().map(|removal| removal.account_id));
         let remaining_ids = membership.members().iter().copied().filter(|account_id| !removed_ids.contains(account_id));
@@ -85,18 +75,14 @@ impl Author<'_> {
         {
             return None;
         }
-        let preferred_ids = remaining_ids.clone().filter(|account_id| avoided_ids.binary_search(account_id).is_err());
-        let successor = membership.find_earliest_member(preferred_ids, &membership.current);
-        Some(Action::from_promotion(vec![
-            successor.or_else(|| membership.find_earliest_member(remaining_ids, &membership.current))?,
-        ]))
+        Some(Action::from_promotion(vec![membership.find_earliest_member(remaining_ids, &membership.current)?]))
     }
 
-    /// Returns the action of the notice that ends all roles of the deleted `account_id`, or a part of its grants.
+    /// Returns the action of the notice that ends all roles of the deleted `account_id`.
     pub fn plan_deletion_notice(self, account_id: AccountId) -> Result<Action, HistoryError> {
         self.check_role(account_id, Role::Member)?;
         let removals = self.build_removals(&[Role::Member, Role::Admin], &[account_id]);
-        Ok(Action::from_removals(find_partial_removal(&removals).map_or(removals, |removal| vec![removal]), true))
+        Ok(Action::from_removals(removals, true))
     }
 
     fn plan_add(self, role: Role, mut account_ids: Vec<AccountId>) -> Result<Option<Action>, HistoryError> {
@@ -114,9 +100,6 @@ impl Author<'_> {
         new_ids.retain(|&account_id| !self.membership.has_role(account_id, role));
         check_limit("member_count", self.membership.members().len() + new_ids.len(), MAX_MEMBER_COUNT)?;
         // A promotion that was concurrent with the account's removal must not take effect now.
-        if let Some(&account_id) = new_ids.iter().find(|&&id| self.membership.would_become_admin(id, self.account_id)) {
-            return Err(HistoryError::SeniorAdmin { conversation_id: self.conversation_id, account_id });
-        }
         let removals = self.build_removals(&[Role::Admin], &new_ids);
         Ok(Some(Action::ChangeMembers {
             add_members: account_ids,
@@ -132,7 +115,6 @@ impl Author<'_> {
             return Err(HistoryError::SeniorAdmin { conversation_id, account_id });
         }
         let removals = self.build_removals(list_ended_roles(role), account_ids);
-        let removals = find_partial_removal(&removals).map_or(removals, |removal| vec![removal]);
         Ok((!removals.is_empty()).then(|| Action::from_removals(removals, true)))
     }
 
@@ -150,11 +132,4 @@ impl Author<'_> {
 /// Returns the roles that end with `role`.
 fn list_ended_roles(role: Role) -> &'static [Role] {
     if role == Role::Member { &[Role::Member, Role::Admin] } else { &[Role::Admin] }
-}
-
-/// If one of `removals` has too many grants, returns a removal of its latest ones. The account keeps its role and its rank.
-fn find_partial_removal(removals: &[Removal]) -> Option<Removal> {
-    let &Removal { account_id, role, ref grants } =
-        removals.iter().find(|it| it.grants.len() > MAX_REMOVED_GRANT_COUNT)?;
-    Some(Removal { account_id, role, grants: grants[grants.len() - MAX_REMOVED_GRANT_COUNT..].to_vec() })
 }

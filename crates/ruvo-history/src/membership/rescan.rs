@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use ruvo_protocol::AccountId;
 
-use super::{Authority, Grant, Membership, Node, list_new_roles};
-use crate::{Dot, Header, OperationId, Payload, Role, Stream};
+use super::{Grant, Membership};
+use crate::{Dot, Header, Role, Stream};
 
 /// The operations to evaluate again, besides those that lack a membership operation. It has cutoffs for each affected
 /// account, and an operation that all of them cover is unaffected.
@@ -45,64 +45,6 @@ impl Rescan {
         let find_limit =
             |cutoff: &Vec<Dot>| cutoff.iter().find(|dot| dot.stream == stream).map_or(0, |dot| dot.counter);
         self.0.get(&stream.device.account_id).into_iter().flatten().map(find_limit).min().unwrap_or(0) + 1
-    }
-}
-
-impl Membership {
-    /// Returns the changes of members by `author` that had an effect in `old` and have none now.
-    pub fn list_voided_changes(&self, old: &Self, author: AccountId) -> Vec<OperationId> {
-        let is_voided = |&(old_index, node): &(usize, &Node)| {
-            self.node_indexes
-                .get(&node.id)
-                .is_some_and(|&index| self.is_voided_change(index) && !old.is_voided_change(old_index))
-        };
-        let nodes = old.nodes.iter().enumerate();
-        let nodes = nodes.filter(|(_, node)| node.author() == author && node.is_published());
-        let payloads = nodes.filter(is_voided).map(|(_, node)| node.payload());
-        payloads.filter(|payload| !self.precedes_removal(payload)).map(|payload| payload.identity.id).collect()
-    }
-
-    /// Whether `payload` is a promotion with the identity of a removal. Only that removal decides the change's result.
-    fn precedes_removal(&self, payload: &Payload) -> bool {
-        let mut steps = self.nodes.iter().map(Node::payload).filter(|step| step.identity == payload.identity);
-        !payload.action.is_provisional() && steps.any(|step| step.action.is_provisional())
-    }
-
-    /// Whether the stored operation `header` has no effect, because its author had lost a role.
-    pub fn is_voided(&self, header: &Header) -> bool {
-        if header.payload.is_membership_operation() {
-            self.node_indexes.get(&header.compute_membership_id()).is_some_and(|&index| self.is_voided_change(index))
-        } else {
-            self.check_authority(header) == Authority::Denied
-        }
-    }
-
-    /// Whether the operation at `index` is a grant or a provisional removal without an effect.
-    fn is_voided_change(&self, index: usize) -> bool {
-        let payload = self.nodes[index].payload();
-        match list_new_roles(payload).next() {
-            Some(_) => !self.current.is_effective[index] || self.exceeds_buffered_cutoffs(index),
-            None => {
-                payload.action.is_provisional()
-                    && (!self.current.is_in_force[index] || self.exceeds_buffered_cutoffs(index))
-            }
-        }
-    }
-
-    /// Whether the operation at `index` is an admin's, and only buffered confirmations have removed that admin. Their
-    /// ancestors are unknown, but include no operation beyond their cutoffs.
-    fn exceeds_buffered_cutoffs(&self, index: usize) -> bool {
-        let node = &self.nodes[index];
-        let covers_copy = |limit: &Dot| {
-            node.copies.iter().any(|copy| copy.dot().stream == limit.stream && copy.dot().counter <= limit.counter)
-        };
-        !node.admin_grant_indexes.is_empty()
-            && self.list_named_grants(node.payload(), Role::Member).all(|grant| {
-                let removals = self.list_deciding_removals(node.author(), grant);
-                !removals.is_empty()
-                    && removals.len() == grant.buffered_confirmations.len()
-                    && !removals.iter().flat_map(|removal| &removal.placement.cutoff).any(covers_copy)
-            })
     }
 }
 

@@ -89,6 +89,15 @@ impl<S: HistoryStore> Simulation<S> {
         match self.devices[index].create(draft, self.time_ms) {
             Ok(created) => {
                 self.outboxes[index].extend(created.handles);
+                // A group without a log addresses an operation at its creation, so no other step may precede the upload.
+                if created.conversation_id.is_group() {
+                    match self.rng.random_range(0..30) {
+                        0 => self.start_incarnation(index),
+                        1 => self.refuse_operation(index),
+                        _ => {}
+                    }
+                    self.upload(index);
+                }
                 Some(created.conversation_id)
             }
             Err(error @ HistoryError::Store(_)) => panic!("{error}"),

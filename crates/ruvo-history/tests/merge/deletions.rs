@@ -28,11 +28,10 @@ pub fn create_ordered_group() -> ([TestDevice; 4], ConversationId) {
 fn earliest_member_succeeds_a_deleted_admin_whose_messages_stay() {
     let ([mut admin, mut successor, mut reporter, _], id) = create_ordered_group();
     successor.receive([&admin.send_text(id, "before", 10)]);
-    successor.receive(&report_deletion(&mut reporter, id, 0));
+    let notice = report_deletion(&mut reporter, id, 0);
+    successor.receive(&notice);
     successor.publish(id, Change::RemoveMembers(derive_account_ids([3])), 60);
-    assert_eq!(successor.open_history().list_unconfirmed_admins(id).unwrap(), [admin.account_id()]);
-    assert_eq!(run_maintenance(&mut successor, id, 100_000).len(), 1);
-    assert_eq!(successor.open_history().list_unconfirmed_admins(id).unwrap(), []);
+    confirm_removal(&mut successor, &notice[0], 100_000);
 
     check_every_order(2, &export_operations(&mut successor, id), |device| {
         assert_eq!((list_members(device, id), list_admins(device, id)), (vec![1, 2], derive_account_ids([1])));
@@ -47,11 +46,12 @@ fn notice_with_a_view_from_before_a_promotion_gives_no_power() {
     let ([mut creator, mut earliest, mut admin, _], id) = create_ordered_group();
     admin.receive(&creator.publish(id, Change::AddAdmins(derive_account_ids([2])), 10));
     admin.send_text(id, "kept", 20);
-    report_deletion(&mut earliest, id, 0);
-    run_maintenance(&mut earliest, id, 60);
+    let notice = report_deletion(&mut earliest, id, 0);
+    confirm_removal(&mut earliest, &notice[0], 60);
     earliest.publish(id, Change::RemoveMembers(derive_account_ids([2])), 70);
     // The no-op is effective, and makes the claim an ancestor of every later operation.
-    earliest.publish_draft(Draft::MergeMembership { conversation_id: id, removals: Vec::new() }, 80);
+    let no_op = build_no_op(&mut link_device(&earliest, 1), id, 80);
+    earliest.receive([&no_op]);
 
     admin.receive(&export_operations(&mut earliest, id));
     assert_eq!((list_members(&mut admin, id), list_admins(&mut admin, id)), (vec![1, 2, 3], derive_account_ids([2])));

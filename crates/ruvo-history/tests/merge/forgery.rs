@@ -159,7 +159,8 @@ fn creator_cannot_return_through_the_confirmation_of_a_backdated_grant() {
     let ([mut creator, mut admin, member], id) = create_group(3);
     admin.receive(&creator.publish(id, Change::AddAdmins(vec![admin.account_id()]), 10));
     let mut backup = TestDevice::with_store(0, 2, creator.store.clone());
-    admin.receive(&creator.publish(id, Change::RemoveMembers(vec![creator.account_id()]), 20));
+    let leaving = creator.publish(id, Change::RemoveMembers(vec![creator.account_id()]), 20);
+    admin.receive(&leaving);
 
     // The removal stays in force, so the confirmation descends from both forgeries.
     let template = backup.publish(id, Change::RemoveMembers(vec![member.account_id()]), 15).remove(0);
@@ -178,7 +179,7 @@ fn creator_cannot_return_through_the_confirmation_of_a_backdated_grant() {
     let promotion = forge(None, grant_roles(vec![], vec![creator.account_id()]));
     let add = forge(Some(&promotion), grant_roles(vec![creator.account_id()], vec![]));
     admin.receive([&promotion, &add, &forge(Some(&add), template.header.payload.action.clone())]);
-    assert!(!run_maintenance(&mut admin, id, 30).is_empty());
+    confirm_removal(&mut admin, &leaving[0], 30);
 
     assert_eq!(admin.open_history().list_members(id).unwrap().len(), 1);
 }
@@ -244,8 +245,8 @@ fn no_single_byte_change_makes_the_engine_panic() {
 #[test]
 fn unknown_control_action_is_no_dependency_of_later_operations() {
     let ([mut admin, mut member], conversation_id) = create_group(2);
-    let (_, no_op) = member.publish_draft(Draft::MergeMembership { conversation_id, removals: Vec::new() }, 10);
-    let header = &no_op[0].header;
+    let no_op = build_no_op(&mut member, conversation_id, 10);
+    let header = &no_op.header;
     // An empty field 100 of the payload, which is the header's first field and has a length of 1 or 2 bytes.
     let payload = [&header.encoded_payload[..], &[0xa2, 0x06, 0]].concat();
     let payload_end = prost::length_delimiter_len(header.encoded_payload.len()) + 1 + header.encoded_payload.len();
@@ -253,10 +254,10 @@ fn unknown_control_action_is_no_dependency_of_later_operations() {
     prost::encode_length_delimiter(payload.len(), &mut encoded).unwrap();
     encoded.extend([&payload[..], &header.encoded[payload_end..]].concat());
     let header = Arc::new(Header::decode(encoded.into(), header.signature.clone()).unwrap());
-    admin.receive([&Operation { header, ..no_op[0].clone() }]);
+    admin.receive([&Operation { header, ..no_op.clone() }]);
 
     assert_eq!(export_operations(&mut admin, conversation_id).len(), 2);
-    assert_eq!(admin.send_text(conversation_id, "m", 20).header.payload.audience, no_op[0].header.payload.audience);
+    assert_eq!(admin.send_text(conversation_id, "m", 20).header.payload.audience, no_op.header.payload.audience);
 }
 
 #[test]

@@ -1,16 +1,8 @@
 //! What a removed account learns about its voided operations, and what it must not learn.
 
-use ruvo_history::{Action, Sealed};
+use ruvo_history::Action;
 
 use super::*;
-
-/// Creates and seals the confirmations of an `admin` without a gap.
-fn seal_confirmations(admin: &mut TestDevice, id: ConversationId, time_ms: u64) -> Vec<Sealed> {
-    admin.has_gap = false;
-    let draft = admin.open_history().plan_maintenance(id, time_ms, false).unwrap().unwrap();
-    let handles = admin.create(draft, time_ms).unwrap().handles;
-    handles.into_iter().map(|handle| admin.seal(handle, time_ms)).collect()
-}
 
 #[test]
 fn removed_account_learns_that_a_complete_cutoff_has_voided_its_message() {
@@ -26,9 +18,8 @@ fn removed_account_learns_that_a_complete_cutoff_has_voided_its_message() {
         }
 
         let (confirmation, mut second_device) =
-            (seal_confirmations(&mut admin, id, 30).remove(0), link_device(&removed, 1));
-        assert!(confirmation.recipients.readers.contains(&removed.account_id()));
-        assert_eq!(removed.receive([&confirmation.operation]).voided, [(id, get_id(&in_flight))]);
+            (confirm_removal(&mut admin, &removal[0], 30), link_device(&removed, 1));
+        assert_eq!(removed.receive([&confirmation]).voided, [(id, get_id(&in_flight))]);
         assert_eq!(second_device.sync_from(&mut admin), 1);
         for device in [&mut admin, &mut removed, &mut second_device] {
             assert_texts(device, id, &["delivered"]);
@@ -48,24 +39,11 @@ fn removed_admin_learns_of_its_voided_operations_despite_an_add_before_the_first
     phone.sync_from(&mut laptop);
     laptop.receive(&phone.publish(id, Change::AddMembers(derive_account_ids([2])), 15));
     let message = removed.send_text(id, "in flight", 16);
-    let add = removed.publish(id, Change::AddMembers(derive_account_ids([3])), 17).remove(0);
+    removed.publish(id, Change::AddMembers(derive_account_ids([3])), 17);
 
     let confirmation = laptop.seal(confirmation, 20).operation;
     assert_eq!(removed.receive([&confirmation]).voided, [], "a buffered confirmation ends no membership");
-    assert_eq!(removed.receive([&removal]).voided, [(id, get_id(&add)), (id, get_id(&message))]);
-}
-
-#[test]
-fn repeated_confirmation_reveals_no_later_removal() {
-    let ([mut admin, _, _, _], id) = create_group(4);
-    admin.has_gap = true;
-    admin.publish(id, Change::RemoveMembers(derive_account_ids([1, 2])), 10);
-    admin.publish(id, Change::RemoveMembers(derive_account_ids([3])), 20);
-    let mut expected_readers = [derive_account_ids([0, 1, 2]), derive_account_ids([0, 3])];
-    expected_readers.iter_mut().for_each(|readers| readers.sort());
-    let confirmations = seal_confirmations(&mut admin, id, 30);
-    assert_eq!(confirmations.iter().map(|it| it.recipients.readers.to_vec()).collect::<Vec<_>>(), expected_readers);
-    assert_eq!(run_maintenance(&mut admin, id, 40), []);
+    assert_eq!(removed.receive([&removal]).voided, [(id, get_id(&message))]);
 }
 
 /// A removed admin that has not synced removes a member, which concurrently sends a message and leaves. Returns the creator
@@ -111,17 +89,17 @@ fn admin_corrects_a_voided_confirmation_for_a_member_that_left() {
         let ([mut creator, mut member], id) = leave_during_stale_removal(received_step_count);
         creator.publish(id, Change::AddMembers(derive_account_ids([4])), 25);
         let mut second_device = link_device(&member, 2);
-        for sealed in seal_confirmations(&mut creator, id, 30) {
-            if sealed.recipients.readers.contains(&member.account_id()) {
-                member.receive([&sealed.operation]);
-            }
-        }
+        let is_leaving = |it: &Operation| {
+            it.header.payload.identity.author == member.account_id()
+                && matches!(it.header.payload.action, Action::ChangeMembers { is_provisional: true, .. })
+        };
+        let leaving = export_operations(&mut creator, id).into_iter().find(is_leaving).unwrap();
+        member.receive([&confirm_removal(&mut creator, &leaving, 30)]);
         second_device.sync_from(&mut creator);
         for device in [&mut creator, &mut member, &mut second_device] {
             assert_texts(device, id, &["earlier", "concurrent"]);
         }
         assert!(!list_members(&mut second_device, id).contains(&4), "a later add must not be served");
-        assert_eq!(run_maintenance(&mut creator, id, 40), []);
     }
 }
 
@@ -140,7 +118,7 @@ fn leaving_succeeds_although_an_own_demotion_voids_its_succession() {
 }
 
 #[test]
-fn removal_that_is_voided_with_its_succession_fails_once() {
+fn removal_is_voided_with_its_succession() {
     let ([mut creator, mut admin, _], id) = create_group(3);
     admin.receive(&creator.publish(id, Change::AddAdmins(derive_account_ids([1])), 5));
     let mut second_device = TestDevice::new(0, 2);
@@ -150,7 +128,7 @@ fn removal_that_is_voided_with_its_succession_fails_once() {
     let removal = admin.publish(id, Change::RemoveMembers(derive_account_ids([1, 2])), 20);
     assert_eq!(removal[0].header.payload.action, Action::from_promotion(vec![creator.account_id()]));
 
-    assert_eq!(admin.receive(&demotion).voided, [(id, get_id(&removal[0]))]);
+    admin.receive(&demotion);
     assert_eq!(list_members(&mut admin, id), [0, 1, 2]);
 }
 
@@ -169,25 +147,4 @@ fn former_member_supplies_the_current_state_of_a_third_account() {
     new_member.receive(&adder.read_missing(&request));
     let title = new_member.open_history().get_state(id, ruvo_history::StateScope::Conversation, "title").unwrap();
     assert_eq!(title, Some("Title".into()));
-}
-
-#[test]
-fn pending_message_stays_displayed_until_it_is_sealed_or_fails() {
-    for is_added_again in [false, true] {
-        let ([mut admin, mut author], id) = create_group(2);
-        let handle = create_pending(&mut author, id, Change::Send(Content::from_text("pending")));
-        author.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 10));
-        assert_texts(&mut author, id, &["pending"]);
-        if is_added_again {
-            author.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([1])), 20));
-            assert_texts(&mut author, id, &["pending"]);
-        }
-
-        let failures = author.open_history().update_pending_operations(id).unwrap();
-        assert_eq!(failures.len(), usize::from(!is_added_again));
-        admin.receive([&author.seal(handle, 30).operation]);
-        for device in [&mut author, &mut admin] {
-            assert_texts(device, id, if is_added_again { &["pending"] } else { &[] });
-        }
-    }
 }

@@ -70,8 +70,9 @@ fn admin_that_left_cannot_remove_members_once_an_earlier_admin_has_confirmed_it(
     let ([mut creator, mut former, member], id) = create_group(3);
     former.receive(&creator.publish(id, Change::AddAdmins(vec![former.account_id()]), 10));
     let mut backup = TestDevice::with_store(1, 2, former.store.clone());
-    creator.receive(&former.publish(id, Change::RemoveMembers(vec![former.account_id()]), 20));
-    assert_eq!(run_maintenance(&mut creator, id, 30).len(), 1);
+    let leaving = former.publish(id, Change::RemoveMembers(vec![former.account_id()]), 20);
+    creator.receive(&leaving);
+    confirm_removal(&mut creator, &leaving[0], 30);
 
     creator.receive(&backup.publish(id, Change::RemoveMembers(vec![member.account_id()]), 15));
     assert_eq!(list_members(&mut creator, id), [0, 2]);
@@ -184,7 +185,7 @@ fn concurrently_added_members_learn_of_each_other_through_a_gap() {
     assert_texts(&mut first_added, id, &["to all"]);
     assert_eq!(
         first_added.open_history().list_holes(id).unwrap(),
-        [ruvo_history::Hole { account_id: first.account_id(), missing_count: 1, is_control: true }]
+        [ruvo_history::Hole { account_id: first.account_id(), missing_count: 1 }]
     );
     first_added.sync_from(&mut first);
     assert_eq!(list_members(&mut first_added, id), [0, 1, 2, 3]);
@@ -219,17 +220,6 @@ fn message_size_does_not_grow_with_the_group() {
     let change = Change::AddMembers(derive_account_ids([u32::MAX]));
     let result = admin.create(Draft::Change { conversation_id, change }, 70);
     assert!(matches!(result, Err(HistoryError::LimitExceeded { name: "member_count", .. })));
-}
-
-#[test]
-fn many_concurrent_departures_are_merged_into_one_head() {
-    let (mut devices, id) = create_group::<50>(50);
-    let (admin, members) = devices.split_first_mut().unwrap();
-    for member in members {
-        admin.receive(&member.publish(id, Change::RemoveMembers(vec![member.account_id()]), 10));
-    }
-    assert_eq!(admin.send_text(id, "m", 20).header.payload.audience[0].len(), 1);
-    assert_eq!(list_members(admin, id), [0]);
 }
 
 #[test]

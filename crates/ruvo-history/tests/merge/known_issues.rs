@@ -7,10 +7,6 @@ fn build_removal(account_number: u32) -> Change {
     Change::RemoveMembers(derive_account_ids([account_number]))
 }
 
-fn build_add(account_number: u32) -> Change {
-    Change::AddMembers(derive_account_ids([account_number]))
-}
-
 #[test]
 #[should_panic(expected = "the former member hides its acknowledged message")]
 fn former_member_ignores_the_confirmation_of_a_removed_admin() {
@@ -35,30 +31,11 @@ fn former_member_hides_a_message_that_is_voided_after_its_removal() {
 }
 
 #[test]
-#[should_panic(expected = "the account that left is a reader")]
-fn member_whose_add_raced_with_a_leaving_does_not_address_the_former_member() {
-    let ([mut admin, mut former, mut added], id) = create_group(2);
-    admin.publish(id, build_add(2), 10);
-    added.sync_from(&mut admin);
-    let handles = create_steps::<2>(&mut former, id, build_removal(1));
-    for sealed in handles.map(|handle| former.seal(handle, 10)) {
-        if sealed.recipients.readers.contains(&added.account_id()) {
-            added.receive([&sealed.operation]);
-        }
-    }
-
-    let handle = create_pending(&mut added, id, Change::Send(Content::from_text("secret")));
-    let readers = added.seal(handle, 20).recipients.readers;
-    assert!(!readers.contains(&former.account_id()), "the account that left is a reader");
-}
-
-#[test]
 #[should_panic(expected = "the removal by the former creator took effect")]
 fn creator_that_left_cannot_backdate_a_removal() {
     let ([mut creator, mut member, _], id) = create_group(3);
     let mut modified_client = link_device(&creator, 0);
     member.receive(&creator.publish(id, build_removal(0), 10));
-    run_maintenance(&mut member, id, 100_000);
     member.receive(&modified_client.publish(id, build_removal(1), 5));
     assert_eq!(list_members(&mut member, id), [1, 2], "the removal by the former creator took effect");
 }
@@ -123,21 +100,8 @@ fn outsider_that_names_an_unknown_add_opens_no_gap() {
     let ([admin, mut member, mut outsider], id) = create_group(2);
     // Only the outsider ever has this add.
     let mut other_device = link_device(&admin, 0);
-    other_device.publish(id, build_add(2), 10);
+    other_device.publish(id, Change::AddMembers(derive_account_ids([2])), 10);
     outsider.sync_from(&mut other_device);
     member.receive([&outsider.send_text(id, "names the add", 20)]);
     assert!(!get_summary(&mut member, id).has_gap, "the outsider has opened a gap");
-}
-
-#[test]
-#[should_panic(expected = "the added member keeps the earlier text")]
-fn edit_that_races_with_a_supplement_reaches_the_added_member_although_its_account_then_leaves() {
-    let ([mut phone, mut laptop, mut added], id, message) = supplements::supplement_message();
-    phone.receive(&laptop.publish(id, build_edit(&message, "revision"), 1_000));
-    supplements::leave_group(&mut phone, id, [&mut laptop, &mut added]);
-    for device in [&mut phone, &mut laptop] {
-        supplements::receive_sealed(&mut added, &supplements::seal_supplements(device, id));
-    }
-    let is_edited = added.read_texts(id) == [Some("revision".to_owned())];
-    assert!(is_edited || get_summary(&mut added, id).has_gap, "the added member keeps the earlier text");
 }

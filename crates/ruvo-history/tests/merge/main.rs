@@ -7,25 +7,26 @@ mod forgery;
 mod former_members;
 mod groups;
 mod imports;
-mod ineffective_leavings;
 mod known_issues;
+mod logged_groups;
 mod messages;
 mod outbox;
 mod pruning;
 mod read_markers;
 mod removals;
 mod repeated_grants;
-mod resignations;
 mod restores;
 mod revisions;
 mod scenarios;
 mod state;
-mod supplements;
+
+use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use ruvo_history::testing::TestDevice;
 use ruvo_history::{
-    Change, Content, ConversationId, ConversationSummary, Draft, Operation, OperationHandle, OperationId,
+    Action, Change, Content, ConversationId, ConversationSummary, Draft, Operation, OperationHandle, OperationId,
+    StateScope,
 };
 use ruvo_protocol::AccountId;
 
@@ -68,14 +69,23 @@ fn check_every_order(account_number: u32, operations: &[Operation], check: impl 
     (1..order_count).into_par_iter().for_each(|number| assert_eq!(run_order(number), expected_snapshots));
 }
 
-/// Creates and seals what `device` must send by itself.
-fn run_maintenance(device: &mut TestDevice, conversation_id: ConversationId, time_ms: u64) -> Vec<Operation> {
-    let (mut operations, has_gap) = (Vec::new(), device.has_gap);
-    while let Some(draft) = device.open_history().plan_maintenance(conversation_id, time_ms, has_gap).unwrap() {
-        operations.extend(device.publish_draft(draft, time_ms).1);
-        assert!(operations.len() < 10, "maintenance does not end");
-    }
-    operations
+/// Returns the confirmation with which `admin` would have ended the grants of `removal` in version 0.2.0, and applies it.
+/// Its cutoff is complete, and covers all that `admin` has.
+fn confirm_removal(admin: &mut TestDevice, removal: &Operation, time_ms: u64) -> Operation {
+    let conversation_id = removal.header.payload.conversation_id;
+    let Action::ChangeMembers { removals, .. } = &removal.header.payload.action else { panic!("expected a removal") };
+    let dots = export_operations(admin, conversation_id).into_iter().map(|operation| operation.header.dot());
+    let dots = dots.filter(|dot| removals.iter().any(|it| it.account_id == dot.stream.device.account_id));
+    let last_dots: BTreeMap<_, _> = dots.map(|dot| (dot.stream, dot)).collect();
+    let account_number = (0..).find(|&number| TestDevice::derive_account_id(number) == admin.account_id()).unwrap();
+    let mut author = TestDevice::with_store(account_number, 7, admin.store.clone());
+    let template = author.publish(conversation_id, Change::AddMembers(derive_account_ids([99])), time_ms).remove(0);
+    let confirmation = forgery::alter(&template, |payload, placement| {
+        payload.action = Action::from_removals(removals.to_vec(), false);
+        (placement.cutoff, placement.is_cutoff_complete) = (last_dots.into_values().collect(), true);
+    });
+    admin.receive([&confirmation]);
+    confirmation
 }
 
 /// Returns the numbers of the accounts that are members.
@@ -143,4 +153,10 @@ fn get_summary(device: &mut TestDevice, conversation_id: ConversationId) -> Conv
 fn assert_texts(device: &mut TestDevice, conversation_id: ConversationId, expected: &[&str]) {
     let texts = device.read_texts(conversation_id);
     assert_eq!(texts.iter().map(|text| text.as_deref().unwrap_or("-")).collect::<Vec<_>>(), expected);
+}
+
+/// Returns a control no-op, with which version 0.2.0 merged the heads of a view. It takes the place of a write of `author`.
+fn build_no_op(author: &mut TestDevice, conversation_id: ConversationId, time_ms: u64) -> Operation {
+    let write = Change::SetState { scope: StateScope::Conversation, key: "key".to_owned(), value: "".into() };
+    forgery::alter(&author.publish(conversation_id, write, time_ms)[0], |payload, _| payload.action = Action::NoOp)
 }

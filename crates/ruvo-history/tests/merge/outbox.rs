@@ -1,6 +1,6 @@
 //! Pending operations, refusals and reissues.
 
-use ruvo_history::{Digest, StateScope};
+use ruvo_history::Digest;
 
 use super::*;
 
@@ -46,40 +46,6 @@ fn message_deleted_while_pending_is_uploaded_without_its_text() {
 
     assert_eq!(operations[0].content, None);
     assert_texts(&mut b1, id, &["-"]);
-}
-
-#[test]
-fn reissued_operations_are_withheld_from_a_member_that_is_removed_before_their_upload() {
-    let ([mut admin, mut author, mut removed], id) = create_group(3);
-    let title = Change::SetState { scope: StateScope::Conversation, key: "title".to_owned(), value: "secret".into() };
-    let changes = [Change::Send(Content::from_text("edited")), Change::Send(Content::from_text("deleted")), title];
-    let handles = changes.map(|change| create_pending(&mut author, id, change));
-    author.local_device.incarnation = 2;
-    handles.iter().for_each(|&handle| author.open_history().reissue(handle).unwrap());
-    deliver(&admin.publish(id, Change::RemoveMembers(vec![removed.account_id()]), 10), [&mut author, &mut removed]);
-    let operations = handles.map(|handle| {
-        let sealed = author.seal(handle, 20);
-        assert!(!sealed.recipients.readers.contains(&removed.account_id()));
-        sealed.operation
-    });
-    admin.receive(&operations);
-    for responder in [&mut author, &mut admin] {
-        removed.sync_from(responder);
-        assert_texts(&mut removed, id, &[]);
-        assert_eq!(removed.open_history().get_state(id, StateScope::Conversation, "title").unwrap(), None);
-    }
-
-    // After it rejoins, the edit and the delete neither reveal the messages nor wait for them.
-    author.receive(&admin.publish(id, Change::AddMembers(vec![removed.account_id()]), 30));
-    let edit = create_pending(&mut author, id, build_edit(&operations[0], "still secret"));
-    assert_eq!(author.seal(edit, 40).recipients.withheld_accounts, [removed.account_id()]);
-    author.publish(id, build_delete(&operations[1]), 40);
-    author.send_text(id, "for all", 50);
-    removed.sync_from(&mut author);
-    admin.sync_from(&mut author);
-    assert_texts(&mut removed, id, &["for all"]);
-    assert!(!get_summary(&mut removed, id).has_gap);
-    assert_texts(&mut admin, id, &["still secret", "-", "for all"]);
 }
 
 #[test]
@@ -166,49 +132,6 @@ fn no_op_after_a_refused_delete_shows_its_recipients_a_gap() {
 }
 
 #[test]
-fn cancelled_reissue_does_not_displace_the_uploaded_message() {
-    let ([mut author, mut reader], id) = create_group(2);
-    let handles =
-        ["1", "2", "3", "4", "5"].map(|text| create_pending(&mut author, id, Change::Send(Content::from_text(text))));
-    let mut restored = restore_backup(&author, 0, &handles);
-    for handle in handles {
-        assert_eq!(restored.open_history().cancel(handle).unwrap(), [handle]);
-        let changes = reader.receive([&author.seal(handle, 10).operation, &restored.seal(handle, 20).operation]);
-        assert_eq!(changes.conflicts, []);
-    }
-    assert_texts(&mut reader, id, &["1", "2", "3", "4", "5"]);
-}
-
-#[test]
-fn uploaded_copy_reinstates_a_cancelled_reissue_and_prevents_a_later_cancellation() {
-    let ([mut author, _], id) = create_group(2);
-    let handles = ["1", "2"].map(|text| create_pending(&mut author, id, Change::Send(Content::from_text(text))));
-    let mut restored = restore_backup(&author, 0, &handles);
-    let copies = handles.map(|handle| author.seal(handle, 10).operation);
-    assert_eq!(restored.open_history().cancel(handles[0]).unwrap(), [handles[0]]);
-    assert!(restored.receive(&copies).reinstated.contains(&(id, copies[0].header.payload.identity.id)));
-    assert_eq!(restored.open_history().cancel(handles[1]).unwrap(), []);
-    assert_texts(&mut restored, id, &["1", "2"]);
-}
-
-#[test]
-fn reissued_only_copy_goes_to_a_member_that_was_added_before_its_upload() {
-    let ([mut admin, mut author], id) = create_group(2);
-    let new_id = TestDevice::new(9, 1).account_id();
-    let handles =
-        ["sealed", "pending"].map(|text| create_pending(&mut author, id, Change::Send(Content::from_text(text))));
-    author.seal(handles[0], 10);
-    let add = Draft::Change { conversation_id: id, change: Change::AddMembers(vec![new_id]) };
-    author.receive(&admin.publish_draft(add, 20).1);
-    for _ in 0..2 {
-        author.local_device.incarnation += 1;
-        handles.iter().for_each(|&handle| author.open_history().reissue_only_copy(handle).unwrap());
-    }
-    assert!(author.open_history().update_pending_operations(id).unwrap().is_empty());
-    assert_eq!(handles.map(|handle| author.seal(handle, 30).recipients.readers.contains(&new_id)), [false, true]);
-}
-
-#[test]
 fn reissued_copy_has_the_content_of_the_header_that_was_sealed_first() {
     let ([mut author, _], id) = create_group(2);
     let handle = create_pending(&mut author, id, Change::Send(Content::from_text("text")));
@@ -226,43 +149,6 @@ fn pending_leaving_does_not_hide_a_hole_in_the_control_lane() {
     let change = Change::RemoveMembers(vec![member.account_id()]);
     create_steps::<2>(&mut member, id, change);
     assert!(get_summary(&mut member, id).has_gap);
-}
-
-#[test]
-fn restored_backup_does_not_send_what_the_device_cancelled_after_the_backup() {
-    let ([mut admin, _], id) = create_group(2);
-    let message = admin.send_text(id, "sent", 10);
-    let changes = [
-        Change::Send(Content::from_text("cancelled")),
-        build_edit(&message, "cancelled"),
-        Change::AddMembers(derive_account_ids([2])),
-    ];
-    let mut handles = changes.map(|change| create_pending(&mut admin, id, change)).to_vec();
-    handles.extend(create_steps::<2>(&mut admin, id, Change::RemoveMembers(derive_account_ids([1]))));
-    let mut restored = restore_backup(&admin, 0, &handles);
-    for &handle in &handles {
-        admin.open_history().cancel(handle).unwrap();
-        restored.receive([&admin.seal(handle, 20).operation]);
-    }
-
-    let failures = restored.open_history().update_pending_operations(id).unwrap();
-    assert_eq!(failures.iter().map(|failure| failure.0).collect::<Vec<_>>(), handles[..4]);
-    assert_texts(&mut restored, id, &["sent"]);
-    assert_eq!(list_members(&mut restored, id), [0, 1]);
-}
-
-#[test]
-fn restored_backup_still_learns_of_a_cancellation_after_it_has_cancelled_another_message() {
-    let ([mut admin, _], id) = create_group(2);
-    let handles =
-        ["first", "second"].map(|text| create_pending(&mut admin, id, Change::Send(Content::from_text(text))));
-    let mut restored = restore_backup(&admin, 0, &handles);
-    restored.open_history().cancel(handles[1]).unwrap();
-    admin.open_history().cancel(handles[0]).unwrap();
-    restored.receive([&admin.seal(handles[0], 20).operation]);
-
-    restored.open_history().update_pending_operations(id).unwrap();
-    assert_texts(&mut restored, id, &[]);
 }
 
 #[test]

@@ -27,40 +27,6 @@ fn build_add(account_id: AccountId) -> Action {
     Action::ChangeMembers { add_members, add_admins: Vec::new(), removals: Vec::new(), is_provisional: false }
 }
 
-/// Returns an admin, a member that it has added 4,000 times, and their group.
-fn create_group_with_repeated_adds() -> ([TestDevice; 2], ConversationId) {
-    let (mut devices, id) = create_group(2);
-    let creation = export_operations(&mut devices[0], id).remove(0);
-    let actions = std::iter::repeat_n(build_add(devices[1].account_id()), 4_000);
-    deliver(&build_concurrent_changes(&creation, actions), &mut devices);
-    (devices, id)
-}
-
-#[test]
-fn member_with_thousands_of_grants_sends_and_leaves() {
-    let ([mut admin, mut member], id) = create_group_with_repeated_adds();
-    admin.receive(&member.publish(id, Change::Send(Content::from_text("text")), 10));
-    admin.receive(&member.publish(id, Change::RemoveMembers(vec![member.account_id()]), 20));
-    for device in [&mut admin, &mut member] {
-        assert_eq!(list_members(device, id), [0]);
-        assert_texts(device, id, &["text"]);
-    }
-}
-
-#[test]
-fn admin_removes_a_member_with_thousands_of_grants_although_the_membership_changes_before_the_upload() {
-    let ([mut admin, mut member], id) = create_group_with_repeated_adds();
-    let mut second_device = link_device(&admin, 0);
-    let change = Change::RemoveMembers(vec![member.account_id()]);
-    let handles = admin.create(Draft::Change { conversation_id: id, change }, 10).unwrap().handles;
-    let add = second_device.publish(id, Change::AddMembers(derive_account_ids([2])), 20);
-    deliver(&add, [&mut admin, &mut member]);
-    member.receive(&handles.into_iter().map(|handle| admin.seal(handle, 30).operation).collect::<Vec<_>>());
-    for device in [&mut admin, &mut member] {
-        assert_eq!(list_members(device, id), [0, 2]);
-    }
-}
-
 /// Linking each removal to each grant again for each claim would take 4 × 10^10 steps.
 #[test]
 fn invalid_claims_beside_thousands_of_grants_and_removals_are_evaluated() {

@@ -2,8 +2,6 @@
 
 use ruvo_history::StateScope;
 
-use ruvo_history::FirstCopyNeed;
-
 use super::*;
 
 pub fn create_messages<const N: usize>(
@@ -96,55 +94,10 @@ fn restored_write_replaces_the_first_copy_of_the_write_before_it_in_a_group() {
     let mut restored = restore_backup(&author, 0, &handles);
     deliver(&[author.seal(handles[0], 20).operation], [&mut restored, &mut reader]);
 
-    assert!(restored.open_history().update_pending_operations(id).unwrap().is_empty());
     reader.receive(&handles.map(|handle| restored.seal(handle, 30).operation));
     for device in [&mut restored, &mut reader] {
         assert_eq!(device.open_history().get_state(id, scope, "title").unwrap().unwrap(), "new");
     }
-}
-
-#[test]
-fn backup_does_not_send_a_message_that_failed_before_its_author_was_added_again() {
-    let ([mut admin, mut author], id) = create_group(2);
-    let [handle] = create_messages(&mut author, id, ["failed"]);
-    let mut restored = restore_backup(&author, 1, &[handle]);
-    author.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 10));
-    assert_eq!(author.open_history().update_pending_operations(id).unwrap().len(), 1);
-    let no_op = author.seal(handle, 20);
-    assert!(no_op.recipients.readers.contains(&admin.account_id()));
-    admin.receive([&no_op.operation]);
-    admin.publish(id, Change::AddMembers(derive_account_ids([1])), 30);
-
-    restored.sync_from(&mut admin);
-    assert_eq!(restored.open_history().update_pending_operations(id).unwrap().len(), 1);
-    admin.receive([&restored.seal(handle, 40).operation]);
-    assert_texts(&mut admin, id, &[]);
-    assert!(!get_summary(&mut admin, id).has_gap);
-}
-
-#[test]
-fn message_that_was_sealed_before_its_reissue_cannot_be_cancelled() {
-    let ([mut author, _], id) = create_group(2);
-    let [handle] = create_messages(&mut author, id, ["uploaded"]);
-    author.seal(handle, 10);
-    author.local_device.incarnation += 1;
-    author.open_history().reissue_only_copy(handle).unwrap();
-    assert_eq!(author.open_history().cancel(handle).unwrap(), []);
-    assert_texts(&mut author, id, &["uploaded"]);
-}
-
-#[test]
-fn restored_message_goes_only_to_the_members_that_were_added_before_the_backup() {
-    let ([mut admin, mut author], id) = create_group(2);
-    let mut adds = admin.publish(id, Change::AddMembers(derive_account_ids([2])), 10);
-    let [handle] = create_messages(&mut author, id, ["text"]);
-    adds.extend(admin.publish(id, Change::AddMembers(derive_account_ids([3])), 30));
-    author.local_device.incarnation += 1;
-    author.open_history().reissue_since(handle, 20).unwrap();
-    author.receive(&adds);
-    assert!(author.open_history().update_pending_operations(id).unwrap().is_empty());
-    let readers = author.seal(handle, 40).recipients.readers;
-    assert_eq!([2, 3].map(|number| readers.contains(&TestDevice::derive_account_id(number))), [true, false]);
 }
 
 #[test]
@@ -197,69 +150,6 @@ fn messages_keep_their_order_if_two_restores_estimate_their_creation_differently
     }
 }
 
-/// Seals the reissued message `handle`, and asserts that its content is withheld from account 1.
-fn assert_reissue_is_withheld(restored: &mut TestDevice, id: ConversationId, handle: OperationHandle) {
-    assert!(restored.open_history().update_pending_operations(id).unwrap().is_empty());
-    let recipients = restored.seal(handle, 50).recipients;
-    assert!(!recipients.readers.contains(&TestDevice::derive_account_id(1)));
-    assert_eq!(recipients.withheld_accounts, [TestDevice::derive_account_id(1)]);
-}
-
-#[test]
-fn restored_message_is_withheld_from_a_former_member_whose_add_follows_it_in_the_outbox() {
-    let ([mut admin, _], id) = create_group(2);
-    let [handle] = create_messages(&mut admin, id, ["secret"]);
-    let mut restored = restore_backup(&admin, 0, &[handle]);
-    restored.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 20));
-    create_pending(&mut restored, id, Change::AddMembers(derive_account_ids([1])));
-    assert_reissue_is_withheld(&mut restored, id, handle);
-}
-
-#[test]
-fn reissue_of_a_withheld_message_stays_withheld_from_an_account_that_was_added_again() {
-    for is_sealed_in_backup in [false, true] {
-        let ([mut admin, _], id) = create_group(2);
-        let [handle] = create_messages(&mut admin, id, ["secret"]);
-        let mut restored = restore_backup(&admin, 0, &[handle]);
-        admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 20);
-        admin.seal(handle, 30);
-        if is_sealed_in_backup {
-            restored = restore_backup(&admin, 0, &[handle]);
-        } else {
-            restored.sync_from(&mut admin);
-        }
-        restored.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([1])), 40));
-        assert_reissue_is_withheld(&mut restored, id, handle);
-    }
-}
-
-#[test]
-fn backup_does_not_send_a_cancelled_message_after_an_undetected_restore() {
-    let ([mut reader, mut author], id) = create_group(2);
-    let [handle] = create_messages(&mut author, id, ["cancelled"]);
-    let mut restored = TestDevice::with_store(1, 1, author.store.clone());
-    assert_eq!(author.open_history().cancel(handle).unwrap(), [handle]);
-    reader.receive([&author.seal(handle, 20).operation, &author.send_text(id, "later", 30)]);
-
-    restored.local_device.incarnation += 1;
-    restored.open_history().reissue_only_copy(handle).unwrap();
-    restored.sync_from(&mut reader);
-    assert_eq!(restored.open_history().update_pending_operations(id).unwrap().len(), 1);
-    reader.receive([&restored.seal(handle, 40).operation]);
-    assert_texts(&mut reader, id, &["later"]);
-}
-
-#[test]
-fn restored_message_needs_its_first_copy_once_a_removed_recipient_is_added_again() {
-    let ([mut admin, mut author, _], id) = create_group(3);
-    let [handle] = create_messages(&mut author, id, ["secret"]);
-    let mut restored = restore_backup(&author, 1, &[handle]);
-    restored.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([2])), 20));
-    assert_eq!(restored.open_history().check_first_copy(handle).unwrap(), FirstCopyNeed::None);
-    restored.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([2])), 30));
-    assert_eq!(restored.open_history().check_first_copy(handle).unwrap(), FirstCopyNeed::Required);
-}
-
 #[test]
 fn restored_leaving_succeeds_although_its_first_succession_is_voided() {
     let ([mut admin, mut member], id) = create_group(2);
@@ -272,8 +162,6 @@ fn restored_leaving_succeeds_although_its_first_succession_is_voided() {
     restored.receive(&Vec::from_iter(handles.iter().map(|&handle| admin.seal(handle, 20).operation)));
     assert_eq!(restored.receive(&demotion).voided, []);
 
-    let failures = restored.open_history().update_pending_operations(id).unwrap();
-    assert!(failures.is_empty(), "{failures:?}");
     for handle in handles {
         restored.seal(handle, 30);
     }
@@ -296,16 +184,4 @@ fn reissued_leaving_spares_the_operations_that_were_reissued_before_it() {
     for device in [&mut admin, &mut author] {
         assert_texts(device, id, &["farewell"]);
     }
-}
-
-#[test]
-fn restored_message_of_a_former_member_fails_without_its_first_copy() {
-    let ([mut admin, mut author], id) = create_group(2);
-    let [handle] = create_messages(&mut author, id, ["text"]);
-    let mut restored = restore_backup(&author, 1, &[handle]);
-    restored.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([2])), 20));
-    assert_eq!(restored.open_history().check_first_copy(handle).unwrap(), FirstCopyNeed::Required);
-    restored.receive(&admin.publish(id, Change::RemoveMembers(derive_account_ids([1])), 30));
-    assert_eq!(restored.open_history().check_first_copy(handle).unwrap(), FirstCopyNeed::None);
-    assert_eq!(restored.open_history().update_pending_operations(id).unwrap().len(), 1);
 }

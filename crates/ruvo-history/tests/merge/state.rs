@@ -1,7 +1,7 @@
 //! Conversation state for new members and after a restore, and the order of operations after a wrong clock.
 
 use bytes::Bytes;
-use ruvo_history::{Action, HistoryError, StateScope};
+use ruvo_history::{Action, StateScope};
 
 use super::*;
 
@@ -57,46 +57,6 @@ fn account_whose_add_is_voided_gets_no_overwritten_value() {
 }
 
 #[test]
-fn author_reveals_its_state_to_a_member_that_was_added_concurrently() {
-    let ([mut admin, mut member, mut added], id) = create_group(2);
-    member.publish(id, build_title("concurrent"), 10);
-    assert_eq!(run_maintenance(&mut member, id, 10), []);
-    member.receive(&admin.publish(id, Change::AddMembers(derive_account_ids([2])), 10));
-    added.sync_from(&mut admin);
-
-    added.receive(&run_maintenance(&mut member, id, 20));
-    assert!(get_summary(&mut added, id).has_gap);
-    added.sync_from(&mut member);
-    assert_eq!(get_title(&mut added, id), "concurrent");
-}
-
-#[test]
-fn any_admin_reveals_state_that_raced_with_an_add_if_its_author_never_returns() {
-    for has_adder_received_write in [false, true] {
-        let ([mut adder, mut author, mut added], id) = create_group(2);
-        let mut other_admin = link_device(&adder, 0);
-        let write = author.publish(id, build_title("concurrent"), 10);
-        adder.receive(write.iter().filter(|_| has_adder_received_write));
-        let add = adder.publish(id, Change::AddMembers(derive_account_ids([2])), 10);
-        added.sync_from(&mut adder);
-        other_admin.receive(&write);
-        assert_eq!(run_maintenance(&mut other_admin, id, 20), []);
-        other_admin.receive(&add);
-
-        let no_ops = run_maintenance(&mut other_admin, id, 20);
-        assert_eq!(no_ops.len(), usize::from(!has_adder_received_write));
-        added.receive(&no_ops);
-        no_ops.iter().for_each(|no_op| added.open_history().report_named_dots(&no_op.header).unwrap());
-        assert_eq!(get_summary(&mut added, id).has_gap, !has_adder_received_write);
-        added.sync_from(&mut other_admin);
-        assert_eq!(get_title(&mut added, id), "concurrent");
-        assert!(!get_summary(&mut added, id).has_gap);
-        adder.receive(write.iter().chain(&no_ops));
-        assert_eq!(run_maintenance(&mut adder, id, 30), []);
-    }
-}
-
-#[test]
 fn add_omits_thousands_of_overwritten_values() {
     let ([mut admin, mut added], id) = create_group(1);
     // Each overwritten write is a range of its own.
@@ -108,58 +68,6 @@ fn add_omits_thousands_of_overwritten_values() {
     added.sync_from(&mut admin);
     assert_eq!(list_stored_values(&mut added, id), ["current"; 2_500]);
     assert!(!get_summary(&mut added, id).has_gap);
-}
-
-#[test]
-fn add_fails_if_it_cannot_list_the_overwritten_state() {
-    let ([mut admin], id) = create_group(1);
-    let mut writer = link_device(&admin, 0);
-    let write = writer.publish(id, build_title("overwritten"), 10).remove(0);
-    // The accounts take 90 kB of the add, and each stream up to 60 bytes.
-    let add = Change::AddMembers(derive_account_ids(1..5_000));
-    let add_handle = create_pending(&mut admin, id, add.clone());
-    let copy_write = |incarnation| forgery::alter(&write, |_, placement| placement.incarnation = incarnation);
-    let mut writes: Vec<_> = (1..1_000).map(copy_write).collect();
-    writes.extend(writer.publish(id, build_title("current"), 20));
-    admin.receive(&writes);
-
-    let is_too_large = |error| matches!(error, HistoryError::LimitExceeded { name: "overwritten_state_bytes", .. });
-    let (handle, error) = admin.open_history().update_pending_operations(id).unwrap().remove(0);
-    assert!(handle == add_handle && is_too_large(error));
-    assert_eq!(list_members(&mut admin, id), [0]);
-    assert!(is_too_large(admin.create(Draft::Change { conversation_id: id, change: add }, 20).unwrap_err()));
-}
-
-#[test]
-fn member_gets_the_omitted_value_that_a_removal_makes_current_again() {
-    for is_written_again in [false, true] {
-        let ([mut remover, mut writer, mut member, mut added], id) = create_group(3);
-        let mut adder = link_device(&remover, 0);
-        deliver(&remover.publish(id, build_title("original"), 10), [&mut adder, &mut writer, &mut member]);
-        let removal = remover.publish(id, Change::RemoveMembers(vec![writer.account_id()]), 20);
-        adder.receive(&writer.publish(id, build_title("voided"), 30));
-        member.receive(&adder.publish(id, Change::AddMembers(derive_account_ids([3])), 40));
-        added.sync_from(&mut adder);
-        assert_eq!(get_title(&mut added, id), "voided");
-
-        deliver(&removal, [&mut adder, &mut added]);
-        if is_written_again {
-            added.receive(&member.publish(id, build_title("later"), 50));
-        }
-        added.receive(&run_maintenance(&mut adder, id, 60));
-        assert_eq!(get_title(&mut added, id), if is_written_again { "later" } else { "original" });
-    }
-}
-
-#[test]
-fn admin_that_lacks_the_current_write_does_not_repeat_an_omitted_one() {
-    let ([mut adder, mut writer, mut member], id) = create_group(3);
-    let mut other_device = link_device(&adder, 0);
-    deliver(&writer.publish(id, build_title("overwritten"), 10), [&mut adder, &mut other_device]);
-    adder.receive(&member.publish(id, build_title("current"), 20));
-    other_device.receive(&adder.publish(id, Change::RemoveMembers(vec![writer.account_id()]), 30));
-    other_device.receive(&adder.publish(id, Change::AddMembers(derive_account_ids([3])), 40));
-    assert!(!run_maintenance(&mut other_device, id, 50).iter().any(|it| it.header.payload.writes_group_state()));
 }
 
 #[test]
@@ -178,21 +86,6 @@ fn reissued_write_and_edit_do_not_replace_later_ones() {
         assert_eq!(get_title(device, id), "new");
         assert_texts(device, id, &["new"]);
     });
-}
-
-#[test]
-fn restored_device_does_not_write_overwritten_state_for_a_new_member() {
-    let ([mut admin, mut added], id) = create_group(1);
-    let handle = create_pending(&mut admin, id, build_title("old"));
-    let mut restored = restore_backup(&admin, 0, &[handle]);
-    admin.seal(handle, 10);
-    admin.publish(id, build_title("new"), 20);
-    admin.publish(id, Change::AddMembers(derive_account_ids([1])), 30);
-    restored.sync_from(&mut admin);
-    restored.seal(handle, 40);
-
-    added.sync_from(&mut restored);
-    assert_eq!(list_stored_values(&mut added, id), ["new"]);
 }
 
 #[test]
@@ -252,47 +145,7 @@ fn new_member_shows_a_gap_for_an_omitted_value_that_becomes_current_again() {
 
     assert!(get_summary(&mut added, id).has_gap, "the new member lacks the current title without a gap");
 
-    added.receive(&run_maintenance(&mut admin, id, 40));
+    added.receive(&admin.publish(id, build_title("first"), 40));
     assert_eq!(added.open_history().get_state(id, StateScope::Conversation, "title").unwrap(), Some("first".into()));
     assert!(!get_summary(&mut added, id).has_gap);
-}
-
-/// Returns an admin, a member and an added member after this: the admin's original store has sent only the first of the writes
-/// `values` in its backup, and the restored store has sent all of them and an add without that first copy.
-fn add_member_without_first_copy(values: &[&'static str]) -> ([TestDevice; 3], TestDevice, ConversationId) {
-    let ([mut original, mut member, mut added], id) = create_group(2);
-    let mut handles: Vec<_> = values.iter().map(|it| create_pending(&mut original, id, build_title(it))).collect();
-    let mut restored = restore_backup(&original, 0, &handles);
-    handles.push(create_pending(&mut restored, id, Change::AddMembers(derive_account_ids([2]))));
-    member.receive([&original.seal(handles[0], 20).operation]);
-    member.receive(&Vec::from_iter(handles.iter().map(|&handle| restored.seal(handle, 50).operation)));
-    assert_eq!(run_maintenance(&mut restored, id, 60), []);
-    added.sync_from(&mut member);
-    restored.sync_from(&mut member);
-    ([restored, member, added], original, id)
-}
-
-#[test]
-fn member_that_gets_the_first_copy_of_an_overwritten_write_gets_the_restored_value() {
-    for values in [&["old", "new"][..], &["older", "old", "new"]] {
-        let ([mut admin, mut member, mut added], _, id) = add_member_without_first_copy(values);
-        deliver(&run_maintenance(&mut admin, id, 70), [&mut member, &mut added]);
-        for device in [&mut admin, &mut member, &mut added] {
-            assert_eq!(get_title(device, id), "new");
-            assert!(!get_summary(device, id).has_gap);
-        }
-    }
-}
-
-#[test]
-fn repetition_of_a_restored_value_does_not_replace_a_later_write_of_the_original_store() {
-    let ([mut admin, mut member, mut added], mut original, id) = add_member_without_first_copy(&["old", "new"]);
-    let repetition = run_maintenance(&mut admin, id, 70);
-    assert!(repetition.iter().any(|operation| operation.header.payload.writes_group_state()));
-    deliver(&repetition, [&mut member, &mut added]);
-    deliver(&original.publish(id, build_title("latest"), 30), [&mut admin, &mut member, &mut added]);
-    deliver(&run_maintenance(&mut admin, id, 80), [&mut member, &mut added]);
-    for device in [&mut admin, &mut member, &mut added] {
-        assert_eq!(get_title(device, id), "latest");
-    }
 }

@@ -111,32 +111,6 @@ fn authoring_devices_match_the_model() {
     }
 }
 
-/// The SDK merges for as long as the engine asks for it, so a merge that changes nothing would fill the outbox.
-#[test]
-fn merging_membership_terminates_despite_forgeries() {
-    for seed in list_seeds() {
-        let shape = Shape { account_count: 4, operation_count: 60, forgery_probability: 0.3 };
-        assert_merging_terminates(seed, &Scenario::generate(seed, shape).operations, 1);
-        // A confirmation can restore an add of the admin that left, which the next merge reveals.
-        for has_deletions in [false, true] {
-            let graph = generate_graph(&mut StdRng::seed_from_u64(seed), 3 + seed as u32 % 3, 20, has_deletions);
-            assert_merging_terminates(seed, &graph, 2);
-        }
-    }
-}
-
-/// In these graphs, an operation that is not in force decides who the admin is. A view without it makes that admin's
-/// claim or confirmation invalid.
-#[test]
-fn views_include_witnesses_and_refutations_that_are_not_in_force() {
-    for (seed, has_deletions) in
-        [(2_031, true), (3_066, true), (7_497, true), (8_462, true), (16_416, true), (6_623, false), (16_137, false)]
-    {
-        let graph = generate_graph(&mut StdRng::seed_from_u64(seed), 3 + seed as u32 % 3, 20, has_deletions);
-        assert_merging_terminates(seed, &graph, 2);
-    }
-}
-
 #[test]
 fn sync_serves_messages_only_to_their_audience() {
     for (seed, shape) in list_seeds().zip([DIRECT, GROUP, FORGED_GROUP].into_iter().cycle()) {
@@ -207,23 +181,6 @@ fn the_comparison_detects_each_ignored_action() {
 fn list_seeds() -> Range<u64> {
     0..std::env::var("RUVO_MODEL_SEED_COUNT")
         .map_or(200, |text| text.parse().expect("RUVO_MODEL_SEED_COUNT is an integer"))
-}
-
-fn assert_merging_terminates(seed: u64, operations: &[Operation], max_merge_count: usize) {
-    let conversation_id = operations[0].header.payload.conversation_id;
-    for account_number in 1..=4 {
-        let mut device = Observer::new(account_number).device;
-        let account_id = device.account_id();
-        device.receive(&list_acceptable(operations, account_id));
-        let mut merge_count = 0;
-        while let Some(draft) =
-            device.open_history().plan_maintenance(conversation_id, 100_000, false).expect("the store works")
-        {
-            assert!(merge_count < max_merge_count, "seed {seed}: more than {max_merge_count} merges");
-            device.publish_draft(draft, 100_000);
-            merge_count += 1;
-        }
-    }
 }
 
 /// Applies one set of operations in several orders, with duplicates, stripped content, batches and restarts, and

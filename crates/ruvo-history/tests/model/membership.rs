@@ -1,4 +1,4 @@
-//! The model's membership rules: one function for each term of the section "Membership" of `docs/history.md`.
+//! The model's membership rules: one function for each term of `docs/membership-graph.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

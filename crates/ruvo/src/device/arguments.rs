@@ -149,14 +149,6 @@ pub enum DeviceCommand {
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         older_than: Duration,
     },
-    /// Send a group's held operations to the members that this device knows, although one may have been removed.
-    Release { conversation_id: ConversationId },
-    /// Undo a group's held operations.
-    Cancel {
-        conversation_id: ConversationId,
-        /// Undo only this operation, and the later ones that depend on it.
-        operation_id: Option<OperationId>,
-    },
     #[command(flatten)]
     Change(ChangeCommand),
     #[command(flatten)]
@@ -272,8 +264,6 @@ pub enum QueryCommand {
     },
     /// Print the account's devices.
     ListDevices,
-    /// Print the own operations that wait because a gap may hide a change of their group's members.
-    ListHeld { conversation_id: Option<ConversationId> },
     /// Print the own operations that have failed, oldest first.
     ListFailed { conversation_id: Option<ConversationId> },
     /// Print a value of a conversation.

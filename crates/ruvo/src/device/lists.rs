@@ -1,8 +1,8 @@
 //! The JSON and table forms of the `list-*` commands.
 
 use ruvo_client::{
-    AccountId, Client, Conversation, ConversationId, DeviceId, DeviceInfo, FailedOperation, HeldOperation, Member,
-    OperationId, StateScope,
+    AccountId, Client, Conversation, ConversationId, DeviceId, DeviceInfo, FailedOperation, Member, OperationId,
+    StateScope,
 };
 use serde::Serialize;
 
@@ -54,7 +54,7 @@ pub struct DeviceRow {
     revoked: bool,
 }
 
-/// An own operation that is held or has failed.
+/// An own operation that has failed.
 #[derive(Serialize)]
 pub struct OperationRow {
     conversation_id: ConversationId,
@@ -138,12 +138,6 @@ impl Row for DeviceRow {
     fn format_cells(&self) -> String {
         let state = if self.revoked { "revoked" } else { "active" };
         format!("{}\t{state}{}", self.device_id, if self.current { " (this device)" } else { "" })
-    }
-}
-
-impl From<HeldOperation> for OperationRow {
-    fn from(HeldOperation { conversation_id, operation_id, reason, .. }: HeldOperation) -> Self {
-        Self { conversation_id, operation_id, code: reason.code(), message: reason.to_string() }
     }
 }
 

@@ -3,8 +3,8 @@
 use std::fmt;
 
 use ruvo_client::{
-    AccountId, Client, Content, Conversation, ConversationId, Direction, FailureReason, HoldReason, Message,
-    MessageState, Notification, OperationId, Position, Signal,
+    AccountId, Client, Content, Conversation, ConversationId, Direction, FailureReason, Message, MessageState,
+    Notification, OperationId, Position, Signal,
 };
 use ruvo_protocol::format_time;
 use serde::Serialize;
@@ -43,8 +43,6 @@ pub struct MessageView {
     pending: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     delivered: bool,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    hold_reason: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     failure_reason: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -213,7 +211,6 @@ impl From<&Message> for MessageView {
             silent: message.is_silent,
             pending: message.state == MessageState::Pending,
             delivered: message.state == MessageState::Delivered,
-            hold_reason: message.hold_reason.map(HoldReason::code),
             failure_reason: message.failure_reason.map(FailureReason::code),
             expires_at: message.expires_at_ms.map(format_time),
             time_ms: message.time_ms(),
@@ -253,7 +250,6 @@ impl fmt::Display for MessageView {
             (self.delivered, " (delivered)"),
         ];
         write_labels(formatter, labels)?;
-        self.hold_reason.iter().try_for_each(|code| write!(formatter, " (held: {code})"))?;
         self.expires_at.iter().try_for_each(|time| write!(formatter, " (expires {time})"))?;
         self.failure_reason.iter().try_for_each(|code| write!(formatter, " (failed: {code})"))
     }

@@ -39,9 +39,6 @@ pub fn assert_convergence(world: &mut World) {
     for _ in 0..1 + SYNC_ROUND_COUNT {
         (0..world.devices.len()).for_each(|index| world.sync(index, false));
     }
-    for (index, device) in world.devices.iter().enumerate() {
-        assert_eq!(device.held_count, 0, "{}", world.describe_device(index));
-    }
     let violations: Vec<_> = (0..world.conversations.len()).flat_map(|index| find_violations(world, index)).collect();
     assert!(violations.is_empty(), "{}", violations.join("\n"));
 }

@@ -42,7 +42,7 @@ pub struct World {
 
     /// Whether devices are revoked and restored.
     pub loses_stores: bool,
-    /// Whether a group's commands run online until a kill, which also ends their wait for a hold.
+    /// Whether a group's commands run online until a kill.
     pub kills_group_commands: bool,
     cluster: TestCluster,
     clock_library: PathBuf,
@@ -56,8 +56,6 @@ pub struct Device {
     pub number: usize,
     pub account_index: usize,
     pub installation: Installation,
-    /// The operations that were held at the end of the last sync.
-    pub held_count: u64,
     id: String,
     offline_until: Instant,
     has_synced: bool,
@@ -156,16 +154,12 @@ impl World {
 
     pub fn sync(&mut self, index: usize, may_be_killed: bool) {
         let Ok(report) = self.run_command(index, &["sync"], may_be_killed) else { return };
-        let held_count = report["held_count"].as_u64().unwrap_or(0);
-        // `held_count` omits the automatic operations that wait behind a held one.
-        assert_eq!(report["pending_count"] == 0, held_count == 0, "{report}");
+        assert_eq!(report["pending_count"], 0, "{report}");
         self.resync_count += usize::from(report["resync_required"] == true);
         let device = &mut self.devices[index];
         device.has_synced = true;
-        device.held_count = held_count;
         for promise in &mut self.promises {
-            let may_be_held = held_count > 0 && self.conversations[promise.conversation_index].is_group();
-            promise.pending_device.take_if(|number| *number == device.number && !may_be_held);
+            promise.pending_device.take_if(|number| *number == device.number);
         }
     }
 
@@ -260,15 +254,7 @@ impl World {
         let result =
             installation.run_successfully(&[command, "--relay", self.cluster.client_config_path().to_str().unwrap()]);
         let (id, offline_until) = (get_text(&result, "device_id"), Instant::now());
-        self.devices.push(Device {
-            number,
-            account_index,
-            installation,
-            held_count: 0,
-            id,
-            offline_until,
-            has_synced: false,
-        });
+        self.devices.push(Device { number, account_index, installation, id, offline_until, has_synced: false });
         result
     }
 

@@ -82,8 +82,7 @@ fn recovered_and_linked_devices_get_everything_from_the_backup() {
     let (owner, [friend, admin]) = (Owner::create(&cluster), [(); 2].map(|()| SdkDevice::create_account(&cluster)));
     let phone = &owner.phone;
     let mut ids = vec![owner.notes_id, friend.open_conversation(phone)];
-    for (is_logged, is_left) in [(false, false), (true, false), (false, true), (true, true)] {
-        let _unlogged = (!is_logged).then(crate::sdk_device::UnloggedGroups::enable);
+    for is_left in [false, true] {
         let id = friend.upload(friend.create_group(&[admin.account_id()])).conversation_id;
         friend.send(id, "before the add");
         friend.publish(id, build_state(StateScope::Conversation, "title"));

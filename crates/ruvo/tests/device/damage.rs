@@ -6,7 +6,7 @@ use ruvo_client::{Change, FailureReason, OperationId};
 
 use crate::fixture::{TestCluster, run_command};
 use crate::group_helpers::{build_title, read_title};
-use crate::sdk_device::{DELETED, SdkDevice, UnloggedGroups, assert_converged, count_envelopes, run_sync_rounds};
+use crate::sdk_device::{DELETED, SdkDevice, assert_converged, count_envelopes, run_sync_rounds};
 
 /// Flips a bit in the last occurrence of `bytes` in one of the device's files.
 pub fn damage_file(device: SdkDevice, file_name: &str, bytes: &[u8]) -> SdkDevice {
@@ -220,72 +220,6 @@ fn command_that_finds_damage_reports_its_gap() {
     };
     assert_eq!(run(&["history", &direct_id.to_string()])["has_gap"], true);
     assert_eq!(run(&["list-conversations"])["conversations"][1]["has_gap"], true);
-}
-
-#[test]
-fn damaged_removal_holds_the_group_until_sync_supplies_it() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [admin, phone, removed] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = admin.upload(admin.create_group(&[phone.account_id(), removed.account_id()])).conversation_id;
-    admin.send(group_id, "before");
-    let removal = admin.upload(admin.submit(group_id, Change::RemoveMembers(vec![removed.account_id()])));
-    run_sync_rounds(&[&admin, &phone, &removed]);
-
-    // The removal and its confirmation have one ID.
-    let phone = (0..2).fold(phone, |phone, _| damage_only_copy(phone, &removal.operation_id.0[8..]));
-    phone.send_text(group_id, "after").unwrap();
-    assert_eq!(phone.sync_once().held_count, 1);
-    run_sync_rounds(&[&admin, &phone, &removed]);
-    assert_converged(&[&admin, &phone], group_id, &["before", "after"]);
-    assert_eq!(removed.read_texts(group_id), ["before"]);
-}
-
-#[test]
-fn member_whose_second_add_is_damaged_shows_a_gap_and_regains_the_group() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [admin, phone] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = admin.upload(admin.create_group(&[phone.account_id()])).conversation_id;
-    admin.publish(group_id, Change::RemoveMembers(vec![phone.account_id()]));
-    let add = admin.upload(admin.submit(group_id, Change::AddMembers(vec![phone.account_id()])));
-    run_sync_rounds(&[&admin, &phone]);
-
-    let phone = damage_only_copy(phone, &add.operation_id.0[8..]);
-    assert_eq!((phone.list_members(group_id).unwrap().len(), phone.has_gap(group_id)), (1, true));
-    run_sync_rounds(&[&phone, &admin]);
-    assert_eq!((phone.list_members(group_id).unwrap().len(), phone.has_gap(group_id)), (2, false));
-}
-
-#[test]
-fn admin_whose_first_add_is_damaged_omits_no_member() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [admin, first, second] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = admin.upload(admin.create_group(&[])).conversation_id;
-    let [first_add, _] = [&first, &second]
-        .map(|device| admin.upload(admin.submit(group_id, Change::AddMembers(vec![device.account_id()]))));
-    run_sync_rounds(&[&admin, &first, &second]);
-
-    let admin = damage_only_copy(admin, &first_add.operation_id.0[8..]);
-    admin.send_text(group_id, "to all").unwrap();
-    run_sync_rounds(&[&admin, &first, &second]);
-    assert_converged(&[&admin, &first, &second], group_id, &["to all"]);
-}
-
-#[test]
-fn admin_whose_creation_and_only_add_are_damaged_omits_no_member() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let creation = admin.upload(admin.create_group(&[]));
-    let group_id = creation.conversation_id;
-    let add = admin.upload(admin.submit(group_id, Change::AddMembers(vec![member.account_id()])));
-
-    let admin = [add, creation].iter().fold(admin, |admin, it| damage_file(admin, "headers", &it.operation_id.0[8..]));
-    admin.send(group_id, "to all");
-    member.sync_once();
-    assert_converged(&[&admin, &member], group_id, &["to all"]);
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! A sync answer overtakes operations that wait in their sender's shard.
 
-use ruvo_client::{Change, ConversationId};
+use ruvo_client::ConversationId;
 
-use crate::fixture::{TIMEOUT, TestCluster, wait_until};
+use crate::fixture::{TestCluster, wait_until};
 use crate::group_helpers::set_blocked;
 use crate::outbox::create_account_by_availability;
-use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, run_sync_rounds};
 
 /// A group of accounts on three shards that can fail independently.
 struct Fixture {
@@ -87,30 +87,4 @@ fn sync_answer_keeps_the_order_of_a_third_device_across_conversations() {
     cluster.start_stopped_nodes();
     wait_until("the later message", || recipient.read_texts(*group_id) == ["second"]);
     assert_eq!(recipient.read_texts(direct_id), ["first"]);
-}
-
-#[test]
-fn answers_that_have_overtaken_an_add_end_no_hold() {
-    let _unlogged = UnloggedGroups::enable();
-    let fixture = Fixture::new();
-    let Fixture { sender: admin, early: [blocker, added], late: [first, second], group_id, cluster } = &fixture;
-    set_blocked(blocker, admin, true);
-    let receipt = admin.submit(*group_id, Change::AddMembers(vec![added.account_id()])).unwrap();
-    added.connect().unwrap();
-    fixture.delay_forwards(|| added.get_conversation(*group_id).is_ok());
-    added.disconnect();
-    blocker.send_text(*group_id, "earlier").unwrap();
-    let connected_devices = [blocker, first, second];
-    connected_devices.into_iter().for_each(|device| device.connect().unwrap());
-    wait_until("the answers to end the hold", || first.read_texts(*group_id) == ["earlier"]);
-    connected_devices.into_iter().for_each(|device| device.disconnect());
-
-    cluster.start_stopped_nodes();
-    admin.wait_for_acknowledgement(&receipt, TIMEOUT).unwrap();
-    admin.disconnect();
-    blocker.send_text(*group_id, "later").unwrap();
-    blocker.sync_once();
-    run_sync_rounds(&[admin, blocker, first, second, added]);
-    assert!(first.read_texts(*group_id).contains(&"later".to_owned()));
-    assert_converged(&[first, added], *group_id, &["earlier", "later"]);
 }

@@ -3,8 +3,7 @@
 use ruvo_client::{Change, ConversationId};
 
 use crate::fixture::TestCluster;
-use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, count_envelopes, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, assert_converged, count_envelopes, run_sync_rounds};
 
 /// Returns an admin, the members in the order of their adds, and their group.
 pub fn create_ordered_group<const N: usize>(cluster: &TestCluster) -> ([SdkDevice; N], ConversationId) {
@@ -74,30 +73,4 @@ fn refused_change_of_members_succeeds_after_a_sync_if_all_earlier_accounts_are_d
     assert_roles(&member, group_id, &[&successor, &member]);
     successor.publish(group_id, removal);
     assert_roles(&successor, group_id, &[&successor]);
-}
-
-#[test]
-fn notice_has_no_effect_while_the_relay_has_the_account() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, claimant, member], group_id) = create_ordered_group(&cluster);
-    back_up_relay(&cluster);
-    delete_account(&cluster, &admin);
-    claimant.send(group_id, "reveals the deletion");
-    claimant.sync_once();
-    assert_roles(&claimant, group_id, &[&claimant, &member]);
-    // A backup that was moved before the deletion lacks this file.
-    std::fs::remove_file(cluster.directory().join("backup/account-changes.json")).unwrap();
-    restore_relay(&cluster);
-
-    run_sync_rounds(&[&admin, &claimant, &member]);
-    run_sync_rounds(&[&admin, &claimant, &member]);
-    let envelope_count = count_envelopes(&cluster, &claimant);
-    run_sync_rounds(&[&admin, &claimant, &member]);
-    assert_eq!(count_envelopes(&cluster, &claimant), envelope_count, "the devices have stopped asking");
-    for device in [&admin, &member] {
-        assert_eq!(device.read_texts(group_id), ["reveals the deletion"]);
-        assert_roles(device, group_id, &[&admin, &claimant, &member]);
-        assert!(device.has_gap(group_id));
-    }
 }

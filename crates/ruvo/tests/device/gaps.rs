@@ -2,15 +2,14 @@
 
 use std::time::Duration;
 
-use ruvo_client::{Change, Client, Error, Event, GapCause, StateScope};
+use ruvo_client::{Change, Client, Error, Event, GapCause};
 
-use crate::blocked_admins::release_leaving;
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
-    DirectorySnapshot, SdkDevice, UnloggedGroups, assert_converged, create_directory_path, run_sync_rounds,
-    start_cluster_with_short_retention, start_unfinalized_cluster, wait_for_expiry, wait_for_trim,
+    DirectorySnapshot, SdkDevice, assert_converged, create_directory_path, run_sync_rounds,
+    start_cluster_with_short_retention, wait_for_expiry, wait_for_trim,
 };
 
 fn list_causes(device: &SdkDevice) -> Vec<GapCause> {
@@ -181,26 +180,6 @@ fn recovered_account_keeps_a_gap_only_if_its_lost_device_had_the_only_copy() {
     }
 }
 
-#[test]
-fn answer_of_a_former_member_does_not_end_the_hold_of_a_recovered_admin() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let (lost, key) = SdkDevice::create_recoverable_account(&cluster);
-    let [former_member, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let id = lost.upload(lost.create_group(&[former_member.account_id()])).conversation_id;
-    lost.publish(id, Change::RemoveMembers(vec![former_member.account_id()]));
-    lost.publish(id, Change::AddMembers(vec![member.account_id()]));
-    run_sync_rounds(&[&lost, &former_member, &member]);
-    let recovered = SdkDevice::recover_account(&cluster, &key);
-    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
-    run_sync_rounds(&[&recovered, &former_member]);
-    recovered.send_text(id, "held").unwrap();
-    assert_eq!(recovered.sync_once().held_count, 1);
-
-    run_sync_rounds(&[&recovered, &former_member, &member]);
-    assert_converged(&[&recovered, &member], id, &["held"]);
-}
-
 /// Adds a correspondent that never answers. Only the operations of `device` itself may wait for it.
 fn keep_own_gap_open(cluster: &TestCluster, device: &SdkDevice) {
     run_sync_rounds(&[device]);
@@ -236,85 +215,6 @@ fn member_sends_after_two_recoveries_of_the_admin_and_two_relay_restores() {
 }
 
 #[test]
-fn hold_ends_if_counted_changes_return_after_the_relay_has_lost_its_counts() {
-    let _unlogged = UnloggedGroups::enable();
-    for has_lost_change in [false, true] {
-        let cluster = TestCluster::start();
-        let ((lost, key), member) =
-            (SdkDevice::create_recoverable_account(&cluster), SdkDevice::create_account(&cluster));
-        let id = lost.upload(lost.create_group(&[member.account_id()])).conversation_id;
-        let other_member = SdkDevice::create_account(&cluster);
-        lost.publish(id, Change::AddMembers(vec![other_member.account_id()]));
-        run_sync_rounds(&[&lost, &member, &other_member]);
-        back_up_relay(&cluster);
-        if has_lost_change {
-            lost.publish(id, Change::RemoveMembers(vec![other_member.account_id()]));
-        }
-        let recovered = SdkDevice::recover_account(&cluster, &key);
-        recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
-        run_sync_rounds(&[&recovered]);
-        restore_relay(&cluster);
-        keep_own_gap_open(&cluster, &recovered);
-
-        run_sync_rounds(&[&recovered, &member, &other_member]);
-        member.send_text(id, "after the restore").unwrap();
-        run_sync_rounds(&[&recovered, &member, &other_member]);
-        assert_eq!(member.sync_once().held_count > 0, has_lost_change);
-        recovered.send_text(id, "from the admin").unwrap();
-        run_sync_rounds(&[&recovered, &member, &other_member]);
-        assert_eq!(recovered.sync_once().held_count > 0, has_lost_change);
-        assert_eq!(other_member.read_texts(id).is_empty(), has_lost_change);
-    }
-}
-
-#[test]
-fn restored_admin_keeps_the_count_of_its_other_copy_across_a_relay_restore() {
-    let _unlogged = UnloggedGroups::enable();
-    for has_lost_change in [false, true] {
-        let cluster = TestCluster::start();
-        let ([admin, member, other_member], id) = create_group(&cluster);
-        // After a loss on the relay, only the login supplies a count.
-        back_up_relay(&cluster);
-        restore_relay(&cluster);
-        run_sync_rounds(&[&admin, &member, &other_member]);
-        let restored = admin.copy(&cluster);
-        admin.publish(id, Change::AddAdmins(vec![member.account_id()]));
-        run_sync_rounds(&[&admin, &member, &other_member]);
-        if has_lost_change {
-            admin.publish(id, Change::RemoveMembers(vec![other_member.account_id()]));
-        }
-        run_sync_rounds(&[&restored]);
-        let restored = restored.copy(&cluster);
-        restore_relay(&cluster);
-        keep_own_gap_open(&cluster, &restored);
-
-        run_sync_rounds(&[&restored, &member, &other_member]);
-        restored.send_text(id, "after the restore").unwrap();
-        run_sync_rounds(&[&restored, &member, &other_member]);
-        assert_eq!(restored.sync_once().held_count > 0, has_lost_change);
-        assert_eq!(other_member.read_texts(id).is_empty(), has_lost_change);
-    }
-}
-
-#[test]
-fn answer_of_a_former_member_does_not_end_the_hold_of_a_restored_admin() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [admin, former_member, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
-    let id = admin.upload(admin.create_group(&[former_member.account_id()])).conversation_id;
-    let restored = admin.copy(&cluster);
-    admin.publish(id, Change::RemoveMembers(vec![former_member.account_id()]));
-    admin.publish(id, Change::AddMembers(vec![member.account_id()]));
-    run_sync_rounds(&[&admin, &former_member, &member]);
-    run_sync_rounds(&[&restored, &former_member]);
-    restored.send_text(id, "held").unwrap();
-    assert_eq!(restored.sync_once().held_count, 1);
-
-    run_sync_rounds(&[&restored, &former_member, &member]);
-    assert_converged(&[&restored, &member], id, &["held"]);
-}
-
-#[test]
 fn member_leaves_a_group_whose_admin_it_blocks() {
     let cluster = TestCluster::start();
     let [admin, blocker, member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
@@ -322,7 +222,7 @@ fn member_leaves_a_group_whose_admin_it_blocks() {
     blocker.sync_once();
     blocker.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
     blocker.submit(id, Change::RemoveMembers(vec![blocker.account_id()])).unwrap();
-    assert_eq!(blocker.sync_once().held_count, 0);
+    assert_eq!(blocker.sync_once().pending_count, 0);
     member.sync_once();
     assert_eq!(member.list_members(id).unwrap().len(), 2);
 }
@@ -343,100 +243,6 @@ fn blocker_learns_that_the_blocked_member_has_left() {
 }
 
 #[test]
-fn blocked_members_leaving_holds_a_message_although_no_admin_has_synced() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, blocker, blocked], id) = create_group(&cluster);
-    blocker.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
-    blocker.sync(TIMEOUT).unwrap();
-    blocked.publish(id, Change::RemoveMembers(vec![blocked.account_id()]));
-    blocker.send_text(id, "secret").unwrap();
-    assert_eq!(blocker.sync_once().held_count, 1);
-
-    run_sync_rounds(&[&admin, &blocker, &blocked]);
-    assert_eq!(admin.read_texts(id), ["secret"]);
-    assert!(blocked.read_texts(id).is_empty());
-}
-
-#[test]
-fn without_the_relays_counts_each_message_waits_for_one_answer_across_sessions() {
-    let (cluster, _owner) = start_unfinalized_cluster();
-    let ([admin, mut blocker, blocked], id) = create_group(&cluster);
-    blocker.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
-    for text in ["first", "second"] {
-        blocker.send_text(id, text).unwrap();
-        assert_eq!(blocker.sync_once().held_count, 1);
-        admin.sync_once();
-        blocker = blocker.restart();
-        assert_eq!(blocker.sync_once().pending_count, 0);
-    }
-}
-
-#[test]
-fn member_that_a_leaving_omitted_does_not_end_the_hold() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [admin, leaver, new_member] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
-    let id = admin.upload(admin.create_group(&[leaver.account_id()])).conversation_id;
-    leaver.sync_once();
-    for (blocker, blocked) in [(&admin, &leaver), (&leaver, &admin)] {
-        blocker.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
-        blocker.disconnect();
-    }
-    admin.publish(id, Change::AddMembers(vec![new_member.account_id()]));
-    leaver.publish(id, Change::RemoveMembers(vec![leaver.account_id()]));
-    admin.send_text(id, "secret").unwrap();
-    run_sync_rounds(&[&admin, &new_member]);
-    assert_eq!(admin.sync_once().held_count, 1);
-
-    for (blocker, blocked) in [(&leaver, &admin), (&admin, &leaver)] {
-        blocker.set_blocked(blocked.account_id(), false, TIMEOUT).unwrap();
-    }
-    run_sync_rounds(&[&admin, &leaver, &new_member]);
-    assert_eq!(new_member.read_texts(id), ["secret"]);
-    assert!(leaver.read_texts(id).is_empty());
-}
-
-#[test]
-fn repeated_add_of_the_sender_makes_no_omitted_member_a_witness() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, leaver, sender], id) = create_group(&cluster);
-    let new_member = SdkDevice::create_account(&cluster);
-    for (blocker, blocked) in [(&leaver, &admin), (&sender, &leaver)] {
-        blocker.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
-        blocker.disconnect();
-    }
-    for added in [&new_member, &sender] {
-        admin.publish(id, Change::AddMembers(vec![added.account_id()]));
-    }
-    release_leaving(&leaver, id);
-    sender.send_text(id, "secret").unwrap();
-    run_sync_rounds(&[&sender, &new_member]);
-    assert_eq!(sender.sync_once().held_count, 1);
-
-    run_sync_rounds(&[&admin, &sender, &new_member]);
-    assert_eq!(new_member.read_texts(id), ["secret"]);
-    assert!(sender.list_members(id).unwrap().iter().all(|member| member.account_id != leaver.account_id()));
-}
-
-#[test]
-fn blocked_admin_holds_nothing_until_it_changes_the_members() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, blocker, member], id) = create_group(&cluster);
-    blocker.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
-    let message_id = admin.send(id, "withheld");
-    admin.upload(admin.edit_text(id, message_id, "edited"));
-    blocker.send_text(id, "sent").unwrap();
-    assert_eq!(blocker.sync_once().pending_count, 0);
-
-    admin.publish(id, Change::RemoveMembers(vec![member.account_id()]));
-    blocker.send_text(id, "held").unwrap();
-    assert_eq!(blocker.sync_once().held_count, 1);
-}
-
-#[test]
 fn restored_device_learns_its_own_leaving_from_a_group_without_members() {
     let cluster = TestCluster::start();
     let [admin, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
@@ -451,20 +257,6 @@ fn restored_device_learns_its_own_leaving_from_a_group_without_members() {
 
     run_sync_rounds(&[&restored, &member]);
     assert_eq!([&restored, &member].map(|device| device.read_texts(id)), [["lost"]; 2]);
-}
-
-#[test]
-fn expired_leaving_of_the_own_account_holds_a_message() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = start_cluster_with_short_retention();
-    let ([admin, laptop, removed], id) = create_group(&cluster);
-    let phone = laptop.link_device(&cluster);
-    run_sync_rounds(&[&phone, &laptop]);
-    laptop.publish(id, Change::RemoveMembers(vec![laptop.account_id()]));
-    admin.publish(id, Change::RemoveMembers(vec![removed.account_id()]));
-    wait_for_expiry();
-    phone.send_text(id, "secret").unwrap();
-    assert_eq!(phone.sync_once().held_count, 1);
 }
 
 #[test]
@@ -508,21 +300,6 @@ fn correspondent_closes_the_gap_of_a_revoked_devices_undecryptable_message() {
     run_sync_rounds(&[&phone, &friend]);
     assert_converged(&[&phone], id, &["shares the key", "undecryptable"]);
     assert_eq!(list_causes(&phone), []);
-}
-
-#[test]
-fn group_that_is_known_only_from_account_state_shows_a_gap() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = start_cluster_with_short_retention();
-    let [admin, laptop] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let phone = laptop.link_device(&cluster);
-    run_sync_rounds(&[&phone, &laptop]);
-    let id = admin.upload(admin.create_group(&[laptop.account_id()])).conversation_id;
-    laptop.sync_once();
-    wait_for_expiry();
-    laptop.publish(id, Change::SetState { scope: StateScope::Account, key: "muted".into(), value: "1".into() });
-    phone.sync_once();
-    assert!(phone.has_gap(id));
 }
 
 #[test]
@@ -571,20 +348,6 @@ fn check_restore_in_place(relay_restore_count: usize) {
         std::iter::from_fn(|| events.wait_for_event(Duration::ZERO)).any(|it| matches!(it, Event::RestoreDetected))
     );
     assert!(restored.list_gaps().unwrap().iter().any(|gap| gap.cause == GapCause::LostStore));
-}
-
-#[test]
-fn leaving_that_expired_for_everybody_holds_a_message_until_its_device_answers() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = start_cluster_with_short_retention();
-    let ([admin, laptop, member], id) = create_group(&cluster);
-    let phone = laptop.link_device(&cluster);
-    run_sync_rounds(&[&phone, &laptop]);
-    laptop.publish(id, Change::RemoveMembers(vec![laptop.account_id()]));
-    wait_for_expiry();
-    admin.send_text(id, "secret").unwrap();
-    run_sync_rounds(&[&admin, &phone, &member]);
-    assert_eq!(admin.sync_once().held_count, 1);
 }
 
 #[test]
@@ -667,30 +430,6 @@ fn recovered_account_shows_a_gap_in_a_late_group_although_no_own_operation_is_le
 }
 
 #[test]
-fn new_member_gets_the_state_of_a_removed_account_that_its_adder_recovers_later() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [admin, author, added] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
-    let (id, scope) =
-        (admin.upload(admin.create_group(&[author.account_id()])).conversation_id, StateScope::Conversation);
-    admin.set_blocked(author.account_id(), true, TIMEOUT).unwrap();
-    author.sync_once();
-    author.publish(id, Change::SetState { scope, key: "title".to_owned(), value: "withheld".into() });
-    admin.publish(id, Change::RemoveMembers(vec![author.account_id()]));
-    admin.submit(id, Change::AddMembers(vec![added.account_id()])).unwrap();
-    assert_eq!(admin.sync_once().held_count, 1);
-    admin.upload(admin.release_held_operations(id));
-    run_sync_rounds(&[&admin, &author, &added]);
-
-    admin.set_blocked(author.account_id(), false, TIMEOUT).unwrap();
-    // The new member's exchange with the admin ends before the admin has the state.
-    run_sync_rounds(&[&admin, &added]);
-    run_sync_rounds(&[&admin, &author, &added]);
-    assert_eq!(added.get_state(id, scope, "title").unwrap().unwrap(), "withheld");
-    assert!(!added.has_gap(id));
-}
-
-#[test]
 fn expiry_during_a_link_makes_the_device_read_the_correspondents_again() {
     let cluster = start_cluster_with_short_retention();
     let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
@@ -708,7 +447,7 @@ fn expiry_during_a_link_makes_the_device_read_the_correspondents_again() {
 }
 
 #[test]
-fn deleted_account_holds_no_group_after_a_relay_restore() {
+fn deleted_account_delays_no_message_after_a_relay_restore() {
     for deleted_index in [0, 3] {
         let cluster = TestCluster::start();
         let mut devices: Vec<_> = (0..4).map(|_| SdkDevice::create_account(&cluster)).collect();

@@ -3,7 +3,7 @@
 use ruvo_client::{Change, ConversationId, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::sdk_device::{SdkDevice, wait_for_expiry, wait_for_trim};
+use crate::sdk_device::{SdkDevice, wait_for_trim};
 
 pub fn build_add(device: &SdkDevice) -> Change {
     Change::AddMembers(vec![device.account_id()])
@@ -33,13 +33,6 @@ pub fn is_member(device: &SdkDevice, group_id: ConversationId, member: &SdkDevic
 pub fn set_blocked(device: &SdkDevice, blocked: &SdkDevice, is_blocked: bool) {
     device.set_blocked(blocked.account_id(), is_blocked, TIMEOUT).unwrap();
     device.disconnect();
-}
-
-/// Lets the envelopes in all mailboxes expire, and no later ones.
-pub fn expire_envelopes(cluster: &TestCluster) {
-    cluster.run_admin(&["set-retention", "6s"]);
-    wait_for_expiry();
-    cluster.run_admin(&["set-retention", "30d"]);
 }
 
 /// Makes each of `devices` send, so that its backup detects the restore, and empties its mailbox.

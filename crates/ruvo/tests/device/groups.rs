@@ -6,8 +6,8 @@ use ruvo_client::{AccountId, Change, Error};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::sdk_device::{
-    DELETED, SdkDevice, UnloggedGroups, assert_converged, list_files, run_sync_rounds,
-    start_cluster_with_short_retention, wait_for_expiry,
+    DELETED, SdkDevice, assert_converged, list_files, run_sync_rounds, start_cluster_with_short_retention,
+    wait_for_expiry,
 };
 
 #[test]
@@ -126,27 +126,6 @@ fn new_member_learns_of_concurrent_changes_without_a_message_from_an_admin() {
     assert_converged(&devices, conversation_id, &["first", "second"]);
     assert!(removed.read_texts(conversation_id).is_empty());
     assert!(devices.iter().all(|device| device.sync_once().applied_count == 0));
-}
-
-#[test]
-fn account_that_a_removed_admin_adds_learns_that_it_is_no_member() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [admin, removed_admin, guest] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
-    let conversation_id = admin.upload(admin.create_group(&[removed_admin.account_id()])).conversation_id;
-    admin.publish(conversation_id, Change::AddAdmins(vec![removed_admin.account_id()]));
-    removed_admin.sync_once();
-    admin.publish(conversation_id, Change::RemoveMembers(vec![removed_admin.account_id()]));
-    let removed_admin = removed_admin.lose_mailbox(&cluster, conversation_id);
-    removed_admin.publish_despite_hold(conversation_id, Change::AddMembers(vec![guest.account_id()]));
-    admin.send(conversation_id, "after the removal");
-
-    // No other device is online to answer a request of `guest`.
-    guest.sync_once();
-    assert_eq!(guest.send_text(conversation_id, "the removed admin would see it").unwrap_err().code(), "not_member");
-    run_sync_rounds(&[&guest, &removed_admin, &admin]);
-    assert_eq!(guest.send_text(conversation_id, "nobody would see it").unwrap_err().code(), "not_member");
-    assert_converged(&[&guest, &removed_admin], conversation_id, &[""; 0]);
 }
 
 #[test]

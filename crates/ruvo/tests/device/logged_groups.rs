@@ -279,7 +279,7 @@ fn restored_backup_repeats_no_change_and_sends_nothing_to_later_members() {
     admin.sync_once();
     admin.publish_all(group_id, [build_add(&member), build_add(&later)]);
 
-    assert_eq!(restored.sync_once().held_count, 0);
+    assert_eq!(restored.sync_once().pending_count, 0);
     run_sync_rounds(&[&member, &later, &restored]);
     assert_eq!(restored.list_members(group_id).unwrap().len(), 3);
     assert_eq!(restored.read_texts(group_id), ["alone"]);

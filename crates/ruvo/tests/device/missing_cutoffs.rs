@@ -3,8 +3,7 @@
 use ruvo_client::{Change, ConversationId};
 
 use crate::fixture::{TIMEOUT, TestCluster};
-use crate::retired_keys::END_CUTOFF_WAIT;
-use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, generate_texts, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, assert_converged, generate_texts, run_sync_rounds};
 
 /// A group in which the revoked phone of the account of `laptop` has sent "refused" and removed a member.
 struct Group {
@@ -84,33 +83,6 @@ fn member_that_was_added_after_a_revocation_supplies_the_cutoff() {
     run_sync_rounds(&[&recovered, &added]);
     assert_eq!(recovered.read_texts(id), ["text"]);
     assert_eq!(recovered.list_members(id).unwrap().len(), 4);
-}
-
-#[test]
-fn new_device_accepts_the_changes_before_its_add_after_an_hour_without_their_cutoff() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [(phone, _), (admin, _), (lost, recovery_key)] =
-        [(); 3].map(|()| SdkDevice::create_recoverable_account(&cluster));
-    let laptop = phone.link_device(&cluster);
-    let id = phone.upload(phone.create_group(&[admin.account_id()])).conversation_id;
-    phone.publish(id, Change::AddAdmins(vec![admin.account_id()]));
-    run_sync_rounds(&[&phone, &laptop, &admin]);
-    laptop.revoke_device(phone.device_id(), TIMEOUT).unwrap();
-    laptop.disconnect();
-    admin.publish(id, Change::AddMembers(vec![lost.account_id()]));
-    admin.send(id, "text");
-    lost.sync_once();
-    let admin = admin.corrupt_store("DELETE FROM key_cutoffs");
-    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
-    recovered.revoke_device(lost.device_id(), TIMEOUT).unwrap();
-    run_sync_rounds(&[&recovered, &admin]);
-    assert_eq!((recovered.list_members(id).unwrap().len(), recovered.has_gap(id)), (2, true));
-
-    let recovered = recovered.corrupt_store(END_CUTOFF_WAIT);
-    run_sync_rounds(&[&recovered, &admin]);
-    assert_converged(&[&recovered], id, &["text"]);
-    assert_eq!(recovered.list_members(id).unwrap().len(), 3);
 }
 
 #[test]

@@ -1,15 +1,12 @@
-//! Own operations are sealed with current members and in order, or are reported as held or as failed.
+//! Own operations are sealed with current members and in order, or are reported as failed.
 
 use std::time::Duration;
 
-use ruvo_client::{
-    Change, Content, ConversationId, Error, Event, FailureReason, HoldReason, MessageState, Receipt, StateScope,
-    TimeoutCause,
-};
+use ruvo_client::{Change, Content, ConversationId, Error, Event, FailureReason, Receipt, TimeoutCause};
 use serde_json::json;
 
 use crate::fixture::{TIMEOUT, TestCluster, wait_until};
-use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, generate_texts, list_files, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, assert_converged, generate_texts, run_sync_rounds};
 
 /// For a call that must time out.
 pub const SHORT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -21,15 +18,6 @@ pub fn create_group(cluster: &TestCluster) -> ([SdkDevice; 3], ConversationId) {
     let group_id = admin.upload(admin.create_group(&[first.account_id(), second.account_id()])).conversation_id;
     run_sync_rounds(&[first, second, admin]);
     (devices, group_id)
-}
-
-/// Like [`create_group`]. The admin then removes the last member, and is restored from an earlier backup.
-fn restore_admin_after_removal(cluster: &TestCluster) -> ([SdkDevice; 3], ConversationId) {
-    let ([admin, member, removed], group_id) = create_group(cluster);
-    let restored = admin.copy(cluster);
-    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
-    run_sync_rounds(&[&member, &removed, &admin]);
-    ([restored, member, removed], group_id)
 }
 
 #[track_caller]
@@ -91,113 +79,6 @@ fn message_of_a_removed_sender_fails_unless_it_was_added_again() {
 }
 
 #[test]
-fn acknowledged_message_that_follows_the_removal_is_reported_when_that_arrives() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, member, removed], group_id) = create_group(&cluster);
-    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
-    let restored = removed.lose_mailbox(&cluster, group_id);
-    let receipt = restored.publish_despite_hold(group_id, Change::Send(Content::from_text("too late")));
-
-    run_sync_rounds(&[&admin, &member, &restored]);
-    expect_failure(&restored, &receipt, FailureReason::NotMember);
-    assert!([admin, member, restored].iter().all(|device| device.read_texts(group_id).is_empty()));
-}
-
-#[test]
-fn held_message_delays_nothing_else_and_is_sent_when_a_member_has_answered() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, member, removed], group_id) = restore_admin_after_removal(&cluster);
-    let events = admin.subscribe();
-    let receipt = admin.send_text(group_id, "held").unwrap();
-    admin.send(admin.open_conversation(&member), "direct");
-    let change = Change::SetState { scope: ruvo_client::StateScope::Account, key: "muted".into(), value: "1".into() };
-    admin.publish(group_id, change);
-
-    let report = admin.sync(TIMEOUT).unwrap();
-    assert_eq!((report.pending_count, report.held_count), (1, 1));
-    let expected_reason = Some(HoldReason::MembershipGap);
-    assert_eq!(
-        admin.wait_for_acknowledgement(&receipt, SHORT_TIMEOUT).unwrap_err().find_hold_reason(),
-        expected_reason
-    );
-    assert_eq!(admin.revoke_device(admin.device_id(), SHORT_TIMEOUT).unwrap_err().find_hold_reason(), expected_reason);
-    let reasons = std::iter::from_fn(|| events.wait_for_event(Duration::ZERO)).filter_map(|event| match event {
-        Event::HoldChanged { reason, .. } => Some(reason),
-        _ => None,
-    });
-    assert_eq!(reasons.collect::<Vec<_>>(), [expected_reason]);
-
-    let admin = admin.restart();
-    let conversation = admin.get_conversation(group_id).unwrap();
-    let message = conversation.last_message.unwrap();
-    assert_eq!((conversation.hold_reason, message.hold_reason), (expected_reason, expected_reason));
-    assert_eq!((message.state, message.time_ms()), (MessageState::Pending, None));
-
-    // The removed member's answer does not confirm its own membership.
-    run_sync_rounds(&[&removed, &admin]);
-    run_sync_rounds(&[&member, &admin, &removed]);
-    assert!(admin.list_held_operations(None).unwrap().is_empty());
-    assert_converged(&[&admin, &member], group_id, &["held"]);
-    assert!(removed.read_texts(group_id).is_empty());
-}
-
-#[test]
-fn app_cancels_one_held_message_and_releases_the_other() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, member, _removed], group_id) = restore_admin_after_removal(&cluster);
-    let [cancelled, released] = ["cancelled", "released"].map(|text| admin.send_text(group_id, text).unwrap());
-    assert_eq!(admin.release_held_operations(group_id).unwrap_err().code(), "not_held");
-    assert_eq!(admin.sync_once().held_count, 2);
-
-    assert_eq!(admin.cancel_held_operations(group_id, cancelled.operation_id).unwrap(), [cancelled.operation_id]);
-    assert_eq!(admin.sync_once().held_count, 1);
-    expect_failure(&admin, &cancelled, FailureReason::Cancelled);
-    assert_eq!(admin.upload(admin.release_held_operations(group_id)).operation_id, released.operation_id);
-    assert_eq!(admin.cancel_held_operations(group_id, released.operation_id).unwrap_err().code(), "not_held");
-
-    run_sync_rounds(&[&member, &admin]);
-    assert_eq!([&admin, &member].map(|device| device.read_texts(group_id)), [["released"]; 2]);
-    assert!(!member.has_gap(group_id));
-}
-
-#[test]
-fn cancelled_state_is_erased_from_the_files() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, _member, _removed], group_id) = restore_admin_after_removal(&cluster);
-    let value = "cancelled title";
-    let is_in_files = || {
-        let mut files = list_files(&admin.directory).into_iter().map(|path| std::fs::read(path).unwrap());
-        files.any(|bytes| bytes.windows(value.len()).any(|window| window == value.as_bytes()))
-    };
-    let change = Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: value.into() };
-    admin.submit(group_id, change).unwrap();
-    assert_eq!(admin.sync_once().held_count, 1);
-    assert!(is_in_files());
-    admin.cancel_held_operations(group_id, None).unwrap();
-    assert!(!is_in_files());
-}
-
-#[test]
-fn restored_backup_does_not_send_a_message_that_was_cancelled_after_it() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, member, removed], group_id) = restore_admin_after_removal(&cluster);
-    let receipt = admin.send_text(group_id, "cancelled").unwrap();
-    assert_eq!(admin.sync_once().held_count, 1);
-    let restored = admin.copy(&cluster);
-    admin.cancel_held_operations(group_id, receipt.operation_id).unwrap();
-    run_sync_rounds(&[&admin, &member, &removed]);
-
-    run_sync_rounds(&[&restored, &member, &removed]);
-    expect_failure(&restored, &receipt, FailureReason::Cancelled);
-    assert!([restored, member, removed].iter().all(|device| device.read_texts(group_id).is_empty()));
-}
-
-#[test]
 fn unsent_message_of_a_restored_device_reaches_a_member_that_was_added_after_the_backup() {
     let cluster = TestCluster::start();
     // The sole founder has no member that could confirm that the message was never sent.
@@ -220,33 +101,6 @@ fn unsent_message_of_a_restored_device_reaches_a_member_that_was_added_after_the
         run_sync_rounds(&devices);
         assert_converged(&devices[1..], group_id, &["offline"]);
     }
-}
-
-#[test]
-fn answer_of_the_account_that_a_held_operation_removes_counts() {
-    let cluster = TestCluster::start();
-    let ([admin, member, removed], group_id) = create_group(&cluster);
-    let restored = admin.copy(&cluster);
-    // A correspondent that never answers keeps the own gap open.
-    let absent = SdkDevice::create_account(&cluster);
-    admin.open_conversation(&absent);
-    admin.sync_once();
-    restored.submit(group_id, Change::RemoveMembers(vec![removed.account_id()])).unwrap();
-
-    run_sync_rounds(&[&restored, &member, &removed]);
-    assert_eq!(member.list_members(group_id).unwrap().len(), 2);
-}
-
-#[test]
-fn held_delete_is_not_cancellable() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, _member, _removed], group_id) = restore_admin_after_removal(&cluster);
-    let message = admin.send_text(group_id, "deleted").unwrap();
-    let delete = admin.delete_message(group_id, message.operation_id).unwrap();
-    assert_eq!(admin.sync_once().held_count, 2);
-    assert_eq!(admin.cancel_held_operations(group_id, delete.operation_id).unwrap_err().code(), "not_cancellable");
-    assert_eq!(admin.list_held_operations(group_id).unwrap().len(), 2);
 }
 
 #[test]

@@ -14,8 +14,7 @@ use crate::gateway::Gateway;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
 use crate::sdk_device::{
-    SdkDevice, UnloggedGroups, assert_converged, count_envelopes, generate_texts, run_sync_rounds,
-    start_unfinalized_cluster,
+    SdkDevice, assert_converged, count_envelopes, generate_texts, run_sync_rounds, start_unfinalized_cluster,
 };
 
 pub fn start_cluster(gateway: &Gateway) -> TestCluster {
@@ -243,33 +242,6 @@ fn notification_shows_the_first_message_of_a_new_contact_device_or_group() {
     phone.sync_once();
     assert_eq!(phone.read_texts(id), ["new contact", "new device"]);
     assert_eq!(phone.read_texts(group_id), ["1", "2", "3", "4"]);
-}
-
-#[test]
-fn notification_hides_a_message_that_a_removal_in_the_mailbox_voids() {
-    let _unlogged = UnloggedGroups::enable();
-    let gateway = Gateway::start("http");
-    let cluster = start_cluster(&gateway);
-    let ([admin, removed, phone], group_id) = create_group(&cluster);
-    let mut receive_text = subscribe_to_notifications(&gateway, &phone);
-    let tablet = admin.link_device(&cluster);
-    run_sync_rounds(&[&tablet, &admin]);
-    removed.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
-    removed.send(group_id, "before");
-    assert_eq!(receive_text(), "before");
-    phone.sync_once();
-    tablet.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
-    admin.send_all(group_id, &generate_texts("text", 200));
-    assert_eq!(fetch_last_text(&cluster, &phone), "text 199");
-    removed.publish_despite_hold(group_id, Change::Send(Content::from_text("voided")));
-    removed.send(group_id, "voided");
-    assert_eq!(fetch_last_text(&cluster, &phone), "Silent");
-
-    admin.send_all(group_id, &generate_texts("text", 56));
-    removed.send(group_id, "voided");
-    assert_eq!(fetch_last_text(&cluster, &phone), "Unavailable");
-    phone.sync_once();
-    assert_eq!(phone.read_texts(group_id).len(), 257);
 }
 
 #[test]

@@ -4,36 +4,12 @@ use ruvo_client::{AccountId, Change, ConversationId, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::group_helpers::is_member;
-use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, run_sync_rounds};
 
 fn write_title(device: &SdkDevice, group_id: ConversationId, value: &'static str) {
     let change = Change::SetState { scope: StateScope::Conversation, key: "title".into(), value: value.into() };
     device.publish(group_id, change);
-}
-
-#[test]
-fn member_whose_removal_is_cancelled_gets_the_message_that_preceded_it() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, blocked, kept], group_id) = create_group(&cluster);
-    let new_member = SdkDevice::create_account(&cluster);
-    admin.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
-    admin.disconnect();
-    // The withheld write holds only adds, and what follows them.
-    write_title(&blocked, group_id, "title");
-    let message = admin.send_text(group_id, "text").unwrap();
-    let changes = [Change::AddMembers(vec![new_member.account_id()]), Change::RemoveMembers(vec![kept.account_id()])];
-    let receipts = admin.submit_batch(group_id, changes).unwrap();
-    assert!(admin.sync_once().held_count >= 2);
-
-    for receipt in receipts.iter().rev() {
-        admin.cancel_held_operations(group_id, receipt.operation_id).unwrap();
-    }
-    admin.upload(Ok(message));
-    kept.sync_once();
-    assert_converged(&[&kept], group_id, &["text"]);
 }
 
 #[test]
@@ -63,21 +39,6 @@ fn message_to_an_account_that_never_existed_fails() {
     let receipt = sender.send_text(conversation_id, "text").unwrap();
     assert_eq!(sender.wait_for_acknowledgement(&receipt, TIMEOUT).unwrap_err().code(), "unknown_account");
     assert_eq!(sender.sync_once().pending_count, 0);
-}
-
-#[test]
-fn account_that_never_existed_does_not_succeed_the_last_admin() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [creator, member] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = creator.upload(creator.create_group(&[member.account_id(), AccountId([0; 16])])).conversation_id;
-    creator.publish(group_id, Change::RemoveMembers(vec![creator.account_id()]));
-    member.sync_once();
-    let members = member.list_members(group_id).unwrap();
-    assert_eq!(
-        members.iter().map(|it| (it.account_id, it.is_admin)).collect::<Vec<_>>(),
-        [(member.account_id(), true)]
-    );
 }
 
 #[test]

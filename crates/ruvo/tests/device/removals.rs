@@ -1,10 +1,10 @@
-//! No removal hides what the relay acknowledged before it, and what it voids can be erased.
+//! No removal hides what the relay acknowledged before it.
 
-use ruvo_client::{Change, Content, ConversationId, StateScope};
+use ruvo_client::{Change, ConversationId, StateScope};
 
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::outbox::create_group;
-use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, list_files, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, assert_converged, list_files, run_sync_rounds};
 
 #[track_caller]
 fn assert_members(device: &SdkDevice, group_id: ConversationId, expected_members: &[&SdkDevice]) {
@@ -66,46 +66,6 @@ fn removal_of_a_blocked_member_keeps_what_the_block_withheld() {
 }
 
 #[test]
-fn removal_of_a_blocked_admin_keeps_its_earlier_add_and_is_confirmed_after_an_answer() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([creator, blocked, reader], group_id) = create_group(&cluster);
-    let added = SdkDevice::create_account(&cluster);
-    creator.publish(group_id, Change::AddAdmins(vec![blocked.account_id()]));
-    creator.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
-    blocked.sync_once();
-    blocked.publish(group_id, Change::AddMembers(vec![added.account_id()]));
-    creator.publish(group_id, Change::RemoveMembers(vec![blocked.account_id()]));
-    reader.sync_once();
-    assert_members(&reader, group_id, &[&creator, &reader, &added]);
-
-    run_sync_rounds(&[&creator, &reader, &added]);
-    added.send(group_id, "joined");
-    let blocked = blocked.lose_mailbox(&cluster, group_id);
-    blocked.publish_despite_hold(group_id, Change::Send(Content::from_text("too late")));
-    reader.sync_once();
-    assert_members(&reader, group_id, &[&creator, &reader, &added]);
-    assert_eq!(reader.read_texts(group_id), ["joined"]);
-}
-
-#[test]
-fn removed_author_erases_its_voided_message_from_every_device() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, removed, reader], group_id) = create_group(&cluster);
-    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
-    let removed = removed.lose_mailbox(&cluster, group_id);
-    let receipt = removed.publish_despite_hold(group_id, Change::Send(Content::from_text("voided text")));
-    let devices = [&admin, &reader, &removed];
-    run_sync_rounds(&devices);
-    assert!(reader.read_texts(group_id).is_empty() && stores_text(&reader, "voided text"));
-
-    removed.upload(removed.delete_message(group_id, receipt.operation_id));
-    run_sync_rounds(&devices);
-    assert_eq!(devices.map(|device| stores_text(device, "voided text")), [false; 3]);
-}
-
-#[test]
 fn restored_outbox_repeats_neither_its_removal_nor_its_write() {
     let cluster = TestCluster::start();
     let ([admin, member, readded], group_id) = create_group(&cluster);
@@ -161,22 +121,6 @@ fn write_in_the_backup_of_a_restored_device_replaces_an_earlier_one_that_it_lack
 }
 
 #[test]
-fn pending_removal_of_an_admin_does_not_end_the_hold_of_an_earlier_message() {
-    let cluster = TestCluster::start();
-    let ([creator, admin, removed], group_id) = create_group(&cluster);
-    creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
-    creator.set_blocked(admin.account_id(), true, TIMEOUT).unwrap();
-    creator.disconnect();
-    admin.sync_once();
-    admin.publish(group_id, Change::RemoveMembers(vec![removed.account_id()]));
-    creator.send_text(group_id, "confidential").unwrap();
-    creator.submit(group_id, Change::RemoveMembers(vec![admin.account_id()])).unwrap();
-
-    run_sync_rounds(&[&creator, &removed]);
-    assert!(!stores_text(&removed, "confidential"));
-}
-
-#[test]
 fn restored_creator_that_leaves_keeps_the_member_that_its_backup_lacks() {
     let cluster = TestCluster::start();
     let [creator, added] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
@@ -226,29 +170,6 @@ fn removed_or_demoted_admin_keeps_the_changes_that_a_block_withheld() {
         assert!(!stores_text(&removed, "confidential"));
         assert!(creator.list_members(group_id).unwrap().iter().all(|it| it.account_id != removed.account_id()));
     }
-}
-
-#[test]
-fn postponed_confirmation_does_not_end_the_hold_of_a_recovered_device() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let (admin, recovery_key) = SdkDevice::create_recoverable_account(&cluster);
-    let [creator, former] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = creator.upload(creator.create_group(&[admin.account_id(), former.account_id()])).conversation_id;
-    creator.publish(group_id, Change::AddAdmins(vec![admin.account_id()]));
-    for device in [&creator, &former] {
-        device.sync_once();
-        device.publish(group_id, Change::RemoveMembers(vec![device.account_id()]));
-    }
-
-    // The creator supplies its own leaving, which an admin must confirm, and lacks the later one.
-    let recovered = SdkDevice::recover_account(&cluster, &recovery_key);
-    run_sync_rounds(&[&recovered, &creator]);
-    recovered.send_text(group_id, "secret").unwrap();
-    assert_eq!(recovered.sync_once().held_count, 1);
-    run_sync_rounds(&[&admin, &recovered, &former]);
-    assert_eq!(admin.read_texts(group_id), ["secret"]);
-    assert!(former.read_texts(group_id).is_empty());
 }
 
 #[test]

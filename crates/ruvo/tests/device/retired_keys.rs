@@ -217,7 +217,7 @@ fn member_without_the_cutoff_supplies_the_history_once_the_promise_has_ended() {
 }
 
 #[test]
-fn refused_message_is_a_gap_that_does_not_hold_the_group() {
+fn refused_message_is_a_gap_that_delays_no_send() {
     let cluster = TestCluster::start();
     let [(admin, _), (phone, _), (lost, recovery_key)] =
         [(); 3].map(|()| SdkDevice::create_recoverable_account(&cluster));

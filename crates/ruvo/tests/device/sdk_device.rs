@@ -7,8 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ruvo_client::{
-    AccountId, Change, Client, Content, ConversationId, Direction, OperationId, Receipt, RecoveryKey, StateScope,
-    SyncReport,
+    Change, Client, Content, ConversationId, Direction, OperationId, Receipt, RecoveryKey, StateScope, SyncReport,
 };
 use ruvo_cluster::{Administrator, LocalCluster};
 
@@ -23,8 +22,8 @@ thread_local! {
     static HAS_UNLOGGED_GROUPS: Cell<bool> = const { Cell::new(false) };
 }
 
-/// While it exists, the devices of this test create groups without a log, as version 0.2.0 did. Only those have holds,
-/// membership operations and voiding.
+/// While it exists, the devices of this test create groups without a log, and do not import them. Their
+/// operations have the format of version 0.2.0, and go to the members at their creation.
 pub struct UnloggedGroups(());
 
 impl UnloggedGroups {
@@ -109,15 +108,6 @@ impl SdkDevice {
         restored
     }
 
-    /// Makes a change that a gap holds, and uploads it regardless.
-    #[track_caller]
-    pub fn publish_despite_hold(&self, conversation_id: ConversationId, change: Change) -> Receipt {
-        let receipt = self.submit(conversation_id, change).unwrap();
-        assert_eq!(self.sync_once().held_count, 1);
-        self.upload(self.release_held_operations(conversation_id));
-        receipt
-    }
-
     /// Damages the store with `sql`, in a way that the checksums of its pages do not reveal.
     pub fn corrupt_store(self, sql: &str) -> Self {
         let directory = self.close();
@@ -138,12 +128,6 @@ impl SdkDevice {
         self.flush(TIMEOUT).unwrap();
         self.disconnect();
         receipt
-    }
-
-    /// [`Client::create_group`], subject to [`UnloggedGroups`].
-    pub fn create_group(&self, account_ids: &[AccountId]) -> ruvo_client::Result<Receipt> {
-        self.set_unlogged_groups(HAS_UNLOGGED_GROUPS.get())?;
-        self.client.create_group(account_ids)
     }
 
     pub fn open_conversation(&self, peer: &Self) -> ConversationId {

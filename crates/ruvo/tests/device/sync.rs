@@ -184,7 +184,7 @@ fn edits_wait_for_their_expired_originals_and_unsent_operations_survive() {
 
     for device in [&phone, &single_device] {
         let report = device.sync_once();
-        assert_eq!((report.resync_required, report.buffered_count, report.held_count), (true, 100, 0));
+        assert_eq!((report.resync_required, report.buffered_count), (true, 100));
         assert_eq!(report.pending_count, 0, "the gap delays no edit");
         assert!(device.has_gap(conversation_id));
     }

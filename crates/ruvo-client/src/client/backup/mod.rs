@@ -70,7 +70,7 @@ impl Client {
         Ok(self.edit_manifest(&timeout.into())?.fetch_revision().await?.map(BackupStatus::from))
     }
 
-    /// Returns once the backup has everything that this device has, apart from held operations, and no text of a deleted
+    /// Returns once the backup has everything that this device has, and no text of a deleted
     /// message. It uploads the outbox, and then only what the backup lacks or the store has damaged. It does not read the mailbox.
     ///
     /// Call it regularly: the client never backs up by itself. Whatever is done when it fails stays done. It fails with
@@ -79,10 +79,10 @@ impl Client {
         let deadline = &timeout.into();
         if self.shared.lock_device()?.has_unacknowledged_operations()? {
             let outbox_timeout = OUTBOX_TIMEOUT.min(deadline.compute_remaining_time() / 3);
-            match self.wait_for_unheld_operations_async(deadline.shorten(outbox_timeout)).await {
+            match self.wait_for_pending_operations_async(deadline.shorten(outbox_timeout)).await {
                 Err(Error::Timeout { .. }) => {
                     self.write_backup(deadline).await?;
-                    self.wait_for_unheld_operations_async(deadline).await?
+                    self.wait_for_pending_operations_async(deadline).await?
                 }
                 result => result?,
             };

@@ -41,7 +41,7 @@ impl Device {
         is_complete: bool,
     ) -> Result<(Attachment, AttachmentFile)> {
         // A download may have written to the file of a message that was deleted meanwhile.
-        self.attachments.must_remove_files = true;
+        self.has_unused_files = true;
         let result = self.commit_separately(Durability::Deferred, |device| {
             let attachment = device.get_attachment(conversation_id, message)?;
             device.save_copy(conversation_id, message, &attachment, is_complete)?;
@@ -58,56 +58,6 @@ impl Device {
         })
     }
 
-    /// Follows the changes of the ascending `messages`: a file ends with its attachment, and an upload with its acknowledgement.
-    pub(in crate::device) fn update_attachment_files(
-        &mut self,
-        id: ConversationId,
-        messages: &[Identity],
-    ) -> Result<()> {
-        let account_id = self.context.account_id();
-        for (_, identity) in self.context.store.attachments().list_files(account_id, Some(id))? {
-            if messages.binary_search(&identity).is_err() {
-                continue;
-            }
-            let has_attachment = self.find_history_message(id, identity)?.is_some_and(|it| it.attachment.is_some());
-            let upload =
-                self.context.store.attachments().find_upload(identity.id)?.filter(|_| identity.author == account_id);
-            match upload {
-                Some(row) if has_attachment && row.outbox_position.is_some() => {
-                    self.end_upload_if_acknowledged(&row)?
-                }
-                // Without a position, the original of this restored store has sent the message.
-                Some(row) => self.delete_upload(&row)?,
-                None => {}
-            }
-            if !has_attachment {
-                self.context.store.attachments().delete_copy(id, identity)?;
-                self.attachments.must_remove_files = true;
-            }
-        }
-        Ok(())
-    }
-
-    /// Removes the files without a row. No transaction may be open.
-    pub(in crate::device) fn remove_unused_attachment_files(&mut self) {
-        if self.attachments.must_remove_files {
-            let store = &self.context.store;
-            let messages = store.attachments().list_files(self.context.account_id(), None);
-            match messages.and_then(|messages| store.retain_attachment_files(&messages)) {
-                Ok(()) => self.attachments.must_remove_files = false,
-                Err(error) => tracing::warn!(%error, "cannot remove attachment files; the next transaction retries"),
-            }
-        }
-    }
-
-    /// Removes what a killed process has left.
-    pub(in crate::device) fn clean_up_attachments(&mut self) -> Result<()> {
-        self.attachments.must_remove_files = true;
-        self.discard_uncopied_uploads()?;
-        self.remove_unused_attachment_files();
-        self.find_attachment_task().map(drop)
-    }
-
     pub(super) fn save_copy(
         &mut self,
         id: ConversationId,
@@ -120,7 +70,7 @@ impl Device {
     }
 
     fn trim_copies(&mut self) -> Result<()> {
-        self.attachments.must_remove_files = true;
+        self.has_unused_files = true;
         let max_bytes = self.context.store.load_state(CACHE_LIMIT_NAME)?.unwrap_or(0);
         self.context.store.attachments().trim_copies(max_bytes, MAX_INCOMPLETE_COPY_BYTES)
     }

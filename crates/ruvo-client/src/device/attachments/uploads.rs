@@ -8,6 +8,7 @@ use ruvo_protocol::ObjectId;
 use tokio::sync::watch;
 
 use super::{AttachmentTask, compute_transferred_bytes};
+use crate::device::failures;
 use crate::device::{Device, FailedOperation, FailureReason, Receipt, outbox};
 use crate::store::tables::attachments::UploadRow;
 use crate::store::{AttachmentFile, Durability};
@@ -15,7 +16,7 @@ use crate::{Error, Event, Result, TimeoutCause};
 
 /// Chunks are stale after this part of their lifetime, which can pass once before the message and once after it.
 const STALENESS_DIVISOR: u64 = 8;
-/// Under a very short lifetime, the file of a held message would otherwise be uploaded continuously.
+/// Under a very short lifetime, the file of a pending message would otherwise be uploaded continuously.
 const MIN_REUPLOAD_INTERVAL_MS: u64 = 60_000;
 
 /// An own message whose file the object store does not have yet.
@@ -52,7 +53,7 @@ impl Device {
         relates_to: Option<Identity>,
         copied_chunk_count: watch::Receiver<usize>,
     ) -> Result<AttachmentFile> {
-        self.require_active_device()?;
+        self.context.require_active_device()?;
         let account_id = self.context.account_id();
         let members = self.run_query(|device| device.list_members(conversation_id))?;
         if !members.iter().any(|member| member.account_id == account_id) {
@@ -71,7 +72,7 @@ impl Device {
             outbox_position,
         };
         self.commit_separately(Durability::Deferred, |device| device.context.store.attachments().save_upload(&row))?;
-        self.attachments.is_idle = false;
+        self.has_no_attachment_tasks = false;
         let id = self.load_upload(message_id)?.id;
         self.attachments.first_created_id.get_or_insert(id);
         self.attachments.copied_chunk_counts.insert(message_id, copied_chunk_count);
@@ -106,19 +107,8 @@ impl Device {
         Ok(self.list_unsent_uploads(conversation_id)?.into_iter().map(describe_upload).collect())
     }
 
-    pub(in crate::device) fn list_unsent_uploads(
-        &self,
-        conversation_id: Option<ConversationId>,
-    ) -> Result<Vec<UploadRow>> {
-        if self.attachments.is_idle {
-            Ok(Vec::new())
-        } else {
-            self.context.store.attachments().list_unsent_uploads(conversation_id)
-        }
-    }
-
     pub fn count_unsent_uploads(&self) -> Result<u64> {
-        if self.attachments.is_idle { Ok(0) } else { self.context.store.attachments().count_unsent_uploads() }
+        if self.has_no_attachment_tasks { Ok(0) } else { self.context.store.attachments().count_unsent_uploads() }
     }
 
     /// Returns why the last attempt to upload the file of `message_id` has failed.
@@ -185,7 +175,7 @@ impl Device {
         match result {
             Err(Error::History(error)) if !matches!(*error, HistoryError::Store(_)) => {
                 let conversation_id = self.load_upload(message_id)?.conversation_id;
-                self.fail_upload(message_id, outbox::classify_failure(&self.context, conversation_id, &error)?)
+                self.fail_upload(message_id, failures::classify_failure(&self.context, conversation_id, &error)?)
             }
             result => result,
         }
@@ -252,20 +242,8 @@ impl Device {
         }
     }
 
-    pub(in crate::device) fn find_unsent_upload(
-        &self,
-        id: ConversationId,
-        message: Identity,
-    ) -> Result<Option<UploadRow>> {
-        if self.attachments.is_idle || message.author != self.context.account_id() {
-            return Ok(None);
-        }
-        let row = self.context.store.attachments().find_upload(message.id)?;
-        Ok(row.filter(|row| row.conversation_id == id && row.is_copied && row.outbox_position.is_none()))
-    }
-
     fn schedule_deletion(&mut self, attachment: &Attachment) -> Result<()> {
-        self.attachments.is_idle = false;
+        self.has_no_attachment_tasks = false;
         self.context.store.attachments().insert_deletion(attachment)
     }
 
@@ -298,11 +276,11 @@ impl Device {
         self.delete_upload(row)?;
         self.report_upload_change(row);
         let failure = FailedOperation { conversation_id: row.conversation_id, operation_id: row.message_id, reason };
-        outbox::record_failure(&mut self.context, failure, None)
+        failures::record_failure(&mut self.context, failure, None)
     }
 
     pub(super) fn delete_upload(&mut self, row: &UploadRow) -> Result<()> {
-        self.attachments.must_remove_files = true;
+        self.has_unused_files = true;
         self.context.store.attachments().delete_upload(row.message_id)
     }
 

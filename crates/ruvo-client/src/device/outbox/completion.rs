@@ -4,9 +4,9 @@ use ruvo_history::Draft;
 use ruvo_protocol::wire::{self, SendResult};
 
 use super::backfills::plan_backfills;
-use super::failures::{FailureReason, mark_no_op, record_deleted_recipient, record_entry_failure};
 use super::unknown_accounts::record_unknown_accounts;
 use crate::device::context::Context;
+use crate::device::failures::{FailureReason, mark_no_op, record_deleted_recipient, record_entry_failure};
 use crate::device::parse_ids;
 use crate::device::sync::HistorySync;
 use crate::device::uplink::Uplink;

@@ -7,9 +7,10 @@ use ruvo_history::{ConversationId, Draft, ImportStatus};
 use ruvo_protocol::wire::{self, GroupChange};
 use web_time::{Duration, Instant};
 
-use super::logged_groups::{GroupStep, LOG_TIMEOUT, run_as_author};
+use super::group_step::{GroupStep, LOG_TIMEOUT, run_as_author};
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::drafts::start_import;
 use crate::device::group_logs::{Readiness, load_status};
 
 /// How long a device with a gap waits for the members' answers before it imports a group. It may lack a removal.
@@ -130,14 +131,6 @@ impl Imports {
         }
         Ok(ImportProgress::Waiting)
     }
-}
-
-/// Makes the group `id` an imported one if it is from before logs, so that its next operation gets a log.
-pub fn start_import(context: &mut Context, id: ConversationId) -> Result<()> {
-    if id.is_group() && context.uses_group_logs() {
-        context.history.run(&context.store, |history| history.start_import(id))?;
-    }
-    Ok(())
 }
 
 pub fn find_import_status(context: &mut Context, id: ConversationId) -> Result<Option<ImportStatus>> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use prost::Message;
-use ruvo_history::{Action, ChangeTag, ConversationId, Header, Lane, Operation};
+use ruvo_history::{Action, ConversationId, Lane, Operation};
 use ruvo_protocol::wire::{DeviceHeader, PushPriority, Recipient};
 use ruvo_protocol::{AccountId, DeviceAddress, derive_trace_id};
 
@@ -124,41 +124,23 @@ impl PreparedAudience {
         let message = operations.iter().find(is_message);
         let has_notification = operations.iter().filter(is_message).any(|message| !message.header.payload.is_silent);
         let is_shared = operations.iter().any(|operation| operation.header.payload.lane != Lane::Private);
-        let headers = operations.iter().map(|operation| &*operation.header);
-        let membership_header = headers.clone().find(|header| header.payload.is_membership_operation());
-        let change = headers.clone().find(|header| operations.len() == 1 && header.payload.changes_roles());
-        let change_id = change.map(|header| header.compute_membership_id());
-        let build_tag = |header: &Header, account_id| match change_id {
-            Some(membership_id) => ChangeTag::derive(header.payload.conversation_id, membership_id, account_id),
-            // A repeated tag would tell the relay that two sends have the same group.
-            None => ChangeTag::new(header.payload.conversation_id, rand::random()),
-        };
-        let writes_state = operations.iter().any(|operation| operation.header.payload.writes_group_state());
         // Only another account's message notifies the user. Read markers and account state wake nobody.
         for recipient in recipients.iter_mut().filter(|_| is_shared) {
             let is_own = recipient.account_id == context.account_id().0[..];
             let notifies = has_notification && !is_own;
             recipient.set_push_priority(if notifies { PushPriority::High } else { PushPriority::Normal });
             // The relay cannot tell which direct conversation a send to the own account belongs to.
-            if is_own
-                && membership_header.is_none()
-                && context.store.consent().is_muted(operations[0].header.payload.conversation_id)?
-            {
+            if is_own && context.store.consent().is_muted(operations[0].header.payload.conversation_id)? {
                 recipient.set_push_priority(PushPriority::None);
             }
-            recipient.keeps_members = membership_header.is_none() && !notifies;
-            // The own account's tags are those of the changes that its send IDs count.
-            if let Some(header) = membership_header.filter(|_| change.is_some() || !is_own)
-                && let Ok(account_id) = AccountId::try_from(&recipient.account_id[..])
-            {
-                recipient.change_tag = build_tag(header, account_id).0;
-            }
-            recipient.removes_members = change.is_some_and(|header| header.payload.removes_other_member());
-            recipient.writes_state = writes_state;
+            // A device of version 0.2.0 that blocks this account would otherwise expect a change of members.
+            recipient.keeps_members = !notifies;
         }
         let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));
-        let authorization = match headers.clone().find(|header| header.payload.find_group_right().is_some()) {
-            Some(header) => context.history.run(&context.store, |it| find_needed_authorization(it, header))?,
+        let authorization = match operations.iter().find(|it| it.header.payload.find_group_right().is_some()) {
+            Some(operation) => {
+                context.history.run(&context.store, |it| find_needed_authorization(it, &operation.header))?
+            }
             None => None,
         };
         let options = SendOptions { trace_id, authorization, conversation_id: self.group_id, ..SendOptions::default() };

@@ -5,28 +5,22 @@
 
 use std::collections::BTreeMap;
 
-use ruvo_history::{ConversationId, History, HistoryError, ImportStatus, IntentStep, OperationHandle};
-use ruvo_protocol::wire::{self, GroupChange};
-use ruvo_protocol::{AccountId, GroupAuthor};
-use web_time::{Duration, Instant};
+use ruvo_history::{ConversationId, ImportStatus, IntentStep, OperationHandle};
+use ruvo_protocol::AccountId;
+use ruvo_protocol::wire::{self};
+use web_time::Instant;
 
-use super::failures::{FailureReason, classify_failure, record_entry_failure, record_undone_operation};
+use super::group_step::{GroupStep, LOG_TIMEOUT, append_change};
 use super::imports::{ImportProgress, Imports, find_import_status};
 use super::load_header;
 use super::lost_changes::LostChanges;
 use super::mailbox_checks::MailboxChecks;
 use super::state_repeats::StateRepeats;
 use crate::device::context::Context;
+use crate::device::failures::{FailureReason, classify_failure, record_entry_failure, record_undone_operation};
 use crate::device::group_logs::{GroupLogs, Readiness, find_log_id, load_status};
-use crate::device::sync::HistorySync;
-use crate::device::uplink::Uplink;
-use crate::directory::load_entries;
 use crate::store::tables::outbox::{OutboxEntry, Prerequisite};
 use crate::{Event, Result};
-
-/// How long an operation waits for entries or a head that the relay has lost, while the device is logged in. It then fails,
-/// because it delays the operations of all other conversations. An intent then continues the relay's log.
-pub(super) const LOG_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What the outbox keeps about logged groups during one session.
 #[derive(Default)]
@@ -41,16 +35,6 @@ pub struct LoggedGroups {
     is_waiting: bool,
     /// Whether it left a restored operation that waits for the review of the own gap.
     is_waiting_for_review: bool,
-}
-
-/// The components that one step uses.
-pub struct GroupStep<'a, 'session> {
-    pub context: &'a mut Context,
-    pub uplink: &'a mut Uplink<'session>,
-    pub sync: &'a mut HistorySync,
-    pub logs: &'a mut GroupLogs,
-    pub mailbox_checks: &'a mut MailboxChecks,
-    pub now: Instant,
 }
 
 impl LoggedGroups {
@@ -311,30 +295,6 @@ fn list_unusable_successors(context: &mut Context, id: ConversationId) -> Result
         account_ids.push(successor);
     }
     Ok(Some(account_ids))
-}
-
-/// Signs and sends the change of the group `id` that `prepare` builds from this device and the relay's time.
-pub fn append_change(
-    step: &mut GroupStep<'_, '_>,
-    id: ConversationId,
-    prepare: impl FnOnce(&mut History<'_>, GroupAuthor<'_>, u64) -> Result<GroupChange, HistoryError>,
-) -> Result<()> {
-    let (log_id, time_ms) = (find_log_id(step.context, id)?, step.context.relay_time_ms);
-    step.sync.record_published_group(step.context, id)?;
-    let change = run_as_author(step.context, |history, author| prepare(history, author, time_ms))?;
-    let entry = change.sign(|text| step.context.identity.sign_text(text));
-    step.logs.append_entry(step.context, step.uplink, log_id, entry)
-}
-
-/// Calls the history with this device as the author of an entry.
-pub fn run_as_author<T>(
-    context: &mut Context,
-    call: impl FnOnce(&mut History<'_>, GroupAuthor<'_>) -> Result<T, HistoryError>,
-) -> Result<T> {
-    let device_list_entries = &load_entries(&context.store, context.account_id())?;
-    let signing_key = context.identity.public_keys().signing_key;
-    let author = GroupAuthor { device: context.address(), signing_key, device_list_entries };
-    context.history.run(&context.store, |history| call(history, author))
 }
 
 fn refuse_intent(context: &mut Context, entry: &OutboxEntry, error: wire::Error) -> Result<()> {

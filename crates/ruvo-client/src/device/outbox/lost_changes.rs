@@ -6,11 +6,12 @@ use ruvo_history::{ConversationId, History, LostRemovals};
 use ruvo_protocol::wire::GroupChange;
 use ruvo_protocol::wire::group_change::Action;
 
-use super::failures::{FailureReason, record_undone_operation};
+use super::group_step::GroupStep;
+use super::group_step::append_change;
 use super::imports::find_import_status;
-use super::logged_groups::{GroupStep, append_change};
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::failures::{FailureReason, record_undone_operation};
 use crate::device::group_logs::{Readiness, find_log_id};
 
 /// How long other members have to repeat a lost removal that this device cannot.

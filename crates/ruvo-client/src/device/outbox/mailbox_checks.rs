@@ -37,10 +37,4 @@ impl MailboxChecks {
             self.running_checks.push_back((start_check(), last_position));
         }
     }
-
-    /// Makes the entries from `position` on wait for a check that has not started yet.
-    pub fn invalidate(&mut self, position: i64) {
-        self.checked_position = self.checked_position.min(position - 1);
-        self.running_checks.iter_mut().for_each(|check| check.1 = check.1.min(position - 1));
-    }
 }

@@ -1,55 +1,48 @@
 //! The durable outbox: own operations, from their creation to their acknowledgement.
 //!
-//! - `upload` decides which operations are sealed now, with `mailbox_checks`, `holds` and `key_waits`.
+//! - `upload` decides which operations are sealed now, with `mailbox_checks` and `key_waits`.
 //! - `logged_groups` has its rules for groups with a log, `state_repeats` supplies their new members, and `lost_changes`
 //!   repeats what a restored relay has lost. `imports` gives a log to a group from before those.
 //! - `sealing` and `key_distribution` encrypt them, and `backfills` supplies the devices that got no key with them.
-//! - `completion`, `failures`, `unknown_accounts` and `receipt` record and report their outcome.
+//! - `completion` and `unknown_accounts` record their outcome.
 
 mod backfills;
 mod completion;
-mod failures;
-mod holds;
+mod group_step;
 mod imports;
 mod key_distribution;
 mod key_waits;
 mod logged_groups;
 mod lost_changes;
 mod mailbox_checks;
-mod receipt;
 mod sealing;
 mod state_repeats;
 mod unknown_accounts;
 mod upload;
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
-
 use backfills::Backfills;
 pub use backfills::discard_keys_of_erased_operations;
 pub use completion::handle_send_completion;
-pub use failures::{
-    FailedOperation, FailureReason, classify_failure, list_failed_operations, record_failure, record_shared_failure,
-    record_voided_operations, withdraw_failures,
-};
-pub use holds::{HeldOperation, HoldReason, cancel_held_operations, find_hold_reason, list_held_operations};
 use key_waits::KeyWaits;
 use logged_groups::LoggedGroups;
 use mailbox_checks::MailboxChecks;
-pub use receipt::Receipt;
-use ruvo_history::{Change, ConversationId, Created, Draft, Header, HistoryError, OperationHandle, StateScope};
+use ruvo_history::{Change, ConversationId, Draft, OperationHandle};
 use ruvo_protocol::AccountId;
 use upload::UploadPass;
-use web_time::Instant;
+use web_time::{Duration, Instant};
 
 use super::context::Context;
+use super::drafts::{add_automatic_draft, append_draft, find_first_handle_of_copy, load_header};
 use super::group_logs::GroupLogs;
 use super::history_access::HistoryChanges;
+use super::receipt::Receipt;
 use super::sync::HistorySync;
 use super::uplink::Uplink;
+use crate::Result;
 use crate::profile::ClockReading;
-use crate::store::tables::outbox::Prerequisite;
-use crate::{Error, Result};
+
+/// How often a device logs in again while an operation needs group logs. Only a `Welcome` tells that the relay has them.
+const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Uploads the stored outbox during one session.
 #[derive(Default)]
@@ -58,27 +51,28 @@ pub struct Outbox {
     key_waits: KeyWaits,
     backfills: Backfills,
     logged_groups: LoggedGroups,
-    /// Whether the last step left an operation that waits for a check of the mailbox.
-    is_waiting_for_mailbox: bool,
-    /// Whether the last step left the confirmation of a removal that the relay has not accepted.
+    /// Whether the last step left an intent behind a send that the relay has not accepted.
     is_waiting_for_acceptance: bool,
-    /// By position, how many checks of the mailbox each unsent confirmation has started.
-    confirmation_check_counts: BTreeMap<i64, u32>,
     /// Whether an operation for overdue accounts alone has delayed another recipient's.
     must_bypass_overdue_accounts: bool,
+    /// Whether the last step left an operation that needs the relay's `finalize-upgrade`.
+    is_waiting_for_upgrade: bool,
+    /// The first step of the current login.
+    logged_in_at: Option<Instant>,
 }
 
 impl Outbox {
-    pub fn is_waiting_for_mailbox(&self) -> bool {
-        self.is_waiting_for_mailbox
-    }
-
     pub fn is_waiting_for_acceptance(&self) -> bool {
         self.is_waiting_for_acceptance
     }
 
     pub fn is_waiting_for_groups(&self) -> bool {
         self.logged_groups.is_waiting()
+    }
+
+    /// If an operation needs the relay's `finalize-upgrade`, returns when the device must log in again.
+    pub fn find_upgrade_check_time(&self) -> Option<Instant> {
+        self.logged_in_at.filter(|_| self.is_waiting_for_upgrade).map(|time| time + UPGRADE_CHECK_INTERVAL)
     }
 
     /// Whether a restored operation waits for [`HistorySync::has_reviewed_gaps`].
@@ -88,12 +82,15 @@ impl Outbox {
 
     /// Returns when an operation stops waiting for keys or for its group's log, or state may have to be repeated.
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
-        self.key_waits.find_deadline().into_iter().chain(self.logged_groups.poll_timeout(now)).min()
+        [self.key_waits.find_deadline(), self.logged_groups.poll_timeout(now), self.find_upgrade_check_time()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// The time without a login does not count toward any wait for keys or logs.
     pub fn handle_disconnection(&mut self) {
-        self.key_waits = KeyWaits::default();
+        (self.key_waits, self.logged_in_at) = Default::default();
         self.logged_groups.handle_disconnection();
     }
 
@@ -127,7 +124,8 @@ impl Outbox {
         }
         self.mailbox_checks.update(passed_check_id);
         self.key_waits.start_step(uplink, now);
-        (self.is_waiting_for_mailbox, self.is_waiting_for_acceptance) = (false, false);
+        (self.is_waiting_for_acceptance, self.is_waiting_for_upgrade) = (false, false);
+        self.logged_in_at.get_or_insert(now);
         self.logged_groups.start_step(logs);
         for conversation_id in
             self.logged_groups.state_repeats.take_due_groups(context, uplink, sync, passed_check_id, now)?
@@ -135,28 +133,6 @@ impl Outbox {
             add_automatic_draft(context, Draft::RepeatState { conversation_id })?;
         }
         UploadPass::new(self, context, uplink, sync, logs, now).run()
-    }
-
-    /// Sends the group's held operations to the members that the device knows.
-    pub fn release_held_operations(
-        &mut self,
-        context: &mut Context,
-        sync: &mut HistorySync,
-        conversation_id: ConversationId,
-    ) -> Result<Receipt> {
-        let held_handles = context.store.holds().list_handles(conversation_id)?;
-        let first_entry = held_handles.first().map(|&handle| context.store.outbox().find_entry(handle)).transpose()?;
-        let first_entry = first_entry.flatten().ok_or(Error::NotHeld { conversation_id, operation_id: None })?;
-        self.mailbox_checks.invalidate(first_entry.position);
-        if holds::get_hold_reason(context, conversation_id) == HoldReason::RestoredOutbox {
-            context.history.run(&context.store, |history| history.discard_reissued_views(conversation_id))?;
-        }
-        holds::end_hold(context, conversation_id)?;
-        context.store.holds().release_entries(conversation_id)?;
-        sync.accept_members(context, conversation_id)?;
-        let operation_id = load_header(context, first_entry.handle)?.payload.identity.id;
-        let positions = first_entry.position..context.store.outbox().find_last_position()? + 1;
-        Ok(Receipt { positions, is_one_conversation: true, ..Receipt::new(conversation_id, operation_id) })
     }
 }
 
@@ -169,59 +145,6 @@ pub fn add_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Resu
     }
     let (receipt, refusal) = append_draft(context, draft, wall_time_ms)?;
     refusal.map_or(Ok(receipt), |error| Err(error.into()))
-}
-
-/// Like [`add_draft`], for a draft that a step creates. Other accounts can make the history refuse it, which must not
-/// fail the step: its envelopes would arrive again, and no later ones.
-pub fn add_automatic_draft(context: &mut Context, draft: Draft) -> Result<()> {
-    let (receipt, refusal) = append_draft(context, draft, context.relay_time_ms)?;
-    if let Some(error) = refusal {
-        tracing::warn!(conversation_id = %receipt.conversation_id, %error, "cannot create an automatic operation");
-    }
-    context.has_more_work |= !receipt.positions.is_empty();
-    Ok(())
-}
-
-/// Appends the operations of `draft` that precede its refusal, if any, to the outbox.
-fn append_draft(context: &mut Context, draft: Draft, wall_time_ms: u64) -> Result<(Receipt, Option<HistoryError>)> {
-    let (opens_direct_conversation, prerequisite) =
-        (matches!(draft, Draft::OpenDirect { .. }), select_prerequisite(&draft));
-    let is_automatic = !matches!(
-        draft,
-        Draft::OpenDirect { .. }
-            | Draft::CreateGroup { .. }
-            | Draft::CreateLoggedGroup { .. }
-            | Draft::MarkMessagesRead { .. }
-            | Draft::SendAttachment { .. }
-            | Draft::Change { .. }
-    );
-    if let Draft::Change { conversation_id, .. } | Draft::SendAttachment { conversation_id, .. } = draft
-        && prerequisite == Prerequisite::Membership
-    {
-        imports::start_import(context, conversation_id)?;
-    }
-    let (created, refusal) = context
-        .history
-        .run(&context.store, |history| Ok(history.create_until_refused(draft, wall_time_ms, &mut rand::rng())?))?;
-    for &handle in &created.handles {
-        record_created_handle(context, handle)?;
-        // Once a removal is sent, no gap holds its second step.
-        let is_confirmation = created.handles.len() > 1
-            && context.history.run(&context.store, |history| history.list_recipients(handle))?.is_confirmation;
-        let prerequisite = if is_confirmation { Prerequisite::Mailbox } else { prerequisite };
-        context.store.outbox().append(handle, created.conversation_id, prerequisite, is_automatic)?;
-    }
-    if created.is_intent {
-        context.store.outbox().append_intent(created.conversation_id, created.operation_id, is_automatic)?;
-    }
-    if opens_direct_conversation {
-        context.history.mark_control_operation();
-    }
-    let end_position = context.store.outbox().find_last_position()? + 1;
-    let positions = end_position - created.handles.len() as i64 - i64::from(created.is_intent)..end_position;
-    let Created { conversation_id, operation_id, .. } = created;
-    let is_private = prerequisite == Prerequisite::None;
-    Ok((Receipt { positions, is_private, ..Receipt::new(conversation_id, operation_id) }, refusal))
 }
 
 /// Before an admin gives up its role, removes the deleted and unknown accounts besides `named_ids`, which could otherwise succeed it.
@@ -284,9 +207,6 @@ pub fn reissue_operations(context: &mut Context, is_restored: bool, time: ClockR
         })?;
     }
     context.history.run(&context.store, |history| history.retain_accepted_copies(first_copies))?;
-    for conversation_id in context.store.holds().list_groups()? {
-        holds::end_hold(context, conversation_id)?;
-    }
     context.store.outbox().mark_all_unsent()
 }
 
@@ -312,48 +232,4 @@ fn may_outbox_follow_restore(context: &Context) -> Result<bool> {
     Ok(!context.is_copied_store()?
         || progress.first_handle_of_copy.is_some()
             && (progress.is_copy_of_copy || find_first_handle_of_copy(context)?.is_none()))
-}
-
-/// Records the first operation that no restored backup has contained.
-fn record_created_handle(context: &mut Context, handle: OperationHandle) -> Result<()> {
-    if context.first_created_handle.is_none() {
-        context.first_created_handle = Some(handle);
-        if context.is_copied_store()? && find_first_handle_of_copy(context)?.is_none() {
-            context.progress.is_copy_of_copy = context.progress.first_handle_of_copy.is_some();
-            context.progress.first_handle_of_copy = Some((context.store.read_file_identity()?, handle.0));
-        }
-    }
-    Ok(())
-}
-
-/// Returns the first operation that any process has created in these files, if they are a copy of a store.
-fn find_first_handle_of_copy(context: &Context) -> Result<Option<OperationHandle>> {
-    let Some((file_identity, handle)) = context.progress.first_handle_of_copy else { return Ok(None) };
-    Ok((file_identity == context.store.read_file_identity()?).then_some(OperationHandle(handle)))
-}
-
-fn select_prerequisite(draft: &Draft) -> Prerequisite {
-    match draft {
-        Draft::MarkMessagesRead { .. }
-        | Draft::Change {
-            change:
-                Change::MarkRead
-                | Change::AcceptConversation
-                | Change::SetMuted(_)
-                | Change::DeleteConversation
-                | Change::SetState { scope: StateScope::Account, .. },
-            ..
-        } => Prerequisite::None,
-        // A delete goes to its target's audience.
-        Draft::CreateGroup { .. } | Draft::Change { change: Change::Delete { .. }, .. } => {
-            Prerequisite::EarlierOperations
-        }
-        Draft::Change { .. } | Draft::SendAttachment { .. } => Prerequisite::Membership,
-        // The device's own drafts repair gaps, so a gap must not hold them.
-        _ => Prerequisite::Mailbox,
-    }
-}
-
-pub fn load_header(context: &mut Context, handle: OperationHandle) -> Result<Arc<Header>> {
-    context.history.run(&context.store, |history| Ok(history.get_operation(handle)?.header))
 }

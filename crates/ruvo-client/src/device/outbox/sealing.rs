@@ -7,11 +7,11 @@ use ruvo_history::{
 };
 use ruvo_protocol::AccountId;
 
-use super::failures::{FailureReason, record_undone_operation};
 use super::key_distribution::PreparedAudience;
 use super::key_waits::{AwaitedAccounts, KeyWaits};
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::failures::{FailureReason, record_undone_operation};
 use crate::device::key_cutoffs::lists_any_header;
 use crate::device::sync::list_cutoff_parts;
 use crate::device::uplink::Uplink;
@@ -72,8 +72,6 @@ impl Sealer {
         let audience = self.select_audience(context, uplink, key_waits, &readers, find_shared_group(entry))?;
         let is_shared = operation.header.payload.lane != Lane::Private;
         context.progress.incarnation.shared_operation_count += u64::from(is_shared);
-        let change_count = &mut context.progress.incarnation.member_change_count;
-        *change_count = change_count.wrapping_add(operation.header.payload.changes_roles().into());
         let send_sequence = audience.send_operations(context, uplink, &[operation])?;
         context.store.outbox().mark_sent(entry.position, send_sequence)
     }

@@ -10,9 +10,10 @@ use ruvo_protocol::DeviceAddress;
 use sha2::{Digest, Sha256};
 
 use super::cutoffs::encode_known_cutoffs;
-use super::{HistorySync, RETRY_INTERVAL_MS, compute_past_time};
+use super::{HistorySync, RETRY_INTERVAL_MS};
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::gap_state::compute_past_time;
 use crate::device::uplink::Uplink;
 use crate::wire::{HistoryDigest, device_message};
 

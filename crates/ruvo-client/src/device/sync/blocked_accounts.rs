@@ -11,7 +11,6 @@ use ruvo_protocol::wire::{self, ListBlockedAccounts, SetBlocked, request};
 use super::HistorySync;
 use super::block_changes::BlockChanges;
 use super::gaps::start_gap;
-use super::withheld_changes::{ReceivedChangeTags, record_withheld_changes};
 use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::device::uplink::{Purpose, Uplink};
@@ -40,10 +39,6 @@ pub struct BlockedAccounts {
 impl BlockedAccounts {
     pub fn contains(&self, account_id: AccountId) -> bool {
         self.account_ids.contains(&account_id)
-    }
-
-    pub fn list_ids(&self) -> impl Iterator<Item = AccountId> {
-        self.account_ids.iter().copied()
     }
 
     /// Sends `changes`. Without any, it sends the queued blocks once all repetitions are answered.
@@ -175,10 +170,6 @@ impl HistorySync {
             let opened_at = start_gap(context, cause)?;
             self.open_mailbox_gap(context, GapRow::new(account_id, cause, opened_at))?;
         }
-        context.change_tags = ReceivedChangeTags::from_list(list);
-        if !list.withheld_counts.is_empty() {
-            record_withheld_changes(context, list)?;
-        }
         (self.blocked_accounts.account_ids, self.blocked_accounts.is_awaited) = (account_ids, false);
         self.has_due_requests = true;
         Ok(())
@@ -186,7 +177,6 @@ impl HistorySync {
 
     fn end_block(&mut self, context: &mut Context, block: GapRow) -> Result<()> {
         context.store.gaps().delete(block)?;
-        context.store.gaps().delete_withheld_changes(block.account_id)?;
         let opened_at = start_gap(context, GapCause::EndedBlock)?;
         self.open_mailbox_gap(context, GapRow { cause: GapCause::EndedBlock, opened_at, ..block })
     }

@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use ruvo_history::{ConversationId, Header, MAX_OPERATION_BYTES};
-use ruvo_protocol::{AccountId, DeviceAddress};
+use ruvo_protocol::DeviceAddress;
 
-use super::gap_view::GapView;
-use super::group_suppliers::list_suppliers;
 use super::{HistorySync, Reachability, check_reachability, resolve_peers};
 use crate::Result;
 use crate::device::Device;
 use crate::device::context::Context;
+use crate::device::gap_state::{GapView, list_suppliers};
 use crate::device::key_cutoffs::{Cutoffs, list_valid_rows, sign_cutoff, store_part};
 use crate::device::uplink::Uplink;
 use crate::directory::retirements::{Retirements, RetiringEntry};
@@ -19,8 +18,6 @@ use crate::store::tables::key_cutoffs::ALL_DEVICES;
 use crate::store::tables::sync_peers::Peers;
 use crate::wire::{OperationBatch, SyncRequest, device_message};
 
-/// The size of a group's cutoffs times the added accounts up to which an add sends them to all. Later operations wait behind them.
-const MAX_ADD_CUTOFF_BYTES: usize = 256 << 10;
 /// The cutoffs that one step signs, and the devices to which it sends any, which bounds how long other callers wait.
 const MAX_STEP_COUNT: usize = 32;
 /// The most that a Protobuf field adds to the size of a part.
@@ -167,39 +164,6 @@ impl HistorySync {
         for account_id in list_suppliers(&members).chain([context.account_id()]) {
             let peer = DeviceAddress { account_id, device_index: ALL_DEVICES };
             part_ids.iter().try_for_each(|&part_id| context.store.key_cutoffs().insert_transfer(peer, part_id))?;
-        }
-        Ok(())
-    }
-
-    /// Sends the cutoffs of the group `id` to `added_ids`, or if that is too much, to those that will supply it unasked. As far as
-    /// the window allows, they precede the group's control operations.
-    pub(in crate::device) fn supply_cutoffs_to_new_members(
-        &mut self,
-        context: &mut Context,
-        uplink: &mut Uplink<'_>,
-        id: ConversationId,
-        added_ids: &[AccountId],
-    ) -> Result<()> {
-        let part_ids = if added_ids.is_empty() { BTreeSet::new() } else { list_cutoff_parts(context, [id])? };
-        if part_ids.is_empty() {
-            return Ok(());
-        }
-        self.cutoffs.has_no_transfers = false;
-        let members = context.history.run(&context.store, |history| history.list_known_members(id))?;
-        let mut part_bytes = 0;
-        for &part_id in &part_ids {
-            part_bytes += context.store.key_cutoffs().find_part(part_id)?.map_or(0, |part| part.len());
-        }
-        let supplier_ids = BTreeSet::from_iter(list_suppliers(&members));
-        let is_small = part_bytes * added_ids.len() <= MAX_ADD_CUTOFF_BYTES;
-        for &account_id in added_ids.iter().filter(|account_id| is_small || supplier_ids.contains(account_id)) {
-            let all_devices = DeviceAddress { account_id, device_index: ALL_DEVICES };
-            for peer in resolve_peers(context, account_id)?.unwrap_or(vec![all_devices]) {
-                part_ids.iter().try_for_each(|&part_id| context.store.key_cutoffs().insert_transfer(peer, part_id))?;
-                if peer != all_devices && context.open_channel(peer).can_encrypt()? {
-                    send_queued_cutoffs(context, uplink, peer)?;
-                }
-            }
         }
         Ok(())
     }

@@ -5,10 +5,10 @@ use prost::Message;
 use ruvo_history::{ConversationId, Lane, MAX_OPERATION_BYTES, Stream, VersionVector};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
-use super::gap_view::GapView;
 use super::holes::update_holes;
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::gap_state::GapView;
 use crate::wire::{DamagedConversation, SyncComplete};
 
 /// Adds this device's damaged dots to `complete`. If `reads_damage` is false or they do not fit, it reports instead
@@ -32,7 +32,6 @@ pub(super) fn report_damage(
             complete.damaged_conversations.push(DamagedConversation {
                 conversation_id: id.to_bytes(),
                 dots: dots.encode(),
-                no_op_dots: Some(history.select_possible_no_ops(id, &dots)?.encode()),
                 direct_peer: direct_peer.map(AccountId::to_bytes).unwrap_or_default(),
             });
         }
@@ -56,8 +55,7 @@ pub(super) fn record_reported_damage(
         return Ok(());
     }
     let (own_account_id, view) = (context.account_id(), GapView::load(context)?);
-    for mut conversation in conversations {
-        let no_op_dots = conversation.no_op_dots.take().and_then(|bytes| VersionVector::decode(bytes).ok());
+    for conversation in conversations {
         let Some((id, direct_peer, mut dots)) = parse_conversation(conversation, own_account_id) else {
             context.report_invalid_envelope(peer, "damaged_conversations has an invalid entry");
             continue;
@@ -69,7 +67,6 @@ pub(super) fn record_reported_damage(
             dots.retain_streams(|stream| may_be_addressed || stream.lane == Lane::Private);
             if history.is_shared(id, peer.account_id)? {
                 history.add_reported_dots(id, direct_peer, &dots)?;
-                history.add_lost_messages(id, &dots, no_op_dots.as_ref().unwrap_or(&dots))?;
             }
             Ok(())
         })?;

@@ -6,7 +6,7 @@ use ruvo_protocol::AccountId;
 use super::HistorySync;
 use crate::Result;
 use crate::device::context::Context;
-use crate::device::outbox;
+use crate::device::drafts;
 
 impl HistorySync {
     /// Takes the relay's statement on whether `account_id` is deleted. A restore of the relay can revert a deletion.
@@ -26,23 +26,19 @@ impl HistorySync {
         Ok(())
     }
 
-    /// Creates a deletion notice for each admin of the group `id` if all are deleted. Returns false if it must be called
-    /// again, because it waits for the relay or for the members' answers.
+    /// Removes each admin of the group `id` if all are deleted. Returns false if it must be called
+    /// again, because it waits for the relay .
     pub(super) fn report_deleted_admins(&mut self, context: &mut Context, id: ConversationId) -> Result<bool> {
         let admin_ids = list_replaceable_admins(context, id)?;
         if admin_ids.is_empty() {
             return Ok(true);
-        }
-        // After the notice, a gap in the admin's last changes would hold operations only until one member answers.
-        if self.may_hide_member_change(context, id, None)? {
-            return Ok(false);
         }
         for account_id in admin_ids {
             if context.directory.resolve_deletion(&context.store, account_id)? != Some(true) {
                 return Ok(false);
             }
             let draft = Draft::ReportDeletion { conversation_id: id, account_id };
-            outbox::add_automatic_draft(context, draft)?;
+            drafts::add_automatic_draft(context, draft)?;
         }
         Ok(true)
     }

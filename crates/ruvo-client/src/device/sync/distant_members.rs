@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 
-use super::group_suppliers::{is_small_group, list_suppliers};
-use super::{RETRY_INTERVAL_MS, compute_past_time};
+use super::RETRY_INTERVAL_MS;
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::gap_state::{compute_past_time, is_small_group, list_suppliers};
 use crate::store::tables::sync_peers::Peers;
 
 /// The distant accounts that are first asked about a gap between two periodic reviews, and those that are asked again.

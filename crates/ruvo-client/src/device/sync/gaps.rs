@@ -11,7 +11,6 @@ use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::profile::{OwnGap, Progress};
 use crate::store::Store;
-use crate::store::tables::conversation_gaps::{GroupCheck, REVIEW_ONLY};
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::Peers;
 use crate::{GapCause, Result};
@@ -25,7 +24,7 @@ pub fn open_enrollment_gap(
 ) -> Result<()> {
     progress.own_gap = OwnGap { is_unbounded: true, asks_correspondents, ..OwnGap::default() };
     progress.is_recovery_record_stale = true;
-    let gap = GapRow::new(account_id, GapCause::NewDevice, progress.advance_sync_clock(REVIEW_ONLY + 1));
+    let gap = GapRow::new(account_id, GapCause::NewDevice, progress.advance_sync_clock(0));
     store.gaps().insert(GapRow { is_unbounded: true, ..gap }).map(drop)
 }
 
@@ -50,7 +49,6 @@ impl HistorySync {
 
     /// Records that another copy of this device has sent and received what this one lacks.
     pub(in crate::device) fn open_restore_gap(&mut self, context: &mut Context) -> Result<()> {
-        super::send_counts::record_restored_incarnation(context)?;
         context.progress.own_gap.is_restored = true;
         // Until another device of the account answers without a gap.
         context.progress.has_lost_private_operations = true;
@@ -131,8 +129,7 @@ impl HistorySync {
 
     /// Exempts a group that this device has just created from the gaps that precede its upload.
     pub(in crate::device) fn record_new_group(&self, context: &mut Context, id: ConversationId) -> Result<()> {
-        let created_at = advance_sync_clock(context);
-        context.store.group_checks().add_unpublished(id, created_at)
+        context.store.group_checks().add_unpublished(id)
     }
 
     /// Ends that exemption, because the relay may have the creation of the group `id` from now on.
@@ -202,8 +199,7 @@ impl HistorySync {
         if context.store.gaps().insert(gap)? {
             if gap.account_id == context.account_id() && gap.device_index.is_none() {
                 let own_gap = &mut context.progress.own_gap;
-                (own_gap.has_shared_operations, own_gap.has_read_record, own_gap.has_all_counts) =
-                    (false, false, false);
+                (own_gap.has_shared_operations, own_gap.has_read_record) = (false, false);
             }
             // The account may have started a conversation that no device of this one knows.
             context.invalidate_recovery_record();
@@ -222,10 +218,7 @@ impl HistorySync {
             context.progress.recovered_at = advance_sync_clock(context);
         }
         match gap.device_index {
-            _ if is_own => {
-                context.progress.own_gap = OwnGap::default();
-                context.progress.unmatched_send_ids.clear();
-            }
+            _ if is_own => context.progress.own_gap = OwnGap::default(),
             None => context.store.gaps().add_correspondent(gap.account_id, gap.opened_at)?,
             Some(device_index) if gap.cause == GapCause::Undecryptable => {
                 context
@@ -236,8 +229,7 @@ impl HistorySync {
             Some(_) => {}
         }
         context.report_gap_change();
-        self.changed_conversations.append(&mut self.postponed_groups);
-        // The outbox may hold an operation for it.
+        // A repetition of conversation state may wait for it.
         context.has_more_work = true;
         // An exchange with all requesters after every gap would multiply the traffic by the number of gaps.
         if is_own || !context.store.gaps().has_repairable()? {
@@ -268,8 +260,8 @@ pub(super) fn start_gap(context: &mut Context, cause: GapCause) -> Result<u64> {
 }
 
 fn end_exemption(context: &mut Context, id: ConversationId) -> Result<()> {
-    let check = GroupCheck { complete_at: advance_sync_clock(context), ..context.store.group_checks().load(id)? };
-    context.store.group_checks().save(id, check)
+    let complete_at = advance_sync_clock(context);
+    context.store.group_checks().save(id, complete_at)
 }
 
 /// Returns the latest gap whose authors are not all known. That of a loss on the relay never ends.

@@ -5,17 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruvo_history::{AuthenticOperation, ConversationId, Dot, Lane};
 use ruvo_protocol::DeviceAddress;
 
-use super::gap_view::GapView;
-use super::member_changes::compute_coverage;
-use super::requester::build_forward;
 use super::{HistorySync, Source};
 use crate::Result;
 use crate::device::context::Context;
-use crate::store::tables::group_answers::Coverage;
+use crate::device::gap_state::GapView;
+use crate::store::tables::sync_transfers::ConversationTransfer;
 use crate::wire::SyncRequest;
 
 /// An exchange can itself supply an operation that stays unverified until the answer is planned, and is then dropped. That
-/// answer confirms nothing, so it would be repeated without end. Otherwise the coverage rises at most twice per request.
+/// answer is incomplete, so it would be repeated without end. Otherwise a request has at most one repetition.
 const MAX_REPETITION_COUNT: u32 = 16;
 
 /// The repetitions of the answers about each group, since their requester last started an exchange itself.
@@ -82,46 +80,38 @@ impl HistorySync {
         Ok(peers)
     }
 
-    /// Starts an exchange with each device whose answer about a group would now confirm more. Its reply is a new request.
-    pub(super) fn repeat_unconfirmed_answers(&mut self, context: &mut Context) -> Result<()> {
-        let group_ids = context.store.group_answers().list_unconfirmed_groups()?;
-        if group_ids.is_empty() || !context.store.unverified().is_empty()? {
+    /// Starts an exchange with each device whose answer about a group would now be complete. Its reply is a new request.
+    pub(super) fn repeat_incomplete_group_answers(&mut self, context: &mut Context) -> Result<()> {
+        let answers = context.store.group_answers().list_incomplete()?;
+        if answers.is_empty() || !context.store.unverified().is_empty()? {
             return Ok(());
         }
-        let (gaps, peers) = (context.store.gaps().load_all()?, context.store.sync_peers().load_all()?);
         let (view, mut requesters) = (GapView::load(context)?, BTreeSet::new());
-        for id in group_ids {
-            let coverage = compute_coverage(context, id, &gaps, &peers)?;
-            for peer in context.store.group_answers().list_peers_below(id, coverage)? {
-                context.store.group_answers().set_coverage(id, peer, coverage)?;
+        for (peer, id) in answers {
+            if context.history.run(&context.store, |history| view.is_complete_for(history, id, peer.account_id))? {
+                context.store.group_answers().mark_complete(id, peer)?;
                 requesters.extend(self.repeated_answers.admit_repetition(peer, id).then_some(peer));
-            }
-            for peer in context.store.group_answers().list_peers_below(id, Coverage::MAX)? {
-                if context.history.run(&context.store, |history| view.is_complete_for(history, id, peer.account_id))? {
-                    context.store.group_answers().set_coverage(id, peer, Coverage::MAX)?;
-                    requesters.extend(self.repeated_answers.admit_repetition(peer, id).then_some(peer));
-                }
             }
         }
         requesters.into_iter().try_for_each(|peer| self.schedule_exchange(context, peer).map(drop))
     }
 }
 
-/// Records that the answer to `request` of `peer` supplies the group `id` with `coverage`.
+/// Records that the answer to `request` of `peer` supplies the group `id` .
 pub(super) fn record_group_answer(
     context: &Context,
     id: ConversationId,
     peer: DeviceAddress,
     request: &SyncRequest,
-    coverage: Coverage,
+    is_complete: bool,
 ) -> Result<()> {
     match request.has_no_gap {
-        true => context.store.group_answers().set_coverage(id, peer, Coverage::MAX),
+        true => context.store.group_answers().mark_complete(id, peer),
         false => context.store.group_answers().insert(
             id,
             peer,
             estimate_request_time_ms(context, request.request_id),
-            coverage,
+            is_complete,
         ),
     }
 }
@@ -129,4 +119,14 @@ pub(super) fn record_group_answer(
 /// Returns a time of the relay that is not before the request `request_id`, which is a reading of its sender's sync clock.
 pub(super) fn estimate_request_time_ms(context: &Context, request_id: u64) -> u64 {
     request_id.min(context.relay_time_ms)
+}
+
+/// Returns a transfer of the operations of a conversation that this device gets from now on.
+pub(super) fn build_forward(context: &mut Context, conversation_id: ConversationId) -> Result<ConversationTransfer> {
+    let own_account_id = context.account_id();
+    context.history.run(&context.store, |history| {
+        let known = history.get_version_vector(conversation_id, own_account_id)?;
+        let awaited_contents = history.list_awaited_contents(conversation_id)?;
+        Ok(ConversationTransfer { conversation_id, known, awaited_contents, asks_all_authors: true })
+    })
 }

@@ -3,20 +3,21 @@
 //! In a small group every member does. In a large one a requester would get the same operations thousands of times, so
 //! only admins do, and members that the requester names. The others offer it in their answers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use ruvo_history::{ConversationId, History, HistoryError, Member, SyncFilter};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
-use super::gap_view::GapView;
-use super::{ANSWER_TIMEOUT_MS, HistorySync, RETRY_INTERVAL_MS, compute_past_time, resolve_peers};
+use super::{HistorySync, RETRY_INTERVAL_MS, resolve_peers};
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::gap_state::{
+    ANSWER_TIMEOUT_MS, GapView, MAX_SMALL_GROUP_MEMBER_COUNT, compute_past_time, is_small_group, list_suppliers,
+};
 use crate::device::parse_ids;
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::Peers;
 
-const MAX_SMALL_GROUP_MEMBER_COUNT: usize = 32;
 /// The devices that are named for one gap in one day, although they do not offer the whole group.
 const MAX_PARTIAL_SUPPLIER_COUNT: usize = 3;
 
@@ -59,8 +60,6 @@ impl HistorySync {
             let unknown_time = offers.iter().map(|_| 0).next().filter(|_| members.is_empty());
             match gap_time.max(hole_time).max(unknown_time) {
                 Some(opened_at) => self.accept_offer(context, peers, id, offers, opened_at)?,
-                // A hold may still need them, and would name them again at once.
-                None if has_recent_supplier(context, id)? => {}
                 None => context.store.group_suppliers().delete_group(id)?,
             }
         }
@@ -197,41 +196,6 @@ impl HistorySync {
     }
 }
 
-/// Returns the other accounts that have supplied the group `id` since `gap` opened, or `None` until all have that may
-/// have its operations. In a large group, the other admins or the gap's account stand for all `members`. Without
-/// either, it takes as many members as the largest small group has.
-pub(super) fn find_answered_suppliers(
-    context: &Context,
-    peers: &Peers,
-    id: ConversationId,
-    members: &[Member],
-    gap: GapRow,
-) -> Result<Option<BTreeSet<AccountId>>> {
-    let suppliers = list_answering_accounts(context, list_suppliers(members))?;
-    let has_author_answered =
-        gap.account_id != context.account_id() && gap.list_answers(peers, gap.account_id).next().is_some();
-    if is_small_group(members) || !suppliers.is_empty() || has_author_answered {
-        let has_supplied =
-            |&account_id: &AccountId| gap.list_answers(peers, account_id).any(|it| !it.reported_gaps.omits_group(id));
-        return Ok(suppliers.iter().all(has_supplied).then_some(suppliers));
-    }
-    let member_ids = list_answering_accounts(context, members.iter().map(|member| member.account_id))?;
-    let suppliers = &list_named_answers(context, peers, id, gap.opened_at)? & &member_ids;
-    Ok((suppliers.len() >= member_ids.len().min(MAX_SMALL_GROUP_MEMBER_COUNT - 1)).then_some(suppliers))
-}
-
-/// Returns the other accounts among `account_ids` that are not deleted.
-pub(super) fn list_answering_accounts(
-    context: &Context,
-    account_ids: impl IntoIterator<Item = AccountId>,
-) -> Result<BTreeSet<AccountId>> {
-    let mut answering_ids = BTreeSet::new();
-    for account_id in account_ids.into_iter().filter(|&id| id != context.account_id()) {
-        answering_ids.extend((!context.store.sync_peers().is_deleted(account_id)?).then_some(account_id));
-    }
-    Ok(answering_ids)
-}
-
 /// Whether a group may lack operations of the own account's `gap`, and an answer has offered more of it than any
 /// has supplied.
 pub(super) fn has_pending_offer(context: &mut Context, peers: &Peers, gap: GapRow) -> Result<bool> {
@@ -256,25 +220,10 @@ pub(super) fn has_supplier_answered(
     id: ConversationId,
     opened_at: u64,
 ) -> Result<bool> {
-    Ok(!list_named_answers(context, peers, id, opened_at)?.is_empty())
-}
-
-/// Returns the accounts with a device that was named for the group `id` after `opened_at`, and has answered.
-fn list_named_answers(
-    context: &Context,
-    peers: &Peers,
-    id: ConversationId,
-    opened_at: u64,
-) -> Result<BTreeSet<AccountId>> {
-    let mut suppliers = context.store.group_suppliers().load(id)?;
-    suppliers.retain(|device, &mut requested_at| requested_at > opened_at && has_answered(peers, device, requested_at));
-    Ok(suppliers.into_keys().map(|device| device.account_id).collect())
-}
-
-/// Whether a device was named for the group `id` within the last day.
-fn has_recent_supplier(context: &Context, id: ConversationId) -> Result<bool> {
-    let outdated_at = compute_past_time(context, RETRY_INTERVAL_MS);
-    Ok(context.store.group_suppliers().load(id)?.values().any(|&requested_at| requested_at > outdated_at))
+    let suppliers = context.store.group_suppliers().load(id)?;
+    Ok(suppliers
+        .iter()
+        .any(|(device, &requested_at)| requested_at > opened_at && has_answered(peers, device, requested_at)))
 }
 
 fn has_answered(peers: &Peers, device: &DeviceAddress, requested_at: u64) -> bool {
@@ -303,16 +252,6 @@ pub(super) fn select_filter(
     } else {
         SyncFilter::Author(responder)
     })
-}
-
-/// Returns those of a group's `members` that supply other members' operations without being named.
-pub(super) fn list_suppliers(members: &[Member]) -> impl Iterator<Item = AccountId> {
-    let is_small = is_small_group(members);
-    members.iter().filter(move |member| is_small || member.is_admin).map(|member| member.account_id)
-}
-
-pub(super) fn is_small_group(members: &[Member]) -> bool {
-    members.len() <= MAX_SMALL_GROUP_MEMBER_COUNT
 }
 
 fn collect_offers(peers: &Peers) -> BTreeMap<ConversationId, Vec<Offer>> {

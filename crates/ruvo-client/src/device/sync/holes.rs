@@ -4,13 +4,12 @@
 use std::collections::BTreeSet;
 
 use ruvo_history::{ConversationId, Member};
-use ruvo_protocol::AccountId;
 
-use super::gap_view::GapView;
-use super::group_suppliers::{has_supplier_answered, list_suppliers};
-use super::review::is_waiting_for_own_devices;
-use super::{ANSWER_TIMEOUT_MS, HistorySync, advance_sync_clock, compute_past_time, resolve_peers};
+use super::exchanges::is_waiting_for_own_devices;
+use super::group_suppliers::has_supplier_answered;
+use super::{HistorySync, advance_sync_clock, resolve_peers};
 use crate::device::context::Context;
+use crate::device::gap_state::{ANSWER_TIMEOUT_MS, GapView, compute_past_time, list_suppliers};
 use crate::store::tables::conversation_gaps::HoleRow;
 use crate::store::tables::gaps::GapRow;
 use crate::{GapCause, Result};
@@ -21,8 +20,7 @@ impl HistorySync {
             return Ok(());
         }
         for id in std::mem::take(&mut self.changed_conversations) {
-            let has_reported_admins = self.report_deleted_admins(context, id)?;
-            if !self.review_membership(context, id)? || !has_reported_admins {
+            if !self.report_deleted_admins(context, id)? {
                 self.changed_conversations.insert(id);
             }
             let mut holes = update_holes(context, id)?;
@@ -126,21 +124,7 @@ fn refute_outsiders(context: &mut Context, id: ConversationId, holes: &[HoleRow]
     Ok(is_any_refuted)
 }
 
-/// Whether `account_id` is another account whose changes of the members of the group `id` would have no effect.
-pub(super) fn is_outsider(context: &mut Context, id: ConversationId, account_id: AccountId) -> Result<bool> {
-    if !id.is_group() || account_id == context.account_id() {
-        return Ok(false);
-    }
-    context.history.run(&context.store, |history| {
-        let members = history.list_published_members(id)?;
-        Ok(!members.is_empty()
-            && members.binary_search_by_key(&account_id, |member| member.account_id).is_err()
-            && !history.list_unconfirmed_admins(id)?.contains(&account_id))
-    })
-}
-
-/// Stores and returns the current holes of a conversation. Earlier answers do not count for one that has grown, except
-/// for an outsider's in the control lane, whose growth could otherwise hold the group forever.
+/// Stores and returns the current holes of a conversation. Earlier answers do not count for one that has grown.
 pub(super) fn update_holes(context: &mut Context, id: ConversationId) -> Result<Vec<HoleRow>> {
     let holes = context.history.run(&context.store, |history| history.list_holes(id))?;
     let old_rows = context.store.holes().load(id)?;
@@ -149,13 +133,9 @@ pub(super) fn update_holes(context: &mut Context, id: ConversationId) -> Result<
     }
     let (now, mut rows) = (advance_sync_clock(context), Vec::new());
     for hole in holes {
-        let opened_at = match old_rows.iter().find(|row| row.hole.account_id == hole.account_id) {
-            Some(old) if old.hole.missing_count >= hole.missing_count && old.hole.is_control >= hole.is_control => {
-                old.opened_at
-            }
-            Some(old) if old.hole.is_control && is_outsider(context, id, hole.account_id)? => old.opened_at,
-            _ => now,
-        };
+        let old_row = old_rows.iter().find(|row| row.hole.account_id == hole.account_id);
+        let opened_at =
+            old_row.filter(|row| row.hole.missing_count >= hole.missing_count).map_or(now, |row| row.opened_at);
         rows.push(HoleRow { hole, opened_at });
     }
     context.store.holes().replace(id, &rows).map(|()| rows)

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use ruvo_history::{Action, AuthenticOperation, ConversationId, Header};
 use ruvo_protocol::AccountId;
 
+use super::HistorySync;
 use super::late_correspondents::record_late_conversations;
-use super::membership_merge::apply_timely_adds;
-use super::{GapView, HistorySync};
 use crate::Result;
 use crate::device::accept;
 use crate::device::context::Context;
+use crate::device::gap_state::GapView;
 
 /// How operations have reached the device.
 #[derive(Clone, Copy, PartialEq)]
@@ -49,7 +49,6 @@ impl HistorySync {
         }
         record_late_conversations(context, &operations)?;
         self.forward_late_operations(context, &operations, source)?;
-        let operations = apply_timely_adds(context, operations, source)?;
         accept::apply_operations(context, operations)?;
         self.extend_gap_to_members(context, relay_loss_ids)
     }

@@ -2,21 +2,18 @@
 //!
 //! What may be missing:
 //! - `gaps` opens a gap for each cause, and `blocked_accounts` follows the relay's blocks.
-//! - `withheld_changes` learns whether a block hides a change of members, and which removals the relay has accepted.
 //! - `holes` records what the stored operations themselves show to be missing.
 //! - `late_groups` extends past losses to groups that were unknown then, and `late_correspondents` to direct conversations.
-//! - `gap_view` decides which conversations are affected, and `member_changes` whether a group's members may be.
 //!
 //! When it is supplied:
-//! - `answers` has the rules, and `review` applies them and decides whom to ask.
+//! - `review` applies the rules of `gap_state`, and decides whom to ask.
 //! - `own_gap` does that for the own account, with the evidence of `send_counts`.
 //! - `group_suppliers` chooses the members of large groups to ask, and `distant_members` paces the requests to the others.
 //!
 //! The exchange:
-//! - `requester` sends requests and takes their answers.
+//! - `exchanges` schedules requests. `requester` sends them and takes their answers.
 //! - `responder` sends the missing operations, without those of `delivered`, and ends with a `report` of its own gaps.
 //! - `cutoffs` signs and sends the lists of what retired keys wrote, and `unconfirmed` asks for those that are missing.
-//!   `cutoff_waits` bounds the wait for one that may never arrive.
 //! - `group_answers` updates the answers that have become outdated, and `logged_groups` adds what concerns a group's log.
 //! - `damage` adds the dots of damaged headers to that, which become holes on the requester.
 //!
@@ -24,17 +21,15 @@
 //! - `audit` compares their histories daily.
 //! - `history_copies` decides whether a revocation discards an only copy, with the evidence of `pruning_reports`.
 
-mod answers;
 mod audit;
 mod block_changes;
 mod blocked_accounts;
-mod cutoff_waits;
 mod cutoffs;
 mod damage;
 mod deleted_accounts;
 mod delivered;
 mod distant_members;
-mod gap_view;
+mod exchanges;
 mod gaps;
 mod group_answers;
 mod group_suppliers;
@@ -43,8 +38,6 @@ mod holes;
 mod late_correspondents;
 mod late_groups;
 mod logged_groups;
-mod member_changes;
-mod membership_merge;
 mod own_gap;
 mod pruning_reports;
 mod report;
@@ -55,27 +48,23 @@ mod send_counts;
 #[cfg(test)]
 mod tests;
 mod unconfirmed;
-mod withheld_changes;
 
 use std::collections::BTreeSet;
 
-pub(super) use cutoff_waits::{has_wait_timed_out, start_wait};
 pub(super) use cutoffs::list_cutoff_parts;
 pub(super) use distant_members::list_distant_members;
-pub(super) use gap_view::GapView;
 pub use gaps::open_enrollment_gap;
 pub(super) use late_groups::Source;
 pub(super) use logged_groups::{build_branch_batches, store_supplied_branch, verify_state_keys};
 pub(super) use pruning_reports::{store_pruning_report, upload_pruning_report};
 use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
-pub(super) use send_counts::{check_replacement_delay, record_replaced_copy};
-pub(super) use unconfirmed::Refusal;
+pub(super) use send_counts::{check_replacement_delay, describe_replaced_copy};
 use web_time::{Duration, Instant};
-pub(super) use withheld_changes::ReceivedChangeTags;
 
 use super::context::Context;
 use super::decryption::DecryptedMessage;
+use super::gap_state::GapView;
 use super::uplink::Uplink;
 use crate::Result;
 
@@ -83,8 +72,6 @@ use crate::Result;
 const REVIEW_INTERVAL: Duration = Duration::from_secs(600);
 /// How often a device repeats a request about an open gap, and compares digests with its account's other devices.
 const RETRY_INTERVAL_MS: u64 = 24 * 3_600_000;
-/// How long a device waits for the first devices that it asked before it also asks others.
-const ANSWER_TIMEOUT_MS: u64 = 3_600_000;
 
 /// The part of the sync state that is not stored. A new session examines everything once.
 #[derive(Default)]
@@ -93,8 +80,6 @@ pub struct HistorySync {
     next_review_at: Option<Instant>,
     /// The conversations that may have a new hole.
     changed_conversations: BTreeSet<ConversationId>,
-    /// The groups whose maintenance a gap may have postponed.
-    postponed_groups: BTreeSet<ConversationId>,
     /// False once the store is known to have no unsent request, except to blocked accounts.
     has_due_requests: bool,
     /// False once the store is known to have no transfer.
@@ -107,7 +92,6 @@ pub struct HistorySync {
     distant_requests: distant_members::DistantRequests,
     repeated_answers: group_answers::RepeatedAnswers,
     blocked_accounts: blocked_accounts::BlockedAccounts,
-    block_checks: withheld_changes::BlockChecks,
     send_counts: send_counts::SendCounts,
     cutoffs: cutoffs::CutoffState,
     unconfirmed_gaps: unconfirmed::OpenedGaps,
@@ -142,13 +126,12 @@ impl HistorySync {
         }
         if self.must_review {
             self.changed_conversations.extend(context.store.holes().list_conversations()?);
-            self.changed_conversations.extend(context.store.group_checks().list_confirmed_groups()?);
         }
         deleted_accounts::refresh_admin_states(context)?;
         self.review_holes(context)?;
         if self.must_review {
             self.review_gaps(context, uplink)?;
-            self.repeat_unconfirmed_answers(context)?;
+            self.repeat_incomplete_group_answers(context)?;
             self.review_unconfirmed_suppliers(context)?;
             self.schedule_cutoffs();
             self.must_review = false;
@@ -213,6 +196,28 @@ impl HistorySync {
         }
         Ok(())
     }
+
+    /// Whether a gap or a hole may hide a write of conversation state that the logged group `id` has addressed to the account.
+    pub(super) fn may_lack_state_writes(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
+        Ok(self.may_lack_operations(context, id)?
+            || context.history.run(&context.store, |history| history.may_lack_state_writes(id))?)
+    }
+
+    /// Whether the conversation `id` has everything that the own account wrote, also from another copy of this store.
+    pub(super) fn has_own_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
+        let view = GapView::load_for(context, [id], None)?;
+        context.history.run(&context.store, |history| view.has_own_operations(history, id))
+    }
+
+    /// Whether a gap may affect the conversation `id`. It ignores the holes that the history itself shows.
+    pub(super) fn may_lack_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
+        // A block may have begun and ended while the device was offline.
+        if !context.progress.are_unblocks_logged {
+            return Ok(true);
+        }
+        let view = GapView::load_for(context, [id], None)?;
+        context.history.run(&context.store, |history| view.affects_conversation(history, id))
+    }
 }
 
 fn check_reachability(context: &mut Context, uplink: &mut Uplink<'_>, peer: DeviceAddress) -> Result<Reachability> {
@@ -231,11 +236,6 @@ fn check_reachability(context: &mut Context, uplink: &mut Uplink<'_>, peer: Devi
 /// Returns the active devices of `account_id` other than this one, or `None` while its list is being fetched.
 fn resolve_peers(context: &mut Context, account_id: AccountId) -> Result<Option<Vec<DeviceAddress>>> {
     Ok(context.directory.resolve_list(&context.store, account_id, 1)?.map(|list| context.list_peers(&list)))
-}
-
-/// Returns the reading of the sync clock that lies `age_ms` in the past.
-fn compute_past_time(context: &Context, age_ms: u64) -> u64 {
-    context.progress.read_sync_time(context.relay_time_ms).saturating_sub(age_ms)
 }
 
 fn advance_sync_clock(context: &mut Context) -> u64 {

@@ -6,63 +6,50 @@ use std::collections::BTreeSet;
 use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress};
 
-use super::gap_view::GapView;
-use super::group_suppliers::{find_answered_suppliers, has_pending_offer};
+use super::exchanges::is_waiting_for_own_devices;
+use super::group_suppliers::has_pending_offer;
 use super::late_correspondents::{inherit_incomplete_recovery, record_incomplete_recovery};
-use super::review::is_waiting_for_own_devices;
-use super::send_counts::has_unmatched_send_id;
-use super::{ANSWER_TIMEOUT_MS, HistorySync, advance_sync_clock, compute_past_time, resolve_peers};
+use super::{HistorySync, advance_sync_clock, resolve_peers};
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::gap_state::{ANSWER_TIMEOUT_MS, GapView, compute_past_time};
+use crate::device::parse_ids;
 use crate::device::uplink::Uplink;
-use crate::device::{Device, parse_ids};
 use crate::store::tables::gaps::GapRow;
 use crate::store::tables::sync_peers::Peers;
 use crate::wire::ReportedGaps;
 
-impl Device {
+impl HistorySync {
     /// Whether a gap may hide one of the account's groups, and a device that was asked about it within
     /// `ANSWER_TIMEOUT_MS` has yet to answer. A newly linked device then also asks the correspondents. Requests are
     /// repeated daily, so the result is also false once it has been true for that timeout without a new gap.
-    pub fn search_hidden_groups(&mut self) -> Result<bool> {
-        self.run_transaction(|Device { context, sync, .. }| {
-            let account_ids = GapView::load(context)?.list_gap_accounts();
-            let has_own_gap = account_ids.contains(&context.account_id());
-            if !account_ids.is_empty() && is_waiting_for_own_devices(context) {
-                (context.progress.own_gap.asks_correspondents, sync.must_review) = (true, true);
-                return Ok(true);
-            }
-            let (mut peers, timeout_at) =
-                (context.store.sync_peers().load_all()?, compute_past_time(context, ANSWER_TIMEOUT_MS));
-            peers.retain(|_, peer| peer.is_awaited() && peer.requested_at > timeout_at);
-            for device in peers.into_keys().filter(|it| has_own_gap || account_ids.contains(&it.account_id)) {
-                if !sync.blocked_accounts.contains(device.account_id)
-                    && !context.store.sync_peers().is_deleted(device.account_id)?
-                    && resolve_peers(context, device.account_id)?.is_none_or(|devices| devices.contains(&device))
-                {
-                    let started_at = context.progress.group_search_started_at;
-                    if started_at == 0 || context.store.gaps().load_all()?.iter().any(|it| it.opened_at > started_at) {
-                        context.progress.group_search_started_at = advance_sync_clock(context);
-                    }
-                    return Ok(context.progress.group_search_started_at > timeout_at);
+    pub(in crate::device) fn search_hidden_groups(&mut self, context: &mut Context) -> Result<bool> {
+        let account_ids = GapView::load(context)?.list_gap_accounts();
+        let has_own_gap = account_ids.contains(&context.account_id());
+        if !account_ids.is_empty() && is_waiting_for_own_devices(context) {
+            (context.progress.own_gap.asks_correspondents, self.must_review) = (true, true);
+            return Ok(true);
+        }
+        let (mut peers, timeout_at) =
+            (context.store.sync_peers().load_all()?, compute_past_time(context, ANSWER_TIMEOUT_MS));
+        peers.retain(|_, peer| peer.is_awaited() && peer.requested_at > timeout_at);
+        for device in peers.into_keys().filter(|it| has_own_gap || account_ids.contains(&it.account_id)) {
+            if !self.blocked_accounts.contains(device.account_id)
+                && !context.store.sync_peers().is_deleted(device.account_id)?
+                && resolve_peers(context, device.account_id)?.is_none_or(|devices| devices.contains(&device))
+            {
+                let started_at = context.progress.group_search_started_at;
+                if started_at == 0 || context.store.gaps().load_all()?.iter().any(|it| it.opened_at > started_at) {
+                    context.progress.group_search_started_at = advance_sync_clock(context);
                 }
+                return Ok(context.progress.group_search_started_at > timeout_at);
             }
-            Ok(false)
-        })
+        }
+        Ok(false)
     }
 }
 
 impl HistorySync {
-    /// Whether an own device or a member has yet to answer that may have operations of the own gap in the group `id`.
-    pub(in crate::device) fn awaits_own_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
-        let Some(gap) = context.store.gaps().find(context.account_id())? else { return Ok(false) };
-        let peers = context.store.sync_peers().load_all()?;
-        let members = context.history.run(&context.store, |history| history.list_published_members(id))?;
-        Ok(!resolve_peers(context, gap.account_id)?.is_some_and(|devices| gap.is_answered_by_all(&peers, &devices))
-            || find_answered_suppliers(context, &peers, id, &members, gap)?.is_none()
-            || !context.store.unverified().is_empty()?)
-    }
-
     /// Returns the `opened_at` of the own gap if it waits for the correspondents that the relay knows.
     pub(in crate::device) fn find_record_request(&self, context: &Context) -> Result<Option<u64>> {
         let own_gap = context.progress.own_gap;
@@ -171,13 +158,6 @@ impl HistorySync {
         }
         state.has_shared_operations =
             !state.is_restored && authors.iter().all(|author| complete_devices.contains(&author.device_index));
-        let mut indexes =
-            authors.iter().map(|author| author.device_index).chain(state.is_restored.then_some(own_index));
-        if !self.send_counts.is_awaited() {
-            state.has_all_counts = indexes.clone().all(|index| self.send_counts.has_counts(index));
-        }
-        state.lacks_counted_changes =
-            !state.has_shared_operations && indexes.any(|index| has_unmatched_send_id(context, index));
         if state != old_state {
             context.progress.own_gap = state;
             context.report_gap_change();

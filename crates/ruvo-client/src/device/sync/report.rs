@@ -6,26 +6,20 @@ use ruvo_history::{ConversationId, HistoryError, SyncFilter};
 use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::HistorySync;
-use super::gap_view::GapView;
 use super::group_answers::record_group_answer;
 use super::group_suppliers::select_filter;
 use super::holes::has_all_adds;
 use super::late_correspondents::{has_reported_incomplete_recovery, report_direct_conversation};
-use super::member_changes::{assumes_no_leaving, compute_coverage};
-use super::send_counts::list_lost_change_tags;
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::gap_state::GapView;
 use crate::device::parse_ids;
 use crate::history_store::SqliteHistoryStore;
 use crate::store::tables::gaps::GapRow;
-use crate::store::tables::group_answers::Coverage;
-use crate::wire::{MissingMembership, ReportedGaps, SyncRequest};
+use crate::wire::{ReportedGaps, SyncRequest};
 
 /// The accounts and conversations that fit in one `SyncComplete`.
 const MAX_REPORTED_ID_COUNT: usize = 6_000;
-/// The missing membership operations that fit besides them, in all and for one group.
-const MAX_MEMBERSHIP_COUNT: usize = 64;
-const MAX_GROUP_MEMBERSHIP_COUNT: usize = 8;
 /// The `complete_add_group_ids` that fit besides them.
 const MAX_ADD_GROUP_COUNT: usize = 64;
 
@@ -82,30 +76,7 @@ pub(super) fn report_gaps(
         report_to_correspondent(context, peer, request, named_group_ids)?
     };
     let device_list_version = context.directory.load_list(&context.store, own_account_id)?.version();
-    let lacks_counted_changes = context.progress.own_gap.lacks_counted_changes && report.includes(own_account_id);
-    let missing_memberships = list_missing_memberships(context, requester)?;
-    let lost_tags = list_lost_change_tags(&context.progress).into_iter().filter(|_| lacks_counted_changes);
-    let lost_change_tags = lost_tags.map(|tag| tag.0).collect();
-    Ok(ReportedGaps { device_list_version, lacks_counted_changes, lost_change_tags, missing_memberships, ..report })
-}
-
-/// Returns the membership operations that this device is known to lack, in the groups of which `requester` is a member.
-fn list_missing_memberships(context: &mut Context, requester: AccountId) -> Result<Vec<MissingMembership>> {
-    let (group_ids, mut missing) = (context.store.holes().list_conversations()?, Vec::new());
-    context.history.run(&context.store, |history| {
-        for group_id in group_ids {
-            if history.list_members(group_id)?.iter().any(|member| member.account_id == requester) {
-                let ids =
-                    BTreeSet::from_iter(history.list_missing_memberships(group_id)?.into_iter().map(|(_, id)| id));
-                missing.extend(ids.into_iter().take(MAX_GROUP_MEMBERSHIP_COUNT).map(|id| MissingMembership {
-                    group_id: group_id.to_bytes(),
-                    membership_id: id.0.to_vec().into(),
-                }));
-            }
-        }
-        missing.truncate(MAX_MEMBERSHIP_COUNT);
-        Ok(missing)
-    })
+    Ok(ReportedGaps { device_list_version, ..report })
 }
 
 fn report_to_own_device(context: &Context) -> Result<ReportedGaps> {
@@ -176,23 +147,12 @@ fn report_to_correspondent(
     let ids = answers.iter().flat_map(ReportedGaps::list_omitted_groups).chain(shared_ids.iter().copied());
     let (view, is_verified) =
         (GapView::load_for(context, ids, Some(requester))?, context.store.unverified().is_empty()?);
-    // Only the coverage of a group depends on other accounts.
-    let (gaps, peers) = match shared_ids.iter().any(|id| id.is_group()) {
-        true => (context.store.gaps().load_all()?, context.store.sync_peers().load_all()?),
-        false => (
-            [own_account_id, requester]
-                .map(|id| context.store.gaps().load(id))
-                .into_iter()
-                .collect::<Result<Vec<_>>>()?
-                .concat(),
-            Default::default(),
-        ),
-    };
-    let (mut report, mut current_state_ids) = (ReportedGaps::default(), Vec::new());
+    let gaps = [context.store.gaps().load(own_account_id)?, context.store.gaps().load(requester)?].concat();
+    let mut report = ReportedGaps::default();
     // The own gap no longer concerns a correspondent that has supplied its part, however long others take.
     let concerns_requester = !own_gap.has_shared_operations
         && context.history.run(&context.store, |history| view.may_lack_operations_for(history, requester))?;
-    for gap in gaps.iter().filter(|gap| [own_account_id, requester].contains(&gap.account_id)) {
+    for gap in &gaps {
         let is_own = gap.account_id == own_account_id && gap.device_index.is_none();
         if !is_own || concerns_requester {
             report.account_ids.push(gap.account_id.to_bytes());
@@ -220,16 +180,8 @@ fn report_to_correspondent(
             Ok((is_member, filter, is_verified && view.is_complete_for(history, id, requester)?))
         })?;
         let is_supplied = filter == SyncFilter::All;
-        let coverage = match is_supplied && is_verified {
-            true if is_complete => Coverage::MAX,
-            true => compute_coverage(context, id, &gaps, &peers)?,
-            false => Coverage::Unconfirmed,
-        };
-        if coverage > Coverage::Unconfirmed && !is_complete && !report.assumes_no_leaving {
-            report.assumes_no_leaving = assumes_no_leaving(context, id, &gaps, &peers)?;
-        }
         if is_supplied {
-            record_group_answer(context, id, peer, request, coverage)?;
+            record_group_answer(context, id, peer, request, is_complete)?;
             if !is_complete
                 && report.complete_add_group_ids.len() < MAX_ADD_GROUP_COUNT
                 && has_all_adds(context, &view, id)?
@@ -243,14 +195,10 @@ fn report_to_correspondent(
             (false, true) => &mut report.offered_complete_group_ids,
             (false, false) => &mut report.offered_group_ids,
             (true, true) => &mut report.complete_group_ids,
-            (true, false) if coverage == Coverage::State => &mut current_state_ids,
-            (true, false) if coverage == Coverage::Members => &mut report.current_group_ids,
             (true, false) => continue,
         };
         group_ids.push(id.to_bytes());
     }
-    report.current_state_count = current_state_ids.len() as u32;
-    report.current_group_ids.splice(..0, current_state_ids);
     Ok(report)
 }
 

@@ -9,18 +9,19 @@ use ruvo_protocol::{AccountId, DeviceAddress};
 
 use super::cutoffs::encode_known_cutoffs;
 use super::damage::{omit_reported_dots, record_reported_damage};
+use super::group_answers::build_forward;
 use super::group_suppliers::select_filter;
 use super::late_correspondents::review_direct_conversation;
 use super::late_groups::Source;
-use super::{GapView, HistorySync, Reachability, check_reachability, compute_past_time};
+use super::{HistorySync, Reachability, check_reachability};
 use crate::Result;
 use crate::device::context::Context;
 use crate::device::decryption::parse_operations;
+use crate::device::gap_state::GapView;
 use crate::device::group_admission::GroupAdmission;
 use crate::device::uplink::Uplink;
 use crate::device::{accept, parse_ids};
 use crate::store::tables::sync_peers::RequestState;
-use crate::store::tables::sync_transfers::ConversationTransfer;
 use crate::store::tables::unverified::SuppliedOperation;
 use crate::wire::{
     ConversationVersion, OperationBatch, SyncComplete, SyncRequest, SyncRequestFragment, device_message,
@@ -28,9 +29,6 @@ use crate::wire::{
 
 /// The requests that one step builds, which bounds how long other callers wait for the device.
 const MAX_STEP_REQUEST_COUNT: usize = 32;
-/// The least time between a request and another one that an undecryptable sync message causes. It keeps two devices
-/// that cannot decrypt each other's messages from flooding each other. The next periodic review repeats it otherwise.
-const MIN_REPAIR_INTERVAL_MS: u64 = 60_000;
 
 impl HistorySync {
     pub(super) fn upload_sync_requests(&mut self, context: &mut Context, uplink: &mut Uplink<'_>) -> Result<()> {
@@ -159,45 +157,6 @@ impl HistorySync {
         }
         Ok(())
     }
-
-    /// The message was a request, which an exchange in the other direction replaces, or part of an answer.
-    pub(in crate::device) fn handle_undecryptable_sync_message(
-        &mut self,
-        context: &mut Context,
-        peer: DeviceAddress,
-    ) -> Result<()> {
-        if context.store.sync_peers().void_answers(peer)? < compute_past_time(context, MIN_REPAIR_INTERVAL_MS) {
-            self.schedule_exchange(context, peer)?;
-        }
-        Ok(())
-    }
-}
-
-/// Returns a transfer of the operations of a conversation that this device gets from now on.
-pub(super) fn build_forward(context: &mut Context, conversation_id: ConversationId) -> Result<ConversationTransfer> {
-    let own_account_id = context.account_id();
-    context.history.run(&context.store, |history| {
-        let known = history.get_version_vector(conversation_id, own_account_id)?;
-        let awaited_contents = history.list_awaited_contents(conversation_id)?;
-        Ok(ConversationTransfer { conversation_id, known, awaited_contents, asks_all_authors: true })
-    })
-}
-
-/// Sends the account's leavings to a `peer` that has not answered since the relay lost data. The peer's own request may
-/// expire before this device returns, and an own device that lacks a leaving would answer for the account meanwhile.
-fn supply_leavings(context: &mut Context, uplink: &mut Uplink<'_>, peer: DeviceAddress) -> Result<()> {
-    let lost_at = context.progress.unknown_senders_at;
-    if lost_at == 0 || context.store.sync_peers().load_answer(peer)?.0 > lost_at {
-        return Ok(());
-    }
-    let ids = context.list_shared_conversations(peer.account_id)?;
-    for id in ids.into_iter().filter(|id| id.is_group()) {
-        let leavings = context.history.run(&context.store, |history| history.read_leavings(id, peer.account_id))?;
-        if !leavings.is_empty() {
-            uplink.supply_operations(context, peer, &leavings)?;
-        }
-    }
-    Ok(())
 }
 
 fn send_sync_request(
@@ -207,10 +166,6 @@ fn send_sync_request(
     request_id: u64,
     is_reply: bool,
 ) -> Result<()> {
-    // A reply accompanies an answer, which has the leavings.
-    if !is_reply {
-        supply_leavings(context, uplink, peer)?;
-    }
     let (own_account_id, named_ids) = (context.account_id(), context.store.group_suppliers().list_groups(peer)?);
     let has_own_gap = context.store.gaps().find(own_account_id)?.is_some();
     // A later gap makes another request, unless it is extended from a loss on the relay.
@@ -235,7 +190,6 @@ fn send_sync_request(
         };
         ids.into_iter().map(describe).collect()
     })?;
-    // A block can hold a group too.
     let has_no_gap = context.store.gaps().is_empty()? && context.store.holes().is_empty()?;
     let known_cutoff_ids = Some(encode_known_cutoffs(context, peer)?);
     let request = Bytes::from(

@@ -61,11 +61,6 @@ impl HistorySync {
         self.delivered_dots.add_request(peer, self.last_request_sequence, requested_at_ms);
         self.has_transfers = true;
         refresh_requested_logs(context, peer, request)?;
-        // What the answer confirms depends on the relay's current counts of the sends that blocks have withheld.
-        if !request.has_no_gap && self.blocked_accounts.list_ids().next().is_some() {
-            self.invalidate_blocked_accounts();
-            context.has_more_work = true;
-        }
         // The answer must not claim to have everything from a correspondent that this device had not known.
         self.extend_unbounded_gap(context, [peer.account_id])?;
         if !request.is_reply {

@@ -1,16 +1,15 @@
 //! Closes the gaps that answers have supplied, and decides which devices to ask about the rest.
 
-use ruvo_protocol::DeviceAddress;
-
 use super::deleted_accounts::list_replaceable_admins;
+use super::exchanges::is_waiting_for_own_devices;
 use super::own_gap::inherit_supplier_losses;
-use super::{HistorySync, RETRY_INTERVAL_MS, advance_sync_clock, compute_past_time, resolve_peers};
+use super::{HistorySync, resolve_peers};
 use crate::crypto::inbound_megolm;
 use crate::device::context::Context;
 use crate::device::uplink::Uplink;
 use crate::directory::mark_lists_caught_up;
 use crate::store::tables::gaps::GapRow;
-use crate::store::tables::sync_peers::{Peer, Peers, RequestState};
+use crate::store::tables::sync_peers::Peers;
 use crate::{GapCause, Result};
 
 impl HistorySync {
@@ -30,14 +29,8 @@ impl HistorySync {
         }
         context.index_conversations()?;
         for id in context.store.conversation_index().list_unreviewed()? {
-            let is_review_due = context.history.run(&context.store, |history| {
-                let summary = history.get_conversation(id)?;
-                // A former member gets no operation that would start the review of what an earlier version has stored.
-                let needs_maintenance =
-                    id.is_group() && (history.must_resign(id)? || history.may_need_supplements(id)?);
-                Ok(summary.has_gap || summary.has_private_gap || needs_maintenance)
-            })?;
-            if is_review_due || !list_replaceable_admins(context, id)?.is_empty() {
+            let summary = context.history.run(&context.store, |history| history.get_conversation(id))?;
+            if summary.has_gap || summary.has_private_gap || !list_replaceable_admins(context, id)?.is_empty() {
                 self.changed_conversations.insert(id);
             } else {
                 context.store.conversation_index().mark_reviewed(id)?;
@@ -83,74 +76,6 @@ impl HistorySync {
         }
         Ok(())
     }
-
-    /// Asks those of `devices` that were not asked recently and after `opened_at`.
-    pub(super) fn start_outdated_exchanges(
-        &mut self,
-        context: &mut Context,
-        peers: &mut Peers,
-        devices: &[DeviceAddress],
-        opened_at: u64,
-    ) -> Result<()> {
-        let outdated_at = opened_at.max(compute_past_time(context, RETRY_INTERVAL_MS));
-        self.start_exchanges(context, peers, devices, |peer| peer.requested_at <= outdated_at)
-    }
-
-    /// Like [`Self::start_outdated_exchanges`], but first waits for the answer to a recent request.
-    pub(super) fn start_idle_exchanges(
-        &mut self,
-        context: &mut Context,
-        peers: &mut Peers,
-        devices: &[DeviceAddress],
-        opened_at: u64,
-    ) -> Result<()> {
-        let retry_at = compute_past_time(context, RETRY_INTERVAL_MS);
-        self.start_exchanges(context, peers, devices, |peer| {
-            let is_answered = peer.answered_at >= peer.requested_at;
-            peer.requested_at <= retry_at || (peer.requested_at <= opened_at && is_answered)
-        })
-    }
-
-    /// Asks those of `devices` that were never asked, or for which `is_due` holds.
-    pub(super) fn start_exchanges(
-        &mut self,
-        context: &mut Context,
-        peers: &mut Peers,
-        devices: &[DeviceAddress],
-        is_due: impl Fn(&Peer) -> bool,
-    ) -> Result<()> {
-        for &device in devices {
-            if peers.get(&device).is_none_or(&is_due) {
-                context.open_channel(device).rotate_session(&context.identity)?;
-                let requested_at = self.schedule_request(context, device, RequestState::Due)?;
-                peers.entry(device).or_default().requested_at = requested_at;
-            }
-        }
-        Ok(())
-    }
-
-    /// Makes a request to `device` due, over a new Olm session in case the old ones are the cause of the gap.
-    pub(super) fn schedule_exchange(&mut self, context: &mut Context, device: DeviceAddress) -> Result<u64> {
-        context.open_channel(device).retire_sessions()?;
-        self.schedule_request(context, device, RequestState::Due)
-    }
-
-    /// Returns the ID of the request.
-    pub(super) fn schedule_request(
-        &mut self,
-        context: &mut Context,
-        peer: DeviceAddress,
-        state: RequestState,
-    ) -> Result<u64> {
-        let requested_at = advance_sync_clock(context);
-        self.has_due_requests = true;
-        context.store.sync_peers().schedule_request(peer, requested_at, state).map(|()| requested_at)
-    }
-}
-
-/// Whether this is a newly linked device that expects the whole history from its own account.
-pub(super) fn is_waiting_for_own_devices(context: &Context) -> bool {
-    context.progress.own_gap.is_unbounded && !context.progress.own_gap.asks_correspondents
 }
 
 /// Whether a gap is supplied: by one device that has everything, or by each device that wrote.

@@ -5,13 +5,12 @@ use ruvo_history::{Change, Draft, Operation, VersionVector};
 use ruvo_protocol::AccountId;
 
 use super::group_answers::record_group_answer;
-use super::member_changes::compute_coverage;
 use super::report::report_gaps;
 use super::*;
 use crate::GapCause;
+use crate::device::gap_state::ANSWER_TIMEOUT_MS;
 use crate::device::tests::ScriptedDevice;
 use crate::store::tables::gaps::GapRow;
-use crate::store::tables::group_answers::Coverage;
 use crate::store::tables::sync_peers::RequestState;
 use crate::store::tables::sync_transfers::Transfer;
 use crate::test_sender::TestSender;
@@ -64,7 +63,7 @@ fn operation_that_a_request_has_overtaken_follows_the_answer() {
         let mut fixture = Fixture::new();
         let (id, peer) = (fixture.group_id, fixture.member);
         let request = SyncRequest { request_id: REQUESTED_AT_MS, ..SyncRequest::default() };
-        record_group_answer(&fixture.scripted.device.context, id, peer, &request, Coverage::MAX).unwrap();
+        record_group_answer(&fixture.scripted.device.context, id, peer, &request, true).unwrap();
         let add = fixture.admin.publish(id, Change::AddMembers(vec![TestDevice::derive_account_id(3)]), time_ms);
         let dot = add[0].header.dot();
         fixture.deliver_operations(add);
@@ -84,24 +83,6 @@ fn answer_omits_only_the_delivered_messages_that_were_sealed_after_its_request()
     let mut omitted_dots = VersionVector::default();
     sync.delivered_dots.extend_vector(member, group_id, &mut omitted_dots);
     assert_eq!(messages.map(|message| omitted_dots.contains(message.header.dot())), [false, true]);
-}
-
-#[test]
-fn hole_of_an_outsider_holds_a_group_only_until_one_member_answers() {
-    let (mut fixture, mut outsider) = (Fixture::new(), TestDevice::new(3, 1));
-    let id = fixture.group_id;
-    let unknown_add = fixture.admin.publish(id, Change::AddMembers(vec![outsider.account_id()]), 20);
-    outsider.receive(fixture.creation.iter().chain(&unknown_add));
-    fixture.deliver_operations(vec![outsider.send_text(id, "names an unknown add", 30)]);
-
-    let Fixture { mut scripted, mut sync, member, .. } = fixture;
-    let context = &mut scripted.device.context;
-    assert!(compute_coverage(context, id, &[], &Default::default()).unwrap() == Coverage::Members);
-    assert!(sync.may_hide_member_change(context, id, None).unwrap());
-    let request_id = sync.schedule_request(context, member, RequestState::Sent).unwrap();
-    let gaps = ReportedGaps { current_group_ids: vec![id.to_bytes()], ..ReportedGaps::default() };
-    assert!(context.store.sync_peers().record_answer(member, request_id, &gaps).unwrap());
-    assert!(!sync.may_hide_member_change(context, id, None).unwrap());
 }
 
 #[test]
@@ -184,45 +165,4 @@ fn daily_retry_does_not_restart_the_search_for_hidden_groups() {
         scripted.device.search_hidden_groups().unwrap()
     };
     assert_eq!([true, false, true].map(&mut is_searching_next_day), [true, false, true]);
-}
-
-#[test]
-fn periodic_review_finds_a_resignation_that_was_due_before_the_session() {
-    let Fixture { mut scripted, mut sync, mut admin, group_id, .. } = Fixture::new();
-    let context = &mut scripted.device.context;
-    let own_account_id = context.account_id();
-    let leaving = Draft::Change { conversation_id: group_id, change: Change::RemoveMembers(vec![own_account_id]) };
-    crate::device::outbox::add_draft(context, leaving, 20).unwrap();
-    sync.run_periodic_tasks(context, false).unwrap();
-    assert!(!sync.changed_conversations.contains(&group_id));
-
-    let promotion = admin.publish(group_id, Change::AddAdmins(vec![own_account_id]), 20).remove(0);
-    let promotion = promotion.authenticate(own_account_id, admin.account_id(), |_| None).unwrap();
-    crate::device::accept::apply_operations(context, vec![promotion]).unwrap();
-    sync.run_periodic_tasks(context, false).unwrap();
-    assert!(sync.changed_conversations.contains(&group_id));
-}
-
-#[test]
-fn message_that_raced_with_an_add_gets_a_supplement_only_if_a_hold_followed_the_add() {
-    for is_released in [false, true] {
-        let mut fixture = Fixture::new();
-        let (id, context) = (fixture.group_id, &mut fixture.scripted.device.context);
-        let draft =
-            Draft::Change { conversation_id: id, change: Change::Send(ruvo_history::Content::from_text("text")) };
-        let seal_message = |history: &mut ruvo_history::History<'_>| {
-            let handle = history.create(draft, 30, &mut rand::rng())?.handles[0];
-            history.seal(handle, 30, |_| [0; 64])
-        };
-        context.history.run(&context.store, seal_message).unwrap();
-        if is_released {
-            fixture.sync.accept_members(context, id).unwrap();
-        }
-        let add = fixture.admin.publish(id, Change::AddMembers(vec![TestDevice::derive_account_id(3)]), 20);
-        fixture.deliver_operations(add);
-
-        let context = &mut fixture.scripted.device.context;
-        let is_due = context.history.run(&context.store, |history| history.must_supplement_messages(id)).unwrap();
-        assert_eq!(is_due, is_released);
-    }
 }

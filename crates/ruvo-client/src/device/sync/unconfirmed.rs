@@ -4,43 +4,20 @@ use std::collections::BTreeSet;
 
 use ruvo_history::ConversationId;
 use ruvo_protocol::DeviceAddress;
-use serde::{Deserialize, Serialize};
 
+use super::HistorySync;
 use super::gaps::start_gap;
-use super::{HistorySync, has_wait_timed_out};
 use crate::device::context::Context;
+use crate::device::context::Refusal;
+use crate::device::gap_state::has_wait_timed_out;
 use crate::device::key_cutoffs::has_promised_cutoff;
 use crate::store::tables::gaps::GapRow;
 use crate::{GapCause, Result};
 
 const STATE_NAME: &str = "unconfirmed_operations";
 
-/// Refused operations of one retired device in one conversation.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Refusal {
-    pub device: DeviceAddress,
-    pub conversation_id: [u8; 16],
-    pub supplier: DeviceAddress,
-    /// That of the device's account when the supplier was last asked.
-    pub list_version: u32,
-    pub changes_members: bool,
-    /// It lasts only until the wait for the cutoff times out.
-    #[serde(default)]
-    pub is_postponed: bool,
-    /// The ID of the request to the supplier that followed that, or the arrival of the cutoff.
-    #[serde(default)]
-    pub repeated_at: Option<u64>,
-}
-
 /// The retired devices and conversations for which this session has opened a gap.
 pub type OpenedGaps = BTreeSet<(DeviceAddress, [u8; 16])>;
-
-impl GapRow {
-    /// Whether a refusal has opened this gap. A third account's answer then clears it for no group.
-    pub(super) fn is_unconfirmed(self) -> bool {
-        self.cause == GapCause::Expiry && self.device_index.is_some()
-    }
-}
 
 impl HistorySync {
     /// Opens a gap for each retired device whose operations lacked their cutoff, so that its account is asked. Each answer of
@@ -50,8 +27,7 @@ impl HistorySync {
             let is_new = self.unconfirmed_gaps.insert((refusal.device, refusal.conversation_id));
             let mut refusals = load_refusals(context)?;
             let is_open = find_gap(context, refusal.device)?.is_some();
-            // Earlier answers must not count for a group in which a change of members is refused now.
-            if (is_new && !is_open) || (is_open && refusal.changes_members && !refusals.contains(&refusal)) {
+            if is_new && !is_open {
                 self.open_envelope_gap(context, refusal.device, GapCause::Expiry)?;
                 context.has_more_work = true;
             }
@@ -109,16 +85,6 @@ impl HistorySync {
         due_suppliers.into_iter().try_for_each(|supplier| self.schedule_exchange(context, supplier).map(drop))?;
         if refusals == old_refusals { Ok(()) } else { context.store.save_state(STATE_NAME, &refusals) }
     }
-}
-
-/// Whether a change of the members of the group `id` was refused, and its account has yet to answer.
-pub(super) fn has_unconfirmed_change(context: &Context, id: ConversationId) -> Result<bool> {
-    for refusal in load_refusals(context)?.into_iter().filter(|it| it.changes_members && it.conversation_id == id.0) {
-        if find_gap(context, refusal.device)?.is_some() {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// Whether the supplier has answered the repeated request for the conversation, and its operations are judged.

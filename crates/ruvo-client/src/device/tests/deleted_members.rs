@@ -5,6 +5,7 @@ use super::*;
 #[test]
 fn group_sends_omit_a_deleted_member_only_behind_a_pending_send() {
     let (mut device, deleted_id) = (ScriptedDevice::new(), AccountId([9; 16]));
+    device.device.set_unlogged_groups(true);
     let group_id =
         device.device.submit([Draft::CreateGroup { members: vec![deleted_id] }], 0).unwrap()[0].conversation_id;
     device.log_in();
@@ -13,9 +14,7 @@ fn group_sends_omit_a_deleted_member_only_behind_a_pending_send() {
     let mut is_member_named = |pending_sequences| {
         let draft = Draft::Change { conversation_id: group_id, change: Change::Send(Content::from_text("text")) };
         device.device.submit([draft], 0).unwrap();
-        device.run_step();
-        let check_id = device.last_check_id.unwrap_or(0);
-        let send = device.receive(server_message::Kind::CaughtUp(CaughtUp { sequence: 0, check_id })).pop().unwrap();
+        let send = device.run_step().pop().unwrap();
         let (accepted_sequence, accepted_send_id) = (send.send_sequence, send.send_id);
         let ack = SendAck { accepted_sequence, accepted_send_id, pending_sequences, ..SendAck::default() };
         device.receive(server_message::Kind::SendAck(ack));

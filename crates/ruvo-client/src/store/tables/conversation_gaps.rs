@@ -10,8 +10,6 @@ use crate::store::{Store, bind_address, read_account_id, read_address};
 
 /// The `complete_at` of an own group whose creation no other device may have seen.
 const UNPUBLISHED: u64 = i64::MAX as u64;
-/// The `confirmed_at` that only makes each answer start a review of its group. Every gap opens later, so it ends no hold.
-pub const REVIEW_ONLY: u64 = 1;
 
 /// A row of `holes`.
 #[derive(Clone, Copy)]
@@ -19,14 +17,6 @@ pub struct HoleRow {
     pub hole: Hole,
     /// The sync clock when it last grew.
     pub opened_at: u64,
-}
-
-/// A row of `group_checks`, whose comments describe the fields.
-#[derive(Clone, Copy, Default)]
-pub struct GroupCheck {
-    pub complete_at: u64,
-    pub confirmed_at: u64,
-    pub created_at: u64,
 }
 
 pub struct HoleTable<'a>(&'a Store);
@@ -49,10 +39,10 @@ impl Store {
 
 impl HoleTable<'_> {
     pub fn load(&self, id: ConversationId) -> Result<Vec<HoleRow>> {
-        let sql = "SELECT account_id, missing_count, is_control, opened_at FROM holes WHERE conversation_id = ?";
+        let sql = "SELECT account_id, missing_count, opened_at FROM holes WHERE conversation_id = ?";
         self.0.query_all(sql, [id.0], |row| {
-            let hole = Hole { account_id: read_account_id(row)?, missing_count: row.get(1)?, is_control: row.get(2)? };
-            Ok(HoleRow { hole, opened_at: row.get(3)? })
+            let hole = Hole { account_id: read_account_id(row)?, missing_count: row.get(1)? };
+            Ok(HoleRow { hole, opened_at: row.get(2)? })
         })
     }
 
@@ -60,9 +50,8 @@ impl HoleTable<'_> {
         self.0.execute("DELETE FROM holes WHERE conversation_id = ?", [id.0])?;
         for HoleRow { hole, opened_at } in rows {
             self.0.execute(
-                "INSERT INTO holes (conversation_id, account_id, opened_at, missing_count, is_control)
-                 VALUES (?, ?, ?, ?, ?)",
-                (id.0, hole.account_id.0, opened_at, hole.missing_count, hole.is_control),
+                "INSERT INTO holes (conversation_id, account_id, opened_at, missing_count) VALUES (?, ?, ?, ?)",
+                (id.0, hole.account_id.0, opened_at, hole.missing_count),
             )?;
         }
         Ok(())
@@ -78,26 +67,14 @@ impl HoleTable<'_> {
 }
 
 impl GroupCheckTable<'_> {
-    /// Returns the groups that have had a hold or a postponed confirmation of a removal.
-    pub fn list_confirmed_groups(&self) -> Result<Vec<ConversationId>> {
-        self.0.query_all("SELECT conversation_id FROM group_checks WHERE confirmed_at > 0", (), read_conversation_id)
+    /// Records that the gaps through `complete_at` hide no operation of the group `id`.
+    pub fn save(&self, id: ConversationId, complete_at: u64) -> Result<()> {
+        let sql = "REPLACE INTO group_checks (conversation_id, complete_at) VALUES (?, ?)";
+        self.0.execute(sql, (id.0, complete_at)).map(drop)
     }
 
-    pub fn load(&self, id: ConversationId) -> Result<GroupCheck> {
-        let sql = "SELECT complete_at, confirmed_at, created_at FROM group_checks WHERE conversation_id = ?";
-        let (complete_at, confirmed_at, created_at) =
-            self.0.query_optional(sql, [id.0], |row| row.try_into())?.unwrap_or_default();
-        Ok(GroupCheck { complete_at, confirmed_at, created_at })
-    }
-
-    pub fn save(&self, id: ConversationId, check: GroupCheck) -> Result<()> {
-        let sql =
-            "REPLACE INTO group_checks (conversation_id, complete_at, confirmed_at, created_at) VALUES (?, ?, ?, ?)";
-        self.0.execute(sql, (id.0, check.complete_at, check.confirmed_at, check.created_at)).map(drop)
-    }
-
-    pub fn add_unpublished(&self, id: ConversationId, created_at: u64) -> Result<()> {
-        self.save(id, GroupCheck { complete_at: UNPUBLISHED, confirmed_at: 0, created_at })
+    pub fn add_unpublished(&self, id: ConversationId) -> Result<()> {
+        self.save(id, UNPUBLISHED)
     }
 
     pub fn list_unpublished(&self) -> Result<Vec<ConversationId>> {
@@ -121,6 +98,11 @@ impl GroupCheckTable<'_> {
     pub fn load_earlier_completions(&self, id: ConversationId) -> Result<Vec<(ConversationId, AccountId, u64)>> {
         let sql = "SELECT account_id, answered_at FROM earlier_completions WHERE conversation_id = ?";
         self.0.query_all(sql, [id.0], |row| Ok((id, read_account_id(row)?, row.get(1)?)))
+    }
+
+    /// Returns the `complete_at` of the group `id`, or 0.
+    pub fn load_completion_time(&self, id: ConversationId) -> Result<u64> {
+        self.0.query_value("SELECT coalesce(max(complete_at), 0) FROM group_checks WHERE conversation_id = ?", [id.0])
     }
 
     pub fn load_completion_times(&self) -> Result<BTreeMap<ConversationId, u64>> {

@@ -16,7 +16,7 @@ CREATE TABLE gaps (
 -- A block (5) and undecryptable messages (7) can end without an answer, so they merge with no other cause.
 CREATE UNIQUE INDEX gaps_by_author ON gaps (account_id, device_index, cause IN (5, 7));
 -- Format 5 recorded no cause. It tells only an expiry (4) from the causes that concern all authors (1).
--- It opened the gap of a new device at 1, which is now REVIEW_ONLY.
+-- It opened the gap of a new device at 1.
 INSERT INTO gaps
     SELECT account_id, -1, iif(is_unbounded, 1, 4), max(opened_at, 2), caught_up_version, is_unbounded FROM account_gaps;
 INSERT INTO gaps

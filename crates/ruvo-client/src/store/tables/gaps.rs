@@ -1,4 +1,4 @@
-//! `gaps`, `withheld_changes`, `correspondents` and `unrecoverable_conversations`: whose operations the device may
+//! `gaps`, `correspondents` and `unrecoverable_conversations`: whose operations the device may
 //! lack, and why.
 
 use std::collections::BTreeSet;
@@ -8,16 +8,6 @@ use ruvo_protocol::{AccountId, DeviceIndex};
 
 use crate::store::{Store, read_account_id};
 use crate::{GapCause, Result};
-
-const WITHHELD_WRITES_KEY: &str = "withheld_writes";
-
-/// The relay's count of the writes of group state that a block has withheld, and when the device saw that value.
-#[derive(serde::Serialize, serde::Deserialize)]
-struct WithheldWrites {
-    account_id: AccountId,
-    send_count: u64,
-    seen_at: u64,
-}
 
 /// The `device_index` of a gap in the operations of all of an account's devices.
 const ALL_DEVICES: i64 = -1;
@@ -132,52 +122,6 @@ impl GapTable<'_> {
     /// Whether there is a gap that answers can close.
     pub fn has_repairable(&self) -> Result<bool> {
         self.0.query_value("SELECT EXISTS (SELECT 1 FROM gaps WHERE cause != ?)", [GapCause::Block as u8])
-    }
-
-    /// Records the relay's `send_count` for the block of `account_id`. Without a count, it stores the negated last position
-    /// of the outbox, so that each new entry counts as a change, but a new session does not.
-    pub fn record_withheld_changes(&self, account_id: AccountId, send_count: Option<u64>, seen_at: u64) -> Result<()> {
-        if send_count == Some(0) {
-            // Each block counts from 0, and could otherwise reach the count of an earlier one unnoticed.
-            let sql = "UPDATE withheld_changes SET send_count = 0 WHERE account_id = ? AND send_count > 0";
-            return self.0.execute(sql, [account_id.0]).map(drop);
-        }
-        let sql = "INSERT INTO withheld_changes (account_id, send_count, seen_at) VALUES (?1, ?2, ?3)
-                   ON CONFLICT DO UPDATE SET send_count = ?2, seen_at = ?3
-                   WHERE ?2 < send_count OR (?2 > send_count AND ?2 > 0)";
-        let send_count = send_count.map_or(-self.0.outbox().find_last_position()?, u64::cast_signed);
-        self.0.execute(sql, (account_id.0, send_count, seen_at)).map(drop)
-    }
-
-    /// Returns when the device last learned that the block of `account_id` may have withheld a change of members.
-    pub fn find_withheld_change(&self, account_id: AccountId) -> Result<Option<u64>> {
-        let sql = "SELECT seen_at FROM withheld_changes WHERE account_id = ?";
-        self.0.query_optional(sql, [account_id.0], |row| row.get(0))
-    }
-
-    /// Records the relay's `send_count` of the writes of group state that the block of `account_id` has withheld.
-    pub fn record_withheld_writes(&self, account_id: AccountId, send_count: u64, seen_at: u64) -> Result<()> {
-        let mut writes = self.load_withheld_writes()?;
-        if writes.iter().find(|it| it.account_id == account_id).map_or(0, |it| it.send_count) == send_count {
-            return Ok(());
-        }
-        writes.retain(|it| it.account_id != account_id);
-        writes.extend((send_count > 0).then_some(WithheldWrites { account_id, send_count, seen_at }));
-        self.0.save_state(WITHHELD_WRITES_KEY, &writes)
-    }
-
-    /// Returns when the device last learned that the block of `account_id` has withheld a write of a group's state.
-    pub fn find_withheld_write(&self, account_id: AccountId) -> Result<Option<u64>> {
-        Ok(self.load_withheld_writes()?.iter().find(|it| it.account_id == account_id).map(|it| it.seen_at))
-    }
-
-    fn load_withheld_writes(&self) -> Result<Vec<WithheldWrites>> {
-        Ok(self.0.load_state(WITHHELD_WRITES_KEY)?.unwrap_or_default())
-    }
-
-    pub fn delete_withheld_changes(&self, account_id: AccountId) -> Result<()> {
-        self.record_withheld_writes(account_id, 0, 0)?;
-        self.0.execute("DELETE FROM withheld_changes WHERE account_id = ?", [account_id.0]).map(drop)
     }
 
     /// Records that nothing of `account_id` is missing for a cause through `supplied_at`, which may be 0.

@@ -12,7 +12,6 @@ pub mod expiries;
 pub mod failures;
 pub mod gaps;
 pub mod group_answers;
-pub mod holds;
 pub mod key_cutoffs;
 pub mod outbox;
 pub mod receipts;

@@ -41,9 +41,9 @@ pub enum Prerequisite {
     None = 0,
     /// The group's earlier operations outside the private lane are sent.
     EarlierOperations = 1,
-    /// What the mailbox held at its creation is applied.
+    /// The group's log has every entry that was acknowledged before its creation.
     Mailbox = 2,
-    /// No gap may hide a change of members.
+    /// The same, and it delays all later operations until then, because any account may be among its recipients.
     Membership = 3,
 }
 

@@ -4,32 +4,8 @@ use std::time::Duration;
 
 use ruvo_client::Error;
 
-use crate::fixture::{TIMEOUT, TestCluster, wait_until};
-use crate::outbox::SHORT_TIMEOUT;
-use crate::relay_clocks::restart_nodes;
-use crate::sdk_device::{SdkDevice, UnloggedGroups, run_sync_rounds};
-
-#[test]
-#[should_panic(expected = "the group lists the deleted account")]
-fn deleted_account_leaves_a_group_that_no_device_has_revealed_within_an_hour() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let [phone, admin] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let group_id = admin.upload(admin.create_group(&[phone.account_id()])).conversation_id;
-    run_sync_rounds(&[&phone, &admin]);
-    let tablet = phone.link_device(&cluster);
-    let mut attempt_count = 0_u32;
-    wait_until("the deletion", || {
-        attempt_count += 1;
-        // Each jump of the relay's clock ends the wait for the requests before it.
-        let advance_clock = |_: &Error| restart_nodes(&cluster, cluster.nodes(), i64::from(attempt_count) * 2 * 3_600);
-        tablet.delete_account(SHORT_TIMEOUT * attempt_count).inspect_err(advance_clock).is_ok()
-    });
-
-    run_sync_rounds(&[&admin]);
-    let is_listed = admin.list_members(group_id).unwrap().iter().any(|member| member.account_id == phone.account_id());
-    assert!(!is_listed, "the group lists the deleted account");
-}
+use crate::fixture::{TIMEOUT, TestCluster};
+use crate::sdk_device::{SdkDevice, run_sync_rounds};
 
 /// Each account tries increasing timeouts, until one ends between the request of the deletion and its response.
 #[test]

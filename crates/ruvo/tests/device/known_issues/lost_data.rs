@@ -3,10 +3,9 @@
 use super::shows_text_or_gap;
 use crate::fixture::TestCluster;
 use crate::group_helpers::build_title;
-use crate::omitted_members::release_message_after_withheld_add;
 use crate::relay_rollbacks::{roll_back_disks, save_disks};
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{DirectorySnapshot, SdkDevice, UnloggedGroups, run_sync_rounds, start_unfinalized_cluster};
+use crate::sdk_device::{DirectorySnapshot, SdkDevice, run_sync_rounds, start_unfinalized_cluster};
 
 #[test]
 #[should_panic(expected = "the acknowledged note is missing without a gap")]
@@ -25,18 +24,6 @@ fn restore_in_place_during_a_new_epoch_shows_a_gap() {
     let restored = SdkDevice::open(directory);
     run_sync_rounds(&[&restored]);
     assert!(shows_text_or_gap(&restored, notes_id, "note"), "the acknowledged note is missing without a gap");
-}
-
-#[test]
-#[should_panic(expected = "the added member lacks the released message without a gap")]
-fn member_that_a_released_message_omits_shows_a_gap_while_its_sender_is_away() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, _sender, member, added], group_id) = release_message_after_withheld_add(&cluster);
-    run_sync_rounds(&[&admin, &member, &added]);
-    assert_eq!(member.read_texts(group_id), ["released"]);
-    let is_correct = shows_text_or_gap(&added, group_id, "released");
-    assert!(is_correct, "the added member lacks the released message without a gap");
 }
 
 #[test]

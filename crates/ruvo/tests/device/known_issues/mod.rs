@@ -3,7 +3,6 @@
 
 mod deletions;
 mod forgeries;
-mod holds;
 mod leaks;
 mod lost_data;
 mod outboxes;

@@ -5,14 +5,12 @@ use std::num::NonZeroU32;
 use ruvo_client::{Change, Content};
 use ruvo_cluster::LocalNode;
 
-use crate::change_tags::get_final_hold_reason;
 use crate::fixture::{TIMEOUT, TestCluster};
 use crate::group_helpers::build_removal;
 use crate::outbox::create_group;
 use crate::removals::stores_text;
-use crate::restored_outbox::restore_before_damaged_cancellation;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{DirectorySnapshot, SdkDevice, UnloggedGroups, generate_texts, run_sync_rounds};
+use crate::sdk_device::{DirectorySnapshot, SdkDevice, generate_texts, run_sync_rounds};
 
 #[test]
 #[should_panic(expected = "the removed member stores a message that the relay accepted after the removal")]
@@ -39,17 +37,6 @@ fn retry_of_an_unaccepted_send_omits_a_removed_member() {
     assert_eq!(admin.read_texts(group_id), texts);
     let is_leaked = stores_text(&removed, &texts[199]);
     assert!(!is_leaked, "the removed member stores a message that the relay accepted after the removal");
-}
-
-#[test]
-#[should_panic(expected = "the cancelled message stays held")]
-fn restored_outbox_reports_a_cancellation_whose_only_no_op_is_damaged() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([restored, admin], group_id) = restore_before_damaged_cancellation(&cluster);
-    let reason = get_final_hold_reason(&[&restored, &admin], group_id);
-    assert!(admin.read_texts(group_id).is_empty());
-    assert_eq!(reason, None, "the cancelled message stays held");
 }
 
 #[test]
@@ -80,21 +67,4 @@ fn message_from_a_snapshot_precedes_later_ones_although_a_new_epoch_hides_the_re
     let texts = friend.read_texts(conversation_id);
     assert_eq!(texts.len(), 2);
     assert!(texts == ["first", "second"], "the snapshot's message follows a later one");
-}
-
-#[test]
-#[should_panic(expected = "a delivered message is reported as cancelled")]
-fn offline_backup_does_not_cancel_a_message_that_its_original_has_sent() {
-    let _unlogged = UnloggedGroups::enable();
-    let cluster = TestCluster::start();
-    let ([admin, author, member], group_id) = create_group(&cluster);
-    let author = author.lose_mailbox(&cluster, group_id);
-    author.send_text(group_id, "sent").unwrap();
-    assert_eq!(author.sync_once().held_count, 1);
-    let restored = author.copy(&cluster);
-    run_sync_rounds(&[&admin, &member, &author]);
-    assert_eq!(member.read_texts(group_id), ["sent"]);
-
-    let cancelled_ids = restored.cancel_held_operations(group_id, None).unwrap_or_default();
-    assert!(cancelled_ids.is_empty(), "a delivered message is reported as cancelled");
 }

@@ -163,3 +163,23 @@ fn new_device_leaves_the_groups_when_it_deletes_its_account() {
     member.sync_once();
     assert!(!is_member(&member, own_id, &phone) && !is_member(&member, other_id, &phone));
 }
+
+#[test]
+fn own_demotion_in_the_outbox_does_not_fail_a_message_whose_repeated_add_a_block_withholds() {
+    let cluster = TestCluster::start();
+    let [creator, author] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
+    let group_id = creator.upload(creator.create_group(&[author.account_id()])).conversation_id;
+    creator.publish(group_id, Change::AddAdmins(vec![author.account_id()]));
+    let tablet = author.link_device(&cluster);
+    run_sync_rounds(&[&creator, &author, &tablet]);
+    author.submit(group_id, Change::RemoveAdmins(vec![author.account_id()])).unwrap();
+    author.send_text(group_id, "text").unwrap();
+    creator.publish(group_id, Change::RemoveMembers(vec![author.account_id()]));
+    set_blocked(&tablet, &creator, true);
+    creator.publish(group_id, Change::AddMembers(vec![author.account_id()]));
+
+    author.sync_once();
+    set_blocked(&tablet, &creator, false);
+    run_sync_rounds(&[&author, &creator]);
+    assert_eq!(creator.read_texts(group_id), ["text"]);
+}

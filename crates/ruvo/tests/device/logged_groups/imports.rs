@@ -1,8 +1,9 @@
 //! Groups from before logs, which continue on one.
 
 use std::fs;
+use std::time::Duration;
 
-use ruvo_client::{Change, Content, ConversationId, StateScope};
+use ruvo_client::{Change, Content, ConversationId, Error, StateScope, TimeoutCause};
 use ruvo_controller::ClusterMap;
 use ruvo_relay::read_toml_file;
 
@@ -13,7 +14,7 @@ use crate::gateway::Gateway;
 use crate::group_helpers::{build_add, build_removal, build_title, is_member, read_title};
 use crate::push::{count_submitted_wake_ups, disconnect_devices, receive_wake_ups, start_cluster};
 use crate::removals::stores_text;
-use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds};
+use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds, start_unfinalized_cluster};
 
 /// Returns new accounts and a group from before logs, after `prepare` and the upgrade of their devices.
 fn create_old_group<const COUNT: usize>(
@@ -168,4 +169,45 @@ fn imported_group_is_no_request_and_keeps_its_mute() {
     admin.send(direct_id, "not muted");
     assert_eq!(receive_wake_ups(&gateway, 1)[0].get("is_call"), None);
     assert_eq!(count_submitted_wake_ups(&cluster), 1);
+}
+
+#[test]
+fn groups_wait_for_the_finalized_upgrade_and_delay_no_other_conversation() {
+    let (cluster, _owner) = start_unfinalized_cluster();
+    let ([admin, member], old_id) = create_old_group(&cluster, 2, |devices, _| devices);
+    let new_id = admin.create_group(&[member.account_id()]).unwrap().conversation_id;
+    let receipts = [old_id, new_id].map(|id| admin.submit(id, Change::Send(Content::from_text("early"))).unwrap());
+    let direct_id = admin.open_conversation(&member);
+    admin.send(direct_id, "direct");
+    member.sync_once();
+    assert_eq!((member.read_texts(direct_id), member.read_texts(old_id)), (vec!["direct".to_owned()], Vec::new()));
+    assert_eq!(admin.sync(TIMEOUT).unwrap().pending_count, 3);
+    let result = admin.wait_for_acknowledgement(&receipts[0], Duration::from_millis(100));
+    assert!(matches!(result, Err(Error::Timeout { source: Some(TimeoutCause::UnfinalizedUpgrade), .. })), "{result:?}");
+
+    // The device stays connected.
+    cluster.administrator().finalize_upgrade().unwrap();
+    receipts.iter().for_each(|receipt| admin.wait_for_acknowledgement(receipt, 2 * TIMEOUT).unwrap());
+    member.sync_once();
+    [old_id, new_id].into_iter().for_each(|id| assert_converged(&[&admin, &member], id, &["early"]));
+}
+
+#[test]
+fn pending_message_waits_for_the_membership_operations_that_damage_has_removed() {
+    let cluster = TestCluster::start();
+    let ([admin, member, removed], group_id) = create_old_group(&cluster, 3, |[admin, member, removed], group_id| {
+        let (directory, path) = (member.directory.clone(), member.directory.join("headers"));
+        let damaged_length = fs::read(&path).unwrap().len();
+        member.submit(group_id, Change::Send(Content::from_text("secret"))).unwrap();
+        member.close();
+        fs::write(&path, [&vec![0; damaged_length], &fs::read(&path).unwrap()[damaged_length..]].concat()).unwrap();
+        admin.publish(group_id, build_removal(&removed));
+        [admin, SdkDevice::open(directory), removed]
+    });
+    let direct_id = member.open_conversation(&admin);
+    member.send(direct_id, "direct");
+
+    run_sync_rounds(&[&member, &admin, &removed]);
+    assert_converged(&[&admin, &member], group_id, &["secret"]);
+    assert!(!stores_text(&removed, "secret"));
 }

@@ -6,8 +6,8 @@ use ruvo_history::{
 };
 use ruvo_protocol::wire;
 
-use super::load_header;
-use crate::device::context::Context;
+use super::context::Context;
+use super::drafts::{add_automatic_draft, load_header};
 use crate::store::tables::outbox::OutboxEntry;
 use crate::{Event, Result};
 
@@ -61,7 +61,7 @@ pub enum FailureReason {
 
 impl FailureReason {
     /// Returns the reason of an operation whose send the relay has refused with `error`.
-    pub(super) fn from_refusal(error: &wire::Error) -> Self {
+    pub fn from_refusal(error: &wire::Error) -> Self {
         match error.code() {
             wire::ErrorCode::NotMember => Self::NotMember,
             wire::ErrorCode::PermissionDenied => Self::NotAdmin,
@@ -84,25 +84,6 @@ impl FailureReason {
     }
 }
 
-/// Gives the group's pending operations the current members, and reports those that can no longer take effect.
-pub(super) fn update_pending_operations(context: &mut Context, conversation_id: ConversationId) -> Result<()> {
-    let failures = context.history.run(&context.store, |history| history.update_pending_operations(conversation_id))?;
-    record_update_failures(context, failures)
-}
-
-/// Reports the operations that an update of the pending ones has replaced with no-ops.
-pub(super) fn record_update_failures(
-    context: &mut Context,
-    failures: Vec<(OperationHandle, HistoryError)>,
-) -> Result<()> {
-    for (handle, error) in failures {
-        let conversation_id = load_header(context, handle)?.payload.conversation_id;
-        let reason = classify_failure(context, conversation_id, &error)?;
-        record_undone_operation(context, handle, reason)?;
-    }
-    Ok(())
-}
-
 /// Returns what the app is told about an operation or an intent that the history refuses at its upload.
 pub fn classify_failure(context: &Context, id: ConversationId, error: &HistoryError) -> Result<FailureReason> {
     Ok(match *error {
@@ -120,18 +101,14 @@ pub fn classify_failure(context: &Context, id: ConversationId, error: &HistoryEr
 }
 
 /// Reports an unsent operation that the history has replaced with a no-op.
-pub(super) fn record_undone_operation(
-    context: &mut Context,
-    handle: OperationHandle,
-    reason: FailureReason,
-) -> Result<()> {
+pub fn record_undone_operation(context: &mut Context, handle: OperationHandle, reason: FailureReason) -> Result<()> {
     let Some(entry) = context.store.outbox().find_entry(handle)? else { return Ok(()) };
     mark_no_op(context, &entry, reason)?;
     record_entry_failure(context, &entry, reason)
 }
 
 /// Records that the history has replaced the operation of `entry` with a no-op, which tells a restored backup the `reason`.
-pub(super) fn mark_no_op(context: &mut Context, entry: &OutboxEntry, reason: FailureReason) -> Result<()> {
+pub fn mark_no_op(context: &mut Context, entry: &OutboxEntry, reason: FailureReason) -> Result<()> {
     if let Some(index) = CODED_REASONS.iter().position(|&coded_reason| coded_reason == reason) {
         context.history.run(&context.store, |history| history.set_failure_code(entry.handle, index as u32))?;
     }
@@ -176,7 +153,7 @@ pub fn list_failed_operations(context: &mut Context, id: Option<ConversationId>)
     Ok(failures)
 }
 
-pub(super) fn record_entry_failure(context: &mut Context, entry: &OutboxEntry, reason: FailureReason) -> Result<()> {
+pub fn record_entry_failure(context: &mut Context, entry: &OutboxEntry, reason: FailureReason) -> Result<()> {
     if entry.is_automatic || entry.is_no_op {
         return Ok(());
     }
@@ -190,15 +167,15 @@ pub(super) fn record_entry_failure(context: &mut Context, entry: &OutboxEntry, r
 
 /// Reports that the recipient of `entry` is deleted. The account's other devices show a message too, and learn that from
 /// a register of account state.
-pub(super) fn record_deleted_recipient(context: &mut Context, entry: &OutboxEntry) -> Result<()> {
-    let header = super::load_header(context, entry.handle)?;
+pub fn record_deleted_recipient(context: &mut Context, entry: &OutboxEntry) -> Result<()> {
+    let header = load_header(context, entry.handle)?;
     match header.payload.action {
         // The own devices still apply it.
         Action::Delete { .. } => return Ok(()),
         Action::Message => {
             let key = format!("{UNDELIVERED_KEY_PREFIX}{}", header.payload.identity.id);
             let change = Change::SetState { scope: StateScope::Account, key, value: Default::default() };
-            super::add_automatic_draft(context, Draft::Change { conversation_id: entry.conversation_id, change })?;
+            add_automatic_draft(context, Draft::Change { conversation_id: entry.conversation_id, change })?;
         }
         _ => {}
     }

@@ -9,13 +9,12 @@ use crate::Result;
 use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::store::tables::gaps::GapRow;
-use crate::store::tables::group_answers::Coverage;
 use crate::store::tables::sync_peers::{Peer, Peers};
 use crate::wire::ReportedGaps;
 
 impl ReportedGaps {
     /// Whether the reporting device may lack operations of `account_id`.
-    pub(super) fn includes(&self, account_id: AccountId) -> bool {
+    pub fn includes(&self, account_id: AccountId) -> bool {
         let contains_account = |ids: &[bytes::Bytes]| ids.iter().any(|id| *id == account_id.0[..]);
         self.is_unbounded
             || contains_account(&self.account_ids)
@@ -24,28 +23,17 @@ impl ReportedGaps {
 
     /// Returns the groups of which the answer has only its own account's operations. The responder's view of a group
     /// decides that, and the requester's may be outdated.
-    pub(super) fn list_omitted_groups(&self) -> impl Iterator<Item = ConversationId> {
+    pub fn list_omitted_groups(&self) -> impl Iterator<Item = ConversationId> {
         parse_ids(self.offered_complete_group_ids.iter().chain(&self.offered_group_ids).chain(&self.former_group_ids))
     }
 
     /// Whether `id` is in [`Self::list_omitted_groups`].
-    pub(super) fn omits_group(&self, id: ConversationId) -> bool {
+    pub fn omits_group(&self, id: ConversationId) -> bool {
         self.list_omitted_groups().any(|omitted_id| omitted_id == id)
     }
 
-    /// Returns what the answer confirms about the group `id`.
-    pub(super) fn get_coverage(&self, id: ConversationId) -> Coverage {
-        let find_index = |ids: &[bytes::Bytes]| ids.iter().position(|reported_id| *reported_id == id.0[..]);
-        match find_index(&self.current_group_ids) {
-            Some(index) if index < self.current_state_count as usize => Coverage::State,
-            Some(_) => Coverage::Members,
-            None if self.is_complete(id) => Coverage::MAX,
-            None => Coverage::Unconfirmed,
-        }
-    }
-
     /// Whether none of the responder's gaps affects the group `id`.
-    pub(super) fn is_complete(&self, id: ConversationId) -> bool {
+    pub fn is_complete(&self, id: ConversationId) -> bool {
         self.complete_group_ids.iter().any(|reported_id| *reported_id == id.0[..])
     }
 }
@@ -53,17 +41,17 @@ impl ReportedGaps {
 impl GapRow {
     /// Whether a device that received everything from the gap's account has answered: one of that account or one of
     /// `own_account_id`, without such a gap itself.
-    pub(super) fn has_complete_answer(self, peers: &Peers, own_account_id: AccountId) -> bool {
+    pub fn has_complete_answer(self, peers: &Peers, own_account_id: AccountId) -> bool {
         self.is_supplied_by(peers, self.account_id) || self.is_supplied_by(peers, own_account_id)
     }
 
     /// Whether `correspondent` has returned everything that the gap's account sent to it.
-    pub(super) fn is_supplied_by(self, peers: &Peers, correspondent: AccountId) -> bool {
+    pub fn is_supplied_by(self, peers: &Peers, correspondent: AccountId) -> bool {
         self.list_complete_answers(peers, correspondent).next().is_some()
     }
 
     /// Returns the other accounts for which [`Self::is_supplied_by`] holds, each with the groups that its answers omit.
-    pub(super) fn list_supplying_accounts(self, peers: &Peers) -> BTreeMap<AccountId, BTreeSet<ConversationId>> {
+    pub fn list_supplying_accounts(self, peers: &Peers) -> BTreeMap<AccountId, BTreeSet<ConversationId>> {
         let account_ids = peers.keys().map(|address| address.account_id).filter(|&id| id != self.account_id);
         let find_entry = |account_id| {
             let answers = self.list_complete_answers(peers, account_id);
@@ -74,23 +62,19 @@ impl GapRow {
     }
 
     /// Returns the conversations that a device of the gap's account has reported as unrecoverable.
-    pub(super) fn list_reported_losses(self, peers: &Peers) -> BTreeSet<ConversationId> {
+    pub fn list_reported_losses(self, peers: &Peers) -> BTreeSet<ConversationId> {
         let answers = self.list_answers(peers, self.account_id);
         answers.flat_map(|peer| parse_ids(&peer.reported_gaps.unrecoverable_conversation_ids)).collect()
     }
 
     /// Whether each of `devices` has answered.
-    pub(super) fn is_answered_by_all(self, peers: &Peers, devices: &[DeviceAddress]) -> bool {
+    pub fn is_answered_by_all(self, peers: &Peers, devices: &[DeviceAddress]) -> bool {
         devices.iter().all(|&device| self.find_answer(peers, device).is_some())
     }
 
     /// Returns the other devices that may have written a missing operation and have not supplied all of their own, or
     /// `None` while the account's device list is being fetched.
-    pub(super) fn list_unsupplied_authors(
-        self,
-        context: &mut Context,
-        peers: &Peers,
-    ) -> Result<Option<Vec<DeviceAddress>>> {
+    pub fn list_unsupplied_authors(self, context: &mut Context, peers: &Peers) -> Result<Option<Vec<DeviceAddress>>> {
         let build_address = |device_index| DeviceAddress { account_id: self.account_id, device_index };
         // An earlier session may have ended before it fetched the devices that an answer revealed.
         let reported_versions =
@@ -110,19 +94,24 @@ impl GapRow {
     }
 
     /// Returns those of [`Self::list_answers`] that report no gap in the operations of the gap's account.
-    pub(super) fn list_complete_answers(self, peers: &Peers, account_id: AccountId) -> impl Iterator<Item = &Peer> {
+    pub fn list_complete_answers(self, peers: &Peers, account_id: AccountId) -> impl Iterator<Item = &Peer> {
         self.list_answers(peers, account_id).filter(move |peer| !peer.reported_gaps.includes(self.account_id))
     }
 
     /// Returns the devices of `account_id` that have answered.
-    pub(super) fn list_answers(self, peers: &Peers, account_id: AccountId) -> impl Iterator<Item = &Peer> {
+    pub fn list_answers(self, peers: &Peers, account_id: AccountId) -> impl Iterator<Item = &Peer> {
         let build_address = |index| DeviceAddress { account_id, device_index: DeviceIndex(index) };
         let devices = peers.range(build_address(0)..=build_address(u32::MAX));
         devices.map(|(_, peer)| peer).filter(move |peer| peer.answered_at > self.opened_at)
     }
 
-    pub(super) fn find_answer(self, peers: &Peers, device: DeviceAddress) -> Option<&Peer> {
+    pub fn find_answer(self, peers: &Peers, device: DeviceAddress) -> Option<&Peer> {
         peers.get(&device).filter(|peer| peer.answered_at > self.opened_at)
+    }
+
+    /// Whether a refusal has opened this gap. A third account's answer then clears it for no group.
+    pub fn is_unconfirmed(self) -> bool {
+        self.cause == crate::GapCause::Expiry && self.device_index.is_some()
     }
 }
 

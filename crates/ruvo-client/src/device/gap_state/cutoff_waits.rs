@@ -19,7 +19,7 @@ struct CutoffWait {
 }
 
 /// Returns whether the wait for the cutoffs of `account_id` has lasted for `ANSWER_TIMEOUT_MS`, or `None` before its start.
-pub(in crate::device) fn has_wait_timed_out(context: &mut Context, account_id: AccountId) -> Result<Option<bool>> {
+pub fn has_wait_timed_out(context: &mut Context, account_id: AccountId) -> Result<Option<bool>> {
     let list_version = context.directory.load_list(&context.store, account_id)?.version();
     let wait =
         load_waits(context)?.into_iter().find(|it| (it.account_id, it.list_version) == (account_id, list_version));
@@ -27,7 +27,7 @@ pub(in crate::device) fn has_wait_timed_out(context: &mut Context, account_id: A
 }
 
 /// Starts the wait for the cutoffs of `account_id`, unless it has started.
-pub(in crate::device) fn start_wait(context: &mut Context, account_id: AccountId) -> Result<()> {
+pub fn start_wait(context: &mut Context, account_id: AccountId) -> Result<()> {
     if has_wait_timed_out(context, account_id)?.is_some() {
         return Ok(());
     }

@@ -16,10 +16,7 @@ pub struct Receipt {
     pub operation_id: OperationId,
     /// Positions in the outbox. Empty if the call changed nothing.
     pub(super) positions: Range<i64>,
-    /// Whether it covers only the operations of its conversation that were not cancelled, among `positions`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) is_one_conversation: bool,
-    /// Whether the call concerns only the private lane, which no hold delays.
+    /// Whether the call concerns only the private lane, which does not wait for a group's log.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) is_private: bool,
     /// The messages that enter the outbox only after the upload of their files.
@@ -29,12 +26,12 @@ pub struct Receipt {
 
 impl Receipt {
     /// Returns a receipt that covers nothing.
-    pub(in crate::device) fn new(conversation_id: ConversationId, operation_id: OperationId) -> Self {
+    pub(super) fn new(conversation_id: ConversationId, operation_id: OperationId) -> Self {
         let uploads = Vec::new();
-        Self { conversation_id, operation_id, positions: 0..0, is_one_conversation: false, is_private: false, uploads }
+        Self { conversation_id, operation_id, positions: 0..0, is_private: false, uploads }
     }
 
-    pub(in crate::device) fn from_upload(conversation_id: ConversationId, message_id: OperationId) -> Self {
+    pub(super) fn from_upload(conversation_id: ConversationId, message_id: OperationId) -> Self {
         Self { uploads: vec![(conversation_id, message_id)], ..Self::new(conversation_id, message_id) }
     }
 
@@ -53,19 +50,16 @@ impl Receipt {
             _ => self.positions.start.min(other.positions.start)..self.positions.end.max(other.positions.end),
         };
         let (is_private, uploads) = (self.is_private && other.is_private, [&self.uploads[..], &other.uploads].concat());
-        Self { positions, is_one_conversation: false, is_private, uploads, ..self }
+        Self { positions, is_private, uploads, ..self }
     }
 
     /// Whether the relay has acknowledged all of its operations. Fails if one of them has failed.
-    pub(in crate::device) fn is_acknowledged(&self, store: &Store) -> Result<bool> {
-        let (outbox, scope) = (store.outbox(), self.is_one_conversation.then_some(self.conversation_id));
+    pub(super) fn is_acknowledged(&self, store: &Store) -> Result<bool> {
+        let outbox = store.outbox();
         let own_failure = store.failures().find(self.conversation_id, self.operation_id)?;
-        let failure = store.failures().list_in(&self.positions)?.into_iter().find(|failure| {
-            scope.is_none_or(|id| id == failure.conversation_id && failure.reason != FailureReason::Cancelled)
-        });
+        let failure = store.failures().list_in(&self.positions)?.into_iter().next();
         // The relay's refusals have their own error, which says more.
-        if (scope.is_none() || failure.is_some())
-            && let Some(error) = outbox.find_first_refusal(&self.positions)?
+        if let Some(error) = outbox.find_first_refusal(&self.positions)?
             && FailureReason::from_refusal(&error) == FailureReason::Refused
         {
             return Err(Error::Refused(error));
@@ -80,7 +74,7 @@ impl Receipt {
                 return Ok(false);
             }
         }
-        let is_pending = if self.is_empty() || self.is_one_conversation {
+        let is_pending = if self.is_empty() {
             outbox.has_entry_before(self.positions.end, self.conversation_id, self.is_private)?
         } else {
             outbox.has_entry_in(&self.positions)?

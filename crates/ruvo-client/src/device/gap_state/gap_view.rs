@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruvo_history::{ConversationId, History, HistoryError};
 use ruvo_protocol::AccountId;
 
-use super::HistorySync;
-use super::group_suppliers::list_suppliers;
+use super::list_suppliers;
 use crate::device::context::Context;
 use crate::device::parse_ids;
 use crate::store::tables::gaps::GapRow;
@@ -24,7 +23,7 @@ struct Scope {
 }
 
 /// The open gaps, and the answers that exempt conversations from them.
-pub(in crate::device) struct GapView {
+pub struct GapView {
     own_account_id: AccountId,
     /// By ascending account, without the gap in the operations of all of the own account's devices.
     gaps: Vec<GapRow>,
@@ -42,42 +41,6 @@ pub(in crate::device) struct GapView {
     unrecoverable_conversations: BTreeSet<ConversationId>,
     /// Only devices of the own account have its private lane, so no correspondent's answer changes this.
     pub has_private_gap: bool,
-}
-
-impl HistorySync {
-    /// Whether neither a gap nor a hole affects the conversation `id`.
-    pub(in crate::device) fn has_all_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
-        Ok(!self.may_lack_operations(context, id)?
-            && !context.history.run(&context.store, |history| history.get_conversation(id))?.has_gap)
-    }
-
-    /// Whether a gap or a hole may hide a write of conversation state that the logged group `id` has addressed to the account.
-    pub(in crate::device) fn may_lack_state_writes(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
-        Ok(self.may_lack_operations(context, id)?
-            || context.history.run(&context.store, |history| history.may_lack_state_writes(id))?)
-    }
-
-    /// Whether the conversation `id` has everything that the own account wrote, also from another copy of this store.
-    pub(in crate::device) fn has_own_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
-        let view = GapView::load_for(context, [id], None)?;
-        context.history.run(&context.store, |history| {
-            let has_own_hole = history.get_conversation(id)?.has_gap
-                && history.list_holes(id)?.iter().any(|hole| hole.account_id == view.own_account_id);
-            Ok(!(has_own_hole
-                || view.unrecoverable_conversations.contains(&id)
-                || view.may_lack_own_operations(history, id)?))
-        })
-    }
-
-    /// Whether a gap may affect the conversation `id`. It ignores the holes that the history itself shows.
-    pub(in crate::device) fn may_lack_operations(&self, context: &mut Context, id: ConversationId) -> Result<bool> {
-        // A block may have begun and ended while the device was offline.
-        if !context.progress.are_unblocks_logged {
-            return Ok(true);
-        }
-        let view = GapView::load_for(context, [id], None)?;
-        context.history.run(&context.store, |history| view.affects_conversation(history, id))
-    }
 }
 
 impl GapView {
@@ -157,7 +120,7 @@ impl GapView {
             }
             for &id in conversation_ids.iter().filter(|id| id.is_group()) {
                 earlier_completions.extend(checks.load_earlier_completions(id)?);
-                view.creation_times.insert(id, checks.load(id)?.complete_at);
+                view.creation_times.insert(id, checks.load_completion_time(id)?);
             }
         } else {
             (peers, earlier_completions) = (store.sync_peers().load_all()?, checks.list_earlier_completions()?);
@@ -197,7 +160,7 @@ impl GapView {
     }
 
     /// Whether the only copy of a conversation without other members may have been on a lost or restored device.
-    pub(super) fn has_lost_own_conversations(&self) -> bool {
+    pub fn has_lost_own_conversations(&self) -> bool {
         self.unrecoverable_conversations
             .contains(&ConversationId::derive_direct(self.own_account_id, self.own_account_id))
     }
@@ -209,7 +172,7 @@ impl GapView {
     }
 
     /// Whether this device has everything in the group `id` that was addressed to `account_id`.
-    pub(super) fn is_complete_for(
+    pub fn is_complete_for(
         &self,
         history: &mut History<'_>,
         id: ConversationId,
@@ -242,17 +205,13 @@ impl GapView {
             || self.gaps.iter().any(may_be_member)
     }
 
-    pub(super) fn has_repairable_gap(&self) -> bool {
+    pub fn has_repairable_gap(&self) -> bool {
         self.own_gap.is_some() || self.gaps.iter().any(|gap| gap.cause != GapCause::Block)
     }
 
     /// Returns the `opened_at` of the latest gap for which the members of the group `id` are asked. They are not asked
     /// for a blocked account's operations, nor for those whose key is probably on its way.
-    pub(super) fn find_repair_time(
-        &self,
-        history: &mut History<'_>,
-        id: ConversationId,
-    ) -> Result<Option<u64>, HistoryError> {
+    pub fn find_repair_time(&self, history: &mut History<'_>, id: ConversationId) -> Result<Option<u64>, HistoryError> {
         let gap = self.find_gap(history, id, |gap| gap.cause != GapCause::Block && gap.device_index.is_none())?;
         let own_gap = if self.may_lack_own_operations(history, id)? { self.own_gap.as_ref() } else { None };
         Ok(gap.into_iter().chain(own_gap.map(|entry| entry.0)).map(|gap| gap.opened_at).max())
@@ -260,11 +219,7 @@ impl GapView {
 
     /// Whether the own gap affects the conversation `id`, in which no correspondent has returned everything that the
     /// account wrote. A group's member lacks the messages from outside its membership.
-    pub(super) fn may_lack_own_operations(
-        &self,
-        history: &mut History<'_>,
-        id: ConversationId,
-    ) -> Result<bool, HistoryError> {
+    pub fn may_lack_own_operations(&self, history: &mut History<'_>, id: ConversationId) -> Result<bool, HistoryError> {
         let Some((gap, omitted_ids)) = &self.own_gap else { return Ok(false) };
         if gap.opened_at < self.find_completion_time(history, id)? {
             return Ok(false);
@@ -279,7 +234,7 @@ impl GapView {
     }
 
     /// Whether this device may lack operations that its account has sent to the correspondent `account_id`.
-    pub(super) fn may_lack_operations_for(
+    pub fn may_lack_operations_for(
         &self,
         history: &mut History<'_>,
         account_id: AccountId,
@@ -295,7 +250,7 @@ impl GapView {
     }
 
     /// Returns the accounts with a gap that answers can close, and that is not limited to unreadable envelopes.
-    pub(super) fn list_gap_accounts(&self) -> BTreeSet<AccountId> {
+    pub fn list_gap_accounts(&self) -> BTreeSet<AccountId> {
         let gaps = self.gaps.iter().filter(|gap| gap.cause != GapCause::Block && gap.device_index.is_none());
         gaps.chain(self.own_gap.iter().map(|entry| &entry.0)).map(|gap| gap.account_id).collect()
     }
@@ -338,5 +293,14 @@ impl GapView {
             account_id == self.own_account_id || members.iter().any(|member| member.account_id == account_id)
         };
         Ok(answers.iter().filter(|answer| is_member(answer.0)).map(|answer| answer.1).fold(created_at, u64::max))
+    }
+
+    /// Whether the conversation `id` has everything that the own account wrote, also from another copy of this store.
+    pub fn has_own_operations(&self, history: &mut History<'_>, id: ConversationId) -> Result<bool, HistoryError> {
+        let has_own_hole = history.get_conversation(id)?.has_gap
+            && history.list_holes(id)?.iter().any(|hole| hole.account_id == self.own_account_id);
+        Ok(!(has_own_hole
+            || self.unrecoverable_conversations.contains(&id)
+            || self.may_lack_own_operations(history, id)?))
     }
 }

@@ -1,0 +1,328 @@
+//! The outbox of a logged group: the audience of pending operations, and what a restored backup sends.
+
+use ed25519_dalek::{Signer, SigningKey};
+use ruvo_history::{HistoryError, IntentStep, Sealed};
+use ruvo_protocol::GroupAuthor;
+use ruvo_protocol::wire::{DeviceKeys, DeviceListChange, DeviceListEntry, GroupEntry};
+
+use super::*;
+
+/// A group's log, as the relay keeps it, and the first entry of each account's device list.
+struct Group {
+    id: ConversationId,
+    entries: Vec<GroupEntry>,
+    accounts: BTreeMap<AccountId, (SigningKey, DeviceListEntry)>,
+}
+
+impl Group {
+    /// Returns one device for each of `N` accounts, and a group that the first created with the first `member_count`.
+    fn create<const N: usize>(member_count: usize) -> ([TestDevice; N], Self) {
+        let mut accounts = BTreeMap::new();
+        let mut devices: [_; N] = std::array::from_fn(|index| {
+            let key = SigningKey::from_bytes(&[index as u8; 32]);
+            let keys = DeviceKeys {
+                signing_key: key.verifying_key().to_bytes().to_vec().into(),
+                identity_key: vec![1; 32].into(),
+            };
+            let entry = DeviceListChange::create_account(keys, None).sign(|text| key.sign(text).to_bytes());
+            let mut device = TestDevice::new(index as u32, 1);
+            device.local_device.address.account_id = entry.derive_account_id();
+            accounts.insert(device.account_id(), (key, entry));
+            device
+        });
+        let members = devices[..member_count].iter().map(TestDevice::account_id).collect();
+        let id = devices[0].create(Draft::CreateLoggedGroup { members }, 1).unwrap().conversation_id;
+        let mut group = Self { id, entries: Vec::new(), accounts };
+        group.upload_intent(&mut devices[0], 1).unwrap();
+        devices[..member_count].iter_mut().for_each(|device| group.fetch_log(device));
+        (devices, group)
+    }
+
+    fn fetch_log(&self, device: &mut TestDevice) {
+        let mut history = device.open_history();
+        let version = history.get_group_log_status(self.id).unwrap().position.version;
+        assert_eq!(history.append_group_entries(self.id, &self.entries[version as usize..]).unwrap(), None);
+    }
+
+    fn upload_intent(&mut self, device: &mut TestDevice, time_ms: u64) -> Result<(), HistoryError> {
+        loop {
+            self.fetch_log(device);
+            let ((key, entry), address) = (&self.accounts[&device.account_id()], device.local_device.address);
+            let (signing_key, device_list_entries) = (key.verifying_key().to_bytes(), std::slice::from_ref(entry));
+            let (author, mut history) =
+                (GroupAuthor { device: address, signing_key, device_list_entries }, device.open_history());
+            match history.plan_group_intent(self.id, false, &[])? {
+                IntentStep::Append(action) => {
+                    let change = history.prepare_group_change(self.id, author, action, time_ms)?;
+                    self.entries.push(change.sign(|text| key.sign(text).to_bytes()));
+                }
+                IntentStep::Complete(version) => return history.complete_group_intent(self.id, version),
+                IntentStep::Fail(error) => return history.fail_group_intent(self.id).and(Err(error)),
+            }
+        }
+    }
+
+    fn create_intent(&self, device: &mut TestDevice, change: Change) {
+        assert!(device.create(Draft::Change { conversation_id: self.id, change }, 0).unwrap().is_intent);
+    }
+
+    fn change_members(&mut self, device: &mut TestDevice, change: Change, time_ms: u64) {
+        self.fetch_log(device);
+        self.create_intent(device, change);
+        self.upload_intent(device, time_ms).unwrap();
+    }
+
+    fn create_message(&self, device: &mut TestDevice, text: &str) -> OperationHandle {
+        create_pending(device, self.id, Change::Send(Content::from_text(text)))
+    }
+
+    /// Seals `handle` with the current log. Returns the operation, and the cause if it has become a no-op.
+    fn upload(&self, device: &mut TestDevice, handle: OperationHandle, time_ms: u64) -> (Sealed, Option<HistoryError>) {
+        self.fetch_log(device);
+        let failure = device.open_history().address_group_operation(handle, false).unwrap();
+        (device.seal(handle, time_ms), failure)
+    }
+
+    /// Like [`Self::upload`], and gives each of `recipients` what the relay would deliver.
+    fn deliver<const N: usize>(
+        &self,
+        device: &mut TestDevice,
+        handle: OperationHandle,
+        time_ms: u64,
+        recipients: [&mut TestDevice; N],
+    ) -> Option<HistoryError> {
+        let (sealed, failure) = self.upload(device, handle, time_ms);
+        for recipient in recipients {
+            self.fetch_log(recipient);
+            if sealed.recipients.readers.contains(&recipient.account_id()) {
+                recipient.receive([&sealed.operation]);
+            } else if sealed.recipients.withheld_accounts.contains(&recipient.account_id()) {
+                recipient.receive([&sealed.operation.strip_content()]);
+            }
+        }
+        failure
+    }
+}
+
+fn build_add(device: &TestDevice) -> Change {
+    Change::AddMembers(vec![device.account_id()])
+}
+
+fn build_removal(device: &TestDevice) -> Change {
+    Change::RemoveMembers(vec![device.account_id()])
+}
+
+fn copy_device(device: &TestDevice) -> TestDevice {
+    let mut copy = TestDevice::with_store(99, 1, device.store.clone());
+    copy.local_device = device.local_device;
+    copy
+}
+
+/// Returns a backup of `device` after it has detected its restore and reissued `handles`.
+fn restore_backup(device: &TestDevice, handles: &[OperationHandle]) -> TestDevice {
+    let mut restored = copy_device(device);
+    restored.local_device.incarnation += 1;
+    handles.iter().for_each(|&handle| restored.open_history().reissue(handle).unwrap());
+    restored
+}
+
+#[test]
+fn pending_operations_go_to_the_members_at_their_upload() {
+    let ([mut admin, mut author, mut rejoined, mut removed, mut added], mut group) = Group::create(4);
+    let (id, queued) = (group.id, group.create_message(&mut author, "queued"));
+    let message_id = author.read_messages(id)[0].id;
+    let edit = create_pending(&mut author, id, Change::Edit { message_id, content: Content::from_text("edited") });
+    for change in [build_removal(&rejoined), build_removal(&removed), build_add(&rejoined), build_add(&added)] {
+        group.change_members(&mut admin, change, 20);
+    }
+
+    for handle in [queued, edit] {
+        assert!(
+            group.deliver(&mut author, handle, 30, [&mut admin, &mut rejoined, &mut removed, &mut added]).is_none()
+        );
+    }
+    removed.sync_from(&mut admin);
+    assert_texts(&mut removed, id, &[]);
+    for device in [&mut admin, &mut rejoined, &mut added] {
+        assert_texts(device, id, &["edited"]);
+        assert!(!get_summary(device, id).has_gap);
+    }
+}
+
+#[test]
+fn edit_reaches_only_the_current_members_that_may_read_its_message() {
+    let ([mut admin, mut rejoined, mut removed, mut added], mut group) = Group::create(3);
+    let (id, message) = (group.id, group.create_message(&mut admin, "original"));
+    group.deliver(&mut admin, message, 10, [&mut rejoined, &mut removed]);
+    for change in [build_removal(&rejoined), build_removal(&removed), build_add(&rejoined), build_add(&added)] {
+        group.change_members(&mut admin, change, 20);
+    }
+
+    let message_id = admin.read_messages(id)[0].id;
+    let edit = create_pending(&mut admin, id, Change::Edit { message_id, content: Content::from_text("revision") });
+    group.deliver(&mut admin, edit, 30, [&mut rejoined, &mut removed, &mut added]);
+    for (device, expected) in [(&mut rejoined, &["revision"][..]), (&mut removed, &["original"]), (&mut added, &[])] {
+        device.sync_from(&mut admin);
+        assert_texts(device, id, expected);
+    }
+}
+
+#[test]
+fn pending_operations_of_a_removed_admin_fail() {
+    let ([mut creator, mut admin, member], mut group) = Group::create(3);
+    group.change_members(&mut creator, Change::AddAdmins(vec![admin.account_id()]), 10);
+    group.fetch_log(&mut admin);
+    let message = group.create_message(&mut admin, "queued");
+    group.create_intent(&mut admin, build_removal(&member));
+    group.change_members(&mut creator, build_removal(&admin), 20);
+
+    let (sealed, failure) = group.upload(&mut admin, message, 30);
+    assert!(matches!(failure, Some(HistoryError::NotMember { .. })), "{failure:?}");
+    assert_eq!((&sealed.operation.header.payload.action, &sealed.operation.content), (&Action::NoOp, &None));
+    assert!(matches!(group.upload_intent(&mut admin, 30), Err(HistoryError::NotMember { .. })));
+}
+
+#[test]
+fn pending_message_stays_displayed_until_it_is_sealed_or_fails() {
+    for is_added_again in [false, true] {
+        let ([mut admin, mut author], mut group) = Group::create(2);
+        let handle = group.create_message(&mut author, "pending");
+        for change in [build_removal(&author)].into_iter().chain(is_added_again.then(|| build_add(&author))) {
+            group.change_members(&mut admin, change, 10);
+            group.fetch_log(&mut author);
+            assert_texts(&mut author, group.id, &["pending"]);
+        }
+
+        assert_eq!(group.deliver(&mut author, handle, 30, [&mut admin]).is_none(), is_added_again);
+        for device in [&mut author, &mut admin] {
+            assert_texts(device, group.id, if is_added_again { &["pending"] } else { &[] });
+        }
+    }
+}
+
+#[test]
+fn reissued_only_copy_goes_to_a_member_that_was_added_before_its_upload() {
+    let ([mut admin, mut author, added], mut group) = Group::create(2);
+    let handles = ["sealed", "pending"].map(|text| group.create_message(&mut author, text));
+    group.upload(&mut author, handles[0], 10);
+    group.change_members(&mut admin, build_add(&added), 20);
+    for _ in 0..2 {
+        author.local_device.incarnation += 1;
+        handles.iter().for_each(|&handle| author.open_history().reissue_only_copy(handle).unwrap());
+    }
+    let recipients = handles.map(|handle| group.upload(&mut author, handle, 30).0.recipients);
+    assert_eq!(recipients.map(|it| it.readers.contains(&added.account_id())), [false, true]);
+}
+
+#[test]
+fn restored_message_goes_only_to_the_members_that_were_added_before_the_backup() {
+    let ([mut admin, mut author, earlier, later], mut group) = Group::create(2);
+    group.change_members(&mut admin, build_add(&earlier), 10);
+    let handle = group.create_message(&mut author, "text");
+    group.change_members(&mut admin, build_add(&later), 30);
+    author.local_device.incarnation += 1;
+    author.open_history().reissue_since(handle, 20).unwrap();
+    let readers = group.upload(&mut author, handle, 40).0.recipients.readers;
+    assert_eq!([earlier, later].map(|device| readers.contains(&device.account_id())), [true, false]);
+}
+
+#[test]
+fn backup_does_not_send_a_message_that_failed_before_its_author_was_added_again() {
+    for has_no_op in [false, true] {
+        let ([mut admin, mut author], mut group) = Group::create(2);
+        let handle = group.create_message(&mut author, "failed");
+        let mut restored = restore_backup(&author, &[handle]);
+        group.change_members(&mut admin, build_removal(&author), 10);
+        assert!(group.deliver(&mut author, handle, 20, [&mut admin]).is_some());
+        group.change_members(&mut admin, build_add(&author), 30);
+
+        if has_no_op {
+            group.fetch_log(&mut restored);
+            restored.sync_from(&mut author);
+        }
+        assert!(group.deliver(&mut restored, handle, 40, [&mut admin]).is_some());
+        assert_texts(&mut admin, group.id, &[]);
+        assert!(!get_summary(&mut admin, group.id).has_gap);
+    }
+}
+
+#[test]
+fn restored_message_stays_withheld_from_an_account_that_was_removed_before_its_first_copy() {
+    for (is_sealed_in_backup, is_added_again) in [(false, false), (false, true), (true, false), (true, true)] {
+        let ([mut admin, mut author, mut removed], mut group) = Group::create(3);
+        let handle = group.create_message(&mut author, "secret");
+        let mut restored = restore_backup(&author, &[handle]);
+        group.change_members(&mut admin, build_removal(&removed), 20);
+        group.deliver(&mut author, handle, 30, [&mut admin, &mut removed]);
+        if is_sealed_in_backup {
+            restored = restore_backup(&author, &[handle]);
+        }
+        if is_added_again {
+            group.change_members(&mut admin, build_add(&removed), 40);
+        }
+
+        group.fetch_log(&mut restored);
+        restored.sync_from(&mut admin);
+        assert!(group.deliver(&mut restored, handle, 50, [&mut admin, &mut removed]).is_none());
+        removed.sync_from(&mut admin);
+        assert_texts(&mut admin, group.id, &["secret"]);
+        assert_texts(&mut removed, group.id, &[]);
+    }
+}
+
+#[test]
+fn restored_add_does_not_undo_a_later_removal() {
+    let ([mut admin, added], mut group) = Group::create(1);
+    group.create_intent(&mut admin, build_add(&added));
+    let mut restored = restore_backup(&admin, &[]);
+    group.upload_intent(&mut admin, 10).unwrap();
+    group.change_members(&mut admin, build_removal(&added), 20);
+
+    group.upload_intent(&mut restored, 30).unwrap();
+    assert_eq!(restored.open_history().list_members(group.id).unwrap().len(), 1);
+}
+
+#[test]
+fn restored_change_of_members_that_was_redundant_does_not_fail() {
+    let ([mut admin, promoted, removed], mut group) = Group::create(3);
+    let (mut second_device, changes) =
+        (copy_device(&admin), [Change::AddAdmins(vec![promoted.account_id()]), build_removal(&removed)]);
+    changes.iter().for_each(|change| group.create_intent(&mut admin, change.clone()));
+    let mut restored = restore_backup(&admin, &[]);
+    changes.into_iter().for_each(|change| group.change_members(&mut second_device, change, 10));
+
+    for device in [&mut admin, &mut restored] {
+        (0..2).for_each(|_| group.upload_intent(device, 20).unwrap());
+        assert_eq!(device.open_history().list_members(group.id).unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn restored_write_reveals_no_overwritten_value_to_a_new_member() {
+    let ([mut admin, mut added], mut group) = Group::create(1);
+    let (id, scope) = (group.id, StateScope::Conversation);
+    let create_write = |device: &mut TestDevice, value: &'static str| {
+        create_pending(device, id, Change::SetState { scope, key: "title".to_owned(), value: value.into() })
+    };
+    let old_write = create_write(&mut admin, "old");
+    let mut restored = restore_backup(&admin, &[old_write]);
+    let new_write = create_write(&mut admin, "new");
+    for (handle, time_ms) in [(old_write, 10), (new_write, 20)] {
+        group.upload(&mut admin, handle, time_ms);
+    }
+    group.change_members(&mut admin, build_add(&added), 30);
+
+    group.deliver(&mut restored, old_write, 40, [&mut added]);
+    added.sync_from(&mut restored);
+    assert_eq!(added.open_history().get_state(id, scope, "title").unwrap(), None);
+}
+
+#[test]
+fn add_takes_effect_although_a_stale_device_lists_the_member() {
+    let ([mut laptop, member], mut group) = Group::create(2);
+    let mut phone = copy_device(&laptop);
+    group.create_intent(&mut laptop, build_add(&member));
+    group.change_members(&mut phone, build_removal(&member), 10);
+    group.upload_intent(&mut laptop, 20).unwrap();
+    assert_eq!(laptop.open_history().list_members(group.id).unwrap().len(), 2);
+}
