@@ -209,7 +209,7 @@ impl DevicesView<'_> {
             pins: self.shards.get_shard_mut(shard_id).prefetch_login_keys(device),
         }));
         self.state.join_replica(connection_id, shard_id);
-        // Unlike sign-ups, reconnects are never a sequence in which each waits for the previous one.
+        // A signed login does not count: it may be one of a series of sign-ups, each of which waits for several commits.
         if !login.token.is_empty() {
             self.shards.commit_interval_mut().record_active_account(account_id);
         }

@@ -51,6 +51,7 @@ mod privacy;
 mod push;
 mod push_changes;
 mod recipients;
+mod reconnects;
 mod relay_clocks;
 mod relay_rollbacks;
 mod removals;
