@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import tempfile
 import threading
+from collections import deque
 from collections.abc import Callable
 from datetime import timedelta
 from pathlib import Path
@@ -27,8 +28,8 @@ NOTABLE_EVENT_KINDS = (
 
 _Result = TypeVar("_Result")
 _client: ruvo.Client
-_subscription: ruvo.Subscription
-_signal_subscription: ruvo.Subscription
+_notable_events: deque[tuple[str, str]] = deque()
+_signals: deque[tuple[str, str, str]] = deque()
 _last_receipt: ruvo.Receipt
 
 
@@ -219,21 +220,27 @@ def read_snapshot(conversation_id: str) -> Snapshot:
 
 def take_notable_events() -> list[tuple[str, str]]:
     """Returns the class name and the description of each event that is more than a routine change."""
-    events = iter(_subscription.take_event, None)
-    kinds = {getattr(ruvo.Event, kind): kind for kind in NOTABLE_EVENT_KINDS}
-    return [(kinds[type(event)], repr(event)) for event in events if type(event) in kinds]
+    return [_notable_events.popleft() for _ in range(len(_notable_events))]
 
 
 def take_signals() -> list[tuple[str, str, str]]:
     """Returns the conversation ID, the sender and the text of each."""
-    events = iter(_signal_subscription.take_event, None)
-    signals = [event.signal for event in events if isinstance(event, ruvo.Event.SignalReceived)]
-    return [(signal.conversation_id, signal.sender, signal.content.body.decode()) for signal in signals]
+    return [_signals.popleft() for _ in range(len(_signals))]
 
 
 def _set_client(client: ruvo.Client) -> None:
-    global _client, _subscription, _signal_subscription
-    _client, _subscription, _signal_subscription = client, client.subscribe(), client.subscribe()
+    global _client
+    _client = client
+    threading.Thread(target=asyncio.run, args=[_collect_events(client.subscribe())], daemon=True).start()
+
+
+async def _collect_events(subscription: ruvo.Subscription) -> None:
+    kinds = {getattr(ruvo.Event, kind): kind for kind in NOTABLE_EVENT_KINDS}
+    async for event in subscription:
+        if isinstance(event, ruvo.Event.SignalReceived):
+            _signals.append((event.signal.conversation_id, event.signal.sender, event.signal.content.body.decode()))
+        elif type(event) in kinds:
+            _notable_events.append((kinds[type(event)], repr(event)))
 
 
 def _convert_message(message: ruvo.Message) -> Message:

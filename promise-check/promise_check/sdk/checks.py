@@ -205,6 +205,7 @@ class _ViewAudit:
         is_settled = self._view.is_final and not self._snapshot.has_gap
         read_ids: set[str] = set()
         erased_ids: set[str] = set()
+        unacknowledged_ids: set[str] = set()
         for operation in self._conversation.operations:
             if operation.index > self._index:
                 break
@@ -214,9 +215,12 @@ class _ViewAudit:
             if not is_own and not (is_due and self._account_id in operation.required_ids):
                 continue
             message = self._messages.get(submitted.subject)
+            if submitted.device == self._view.device and operation.acknowledged_index > self._index:
+                unacknowledged_ids.add(submitted.subject)
             if submitted.action in PRIVATE_ACTIONS:
                 if is_own or not self._snapshot.has_private_gap:
-                    (read_ids if submitted.action == Action.MARK_READ else erased_ids).update(operation.marked_ids)
+                    marked_ids = self._select_uploaded(operation)
+                    (read_ids if submitted.action == Action.MARK_READ else erased_ids).update(marked_ids)
             elif submitted.action == Action.SEND and self._is_missing(submitted.subject):
                 yield "lost", f"lacks {operation}"
             elif submitted.action == Action.EDIT and message and self._is_older(message, submitted.text):
@@ -229,7 +233,7 @@ class _ViewAudit:
             if send and not self._is_reissuable(send):
                 if message.is_unread and message.message_id in read_ids:
                     yield "wrong_read_state", f"shows {message} as unread despite a read marker"
-                if not message.is_deleted and message.message_id in erased_ids:
+                if not message.is_deleted and message.message_id in erased_ids - unacknowledged_ids:
                     yield "not_erased", f"shows {message} despite the deletion of its conversation"
 
     def _check_consent(self) -> Iterator[tuple[str, str]]:
@@ -248,6 +252,14 @@ class _ViewAudit:
                 yield "wrong_consent", "is not a request, but its account has not accepted it"
             if self._snapshot.has_receipt:
                 yield "wrong_consent", f"has a receipt, but {requested_id} has not accepted it"
+
+    def _select_uploaded(self, marker: Operation) -> Iterator[str]:
+        """Returns the marked messages without the files that its device may still have been uploading."""
+        for message_id in marker.marked_ids & self._conversation.sends.keys():
+            send = self._conversation.sends[message_id]
+            is_own_file = send.submitted.file and send.submitted.device == marker.submitted.device
+            if not is_own_file or send.acknowledged_index < marker.index:
+                yield message_id
 
     def _is_missing(self, message_id: str) -> bool:
         return message_id not in self._messages and not self._may_be_erased(message_id)

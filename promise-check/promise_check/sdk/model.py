@@ -170,9 +170,9 @@ class Model:
         messages = view.snapshot.messages if view.snapshot else ()
         marker = self._unviewed_markers.pop(key, None)
         if marker and marker.submitted.action == Action.DELETE_CONVERSATION:
-            # It also covers what the device knew of and lacked, but no message that the next view still shows.
-            shown_ids = {message.message_id for message in messages if not message.is_deleted}
-            for message_id in conversation.sends.keys() - shown_ids:
+            # It also covers what the device knew of and lacked, but no message that has appeared in the next view.
+            new_ids = {message.message_id for message in messages if not message.is_deleted} - marker.marked_ids
+            for message_id in conversation.sends.keys() - new_ids:
                 conversation.erasure_indexes.setdefault((marker.author, message_id), marker.index)
         elif marker:
             for message in messages:

@@ -38,6 +38,7 @@ FINAL_DOWNLOAD_COUNT = 3
 RECOVERY_SECRET_SLICE = slice(-72, -8)
 EXPECTED_ERROR_CODES = (
     "MessageDeleted",  # Another device of the account deleted it first.
+    "UnknownMessage",  # It was erased since the device listed it. The next view checks that.
     "UnknownConversation",  # A linked device has not received it yet.
     "MissingMembership",  # The same.
     "LinkExpired",  # A node's clock is wrong.
@@ -199,7 +200,9 @@ class SdkWorkload:
         conversation_id = await creator.run_call(
             calls.create_conversation, member_ids[1:], self._draw_text(), is_group, lifetime_s
         )
-        self._secrets.append(conversation_id.replace("-", ""))
+        # The relay keeps a group's log under its ID.
+        if not is_group:
+            self._secrets.append(conversation_id.replace("-", ""))
         requested_id = None if is_group else member_ids[1]
         created = ConversationCreated(conversation_id, frozenset(member_ids), lifetime_s, requested_id)
         self._recorder.record_observation(created)

@@ -321,7 +321,7 @@ impl Device {
         let describe_message = |mut message: ruvo_history::Message| {
             // Its erasure waits for an acknowledgement, or for space on the disk.
             if message.expires_at_ms.is_some_and(|time_ms| self.context.expiry_clock.has_expired(time_ms)) {
-                (message.content, message.attachment) = (None, None);
+                (message.content, message.attachment, message.is_edited) = (None, None, false);
             }
             let state = self.find_message_state(&mut receipts, &message)?;
             let is_own = message.author == self.context.account_id();
