@@ -239,7 +239,8 @@ test("revoking the device that has the only copy of the history needs a second c
   await pressButton(laptop, "Link this device");
   const code = await laptop.getByLabel("Link code", { exact: true }).innerText();
   const { client: oldPhone } = await createAccount(cluster.createDirectory(), cluster.config);
-  await oldPhone.createGroup([]);
+  const { conversationId: notesId } = await oldPhone.createGroup([]);
+  await oldPhone.waitForAcknowledgement(await oldPhone.sendText(notesId, "Only here"));
   await oldPhone.approveLink(code).finally(() => oldPhone.close());
   await waitForText(laptop, "Some history may be missing");
   await pressButton(laptop, "Devices");
