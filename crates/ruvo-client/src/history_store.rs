@@ -251,6 +251,10 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         self.operations.get_mut().erase_header(handle)
     }
 
+    fn discard_header_copy(&mut self, handle: OperationHandle) -> Result<(), StoreError> {
+        self.operations.get_mut().discard_permanent_copy(handle)
+    }
+
     fn remove_damaged_records(&mut self) -> Result<Vec<RemovedRecord>, StoreError> {
         self.operations.get_mut().remove_damaged_records()
     }
@@ -337,6 +341,19 @@ impl HistoryStore for SqliteHistoryStore<'_> {
 
     fn find_last_message(&self, conversation_id: ConversationId) -> Result<Option<Record>, StoreError> {
         Ok(self.list_messages(conversation_id, false, Direction::Backward, None, 1)?.pop())
+    }
+
+    fn list_inactive_writes(
+        &self,
+        id: ConversationId,
+        after: OperationHandle,
+        limit: usize,
+    ) -> Result<Vec<Record>, StoreError> {
+        let sql = select_records!(
+            "history_operations AS operation INDEXED BY history_operations_overwritten
+             WHERE conversation_key = ? AND subject_key < 0 AND resolution = 0 AND header_location != 0 AND handle > ? ORDER BY handle"
+        );
+        self.operations.borrow_mut().query_records(sql, (self.find_conversation_key(id)?, after.0), limit)
     }
 
     fn list_waiting(

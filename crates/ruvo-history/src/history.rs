@@ -13,6 +13,7 @@ mod logged_groups;
 mod migration;
 mod outbox;
 mod outsiders;
+mod overwritten_state;
 mod pending;
 mod placement;
 mod provenance;

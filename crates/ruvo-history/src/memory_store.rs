@@ -273,6 +273,18 @@ impl HistoryStore for MemoryStore {
         Ok(keys.map(|key| self.load_record(key.1)).find(|record| !record.resolution.is_silent))
     }
 
+    fn list_inactive_writes(
+        &self,
+        id: ConversationId,
+        after: OperationHandle,
+        limit: usize,
+    ) -> Result<Vec<Record>, StoreError> {
+        let rows = (1..).map(OperationHandle).zip(&self.rows).skip(after.0 as usize).filter(|(_, row)| {
+            row.header.payload.conversation_id == id && row.subject_key.0 < 0 && row.resolution == Resolution::default()
+        });
+        Ok(rows.take(limit).map(|(handle, _)| self.load_record(handle)).collect())
+    }
+
     fn list_waiting(
         &self,
         conversation_id: ConversationId,

@@ -93,7 +93,7 @@ impl Winners {
             let get_header = |index: usize| &*records[index].header;
             let mut indexes: Vec<_> = (0..records.len())
                 .filter(|&index| is_winner[index] && !get_header(index).payload.is_irrevocable())
-                .filter(|&index| get_header(index).payload.action != Action::NoOp)
+                .filter(|&index| get_header(index).payload.action != Action::NoOp && !records[index].is_stub())
                 .collect();
             indexes.sort_by_key(|&index| get_header(index).payload.identity);
             for group in indexes.chunk_by(|&a, &b| get_header(a).payload.identity == get_header(b).payload.identity) {

@@ -63,7 +63,7 @@ pub trait HistoryStore {
     /// Returns the value of [`Self::put_checkpoint`].
     fn get_checkpoint(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
 
-    /// Stores or removes what saves loading all records of one message or register.
+    /// Stores or removes what saves loading all records of a message, a register or a conversation.
     fn put_checkpoint(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), StoreError>;
 
     /// Adds a record, with a handle above all earlier ones.
@@ -85,6 +85,11 @@ pub trait HistoryStore {
 
     /// Makes the header that [`Self::replace_header`] replaces next unrecoverable from the store's files.
     fn erase_header(&mut self, _handle: OperationHandle) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    /// Stops keeping a second copy of a header that the history could do without.
+    fn discard_header_copy(&mut self, _handle: OperationHandle) -> Result<(), StoreError> {
         Ok(())
     }
 
@@ -154,6 +159,15 @@ pub trait HistoryStore {
     /// Returns the first `limit` records whose resolution [`is_waiting`](Resolution::is_waiting), by ascending handle
     /// above `after`.
     fn list_waiting(
+        &self,
+        conversation_id: ConversationId,
+        after: OperationHandle,
+        limit: usize,
+    ) -> Result<Vec<Record>, StoreError>;
+
+    /// Like [`Self::list_waiting`], for the records with a negative subject key and the default resolution. They include all
+    /// overwritten writes that are not pruned.
+    fn list_inactive_writes(
         &self,
         conversation_id: ConversationId,
         after: OperationHandle,

@@ -46,6 +46,16 @@ impl VersionVector {
         }
     }
 
+    /// Returns sets of at most `max_range_count` ranges each that together have these dots.
+    pub(crate) fn split(&self, max_range_count: usize) -> Vec<Self> {
+        let build_part = |ranges: &[(Stream, RangeInclusive<u64>)]| {
+            let mut part = Self::default();
+            ranges.iter().for_each(|(stream, range)| part.insert(*stream, [range.clone()].into()));
+            part
+        };
+        Vec::from_iter(self.list_ranges()).chunks(max_range_count).map(build_part).collect()
+    }
+
     /// Adds the dots of `other`.
     pub fn merge(&mut self, other: &Self) {
         other.iter().for_each(|(stream, counters)| self.insert(stream, counters.clone()));

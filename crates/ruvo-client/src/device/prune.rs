@@ -67,8 +67,14 @@ impl Device {
         let Some(&conversation_id) = pruning.conversation_ids.last() else { return Ok(()) };
         let outbox = self.context.store.outbox();
         let is_in_outbox = |handle| outbox.contains_operation(handle).map_err(ruvo_history::StoreError::new);
+        // A device of version 0.2.0 takes an erased write for a hole, and may exist until the relay's upgrade is finalized.
+        let prunes_state = self.context.progress.has_group_logs;
         let page = self.context.history.run(&self.context.store, |history| {
-            history.prune_messages(conversation_id, pruning.before_ms, pruning.position, is_in_outbox)
+            let page = history.prune_messages(conversation_id, pruning.before_ms, pruning.position, is_in_outbox)?;
+            if prunes_state && page.next_position.is_none() {
+                history.prune_overwritten_state(conversation_id, pruning.before_ms, is_in_outbox)?;
+            }
+            Ok(page)
         })?;
         self.context.progress.must_report_pruning |= page.message_count > 0;
         pruning.message_count += page.message_count;

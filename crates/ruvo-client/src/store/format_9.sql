@@ -181,3 +181,7 @@ ALTER TABLE group_checks DROP COLUMN created_at;
 -- The answer has reported the group as complete.
 ALTER TABLE group_answers RENAME COLUMN coverage TO is_complete;
 UPDATE group_answers SET is_complete = is_complete = 2;
+
+
+
+CREATE INDEX history_operations_overwritten ON history_operations (conversation_key) WHERE subject_key < 0 AND resolution = 0;

@@ -96,7 +96,7 @@ impl History<'_> {
         let header = &operation.header;
         let (conversation_id, subject) = (header.payload.conversation_id, Subject::from_payload(&header.payload));
         let records = self.load_dot(conversation_id, header.dot())?;
-        match (records.iter().find(|record| record.header.encoded == header.encoded), &operation.content) {
+        match (records.iter().find(|record| record.has_header(header)), &operation.content) {
             (Some(record), Some(content)) if self.accepts_content(record, &subject)? => {
                 self.store.put_content(record.handle, content)?;
                 self.resolve_subject(&subject)
@@ -146,7 +146,7 @@ impl History<'_> {
         let mut records = self.load_dot(conversation_id, dot)?;
         if records.len() > 1 {
             self.changes.conflicts.push(Conflict::Dot(conversation_id, dot));
-            records.sort_by_cached_key(|record| record.header.compute_hash());
+            records.sort_by_cached_key(Record::compute_original_hash);
         }
         let mut subjects = BTreeSet::new();
         for (index, record) in records.iter().enumerate() {
@@ -215,6 +215,7 @@ impl History<'_> {
             let content = operation.content.as_ref().filter(|_| !is_deleted);
             record.handle = self.store.insert_record(subject.key(), &record.header, record.resolution, content)?;
             self.update_totals(record, 1)?;
+            self.release_overwritten_write(record)?;
             self.invalidate_restored_copies(record.handle, &record.header, has_restored_copy)?;
             is_display_changed |= is_visible(record);
             if record.resolution.lacks_membership && record.header.payload.find_group_right().is_some() {
@@ -268,6 +269,7 @@ impl History<'_> {
         self.update_totals(old, -1)?;
         self.update_totals(new, 1)?;
         self.store.put_resolution(new.handle, new.resolution)?;
+        self.release_overwritten_write(new)?;
         let (old_status, new_status) = (old.resolution.status, new.resolution.status);
         self.changes.applied_count +=
             u64::from(old_status.is_buffered() && !new_status.is_buffered() && !new.header.is_pending());

@@ -539,9 +539,7 @@ impl<R: Rng> Builder<'_, '_, R> {
     }
 
     fn add_markers(&mut self, dots: &VersionVector, erases_messages: bool) -> Result<(), HistoryError> {
-        for chunk in dots.list_ranges().collect::<Vec<_>>().chunks(MAX_MARKER_RANGE_COUNT) {
-            let mut marker = VersionVector::default();
-            chunk.iter().for_each(|(stream, range)| marker.insert(*stream, [range.clone()].into()));
+        for marker in dots.split(MAX_MARKER_RANGE_COUNT) {
             let payload = self.build_auxiliary_payload(Lane::Private, Action::MarkRead(marker));
             self.add_operation(Payload { erases_messages, ..payload }, None)?;
         }

@@ -19,7 +19,8 @@ impl History<'_> {
             if stream.lane != Lane::Private && is_selected(stream.device.device_index) {
                 self.scan_stream(conversation_id, stream, 1, |_, record| {
                     let header = &record.header;
-                    hashes.extend((!header.is_pending() && !is_excluded(header)).then(|| header.compute_hash()));
+                    hashes
+                        .extend((!header.is_pending() && !is_excluded(header)).then(|| record.compute_original_hash()));
                     Ok(())
                 })?;
             }
@@ -30,7 +31,7 @@ impl History<'_> {
     /// Whether exactly this copy of an operation is stored.
     pub fn has_header(&mut self, header: &Header) -> Result<bool, HistoryError> {
         let records = self.load_dot(header.payload.conversation_id, header.dot())?;
-        Ok(records.iter().any(|record| record.header.encoded == header.encoded))
+        Ok(records.iter().any(|record| record.has_header(header)))
     }
 
     /// Returns whether the author of `header` had to send the operation to the local account, or `None` if a membership

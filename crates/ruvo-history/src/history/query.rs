@@ -276,6 +276,8 @@ impl History<'_> {
     }
 
     pub(super) fn find_latest(&self, subject: &Subject) -> Result<Option<Record>, StoreError> {
-        Ok(self.load_current_records(subject)?.into_iter().find(|record| record.resolution.status == Status::Latest))
+        // A stub wins only if the write that had overwritten it is damaged or voided.
+        let mut records = self.load_current_records(subject)?.into_iter();
+        Ok(records.find(|record| record.resolution.status == Status::Latest && !record.is_stub()))
     }
 }

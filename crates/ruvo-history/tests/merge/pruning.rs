@@ -180,3 +180,22 @@ fn pruning_erases_an_old_voided_message() {
     prune(&mut admin, id, 100);
     assert_eq!(count_contents(&mut admin, id), 1);
 }
+
+#[test]
+fn erased_write_is_no_conflict_and_still_outranks_its_later_copy() {
+    let ([mut phone, mut laptop, mut friend], id) = create_direct_conversation();
+    let scope = ruvo_history::StateScope::Conversation;
+    let build_write = |value: &'static str| Change::SetState { scope, key: "title".into(), value: value.into() };
+    let handle = phone.create(Draft::Change { conversation_id: id, change: build_write("old") }, 2).unwrap().handles[0];
+    let old_write = phone.seal(handle, 2).operation;
+    laptop.receive([&old_write]);
+    friend.receive([&old_write].into_iter().chain(&laptop.publish(id, build_write("new"), 3)));
+    friend.open_history().prune_overwritten_state(id, 4, |_| Ok(false)).unwrap();
+    assert!(friend.open_history().list_erased_writes(id).unwrap().contains(old_write.header.dot()));
+
+    phone.local_device.incarnation += 1;
+    phone.open_history().reissue(handle).unwrap();
+    let changes = friend.receive([&old_write, &phone.seal(handle, 5).operation]);
+    assert_eq!(changes.conflicts, []);
+    assert_eq!(friend.open_history().get_state(id, scope, "title").unwrap().unwrap(), "new");
+}

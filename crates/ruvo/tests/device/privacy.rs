@@ -160,3 +160,52 @@ async fn malformed_envelopes_are_reported_and_block_nothing() {
     assert_eq!(events.try_iter().filter(|event| matches!(event, Event::InvalidEnvelope { .. })).count(), 20);
     assert_eq!(laptop.read_texts(conversation_id), ["valid"]);
 }
+
+#[test]
+fn pruning_erases_overwritten_state_and_leaves_no_gap_on_a_new_or_recovered_device() {
+    let cluster = TestCluster::start();
+    let ((phone, key), friend) = (SdkDevice::create_recoverable_account(&cluster), SdkDevice::create_account(&cluster));
+    let ids =
+        [friend.open_conversation(&phone), friend.upload(friend.create_group(&[phone.account_id()])).conversation_id];
+    phone.sync_once();
+    let registers =
+        [(&friend, StateScope::Conversation), (&phone, StateScope::Conversation), (&phone, StateScope::Account)];
+    for id in ids {
+        for (index, (device, scope)) in registers.into_iter().enumerate() {
+            let values = vec![SECRET.repeat(100); 20].into_iter().chain(["current".to_owned()]);
+            device.publish_all(
+                id,
+                values.map(|value| Change::SetState { scope, key: index.to_string(), value: value.into() }),
+            );
+        }
+    }
+    run_sync_rounds(&[&phone, &friend]);
+    assert_ne!(find_files_with_secret(&phone.directory), [] as [PathBuf; 0]);
+    [&phone, &friend].iter().for_each(|device| _ = device.prune_history(None, u64::MAX).unwrap());
+    let assert_current_state = |device: &SdkDevice, registers: &[(&SdkDevice, StateScope)]| {
+        for id in ids {
+            assert!(!device.has_gap(id));
+            for (index, &(_, scope)) in registers.iter().enumerate() {
+                assert_eq!(device.get_state(id, scope, &index.to_string()).unwrap().unwrap(), "current");
+            }
+        }
+        assert_eq!(find_files_with_secret(&device.directory), [] as [PathBuf; 0]);
+    };
+    assert_current_state(&phone, &registers);
+    assert_current_state(&friend, &registers[..2]);
+
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone]);
+    assert_current_state(&laptop, &registers);
+    let tablet = laptop.link_device(&cluster);
+    run_sync_rounds(&[&tablet, &laptop]);
+    assert_current_state(&tablet, &registers);
+    assert!(!tablet.has_private_gap(ids[0]));
+
+    let recovered = SdkDevice::recover_account(&cluster, &key);
+    [phone.device_id(), laptop.device_id(), tablet.device_id()]
+        .iter()
+        .for_each(|&id| recovered.revoke_device(id, TIMEOUT).unwrap());
+    run_sync_rounds(&[&recovered, &friend]);
+    assert_current_state(&recovered, &registers[..2]);
+}

@@ -9,7 +9,7 @@ use ruvo_history::{
 
 use super::index::{SegmentIndex, hash_batch, subtract_vector};
 use crate::Result;
-use crate::device::sync::build_branch_batches;
+use crate::device::sync::{build_branch_batches, build_erasure_batches};
 use crate::device::unproven::encode_bitmap;
 use crate::device::uplink::build_abandoned_list_batches;
 use crate::device::{Device, context::Context};
@@ -110,6 +110,11 @@ impl Device {
             batches.push(OperationBatch { unproven_bitmap, ..OperationBatch::from_operations(&operations) });
             // A reader takes a branch only for a group that it knows.
             for batch in build_branch_batches(&mut self.context, account_id, id)? {
+                batches.extend((!self.context.store.backups().has_batch(hash_batch(&batch))?).then_some(batch));
+            }
+        }
+        if page.next_cursor.is_none() {
+            for batch in build_erasure_batches(&mut self.context, id, account_id, &known)? {
                 batches.extend((!self.context.store.backups().has_batch(hash_batch(&batch))?).then_some(batch));
             }
         }

@@ -31,7 +31,7 @@ use super::accept;
 use super::context::Context;
 use super::decryption::{DecryptedBatch, DecryptedMessage, DecryptionJob, DecryptionTask};
 use super::delivery_receipts::{handle_delivery_receipt, handle_delivery_receipts};
-use super::sync::{HistorySync, store_pruning_report, store_supplied_branch, verify_state_keys};
+use super::sync::{HistorySync, store_erased_writes, store_pruning_report, store_supplied_branch, verify_state_keys};
 use crate::crypto::identity::PublicKeys;
 use crate::crypto::olm::{OlmChannel, read_identity_key};
 use crate::directory::forks::keep_supplied_list;
@@ -453,6 +453,9 @@ impl Inbox {
             }
             Some(device_message::Kind::Operations(OperationBatch { group_state_keys: Some(keys), .. })) => {
                 verify_state_keys(context, peer, keys)
+            }
+            Some(device_message::Kind::Operations(OperationBatch { erased_writes: Some(writes), .. })) => {
+                store_erased_writes(context, peer, writes)
             }
             Some(device_message::Kind::Operations(batch)) if !batch.key_cutoffs.is_empty() => {
                 sync.store_cutoffs(context, peer, &batch.key_cutoffs)

@@ -77,7 +77,8 @@ fn compute_hash(context: &mut Context) -> Result<[u8; 32]> {
     let (own_address, mut hasher) = (context.address(), Sha256::new());
     context.history.run(&context.store, |history| {
         for id in history.list_conversation_ids()? {
-            let vector = history.get_version_vector(id, own_address.account_id)?;
+            let mut vector = history.get_version_vector(id, own_address.account_id)?;
+            vector.merge(&history.list_erased_writes(id)?);
             if !vector.is_empty() {
                 hasher.update(history.compute_digest(id)?.0);
                 hasher.update(Sha256::digest(vector.encode()));

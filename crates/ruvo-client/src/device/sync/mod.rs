@@ -15,6 +15,7 @@
 //! - `responder` sends the missing operations, without those of `delivered`, and ends with a `report` of its own gaps.
 //! - `cutoffs` signs and sends the lists of what retired keys wrote, and `unconfirmed` asks for those that are missing.
 //! - `group_answers` updates the answers that have become outdated, and `logged_groups` adds what concerns a group's log.
+//! - `erased_writes` adds the dots of pruned state.
 //! - `damage` adds the dots of damaged headers to that, which become holes on the requester.
 //!
 //! Between the devices of one account:
@@ -30,6 +31,7 @@ mod deleted_accounts;
 mod delivered;
 mod distant_members;
 mod exchanges;
+mod erased_writes;
 mod gaps;
 mod group_answers;
 mod group_suppliers;
@@ -53,6 +55,7 @@ use std::collections::BTreeSet;
 
 pub(super) use cutoffs::list_cutoff_parts;
 pub(super) use distant_members::list_distant_members;
+pub(super) use erased_writes::{build_erasure_batches, store_erased_writes};
 pub use gaps::open_enrollment_gap;
 pub(super) use late_groups::Source;
 pub(super) use logged_groups::{build_branch_batches, store_supplied_branch, verify_state_keys};

@@ -9,6 +9,7 @@ use ruvo_protocol::{DeviceAddress, Schema};
 
 use super::cutoffs::send_queued_cutoffs;
 use super::damage::report_damage;
+use super::erased_writes::build_erasure_batches;
 use super::group_answers::estimate_request_time_ms;
 use super::group_suppliers::select_filter;
 use super::history_copies::record_supplied_device;
@@ -188,6 +189,11 @@ impl HistorySync {
             .retain(|operation| operation.content.is_some() || !awaited_contents.contains(operation.header.dot()));
         if !page.operations.is_empty() {
             uplink.supply_operations(context, peer, &page.operations)?;
+        }
+        if page.next_cursor.is_none() {
+            for batch in build_erasure_batches(context, conversation_id, peer.account_id, &known)? {
+                uplink.send_olm_message(context, peer, device_message::Kind::Operations(batch))?;
+            }
         }
         Ok(page.next_cursor)
     }

@@ -90,6 +90,14 @@ impl Operations<'_> {
         self.database.execute("INSERT OR REPLACE INTO history_header_copies VALUES (?, ?)", (key, item))
     }
 
+    /// Keeps the permanent copy of the header of `handle` only while that is in the outbox.
+    pub fn discard_permanent_copy(&self, handle: OperationHandle) -> Result<(), StoreError> {
+        let sql = "UPDATE history_header_copies SET handle = ?1
+                   WHERE handle = -?1 AND EXISTS (SELECT 1 FROM outbox WHERE outbox.handle = ?1)";
+        self.database.execute(sql, [handle.0])?;
+        self.database.execute("DELETE FROM history_header_copies WHERE handle = ?", [-handle.0])
+    }
+
     /// Returns `None` if every copy of the header is damaged.
     pub(super) fn read_header(&self, row: &StoredRow) -> Result<Option<Header>, StoreError> {
         if let Some(header) = self.read_first_copy(row)? {
