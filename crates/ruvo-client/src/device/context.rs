@@ -35,6 +35,8 @@ pub struct Context {
     pub sent_receipts: BTreeMap<AccountId, BTreeSet<ruvo_history::ConversationId>>,
     /// Increases whenever the account may have a new correspondent.
     pub correspondent_version: u64,
+    /// The conversations whose accounts the recovery record may lack, or `None` if it may lack any account.
+    pub unrecorded_ids: Option<BTreeSet<ruvo_history::ConversationId>>,
     /// Increases whenever the gaps may have changed.
     pub gap_version: u64,
     /// The first own operation since the store was opened. No restored backup contained it or a later one.
@@ -81,6 +83,15 @@ impl Context {
     }
 
     pub fn invalidate_recovery_record(&mut self) {
+        self.unrecorded_ids = None;
+        self.invalidate_recovery_record_for(&BTreeSet::new());
+    }
+
+    /// Like [`Self::invalidate_recovery_record`], if only the conversations `ids` can have a new correspondent.
+    pub fn invalidate_recovery_record_for(&mut self, ids: &BTreeSet<ruvo_history::ConversationId>) {
+        if let Some(unrecorded_ids) = &mut self.unrecorded_ids {
+            unrecorded_ids.extend(ids);
+        }
         self.progress.is_recovery_record_stale = true;
         self.correspondent_version += 1;
     }

@@ -139,6 +139,7 @@ impl Device {
             context: Context {
                 identity: Identity::load(&store)?,
                 had_unverified_operations: Some(!store.unverified().is_empty()?),
+                unrecorded_ids: (!progress.is_recovery_record_stale).then(Default::default),
                 store,
                 membership,
                 progress,
@@ -324,7 +325,7 @@ impl Device {
         self.has_erasures |= changes.has_erased_content;
         outbox::discard_keys_of_erased_operations(&mut self.context, &changes.erased_own_handles)?;
         if changes.has_control_operation {
-            self.context.invalidate_recovery_record();
+            self.context.invalidate_recovery_record_for(&changes.conversations);
         }
         failures::withdraw_failures(&mut self.context, changes.reinstated.iter().copied())?;
         failures::record_voided_operations(&mut self.context, &changes.voided)?;

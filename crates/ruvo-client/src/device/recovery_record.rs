@@ -22,6 +22,9 @@ use crate::wire::RecoveryRecord;
 /// An account ID takes 18 bytes in the record, its flag 2, and sealing adds 40.
 const MAX_RECORDED_CORRESPONDENT_COUNT: usize = (MAX_RECOVERY_RECORD_BYTES - 42) / 18;
 
+/// The sealed record, in hexadecimal, that last had all of this device's correspondents.
+const STATE_NAME: &str = "complete_recovery_record";
+
 /// The progress of an update, which reads the record and then writes it.
 #[derive(Default)]
 pub struct RecordUpdate {
@@ -75,13 +78,28 @@ impl RecordUpdate {
         }
 
         self.correspondent_version = context.correspondent_version;
-        let mut account_ids = context.history.run(&context.store, |history| history.list_correspondents())?;
+        let last_record: Vec<u8> =
+            context.store.load_state::<String>(STATE_NAME)?.and_then(|it| hex::decode(it).ok()).unwrap_or_default();
+        let (ids, mut account_ids) = match &context.unrecorded_ids {
+            // Another device's concurrent write or a restore of the relay may have removed an account.
+            Some(ids) if self.gap_opened_at.is_none() && includes_record(&key, sealed_record, &last_record) => {
+                (Vec::from_iter(ids.iter().copied()), BTreeSet::new())
+            }
+            _ => {
+                (context.list_shared_conversations(context.account_id())?, context.store.gaps().list_correspondents()?)
+            }
+        };
+        account_ids.extend(context.history.run(&context.store, |history| history.list_correspondents_in(&ids))?);
         // An account may have been added and have left between two updates of the record.
-        account_ids.extend(context.history.run(&context.store, |history| history.list_former_authors())?);
-        account_ids.extend(context.store.gaps().list_correspondents()?);
-        let distant_ids = list_distant_members(context)?;
+        account_ids.extend(context.history.run(&context.store, |history| history.list_former_authors(&ids))?);
+        let distant_ids = list_distant_members(context, &ids)?;
         account_ids.retain(|account_id| *account_id != context.account_id() && !distant_ids.contains(account_id));
-        match extend_record(&key, sealed_record, account_ids, context.progress.unknown_senders_at > 0) {
+        let new_record = extend_record(&key, sealed_record, account_ids, context.progress.unknown_senders_at > 0);
+        let complete_record = new_record.as_deref().unwrap_or(sealed_record);
+        if complete_record != last_record {
+            context.store.save_state(STATE_NAME, &hex::encode(complete_record))?;
+        }
+        match new_record {
             Some(record) => uplink
                 .send_request(request::Kind::PutRecoveryRecord(PutRecoveryRecord { record }), Purpose::WriteRecord),
             None => self.finish(context, sync),
@@ -92,6 +110,9 @@ impl RecordUpdate {
     pub fn finish(&mut self, context: &mut Context, sync: &mut HistorySync) {
         self.is_running = false;
         context.progress.is_recovery_record_stale = self.correspondent_version != context.correspondent_version;
+        if !context.progress.is_recovery_record_stale {
+            context.unrecorded_ids = Some(BTreeSet::new());
+        }
         sync.schedule_review();
     }
 }
@@ -128,4 +149,14 @@ pub fn extend_record(
     let correspondent_account_ids = recorded_ids.into_iter().map(AccountId::to_bytes).collect();
     let record = RecoveryRecord { correspondent_account_ids, has_unknown_senders };
     (record != old_record).then(|| seal_message(key, &record))
+}
+
+/// Whether `sealed_record` has every account of `earlier_record`, which must exist.
+fn includes_record(key: &[u8; 32], sealed_record: &[u8], earlier_record: &[u8]) -> bool {
+    let list_accounts = |record| {
+        let record: RecoveryRecord = unseal_message(key, record).unwrap_or_default();
+        BTreeSet::from_iter(record.correspondent_account_ids)
+    };
+    !earlier_record.is_empty()
+        && (sealed_record == earlier_record || list_accounts(earlier_record).is_subset(&list_accounts(sealed_record)))
 }

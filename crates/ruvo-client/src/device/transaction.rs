@@ -193,7 +193,7 @@ impl Device {
             self.context.events.truncate(transaction.event_count);
             self.context.directory.clear_cache();
             self.context.expiry_clock.invalidate_cache();
-            self.context.had_unverified_operations = None;
+            (self.context.had_unverified_operations, self.context.unrecorded_ids) = (None, None);
             self.context.store.roll_back()?;
             self.context.identity = Identity::load(&self.context.store)?;
         }

@@ -14,6 +14,7 @@ use crate::{TIMEOUT, calls};
 const SAMPLE_COUNT: usize = 15;
 /// The contacts that answer one at a time, while the gaps of all others are open.
 const EARLY_ANSWER_COUNT: usize = 5;
+const NEW_GROUP_COUNT: usize = 5;
 /// The messages of the conversation that the calls use, which is the account's largest.
 const MESSAGE_COUNT: usize = 60;
 /// An envelope outlives the retention by at most 5 s.
@@ -143,7 +144,7 @@ impl<'a> Account<'a> {
         Ok(())
     }
 
-    /// Fetches one message, each time in a newly opened client.
+    /// Fetches one message, each time in a newly opened client, and then creates groups.
     fn measure_wake_ups(&mut self) -> Result<()> {
         for _ in 0..SAMPLE_COUNT {
             self.send_from_peer()?;
@@ -152,6 +153,12 @@ impl<'a> Account<'a> {
                 .times
                 .time_call("open, and sync one message", || Client::open(&directory, TIMEOUT)?.sync(TIMEOUT))?;
             ensure!(report.applied_count == 1, "the sync has applied {} operations", report.applied_count);
+        }
+        let device = self.open("device")?;
+        for _ in 0..NEW_GROUP_COUNT {
+            self.times.time_call("create_group, and flush", || {
+                device.create_group(&[]).and_then(|_| device.flush(TIMEOUT))
+            })?;
         }
         Ok(())
     }

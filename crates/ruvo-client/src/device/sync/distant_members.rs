@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use ruvo_history::ConversationId;
 use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex};
 
 use super::RETRY_INTERVAL_MS;
@@ -30,7 +31,8 @@ impl DistantRequests {
     pub fn start_review(&mut self, context: &mut Context) -> Result<()> {
         let gaps = context.store.gaps();
         let asks_all_members = gaps.find_latest_unbounded()?.is_some() || gaps.find(context.account_id())?.is_some();
-        self.distant_ids = if asks_all_members { list_distant_members(context)? } else { BTreeSet::new() };
+        let ids = if asks_all_members { context.list_shared_conversations(context.account_id())? } else { Vec::new() };
+        self.distant_ids = list_distant_members(context, &ids)?;
         Ok(())
     }
 
@@ -53,11 +55,12 @@ impl DistantRequests {
     }
 }
 
-/// Returns the distant accounts. One that the relay or the recovery record has named may have started another conversation.
-pub fn list_distant_members(context: &mut Context) -> Result<BTreeSet<AccountId>> {
-    let (mut member_ids, mut close_ids) = (BTreeSet::new(), context.store.gaps().list_named_correspondents()?);
+/// Returns the accounts that are distant as far as the conversations `ids` show.
+/// One that the relay or the recovery record has named may have started another conversation.
+pub fn list_distant_members(context: &mut Context, ids: &[ConversationId]) -> Result<BTreeSet<AccountId>> {
+    let (mut member_ids, mut close_ids) = (BTreeSet::new(), BTreeSet::from([context.account_id()]));
     context.history.run(&context.store, |history| {
-        for id in history.list_conversation_ids()? {
+        for &id in ids {
             let members = history.list_known_members(id)?;
             if !is_small_group(&members) && history.has_group_log(id)? {
                 member_ids.extend(history.list_authors(id)?);
@@ -68,6 +71,8 @@ pub fn list_distant_members(context: &mut Context) -> Result<BTreeSet<AccountId>
         }
         Ok(())
     })?;
-    close_ids.insert(context.account_id());
+    if !member_ids.is_empty() {
+        close_ids.extend(context.store.gaps().list_named_correspondents()?);
+    }
     Ok(&member_ids - &close_ids)
 }
