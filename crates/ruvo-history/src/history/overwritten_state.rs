@@ -19,6 +19,8 @@ use crate::{
 
 /// The ranges of one set of erased dots, each of which takes at most about 60 bytes.
 const MAX_RANGE_COUNT: usize = 2_000;
+/// The size up to which an overwritten write keeps its second copy, without which damage would leave a hole.
+const MAX_COPIED_BYTES: usize = 1_024;
 
 impl History<'_> {
     /// Erases each value in the conversation `id` that was written and overwritten before `before_ms` on the relay's clock.
@@ -92,9 +94,12 @@ impl History<'_> {
         Ok(self.flush()?)
     }
 
-    /// Drops the store's second copy of `record` if it is an overwritten write, whose space a pruning could not free.
+    /// Drops the store's second copy of `record` if it is a large overwritten write, whose space a pruning could not free.
     pub(super) fn release_overwritten_write(&mut self, record: &Record) -> Result<(), StoreError> {
-        if is_erasable(record) { self.store.discard_header_copy(record.handle) } else { Ok(()) }
+        if record.header.encoded.len() > MAX_COPIED_BYTES && is_erasable(record) {
+            self.store.discard_header_copy(record.handle)?;
+        }
+        Ok(())
     }
 
     fn replace_with_stub(&mut self, record: &Record, subject: &Subject) -> Result<(), StoreError> {
