@@ -350,7 +350,7 @@ impl HistoryStore for SqliteHistoryStore<'_> {
         limit: usize,
     ) -> Result<Vec<Record>, StoreError> {
         let sql = select_records!(
-            "history_operations AS operation INDEXED BY history_operations_overwritten
+            "history_operations AS operation INDEXED BY history_operations_inactive
              WHERE conversation_key = ? AND subject_key < 0 AND resolution = 0 AND header_location != 0 AND handle > ? ORDER BY handle"
         );
         self.operations.borrow_mut().query_records(sql, (self.find_conversation_key(id)?, after.0), limit)

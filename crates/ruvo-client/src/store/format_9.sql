@@ -184,4 +184,4 @@ UPDATE group_answers SET is_complete = is_complete = 2;
 
 
 
-CREATE INDEX history_operations_overwritten ON history_operations (conversation_key) WHERE subject_key < 0 AND resolution = 0;
+CREATE INDEX history_operations_inactive ON history_operations (conversation_key) WHERE subject_key < 0 AND resolution = 0;
