@@ -14,6 +14,8 @@ use crate::{TIMEOUT, calls};
 const SAMPLE_COUNT: usize = 15;
 /// The contacts that answer one at a time, while the gaps of all others are open.
 const EARLY_ANSWER_COUNT: usize = 5;
+/// The groups that a correspondent writes to between two uploads.
+const FLUSH_INTERVAL: usize = 50;
 const NEW_GROUP_COUNT: usize = 5;
 /// The messages of the conversation that the calls use, which is the account's largest.
 const MESSAGE_COUNT: usize = 60;
@@ -26,7 +28,7 @@ pub struct Growth {
     /// Measures only how the costs grow with these dimensions.
     #[arg(long, value_delimiter = ',')]
     pub grow: Vec<Dimension>,
-    /// The larger size of each dimension.
+    /// The larger size of each dimension. An expiry names at most 10,000 senders.
     #[arg(long, default_value_t = 5_000)]
     size: usize,
 }
@@ -84,7 +86,7 @@ impl<'a> Account<'a> {
         let mut correspondents = vec!["peer".to_owned()];
         match dimension {
             Dimension::Contacts => {
-                correspondents.extend((0..size).map(|index| format!("contact-{index}")));
+                correspondents.extend((1..size).map(|index| format!("contact-{index}")));
                 correspondents[1..].par_iter().try_for_each(|name| {
                     let config = self.cluster.client_config();
                     let (contact, _) = Client::create_account(self.directory.join(name), config, None, TIMEOUT)?;
@@ -94,10 +96,12 @@ impl<'a> Account<'a> {
             }
             Dimension::Groups => {
                 let peer = self.open("peer")?;
-                for _ in 0..size {
+                for index in 2..=size {
                     peer.send_text(peer.create_group(&[account_id])?.conversation_id, "Hello")?;
+                    if index % FLUSH_INTERVAL == 0 || index == size {
+                        peer.flush(TIMEOUT)?;
+                    }
                 }
-                peer.flush(TIMEOUT)?;
             }
             Dimension::Revisions => return self.measure_revisions(size).map(|()| self.times),
         }
@@ -167,10 +171,10 @@ impl<'a> Account<'a> {
     fn measure_expiry(&mut self, correspondents: &[String]) -> Result<()> {
         correspondents.par_iter().try_for_each(|name| {
             let client = self.open(name)?;
-            for conversation in client.list_conversations()? {
-                client.send_text(conversation.id, "Expired")?;
-            }
-            client.flush(TIMEOUT)
+            client.list_conversations()?.chunks(FLUSH_INTERVAL).try_for_each(|conversations| {
+                conversations.iter().try_for_each(|it| client.send_text(it.id, "Expired").map(drop))?;
+                client.flush(TIMEOUT)
+            })
         })?;
         let administrator = ruvo_cluster::Administrator::open(&self.cluster.admin_config_path(), TIMEOUT)?;
         administrator.set_retention(SHORT_RETENTION)?;
@@ -193,7 +197,7 @@ impl<'a> Account<'a> {
             .count();
         let gap_count = conversations.iter().filter(|conversation| conversation.has_gap).count();
         ensure!(
-            count == size + 1,
+            count == size,
             "{count} of {} conversations are recovered, and {gap_count} have a gap",
             conversations.len()
         );
