@@ -71,4 +71,6 @@ took 31.6 and 67.1 ms. These are medians of 40 alternating runs of a development
 - A former member can keep a hole open with a no-op, which needs no right. That stops an admin's repeats of state too.
 - `flush` waits for a change's acknowledgement instead of its acceptance. A process reads a group's whole log once, and copies its index for each entry.
 - An edit from a restored backup misses the members that only an unknown first copy of its message reached.
-- No test covers the hour after which a device abandons a head, or `ResendGroupHead` for a removed sender, apart from what seeds reach.
+- A former member cannot supply its own message that a device has stored without a key (seed 8024 with `--all-features --churn --only membership,expiry,block,link,device-restore`, before the deletion of holds).
+  Trusting it while such a ciphertext is stored would let any member prepare one, and write after its removal.
+- No test covers `ResendGroupHead` for a removed sender, apart from what seeds reach.

@@ -3,7 +3,7 @@
 use ed25519_dalek::{Signer, SigningKey};
 use ruvo_history::{HistoryError, IntentStep, Sealed};
 use ruvo_protocol::GroupAuthor;
-use ruvo_protocol::wire::{DeviceKeys, DeviceListChange, DeviceListEntry, GroupEntry};
+use ruvo_protocol::wire::{DeviceKeys, DeviceListChange, DeviceListEntry, GroupEntry, GroupHead};
 
 use super::*;
 
@@ -325,4 +325,21 @@ fn add_takes_effect_although_a_stale_device_lists_the_member() {
     group.change_members(&mut phone, build_removal(&member), 10);
     group.upload_intent(&mut laptop, 20).unwrap();
     assert_eq!(laptop.open_history().list_members(group.id).unwrap().len(), 2);
+}
+
+#[test]
+fn head_of_a_lost_entry_is_a_gap_until_its_timeout() {
+    const TIMEOUT_MS: u64 = 3_600_000;
+    let ([mut admin, mut member, added], mut group) = Group::create(2);
+    let id = group.id;
+    group.change_members(&mut admin, build_add(&added), 20);
+    let position = Some(admin.open_history().get_group_log_status(id).unwrap().position);
+    member.open_history().set_group_head(id, &GroupHead { position, is_member: true, ..Default::default() }).unwrap();
+
+    // The second time is that of a relay whose clock was set back, which restarts the timeout.
+    for (time_ms, has_gap) in [(2_000, true), (1_000, true), (999 + TIMEOUT_MS, true), (1_000 + TIMEOUT_MS, false)] {
+        member.open_history().record_missing_head(id, time_ms, TIMEOUT_MS).unwrap();
+        assert_eq!(get_summary(&mut member, id).has_gap, has_gap, "at {time_ms} ms");
+    }
+    assert_eq!(member.open_history().list_members(id).unwrap().len(), 2);
 }
