@@ -181,7 +181,7 @@ fn apply_steps(store: &Store, steps: &[Step]) {
             let operation = operation.authenticate(account_id, author, |_| None);
             device.open_history().apply(operation.ok().as_slice()).expect("no operation makes a batch fail");
         } else if let Ok(known) = &VersionVector::decode(step.data.clone()) {
-            for conversation_id in device.open_history().list_shared_conversations(account_id).unwrap() {
+            for conversation_id in device.open_history().list_conversation_ids().unwrap() {
                 device.read_missing(&SyncRequest { conversation_id, account_id, known, filter: SyncFilter::All });
             }
         }

@@ -85,7 +85,8 @@ impl History<'_> {
 
     /// Reports the conversation and the message of the own operation `handle` as changed, as after its acknowledgement.
     pub fn mark_changed(&mut self, handle: OperationHandle) -> Result<(), HistoryError> {
-        let payload = &self.load_record(handle)?.header.payload;
+        let record = self.load_record(handle)?;
+        let payload = &record.header.payload;
         self.changes.conversations.insert(payload.conversation_id);
         let is_edit = matches!(payload.action, Action::Edit { .. });
         if is_edit
@@ -94,7 +95,9 @@ impl History<'_> {
         {
             // An erasure has spared the operation while it was in the outbox.
             let subject = Subject::from_payload(payload);
-            self.report_erasure(&subject, &self.load_subject(&subject)?)?;
+            let mut records = self.load_current_records(&subject)?;
+            records.push(record.clone());
+            self.report_erasure(&subject, &records)?;
         }
         if payload.action == Action::Message {
             self.changes.messages.push((payload.conversation_id, payload.identity));
