@@ -58,7 +58,7 @@ const MAX_REDUCED_INTAKE: f64 = 0.04;
 /// Counts as remaining load, so that the share reaches 0.
 const SHARE_OFFSET: f64 = 0.15;
 /// A node keeps this share until it has shed for the time below without a break, so nodes that stall in turns do not withdraw.
-/// It always keeps it for the network, whose delay is measured indirectly.
+/// For the network, whose delay is measured indirectly, that also takes a delay of [`MAX_AVERAGED_DELAY`].
 const MIN_INTERMITTENT_SHARE: f64 = 0.02;
 const MIN_WITHDRAWAL_TIME: Duration = Duration::from_secs(2);
 /// Below this share, the node is degraded until the share is whole again.
@@ -243,6 +243,7 @@ impl LoadShare {
             _ if is_blocking => 0.0,
             WithdrawalReason::SlowDisk => previous_share - step,
             WithdrawalReason::SlowCpu if is_continuous => previous_share - step,
+            WithdrawalReason::SlowNetwork if is_continuous && delay >= MAX_AVERAGED_DELAY => previous_share - step,
             _ => (previous_share - step).max(MIN_INTERMITTENT_SHARE.min(previous_share)),
         };
         self.shed_share = 1.0 - share.max(0.0);

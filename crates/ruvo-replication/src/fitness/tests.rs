@@ -187,6 +187,17 @@ fn delay_on_all_links_of_a_node_degrades_only_that_node() {
 }
 
 #[test]
+fn node_withdraws_if_its_links_stay_full_without_its_load() {
+    for (transit_ms, expected_reason) in [(60, None), (90, Some(WithdrawalReason::SlowNetwork))] {
+        let mut cluster = Cluster::new();
+        cluster.run_ticks(10, [1.0; 3]);
+        cluster.transit_ms = [[transit_ms, 0, 0]; 3];
+        cluster.run_ticks(50, [1.0; 3]);
+        assert_eq!(cluster.nodes[0].reason(), expected_reason);
+    }
+}
+
+#[test]
 fn distance_one_slow_link_and_a_restart_move_nothing() {
     let mut cluster = Cluster::new();
     cluster.transit_ms = [[0, 75, 40], [75, 0, 1], [40, 1, 0]];
