@@ -18,16 +18,46 @@ Each row is one run on a busy machine.
 
 The landed build has the withdrawal without the small batch. It passed a simulated test, and ran at full size, but this workload was not repeated on it.
 
-## What failed
+## Several full links
 
-Five neighbors that each lack about a tenth of their bandwidth have no one to shed to. A FIFO queue would reach a delay of 2 or 3 s. Instead their accepted sends fall from 950 to about 150 per second.
+**Problem.** In `workloads/load/slow-neighbors.toml`, five neighbors of 15 each lack about a tenth of their bandwidth, and have no one to shed to. A FIFO queue would reach a delay of 2 or 3 s. Instead their accepted
+sends fell from 1,000 per second to almost none.
 
-- I guessed that forward streams amplify the overload, since a timeout repeats the whole queue. So a stream repeated only 16 KiB, and resumed where it had been if an original batch was answered first.
-  But the WAL bytes per operation hardly grow in the collapse: 8.5 KB locally, and 9.9 against 9.2 KB at full size. Few copies arrive, so I removed it.
-- I then guessed that unlimited forwards fill the link, and halved a stream's bytes in flight whenever an answer was 300 ms late. That changed nothing either, and is removed.
+**Two wrong guesses.** A stream that repeated only 16 KiB at a timeout, and a window for late streams, each changed nothing (13.4 and 13.6 s above). The WAL bytes per operation had hardly grown, so repetitions seemed
+innocent. But a repeated append never reaches a WAL, and the other causes hid each single remedy.
+
+**Method.** A temporary patch counted each node's bytes per second: by kind of peer message, by kind of log command, and for appends by follower state and whether the entry had been sent before.
+The cluster needs 15 MB/s of appends. When the limit ended, 285 MB that had waited in the senders' queues arrived at the five nodes.
+
+| Cause | Measured during the fault | Remedy |
+|---|---|---|
+| raft-rs repeats its probe of a follower, with up to 512 KiB, at each heartbeat response. A new leader probes every follower | Up to 17 MB/s | A probe above 4 KiB has no entries |
+| My own repair of a lagging paused voter rewound it, so that it got entries twice when it resumed | Up to 9 MB/s, with the repetitions after those probes | It rewinds only at a rejection |
+| Log-only voters on the full links replaced full replicas on the full links | Up to 15 MB/s from the five nodes, with repetitions | [No optional copy](hedging-budget.md#full-links) for a voter that answers late |
+| A shard that was silent for 0.75 s was probed through a follower, which then relayed all traffic of that pair of nodes for 10 s | 3 to 7 MB/s | No detour while the node's other messages arrive, or one of the nodes is overloaded |
+| A stream repeated its queue after 1, 3 and 7 s, also if only its own log was slow | Up to three times the forwarded items in the five nodes' logs | A probe through both logs, and a repetition only if that overtakes a batch |
+| A neighbor with a nearly full link has a short queue most of the time. So it took a third leadership, which it could not send, and each election was followed by the first cause | 22 to 28 of 30 shards served | Links' delays move load only at 10 times the peers' recent peaks |
+
+Each row adds to the previous one, and is one run of a debug build unless it has several figures. No run had a violation.
+
+| Build | Accepted sends/s in the last 10 s of the fault, of 3,000 | Delivery p99, s | Longest stall of a shard, s |
+|---|---|---|---|
+| 6fc72b2e | 1,950 | 18.4; 18.4 | 19; 19 |
+| Probes of streams, and no hedge on an overloaded node | 2,050 | 17.0; 17.8 | 16; 17 |
+| No repeated appends | 2,330 | 17.0 | 18 |
+| A backoff for late log-only voters | 2,200 | 17.3 | 16 |
+| No detour while messages arrive | 2,570 | 14.9 | 15 |
+| Shedding at 4 times the peers' peaks | 2,560 | About 10 | 7.2 |
+| **At 10 times** | 2,850 | 5.2; 5.1; 6.2 | 0.8; 0.7; 1.0 |
+| No shedding at all, on the build without detours | 2,850 | 4.8 | 0.6 |
+
+Without the repetitions, one node at 10 Mbit/s no longer reached a queue of 250 ms, so it never withdrew, and the p99 rose from 87 to 379 ms. A node now also withdraws if its links queue for 80 ms after it has shed for 2 s.
+ONE_RESULT
 
 ## What stands in the way
 
-Two thirds of what a node receives are entries for its followers, which no admission limits: it adapts to the event loop's delay, and takes a link's delay for distance. The machines use BBR, which keeps sending
-through loss. The devices' thin connections then probably spend their time in retransmission timeouts: 1,400 to 2,300 timed out, and each new login costs a handshake on the same link. I did not trace the packets.
-The next attempts are to suspend a withdrawn follower whose shard does not need it, and to let admission count a link's delay as saturation.
+- Nothing slows the forwards of healthy shards, so a full node's own sends bear its whole shortage, and wait longer than in a FIFO queue. Admission would have to learn the destinations' delays.
+- A node's signal is the least delay of its links. The long queues are in the senders' sockets of the busiest links, so a node with a full link often reports a few milliseconds.
+- A withdrawn follower still receives every entry.
+- A queue that moves to a backlog, at 4 MiB of stalled operations, is sent once more.
+- An operation's log entries have 2.6 KB: the send 1.0, the forwards' bodies and recipients 1.0, batch headers and answers 0.4, and trims 0.1. So a shorter encoding gains at most a tenth.

@@ -26,3 +26,12 @@ Distance counts only relative to a log-only voter's.
 
 Safety does not change: these rules only delay messages, and a commit still needs three voters. Both voters still get every entry beside a full replica that is lost, since nothing can be omitted then, and a paused one
 could not take over quickly.
+
+## Full links
+
+With five [full links](full-links.md#several-full-links), the one voter beyond the budget was often on such a link too, and the substitute of a quiet shard was a quarter of the traffic. A voter now gets no optional copy
+while it or the leader reports long queues, and backs off after a late answer. A shard whose quorums are always late has no substitute, since its third full replica gets each entry at the timeout anyway.
+
+The reports alone were not enough, because they flicker. Nor may they delay a failover on machines that always jitter. So a full replica that has acknowledged nothing for 0.3 s overrides them, and after 2 s the backoff too.
+
+On 99 one-core machines at 50 to 150 operations/s each, 6fc72b2e had no hedge, and log-only voters got 3.0 KB per operation as substitutes.

@@ -114,11 +114,12 @@ Each is a single run on a busy machine.
 | Devices at a round trip of 600 ms | All connect, at a p50 of 750 ms and a p99 of 5.5 s |
 | 1,400 simulator seeds from 412000000 | No safety failure. Ten deliver in 101 to 121 ms after a fault, against the bound of 100 ms |
 
+The probable cause of those: a deferred follower's commit counted as sent while it waited behind its entries, so its first device waited for up to three ticks. A directed test reproduced that, and the leader now releases them.
+
 ## Next steps
 
 - Measure the cost on six nodes and on the 30 nodes of `sparse.toml`, on idle cores. The table above has twelve nodes.
-- Diagnose the late deliveries. 4,000 other seeds had none at f883543e. Seeds 412000027 and 412000218 have three nodes, so no log-only voter.
 - Scan 20,000 seeds.
-- Test `salvage` and `recover-shard` beside log-only voters with real processes.
+- Test `salvage` beside log-only voters with real processes.
 - A leader's shards share their eager followers only while each has a log-only voter on the other's first follower. After leaders are rebalanced, nothing restores that.
 - A full replica that is up to 25 ms slower than the others sets the latency of a busy shard, since the timeout follows the mean.
