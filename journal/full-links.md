@@ -51,8 +51,10 @@ Each row adds to the previous one, and is one run of a debug build unless it has
 | **At 10 times** | 2,850 | 5.2; 5.1; 6.2 | 0.8; 0.7; 1.0 |
 | No shedding at all, on the build without detours | 2,850 | 4.8 | 0.6 |
 
-Without the repetitions, one node at 10 Mbit/s no longer reached a queue of 250 ms, so it never withdrew, and the p99 rose from 87 to 379 ms. A node now also withdraws if its links queue for 80 ms after it has shed for 2 s.
-ONE_RESULT
+**One full link became worse.** The repetitions had also made its queue long enough for a withdrawal. Without them, the node at 10 Mbit/s kept 2% of its devices, and its transfers timed out for seconds: the p99 was 0.38 s, against 0.09 s at 6fc72b2e.
+A withdrawal after 2 s of shedding with a queue of 80 ms did not suffice, with 2.2 and 2.4 s in two further runs. A degraded node now also withdraws when a transfer times out.
+
+**On 996 machines** a88e4a76 had sends of 35 s. It gave unaccepted sends the timeout of 30 s whenever a replica was overloaded, which is the probable cause. That is now 4 s, and a grid takes its detours as before.
 
 ## What stands in the way
 

@@ -31,7 +31,9 @@ pub const LEADER_SUBSCRIPTION_LIFETIME: Duration = LEADER_SILENCE_TIMEOUT;
 /// A stream without progress starts again after this long, although its destination's leader is unchanged.
 pub const MIN_STREAM_RETRY_TIMEOUT: Duration = convert_raft_ticks(10);
 pub const MAX_STREAM_RETRY_TIMEOUT: Duration = MIN_STREAM_RETRY_TIMEOUT.saturating_mul(4);
-/// The least timeout of a stream and of submitted sends while a peer link is congested. Their data is then probably queued.
+/// The timeout of submitted sends while a replica of their shard is overloaded.
+pub const OVERLOADED_RETRY_TIMEOUT: Duration = Duration::from_secs(4);
+/// The least timeout of a stream without probes and of submitted sends while a peer link is congested. Their data is then probably queued.
 pub const CONGESTED_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A queue of the outbox without progress for this many ticks has stalled. It may move to a backlog.
 pub const QUEUE_STALL_TICK_COUNT: u32 = (MIN_STREAM_RETRY_TIMEOUT.as_millis() / TICK_INTERVAL.as_millis()) as u32;

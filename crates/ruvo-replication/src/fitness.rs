@@ -39,6 +39,8 @@ const MIN_FAILED_DISK_LATENCY: Duration = Duration::from_millis(500);
 const MIN_BLOCKING_STALL: Duration = Duration::from_millis(250);
 /// A node with this delay gets no optional traffic, such as a repetition or a further copy of entries.
 const MIN_OVERLOAD_DELAY: Duration = Duration::from_millis(25);
+/// A node with slow links withdraws within this time after a transfer of its leadership has timed out.
+const FAILED_TRANSFER_TICKS: u32 = 10;
 /// A degraded node gives a peer one leadership in this many ticks, so that the next one follows that peer's new delay.
 const HANDOVER_INTERVAL_TICKS: u32 = 3;
 /// The time constants of the mean disk latency that a node reports.
@@ -129,6 +131,8 @@ pub(crate) struct Fitness {
     pub last_loop_delay: Duration,
     mean_disk_latency: Duration,
     peak_link_delay: Duration,
+    /// The ticks for which a failed transfer of a leadership shows that the links are full.
+    failed_transfer_ticks: u32,
     share: LoadShare,
     last_tick: Option<Instant>,
     /// It wraps.
@@ -198,6 +202,12 @@ impl Fitness {
         !self.handover_wait_ticks.contains_key(&node)
     }
 
+    pub fn record_failed_transfer(&mut self) {
+        if self.share.degradation_reason() == Some(WithdrawalReason::SlowNetwork) {
+            self.failed_transfer_ticks = FAILED_TRANSFER_TICKS;
+        }
+    }
+
     pub fn record_handover(&mut self, node: NodeId) {
         self.handover_wait_ticks.insert(node, HANDOVER_INTERVAL_TICKS);
     }
@@ -258,8 +268,10 @@ impl Fitness {
         if link_delay > sample.delay {
             sample.reason = if is_network { WithdrawalReason::SlowNetwork } else { sample.reason };
             sample.delay = link_delay;
-            sample.is_blocking |= is_network && link_delay >= MIN_BLOCKING_LINK_DELAY / LINK_DELAY_DIVISOR;
+            let is_full = link_delay >= MIN_BLOCKING_LINK_DELAY / LINK_DELAY_DIVISOR || self.failed_transfer_ticks > 0;
+            sample.is_blocking |= is_network && is_full;
         }
+        self.failed_transfer_ticks = self.failed_transfer_ticks.saturating_sub(1);
 
         if self.ignores_delay {
             sample = Sample { delay: Duration::ZERO, is_blocking: false, is_failure: false, ..sample };

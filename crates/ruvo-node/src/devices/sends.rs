@@ -21,7 +21,10 @@ use super::send_queue::{MIN_RETRY_DELAY, SendQueue};
 use crate::effect::ConnectionId;
 use crate::peer_wire::DiskLevel;
 use crate::shards::build_disk_error;
-use crate::timing::{CONGESTED_RETRY_TIMEOUT, ELECTION_TIMEOUT, MAX_ADMISSION_WAIT, RETRANSMIT_TIMEOUT, STALL_TIMEOUT};
+use crate::timing::{
+    CONGESTED_RETRY_TIMEOUT, ELECTION_TIMEOUT, MAX_ADMISSION_WAIT, OVERLOADED_RETRY_TIMEOUT, RETRANSMIT_TIMEOUT,
+    STALL_TIMEOUT,
+};
 
 /// A send is refused while this much waits in memory for one of its destinations.
 const MAX_DESTINATION_BYTES: u64 = 8 << 20;
@@ -469,8 +472,8 @@ impl DevicesView<'_> {
                     let refusal = build_overload_error("the send has waited too long for admission");
                     self.abandon_unaccepted_sends(connection_id, Some(refusal));
                 }
-            } else if stall >= CONGESTED_RETRY_TIMEOUT
-                || (stall >= timeout && !self.context.replication.has_overloaded_replica(shard_id))
+            } else if stall >= timeout
+                && (stall >= OVERLOADED_RETRY_TIMEOUT || !self.context.replication.has_overloaded_replica(shard_id))
             {
                 self.context.counters.send_timeout_count += 1;
                 self.abandon_unaccepted_sends(connection_id, None);

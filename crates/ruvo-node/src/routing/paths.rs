@@ -65,8 +65,9 @@ impl Paths {
         self.direct_peers.contains(&node_id)
     }
 
-    pub fn is_link_down(&self, peer: NodeId) -> bool {
-        self.down_links.contains_key(&peer)
+    /// Whether messages to `destination` take the link to it, and that is not down. The transport would report its failure.
+    pub fn uses_working_link(&mut self, destination: NodeId, now: Instant) -> bool {
+        !self.down_links.contains_key(&destination) && self.select_hop(destination, now) == destination
     }
 
     /// Returns the first hop toward `destination`.

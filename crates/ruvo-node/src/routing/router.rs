@@ -208,7 +208,7 @@ impl RoutingView<'_> {
         if let Some(leader) =
             leader.filter(|&leader| source != self.context.node_id && self.state.router.is_silent(leader))
             && (!(is_overloaded || self.context.replication.has_recent_overload())
-                || self.state.paths.is_link_down(leader))
+                || !self.state.paths.uses_working_link(leader, self.context.now.instant))
         {
             self.send_through_hop(source, leader, peer_message::Kind::FindLeader(FindLeader { first_hash }));
         }

@@ -181,10 +181,13 @@ impl ShardsView<'_> {
     /// Ends the streams that are complete, and repairs the stalled ones.
     pub fn check_streams(&mut self) {
         let (now, stall_timeout) = (self.context.now.instant, self.state.compute_stall_timeout());
-        let min_timeout =
-            if self.context.replication.is_congested() { CONGESTED_RETRY_TIMEOUT } else { Duration::ZERO };
-        let (mut rewound, mut stalled_keys) = (Vec::new(), Vec::new());
         let can_probe = self.can_probe_streams();
+        let min_timeout = if self.context.replication.is_congested() && !can_probe {
+            CONGESTED_RETRY_TIMEOUT
+        } else {
+            Duration::ZERO
+        };
+        let (mut rewound, mut stalled_keys) = (Vec::new(), Vec::new());
         let (mut rerouted, mut probed, mut routing) = (Vec::new(), Vec::new(), self.routes.as_view(self.context));
         for (&shard_id, replica) in &mut self.state.replicas {
             replica.streams.retain(|&first_hash, stream| {

@@ -198,6 +198,17 @@ fn node_withdraws_if_its_links_stay_full_without_its_load() {
 }
 
 #[test]
+fn node_with_slow_links_withdraws_once_a_transfer_fails() {
+    let mut cluster = Cluster::new();
+    cluster.nodes[0].record_failed_transfer();
+    cluster.run_ticks(1, [1.0; 3]);
+    cluster.transit_ms = [[60, 0, 0]; 3];
+    assert!((0.01..0.9).contains(&cluster.run_ticks(9, [1.0; 3])[0]));
+    cluster.nodes[0].record_failed_transfer();
+    assert_eq!(cluster.run_ticks(1, [1.0; 3]), [0.0, 1.0, 1.0]);
+}
+
+#[test]
 fn distance_one_slow_link_and_a_restart_move_nothing() {
     let mut cluster = Cluster::new();
     cluster.transit_ms = [[0, 75, 40], [75, 0, 1], [40, 1, 0]];

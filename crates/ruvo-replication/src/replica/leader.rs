@@ -257,6 +257,7 @@ impl Replica {
             if self.raft.is_transferring_leadership() { leadership.transfer_ticks + 1 } else { 0 };
         if leadership.transfer_ticks >= TRANSFER_TIMEOUT_TICKS + 2 * delay_ticks {
             let transferee = self.raft.abort_transfer();
+            context.fitness.record_failed_transfer();
             let followers = leadership.followers.iter_mut().filter(|(node, _)| Some(**node) == transferee);
             followers.for_each(|(_, follower)| (follower.stable_ticks, follower.can_lead) = (0, false));
         }
