@@ -17,7 +17,12 @@ Every device must erase a message at about the same time, without an operation t
 | The guard against discarding an only copy | A flag of its own for erased messages | The flag of pruning would have turned the guard off for every conversation with a lifetime |
 | The backup | Each segment records its first expiry, and the next `back_up` after it rewrites that segment | Filtering at recovery leaves the text readable to whoever has the recovery key |
 
+## What `promise-check` found
+
+- An expired message with a pending edit was shown as both deleted and edited.
+- The checker itself had never received an SDK event: it called `take_event` without `wait_for_event`. It also still searched the relay for the IDs of groups, which their logs reveal.
+
 ## What remains
 
 - The ciphertext of an expired file stays in the object store for its usual time. No device has its key.
-- The device simulator's `--settings` mode has one direct conversation. Groups have only directed tests.
+- The erasure after an upgrade from 0.2.0 was checked by hand, and has no test.
