@@ -87,6 +87,9 @@ impl GroupAdmission {
             Verdict::Admitted => return Ok(true),
             // The membership operations decide on an account that was removed before the import.
             Verdict::Refused if needed.is_none() => return Ok(true),
+            // The author's add may be in this batch, or in the import that the envelope names.
+            Verdict::Refused
+                if authorization.is_some_and(|it| it.group_id.is_import()) && is_importable(context, id)? => {}
             Verdict::Unproven if !header.payload.is_membership_operation() => {}
             _ => return Ok(false),
         }
@@ -112,6 +115,11 @@ fn find_right_after_import(context: &mut Context, Header { payload, .. }: &Heade
     };
     let status = context.history.run(&context.store, |history| history.find_import_status(payload.conversation_id))?;
     Ok(status.filter(|status| status.is_reviewed).map(|_| right))
+}
+
+/// Whether the group `id` is from before logs.
+fn is_importable(context: &mut Context, id: ConversationId) -> Result<bool> {
+    context.history.run(&context.store, |it| Ok(!it.has_group_log(id)? || it.find_import_status(id)?.is_some()))
 }
 
 fn judge_supplier(
