@@ -35,3 +35,9 @@ Scans with `--imports`, before the deletion of holds:
 
 The false gaps and the stale state were defects of all logged groups. A former member named its registers, and any write since the add counted as current, including the returning member's repeat of its own old value.
 It now sends positions. It also answered only if it had all state, so two accounts that replaced each other with gaps kept them forever. With both changes, 330 seeds from 7000 pass, which include those six.
+
+After the deletion of holds, 400 seeds from 11000 with `--all-features --churn` pass, and 2 of 400 sampled ones from 10000 failed:
+
+- In 10125, a device refused a new member's messages without a gap, because the add was in the same batch and the import was not fetched. They are now a hole.
+- **Open:** in 10216, a device without any membership operation chose the stale one of two imports, and a removed account got its message. Preferring a log whose importer the other lists would decide that case,
+  but would prefer a stale import to a new member's. The seed also reports that members ignore what the removed account sent to its own import, which is intended.
