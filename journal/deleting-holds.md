@@ -46,3 +46,18 @@ These are weaker than before:
   group's creation is damaged. No device can evaluate the leaving, so all list that account, with a gap. Replay it with `--seed 1 --imports --all-features --churn`. The oracle got no exemption for it.
 
 The simulator lost `--unlogged-groups` and six exemptions: `can_confirm_members`, `is_lost_member_change`, `may_be_voided_until_loss`, `may_miss_voiding`, `may_omit_device` and `is_released_without`.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| The device suite | 425 tests pass. It had 487 before the deletion, and others were added meanwhile |
+| 200 new seeds from 5000 | Seed 5006 fails with `not_supplied`, as it did before the deletion. An account sends while a member's shard is down, and then leaves. That member never shows the acknowledged messages, and keeps a gap. Not diagnosed |
+| 100 new seeds from 6000 with `--imports` | None fails. Some such seeds report `DigestMismatch` between an account's devices, which agree in the end. Not diagnosed |
+| The reproductions `held-group-message-is-overtaken` and `leaving-after-old-disks-hides-message` | The fault is absent |
+
+The redesign outdates the other two reproductions of membership faults, whose promises the first tests of D cover. `concurrent-adds-lose-message` reads `held_count`.
+`add-race-leaks-to-removed-member` expects its stalled upload to add an account, which now never learns of the group.
+
+These reproductions also use the calls for holds, and were not run: `add-of-unavailable-account-blocks-outbox`, `full-group-confirmation-holds-members`, `joint-removal-keeps-member`,
+`non-member-holds-group`, `reblock-hides-removal` and `removal-in-group-of-three-stays-held`.
