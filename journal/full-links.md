@@ -52,7 +52,7 @@ Each row adds to the previous one, and is one run of a debug build unless it has
 | No shedding at all, on the build without detours | 2,850 | 4.8 | 0.6 |
 
 **One full link became worse.** The repetitions had also made its queue long enough for a withdrawal. Without them, the node at 10 Mbit/s kept 2% of its devices, and its transfers timed out for seconds: the p99 was 0.38 s, against 0.09 s at 6fc72b2e.
-A withdrawal after 2 s of shedding with a queue of 80 ms did not suffice, with 2.2 and 2.4 s in two further runs. A degraded node now also withdraws when a transfer times out.
+A withdrawal after 2 s of shedding with a queue of 80 ms did not suffice, with 2.2 and 2.4 s in two further runs. A degraded node now also withdraws when a transfer times out, which gave 0.06 and 0.46 s. The five neighbors then had 6.2 s in one run.
 
 **On 996 machines** a88e4a76 had sends of 35 s. It gave unaccepted sends the timeout of 30 s whenever a replica was overloaded, which is the probable cause. That is now 4 s, and a grid takes its detours as before.
 
