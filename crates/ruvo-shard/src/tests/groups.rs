@@ -459,7 +459,7 @@ fn list_has_each_changed_head_once_and_a_deletion_removes_all() {
 
     let prefixes = [Table::GroupHeads, Table::GroupHeadIndex].map(|table| table.build_account_key(creator_id));
     let count_keys = |pairs: Pairs| pairs.keys().filter(|key| prefixes.iter().any(|it| key.starts_with(it))).count();
-    assert_eq!(count_keys(fixture.back_up(0)), 129);
+    assert_eq!(count_keys(fixture.back_up(0)), 256 + 1, "each bucket, and the index");
     fixture.shards[0].request(fixture.accounts[0].build_origin(), shard_request::Kind::DeleteAccount(DeleteAccount {}));
     assert_eq!(count_keys(fixture.back_up(0)), 0);
 }
