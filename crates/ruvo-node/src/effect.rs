@@ -71,6 +71,11 @@ pub(crate) enum FileReader {
 }
 
 impl Effect {
+    /// Creates a job that only frees `value`.
+    pub(crate) fn new_drop_job(value: impl Send + 'static) -> Self {
+        Self::RunJob(Job::new(JobQueue::BackgroundRead, || Ok(value)).map(|_| JobResult::UNUSED))
+    }
+
     /// Creates a job that reads files of `shard_id`. A damaged one fails only that read, and not the node.
     pub(crate) fn new_file_read(
         shard_id: ShardId,

@@ -6,9 +6,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use ruvo_replication::StateReader;
-use ruvo_storage::StorageError;
+use ruvo_storage::{SegmentedMap, StorageError};
 
 /// The memory of a cached record besides its key and value.
 const RECORD_OVERHEAD_BYTES: usize = 160;
@@ -43,7 +42,7 @@ pub struct LoadedRecords(Vec<(Key, Option<Bytes>)>);
 pub struct RecordCache {
     pub capacity_bytes: usize,
     size_bytes: usize,
-    slots: HashMap<Key, Slot>,
+    slots: SegmentedMap<Key, Slot, 16>,
     /// The key of every slot, for eviction by the clock algorithm.
     eviction_queue: VecDeque<Key>,
     /// The keys whose loads have not started, by [`LoadPriority`].
@@ -80,7 +79,7 @@ impl RecordCache {
                 self.size_bytes += RECORD_OVERHEAD_BYTES + key.len();
                 self.eviction_queue.push_back(Arc::clone(&key));
                 let slot = Slot { key: Arc::clone(&key), value: SlotValue::Queued(priority), is_referenced: false };
-                (self.slots.entry(key).or_insert(slot), true)
+                (self.slots.get_or_insert_with(key, || slot), true)
             }
         };
         let is_promoted =

@@ -184,6 +184,12 @@ fn hash_indexed_key(key: &[u8]) -> Option<u64> {
 }
 
 impl Shard {
+    /// Returns the changed records of the checkpoint in progress. They are freed with the last reference, which
+    /// [`Self::complete_checkpoint`] otherwise has.
+    pub fn share_checkpoint_records(&self) -> Arc<RecordChanges> {
+        Arc::clone(&self.records.checkpoint_changes)
+    }
+
     /// Calls `read`, which must change nothing, without reading the store. If it needs a record that is not cached, the
     /// result is `None`: keep the pins, and repeat the call once [`Self::are_records_loaded`].
     pub fn try_read<T>(

@@ -1,5 +1,6 @@
 //! A hash map whose growth does not pause an event loop.
 
+use std::borrow::Borrow;
 use std::collections::hash_map::Entry;
 use std::hash::{BuildHasher, Hash};
 
@@ -30,15 +31,17 @@ impl<K: Hash + Eq, V, const SEGMENT_COUNT: usize> SegmentedMap<K, V, SEGMENT_COU
         self.len == 0
     }
 
-    pub fn contains_key(&self, key: &K) -> bool {
-        self.get(key).is_some()
-    }
-
-    pub fn get(&self, key: &K) -> Option<&V> {
+    pub fn get<Q: Hash + Eq + ?Sized>(&self, key: &Q) -> Option<&V>
+    where
+        K: Borrow<Q>,
+    {
         self.segments[Self::select_segment(key)].get(key)
     }
 
-    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+    pub fn get_mut<Q: Hash + Eq + ?Sized>(&mut self, key: &Q) -> Option<&mut V>
+    where
+        K: Borrow<Q>,
+    {
         self.segments[Self::select_segment(key)].get_mut(key)
     }
 
@@ -52,14 +55,11 @@ impl<K: Hash + Eq, V, const SEGMENT_COUNT: usize> SegmentedMap<K, V, SEGMENT_COU
         self.segments[Self::select_segment(key)].remove(key).inspect(|_| self.len -= 1)
     }
 
-    /// Returns the value of `key`, after inserting the default one if it has none.
-    pub fn get_or_insert_default(&mut self, key: K) -> &mut V
-    where
-        V: Default,
-    {
+    /// Returns the value of `key`, after inserting that of `build_value` if it has none.
+    pub fn get_or_insert_with(&mut self, key: K, build_value: impl FnOnce() -> V) -> &mut V {
         let entry = self.segments[Self::select_segment(&key)].entry(key);
         self.len += usize::from(matches!(entry, Entry::Vacant(_)));
-        entry.or_default()
+        entry.or_insert_with(build_value)
     }
 
     /// Returns the entries of one segment in an arbitrary order. `segment_index` must be below `SEGMENT_COUNT`.
@@ -67,7 +67,7 @@ impl<K: Hash + Eq, V, const SEGMENT_COUNT: usize> SegmentedMap<K, V, SEGMENT_COU
         self.segments[segment_index].iter()
     }
 
-    fn select_segment(key: &K) -> usize {
+    fn select_segment(key: &(impl Hash + ?Sized)) -> usize {
         (FixedState::default().hash_one(key) >> 32) as usize % SEGMENT_COUNT
     }
 }
@@ -81,11 +81,11 @@ mod tests {
         let mut map = SegmentedMap::<u64, u32, 64>::default();
         for key in (0..64_000).map(|number| number << 28) {
             assert_eq!(map.insert(key, 1), None);
-            *map.get_or_insert_default(key) += 1;
+            *map.get_or_insert_with(key, || 0) += 1;
             assert_eq!(map.insert(key, 3), Some(2));
         }
         assert!((0..64).all(|index| (500..2_000).contains(&map.list_segment(index).count())));
         assert_eq!((map.remove(&0), map.remove(&0), map.len()), (Some(3), None, 63_999));
-        assert_eq!((*map.get_or_insert_default(0), map.len()), (0, 64_000));
+        assert_eq!((*map.get_or_insert_with(0, || 0), map.len()), (0, 64_000));
     }
 }

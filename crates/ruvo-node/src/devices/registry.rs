@@ -133,7 +133,10 @@ impl DevicesView<'_> {
             self.set_has_devices(shard_id, true);
         }
         let devices = self.state.registry.get_mut(shard_id);
-        devices.by_account.get_or_insert_default(device.account_id).push((device.device_index, connection_id));
+        devices
+            .by_account
+            .get_or_insert_with(device.account_id, SmallVec::new)
+            .push((device.device_index, connection_id));
         self.state.connections.by_id.add_to_list(connection_id, &mut devices.device_list);
     }
 

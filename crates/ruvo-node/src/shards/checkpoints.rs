@@ -10,6 +10,7 @@ use super::chunk_checkpoints::select_compact_size;
 use super::shard_cell::ShardSizes;
 use super::splits::SplitState;
 use super::{Shards, ShardsView};
+use crate::effect::Effect;
 
 /// The accounts that one shard examines for eviction in a round.
 pub const EVICTION_STEP_COUNT: usize = 512;
@@ -17,6 +18,8 @@ pub const EVICTION_STEP_COUNT: usize = 512;
 const CHECKPOINT_STEP_COUNT: usize = 512;
 /// That many take about 0.2 ms.
 const MAX_STEP_ACCOUNT_COUNT: usize = 96;
+/// Another thread frees the records of a checkpoint with more. This many take a millisecond.
+const MAX_FREED_RECORD_COUNT: usize = 4_096;
 /// While a checkpoint waits for space, the stored one gets the shard's trims this often.
 const RECLAMATION_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -174,7 +177,11 @@ impl ShardsView<'_> {
                 }
             }
             CheckpointState::Writing { began_at } => {
+                let records = replica.shard.share_checkpoint_records();
                 replica.shard.complete_checkpoint();
+                if records.len() > MAX_FREED_RECORD_COUNT {
+                    self.context.output.effects.push_back(Effect::new_drop_job(records));
+                }
                 CheckpointState::Idle { began_at }
             }
             _ => panic!("shard {shard_id} completed a checkpoint that it was not writing"),

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use ruvo_protocol::{HashRange, ShardId};
 use ruvo_replication::{PreloadedState, StateReader};
 use ruvo_shard::{Shard, ShardEvent, ShardOptions};
-use ruvo_storage::{Job, JobQueue, StorageError};
+use ruvo_storage::StorageError;
 
 use super::replica::Replica;
 use super::{Shards, ShardsView};
 use crate::control::read_stored_delta;
-use crate::effect::{Effect, JobResult};
+use crate::effect::Effect;
 use crate::routing::RouteKey;
 
 /// The [`ruvo_replication::StateLoader`] of a node. Only the controller's group has no range.
@@ -93,8 +93,7 @@ impl ShardsView<'_> {
     /// Freeing 100,000 accounts takes longer than a round should.
     fn free_replica(&mut self, replica: Option<Replica>) {
         if let Some(Replica { shard, .. }) = replica {
-            let job = Job::new(JobQueue::BackgroundRead, || Ok(shard)).map(|_| JobResult::UNUSED);
-            self.context.output.effects.push_back(Effect::RunJob(job));
+            self.context.output.effects.push_back(Effect::new_drop_job(shard));
         }
     }
 
