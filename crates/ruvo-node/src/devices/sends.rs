@@ -32,6 +32,8 @@ const MAX_DESTINATION_BYTES: u64 = 8 << 20;
 const MAX_UNREPORTED_SEND_COUNT: u64 = SEND_WINDOW / 2;
 /// The results of a `SendAck` end with the one that reaches this size. Those of a drained backlog can exceed any frame.
 const RESULT_PAGE_BYTES: usize = 256 << 10;
+/// The senders that one tick redirects from unavailable replicas, which takes about 5 ms.
+const MAX_REDIRECTS_PER_TICK: usize = 1_024;
 
 /// One connection's sends.
 pub struct SendTracker {
@@ -456,7 +458,7 @@ impl DevicesView<'_> {
         let now = self.context.now.instant;
         let timeout =
             if self.context.replication.is_congested() { CONGESTED_RETRY_TIMEOUT } else { RETRANSMIT_TIMEOUT };
-        let mut connection_ids = std::mem::take(&mut self.state.sending_connections);
+        let (mut connection_ids, mut redirect_count) = (std::mem::take(&mut self.state.sending_connections), 0);
         connection_ids.retain(|&connection_id| {
             let Some(session) = self.state.connections.get_session(connection_id) else { return false };
             if !session.sends.has_unaccepted_sends() {
@@ -465,7 +467,10 @@ impl DevicesView<'_> {
             }
             let (shard_id, stall) = (session.shard_id, now - session.sends.progressed_at.unwrap_or(now));
             if self.shards.get_replica(shard_id).is_unavailable_for(ELECTION_TIMEOUT, now) {
-                self.redirect_connection(connection_id, shard_id, true);
+                if redirect_count < MAX_REDIRECTS_PER_TICK {
+                    redirect_count += 1;
+                    self.redirect_connection(connection_id, shard_id, true);
+                }
             } else if session.sends.unaccepted_sends.is_empty() {
                 if stall >= MAX_ADMISSION_WAIT {
                     self.context.counters.refused_send_count += 1;
