@@ -62,7 +62,7 @@ mod uplink;
 use std::sync::Arc;
 
 pub use attachments::{AttachmentTask, Upload, UploadPlan, compute_transferred_bytes};
-pub use backup::{NewSegment, SegmentIndex, find_first_expiry_ms};
+pub use backup::{NewSegment, SegmentExpiries, SegmentIndex};
 use bytes::Bytes;
 pub use changes::ChangeCursor;
 use context::Context;

@@ -85,6 +85,14 @@ impl History<'_> {
         Ok(dots)
     }
 
+    /// Returns the expiry of the message `identity`, which also applies to its edits. An edit's own expiry is later, and one
+    /// of version 0.2.0 has none.
+    pub fn find_expiry_ms(&self, id: ConversationId, identity: Identity) -> Result<Option<u64>, HistoryError> {
+        let records = self.load_current_records(&Subject::from_message(id, identity))?;
+        let headers = records.iter().map(|it| &it.header).filter(|it| it.payload.identity.author == identity.author);
+        Ok(headers.filter_map(|header| header.compute_expiry_ms()).min())
+    }
+
     /// Returns the dots that a deletion of the conversation `id` must erase, including holes and pending operations.
     pub(super) fn list_unerased_dots(&mut self, id: ConversationId) -> Result<VersionVector, StoreError> {
         let mut dots = VersionVector::default();

@@ -97,6 +97,20 @@ fn pruning_spares_the_outbox_and_continues_beyond_it() {
 }
 
 #[test]
+fn edits_do_not_postpone_the_expiry_of_their_message() {
+    let ([_, _, mut friend], id, messages) = create_conversation();
+    friend.publish(id, Change::SetMessageLifetime(Some(std::time::Duration::from_secs(1))), 40);
+    let message = friend.send_text(id, "text", 50);
+    // These are enough for a checkpoint.
+    for time_ms in 60..100 {
+        friend.publish(id, build_edit(&message, "edited"), time_ms);
+        let history = friend.open_history();
+        let expiries = [&message, &messages[0]].map(|it| history.find_expiry_ms(id, it.header.payload.identity));
+        assert_eq!(expiries.map(Result::unwrap), [Some(1_050), None]);
+    }
+}
+
+#[test]
 fn random_pruning_changes_no_digest_vector_or_gap() {
     for seed in 0..100 {
         let (mut simulation, mut rng) = (Simulation::new(seed, MemoryStore::default), StdRng::seed_from_u64(seed));

@@ -17,7 +17,7 @@ use crate::client::objects::{Object, ObjectTransfer, Retries};
 use crate::client::runtime::{await_with_timeout, run_blocking};
 use crate::client::{Client, Deadline};
 use crate::crypto::backup::{open_segment, seal_segment};
-use crate::device::{SegmentIndex, find_first_expiry_ms};
+use crate::device::{SegmentExpiries, SegmentIndex};
 use crate::wire::{Segment, SegmentContents};
 use crate::{Error, Result};
 
@@ -87,11 +87,9 @@ impl Client {
         contents: SegmentContents,
         deadline: &Deadline,
     ) -> Result<Segment> {
-        let (segment, bytes) = run_blocking(move || {
-            let (segment, bytes) = seal_segment(number, &contents);
-            (Segment { first_expiry_ms: find_first_expiry_ms(&contents), ..segment }, bytes)
-        })
-        .await;
+        let ((mut segment, bytes), expiries) =
+            run_blocking(move || (seal_segment(number, &contents), SegmentExpiries::from_contents(&contents))).await;
+        segment.first_expiry_ms = self.query_device(|device| device.find_first_expiry_ms(&expiries))?;
         let (_, transfer) = self.start_transfer(&segment, ObjectMethod::Put, deadline)?;
         let chunks = bytes.chunks(OBJECT_CHUNK_BYTES).enumerate();
         let uploads = Vec::from_iter(chunks.map(|(index, chunk)| transfer.upload_chunk(index, bytes.slice_ref(chunk))));

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use prost::Message;
 use ruvo_history::{
-    Action, ConversationId, Dot, MAX_OPERATION_BYTES, Operation, SyncCursor, SyncFilter, SyncRequest, VersionVector,
+    Action, ConversationId, Dot, Identity, MAX_OPERATION_BYTES, Operation, SyncCursor, SyncFilter, SyncRequest,
+    VersionVector,
 };
 
 use super::index::{SegmentIndex, hash_batch, subtract_vector};
@@ -147,14 +148,40 @@ impl Device {
             Ok(batch)
         })
     }
+
+    /// Returns the earliest of `expiries`, or 0.
+    pub fn find_first_expiry_ms(&mut self, expiries: &SegmentExpiries) -> Result<u64> {
+        self.context.history.run(&self.context.store, |history| {
+            let mut times_ms = Vec::from_iter(expiries.first_time_ms);
+            for &(id, message) in &expiries.edited_messages {
+                times_ms.extend(history.find_expiry_ms(id, message)?);
+            }
+            Ok(times_ms.into_iter().min().unwrap_or(0))
+        })
+    }
 }
 
-/// Returns the earliest expiry among the operations of `contents` that have their content, or 0.
-pub fn find_first_expiry_ms(contents: &SegmentContents) -> u64 {
-    let operations = contents.batches.iter().flat_map(|batch| &batch.operations);
-    let operations =
-        operations.filter_map(|bytes| Operation::decode(bytes.clone()).ok()).filter(|it| it.content.is_some());
-    operations.filter_map(|operation| operation.header.compute_expiry_ms()).min().unwrap_or(0)
+/// When the contents of a segment expire.
+#[derive(Default)]
+pub struct SegmentExpiries {
+    /// The earliest expiry in a header.
+    first_time_ms: Option<u64>,
+    /// The targets of its edits, with which those expire.
+    edited_messages: BTreeSet<(ConversationId, Identity)>,
+}
+
+impl SegmentExpiries {
+    pub fn from_contents(contents: &SegmentContents) -> Self {
+        let mut expiries = Self::default();
+        for bytes in contents.batches.iter().flat_map(|batch| &batch.operations) {
+            let Ok(Operation { header, content: Some(_) }) = Operation::decode(bytes.clone()) else { continue };
+            expiries.first_time_ms = expiries.first_time_ms.into_iter().chain(header.compute_expiry_ms()).min();
+            if let Action::Edit { target, .. } = header.payload.action {
+                expiries.edited_messages.insert((header.payload.conversation_id, target));
+            }
+        }
+        expiries
+    }
 }
 
 fn has_common_dot(first: &VersionVector, second: &VersionVector) -> bool {

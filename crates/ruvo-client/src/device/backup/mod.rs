@@ -5,7 +5,7 @@
 mod export;
 mod index;
 
-pub use export::{NewSegment, find_first_expiry_ms};
+pub use export::{NewSegment, SegmentExpiries};
 pub use index::SegmentIndex;
 
 use super::Device;
