@@ -14,6 +14,8 @@ pub(crate) struct Intent {
     /// The version of the log at its creation, which its entries follow.
     pub base_version: u64,
     pub action: IntentAction,
+    /// Set if an import has made it from a pending membership operation with the same ID.
+    pub source: Option<wire::IntentSource>,
 }
 
 /// Each list has no repetitions.
@@ -43,7 +45,12 @@ impl From<&Intent> for wire::GroupIntent {
             IntentAction::SetPolicy(policy) => WireAction::SetPolicy(policy.encode_to_vec().into()),
             IntentAction::RemoveDeleted(ids) => WireAction::RemoveDeleted(encode_ids(ids)),
         };
-        Self { id: intent.id.to_bytes(), base_version: intent.base_version, action: Some(action) }
+        Self {
+            id: intent.id.to_bytes(),
+            base_version: intent.base_version,
+            action: Some(action),
+            source: intent.source,
+        }
     }
 }
 
@@ -62,6 +69,6 @@ impl TryFrom<wire::GroupIntent> for Intent {
             WireAction::RemoveDeleted(ids) => IntentAction::RemoveDeleted(decode_ids(&ids)?),
         };
         let id = message.id[..].try_into().map_err(StoreError::new)?;
-        Ok(Self { id, base_version: message.base_version, action })
+        Ok(Self { id, base_version: message.base_version, action, source: message.source })
     }
 }

@@ -81,10 +81,7 @@ impl LoggedGroups {
         if matches!(entry.prerequisite, Prerequisite::Mailbox | Prerequisite::Membership) {
             let is_restored =
                 step.context.history.run(&step.context.store, |history| history.may_have_first_copy(handle))?;
-            // The mailbox and the relay's counts may show what the original of the restored store did.
-            let is_informed = !is_restored || (self.check_mailbox(step, entry)? && step.sync.has_reviewed_gaps());
-            self.is_waiting_for_review |= !is_informed && step.mailbox_checks.covers(entry.position);
-            self.is_waiting |= !is_informed;
+            let is_informed = !is_restored || self.wait_for_review(step, entry)?;
             if !self.check_heads(step, entry)? || !is_informed {
                 return Ok(false);
             }
@@ -132,13 +129,15 @@ impl LoggedGroups {
         let is_add = step.context.history.run(&step.context.store, |history| history.is_next_intent_an_add(id))?;
         // An add tells its accounts whether there is conversation state.
         let knows_state = !is_add || (self.check_mailbox(step, entry)? && step.sync.is_ready());
+        let is_restored = step.context.history.run(&step.context.store, |it| it.is_next_intent_restored(id))?;
+        let is_informed = !is_restored || self.wait_for_review(step, entry)?;
         let knows_heads = load_status(step.context, id)?.position.version == 0 || self.check_heads(step, entry)?;
         let context = &mut *step.context;
         let is_next = !self.state_repeats.is_checking_group(id) && find_next_repeat(context, id)?.is_none();
         let knows_keys = context.directory.resolve_device(&context.store, address)?.is_some();
         match step.logs.prepare_append(context, log_id)? {
             Readiness::Refused(error) => return refuse_intent(context, entry, error).map(|()| true),
-            Readiness::Ready if knows_state && knows_heads && knows_keys && is_next => {}
+            Readiness::Ready if knows_state && is_informed && knows_heads && knows_keys && is_next => {}
             _ => {
                 self.is_waiting = true;
                 return Ok(false);
@@ -149,7 +148,12 @@ impl LoggedGroups {
             return Ok(false);
         };
         let has_gap = is_add && step.sync.may_lack_state_writes(context, id)?;
-        match context.history.run(&context.store, |history| history.plan_group_intent(id, has_gap, &avoided_ids))? {
+        let has_own_operations = is_restored && step.sync.has_own_operations(context, id)?;
+        let next_step = context.history.run(&context.store, |history| {
+            let restored_step = if is_restored { history.plan_restored_intent(id, has_own_operations)? } else { None };
+            restored_step.map_or_else(|| history.plan_group_intent(id, has_gap, &avoided_ids), Ok)
+        })?;
+        match next_step {
             IntentStep::Append(action) => {
                 self.is_waiting = true;
                 append_change(step, id, |it, author, time_ms| it.prepare_group_change(id, author, action, time_ms))?;
@@ -207,6 +211,15 @@ impl LoggedGroups {
         };
         self.is_waiting |= matches!(progress, ImportProgress::Waiting);
         Ok(progress)
+    }
+
+    /// Returns whether the mailbox and the relay's counts are applied, which may show what the original of a restored store
+    /// did with `entry`.
+    fn wait_for_review(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {
+        let is_informed = self.check_mailbox(step, entry)? && step.sync.has_reviewed_gaps();
+        self.is_waiting_for_review |= !is_informed && step.mailbox_checks.covers(entry.position);
+        self.is_waiting |= !is_informed;
+        Ok(is_informed)
     }
 
     fn check_heads(&mut self, step: &mut GroupStep<'_, '_>, entry: &OutboxEntry) -> Result<bool> {

@@ -13,7 +13,7 @@ use crate::membership::Membership;
 use crate::merge::Subject;
 use crate::{
     Action, ConversationId, Header, History, HistoryError, Lane, OperationHandle, OperationId, Payload, Placement,
-    Record, Role, StoreError, View,
+    Record, Role, StoreError, View, wire,
 };
 
 /// The pending membership operations of a group that were taken out of it. Each is now a no-op of the private lane, and
@@ -79,8 +79,13 @@ impl History<'_> {
                     let is_succession =
                         next.is_some_and(|it| it.identity.id == intent_id && it.action.is_provisional());
                     let action = build_intent_action(&graph, payload).filter(|_| !is_succession);
+                    // A confirmation shares its ID with a removal that this store has sent.
+                    let source = (!payload.action.is_confirmation()).then(|| wire::IntentSource {
+                        incarnation: self.local_device.incarnation,
+                        is_restored: header.is_restored(),
+                    });
                     match action.filter(|_| intent_ids.insert(intent_id)) {
-                        Some(action) => self.push_group_intent(id, intent_id, action)?,
+                        Some(action) => self.push_group_intent(id, intent_id, action, source)?,
                         None => conversion = Conversion::Dropped,
                     }
                 }

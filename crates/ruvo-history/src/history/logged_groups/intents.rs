@@ -12,9 +12,10 @@ use ruvo_protocol::{AccountId, GroupAuthor, encode_account_ids};
 
 use crate::group_log::{GroupLog, Intent, IntentAction, Roster};
 use crate::history::state::decode_state;
+use crate::merge::Subject;
 use crate::{
-    Action, ConversationId, GroupRecordKind, History, HistoryError, Member, OperationHandle, OperationId, RoleChanges,
-    StoreError, wire,
+    Action, ConversationId, GroupRecordKind, History, HistoryError, Member, OperationHandle, OperationId, Payload,
+    Record, RoleChanges, StoreError, wire,
 };
 
 /// What a group's first intent needs next.
@@ -75,6 +76,47 @@ impl History<'_> {
                 author_lacks_state: !changes.added.is_empty() && has_gap,
             }),
         }))
+    }
+
+    /// Whether the first intent of the group `id` was a membership operation in a backup. The original store may have sent that
+    /// before the import, so that no entry has its ID.
+    pub fn is_next_intent_restored(&mut self, id: ConversationId) -> Result<bool, HistoryError> {
+        let source = self.load_first_intent(id)?.source;
+        Ok(source.is_some_and(|it| it.is_restored || it.incarnation != self.local_device.incarnation))
+    }
+
+    /// Returns the step that replaces [`Self::plan_group_intent`] if [`Self::is_next_intent_restored`], and repeating the intent
+    /// may revert a later change. `has_own_operations` tells whether the device has all that its account wrote in the group.
+    pub fn plan_restored_intent(
+        &mut self,
+        id: ConversationId,
+        has_own_operations: bool,
+    ) -> Result<Option<IntentStep>, HistoryError> {
+        let (log, intent, author) = (self.load_group_log(id)?, self.load_first_intent(id)?, self.local_account_id());
+        if find_entry_version(&log, author, &intent).is_some() {
+            return Ok(None);
+        }
+        let is_grant = matches!(intent.action, IntentAction::Add(_) | IntentAction::Promote(_));
+        let mut failure_code = None;
+        for Record { header, .. } in self.load_subject(&Subject::Members(id))? {
+            let Payload { identity, action, .. } = &header.payload;
+            if header.is_pending() || (identity.author, identity.id) != (author, intent.id) {
+                continue;
+            } else if *action == Action::NoOp {
+                failure_code = Some(header.placement.failure_code);
+            } else if is_grant || action.is_provisional() {
+                // A leaving shares its ID with the promotion of a successor, which is not provisional.
+                return Ok(Some(IntentStep::Complete(log.version())));
+            }
+        }
+        if let Some(failure_code) = failure_code {
+            return Ok(Some(IntentStep::Fail(HistoryError::Undone { operation_id: intent.id, failure_code })));
+        }
+        // An import from this device's own operations lacks the removal, whether or not the original has sent it.
+        let may_revert = is_grant || self.load_membership(id)?.log_choice().is_some_and(|choice| !choice.is_checked);
+        let has_effect = log.roster().plan(id, author, &intent.action).is_ok_and(|it| it != RoleChanges::default());
+        let error = HistoryError::MissingMembership { conversation_id: id };
+        Ok((!has_own_operations && may_revert && has_effect).then_some(IntentStep::Fail(error)))
     }
 
     /// If the first intent of the group `id` ends the account's role as its last admin, returns the earliest member that is
@@ -161,7 +203,7 @@ impl History<'_> {
             let needs_admin = matches!(action, IntentAction::Demote(_));
             ids.iter().try_for_each(|&account_id| roster.check_role(id, account_id, needs_admin))?;
         }
-        Ok(self.push_group_intent(id, intent_id, action)?)
+        Ok(self.push_group_intent(id, intent_id, action, None)?)
     }
 
     /// Like [`Self::add_group_intent`], without a check before its upload.
@@ -170,9 +212,10 @@ impl History<'_> {
         id: ConversationId,
         intent_id: OperationId,
         action: IntentAction,
+        source: Option<wire::IntentSource>,
     ) -> Result<(), StoreError> {
         let mut intents = self.load_intents(id)?;
-        intents.push(Intent { id: intent_id, base_version: self.load_group_log(id)?.version(), action });
+        intents.push(Intent { id: intent_id, base_version: self.load_group_log(id)?.version(), action, source });
         self.save_intents(id, &intents)
     }
 

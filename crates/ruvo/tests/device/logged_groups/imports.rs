@@ -149,6 +149,51 @@ fn import_of_a_former_admin_changes_nothing() {
 }
 
 #[test]
+fn backup_from_before_the_import_adds_no_removed_member_again() {
+    let cluster = TestCluster::start();
+    let ([restored, member, removed], group_id) = create_old_group(&cluster, 2, |[admin, member, removed], id| {
+        admin.submit(id, build_add(&removed)).unwrap();
+        let backup = admin.copy(&cluster);
+        admin.sync_once();
+        admin.publish(id, build_removal(&removed));
+        [backup, member, removed]
+    });
+    restored.send(group_id, "secret");
+    run_sync_rounds(&[&restored, &member, &removed]);
+    assert_converged(&[&restored, &member], group_id, &["secret"]);
+    assert!(!stores_text(&removed, "secret") && !is_member(&member, group_id, &removed));
+}
+
+#[test]
+fn backup_from_before_the_import_removes_no_member_that_was_added_again() {
+    let cluster = TestCluster::start();
+    let ([restored, member, added], group_id) = create_old_group(&cluster, 3, |[admin, member, added], id| {
+        admin.submit(id, build_removal(&added)).unwrap();
+        let backup = admin.copy(&cluster);
+        admin.sync_once();
+        admin.publish(id, build_add(&added));
+        [backup, member, added]
+    });
+    member.send(group_id, "first");
+    run_sync_rounds(&[&restored, &member, &added]);
+    member.send(group_id, "second");
+    run_sync_rounds(&[&restored, &added]);
+    assert_converged(&[&restored, &member, &added], group_id, &["first", "second"]);
+}
+
+#[test]
+fn backup_from_before_the_import_makes_the_add_that_its_original_never_sent() {
+    let cluster = TestCluster::start();
+    let ([restored, member, added], group_id) = create_old_group(&cluster, 2, |[admin, member, added], id| {
+        admin.submit(id, build_add(&added)).unwrap();
+        [admin.copy(&cluster), member, added]
+    });
+    restored.send(group_id, "first");
+    run_sync_rounds(&[&restored, &member, &added]);
+    assert_converged(&[&restored, &member, &added], group_id, &["first"]);
+}
+
+#[test]
 fn imported_group_is_no_request_and_keeps_its_mute() {
     let gateway = Gateway::start("http");
     let cluster = start_cluster(&gateway);
