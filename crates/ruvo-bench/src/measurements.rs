@@ -79,6 +79,8 @@ pub struct StepMeasurements {
     /// The envelopes for which neither the sender nor the recipient had to log in first.
     pub connected_delivery: LatencyHistogram,
     pub ack: LatencyHistogram,
+    /// The part of `ack` from workers that were never stopped or cut off. The coordinator fills it.
+    pub uninterrupted_ack: LatencyHistogram,
     pub login: LatencyHistogram,
     pub generator_lag: LatencyHistogram,
     pub refused_count: u64,
@@ -94,6 +96,7 @@ impl StepMeasurements {
         self.start_us = other.start_us;
         self.connected_delivery.merge(&other.connected_delivery);
         self.ack.merge(&other.ack);
+        self.uninterrupted_ack.merge(&other.uninterrupted_ack);
         self.login.merge(&other.login);
         self.generator_lag.merge(&other.generator_lag);
         self.refused_count += other.refused_count;

@@ -132,6 +132,8 @@ impl Coordinator<'_> {
             if worker.was_interrupted {
                 part.stalls.discard_waits();
                 execution.interrupted_generator_count += 1;
+            } else {
+                part.steps.iter_mut().for_each(|step| step.uninterrupted_ack = step.ack.clone());
             }
             execution.measurements.merge(&part);
             execution.durations_s.push(started_at.elapsed().as_secs_f64());

@@ -414,7 +414,7 @@ fn run_scaling_script(run: &BenchRun, roles: &[&str], arguments: &[&str], handle
 fn scaling_script_runs_a_workload_on_three_loopback_hosts() {
     let run = BenchRun::new(SMALL_WORKLOAD);
     let report = run_scaling_script(&run, &[""; 3], &["--colocate", "--mirror-journals"], |_| ());
-    assert_positive(&report, &["/relay_cpu_s", "/machines/packets_per_operation"]);
+    assert_positive(&report, &["/relay_cpu_s", "/machines/packets_per_operation", "/steps/0/uninterrupted_ack_ms/p50"]);
     let probes: Value =
         serde_json::from_slice(&std::fs::read(run.directory.path().join("probes.json")).unwrap()).unwrap();
     // A lost probe is recorded with at least 3 s.
