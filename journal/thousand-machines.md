@@ -7,3 +7,5 @@ hold through a power loss and a zone's outage with 2,000 backlogs? That needs 1,
 be had on loopback. 99 machines are the fewest on which a zone, 5% of the machines and a grid all have several nodes.
 
 **The second rehearsal's question.** Without shedding, which commit interval and routing leave such a machine the most room? The cost of a packet there is that of its tunnel.
+
+**The third rehearsal's question.** Does the chosen build pass the whole run with the chosen settings, also if a machine is lost and replaced? 45 machines suffice for that.
