@@ -9,3 +9,5 @@ be had on loopback. 99 machines are the fewest on which a zone, 5% of the machin
 **The second rehearsal's question.** Without shedding, which commit interval and routing leave such a machine the most room? The cost of a packet there is that of its tunnel.
 
 **The third rehearsal's question.** Does the chosen build pass the whole run with the chosen settings, also if a machine is lost and replaced? 45 machines suffice for that.
+
+No more than 500 machines were available. So the question goes to 498 machines with two cores, two nodes and two generators each.
