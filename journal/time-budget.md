@@ -153,3 +153,8 @@ Its home commit took 27 ms at the median and 246 ms at the p99, and the forward 
 traffic that causes it. That explains 14.6 KB; the rest would be repeated sends and forwards. I did not count how long the log-only voters were active. The faults again fell into the collapse, and remain unmeasured.
 
 **Next.** Resume a log-only voter only when a full replica is silent, and not when it is merely late. Then repeat the whole workload with both layouts.
+
+# The peak with its faults, and the regional outage
+
+**Question.** Without repeats behind full links, do 75 four-core machines hold 150,000 operations/s with the default voters? What do a silent machine, a power loss and a zone's outage then cost?
+One machine has too few cores for that rate, and its nodes do not fail or slow down independently.
