@@ -1,5 +1,7 @@
 # Where the time goes at full size
 
+The [last section](#the-peak-with-its-faults-and-the-regional-outage) has the newest run, and [thousand-machines.md](thousand-machines.md) the one with 996 nodes.
+
 Commit 9b613f5, one run.
 
 **Question.** Does the relay carry the full 150,000 operations/s, and what limits it? That needs about 37 relay cores, so one machine cannot answer.
@@ -158,3 +160,52 @@ traffic that causes it. That explains 14.6 KB; the rest would be repeated sends 
 
 **Question.** Without repeats behind full links, do 75 four-core machines hold 150,000 operations/s with the default voters? What do a silent machine, a power loss and a zone's outage then cost?
 One machine has too few cores for that rate, and its nodes do not fail or slow down independently.
+
+**Answer.** They hold it: 150,047 per second for 180 s, with 309 refusals and no collapse. The p99 is 1.8 s, eleven times the probe's. **Two episodes of 50 s around a few slow nodes set it.** Outside
+them, a second's p99 is mostly 260 to 480 ms. A silent machine's devices have a p99 within the target of 3 s, although one delivery took 21 s. The power loss and the zone's return miss their targets.
+
+**Method.** 8dfd249f without LTO, default settings, `workloads/peak-faults.toml --scale 75`, one run on 75 relay and 69 generator machines. There was no violation in 609 M envelopes.
+It held 580 cores for 16 minutes. [The manual](../docs/scaling.md#the-peak-on-75-machines) has each step and fault.
+
+| At 150,000/s | Measured | Limit | Target |
+|---|---|---|---|
+| Delivery p50, p99, p99.9, ms | 116, 1,810, 21,889 | The probe's 39, 160, 3,051 | A p99 of 320 |
+| Slowest send, s | 49 | | 3 |
+| Relay CPU per operation, µs | 400 | 90 | 300 |
+| Packets per operation: relays + devices | 10.0 + 7.4 | 13 | 18 |
+
+The CPU time is 223 µs on the event loop, 98 in the I/O threads, 32 in the threads that apply, 15 for the WAL and 30 for the store. Log-only voters got 0.7 KB of the WALs' 9.4 KB per operation.
+
+| In cores of 4 | Median | 90% | Highest | The slowest machine |
+|---|---|---|---|---|
+| Relay process | 0.79 | 0.95 | 1.05 | 0.92 |
+| Sending and receiving outside it, mostly tunnels | 1.40 | 1.53 | 1.67 | 1.36 |
+| Idle while waiting for the disk | 0.13 | 0.15 | 0.22 | 0.13 |
+| Idle otherwise | 1.38 | 1.72 | 2.04 | 1.09 |
+| Withheld by the host | 0.24 | 0.68 | 1.60 | 0.49 |
+| Event loop: running; waiting for a core | 0.45; 0.20 | 0.51; 0.26 | 0.55; 0.30 | 0.48; 0.23 |
+
+| Stage, ms | p50 | p99 | Slowest |
+|---|---|---|---|
+| Home commit | 41 | 279 | 39,846 |
+| Forward, destination's commit and answer | 82 | 590 | 4,456 |
+| Of each commit: replication | 35 | 197 | 2,490 |
+| Round, with its writes | 0.4 | 9.7 | 213 |
+
+| Phase, s | Half | 90% | Last | Limit |
+|---|---|---|---|---|
+| Generators create accounts | 14 | 16 | 19 | Not computed |
+| Generators log in | 15 | 19 | 57 | Not computed |
+| Generators preload 158 M envelopes | 79 | 90 | 105 | Not computed |
+| 525 devices drain 300,000 envelopes each | 49 | 59 | 76 | 10: 64 GB at 83 MB/s per machine |
+| Generators drain all mailboxes | 7 | 10 | 17 | Not computed |
+
+**Why the last ones were last: they waited.** No replication took over 2.5 s, but home commits took up to 40 s, and the slowest machine had a core idle. In both episodes, the longest
+delivery of a second jumped above 30 s and then fell about as fast as time passed. That fits sends that were lost beside an overloaded replica and repeated after its timeout of 30 s. 9d71d43e has lowered
+that to 4 s, which was not run here. Up to ten nodes were degraded at once during the first episode. The power loss started another such episode. Three machines' tunnels were silent at the start, which may explain the last login.
+
+**The zone's return is confounded by my sizing.** The backlogs took about 3 GB of each node's 8 GiB, beside the envelopes of the peak. Six nodes reached the low level of their disks and three the full one, and the 282,000
+refusals fell into that time. Those three lost a further 0.8 GB within 8 to 21 s, and then freed 2 to 3 GB at once; I did not find out what had held it. The disks may not be the only cause of the stall.
+The backlogs were fresh, since only a local cluster can age them.
+
+**Next.** Repeat this run with the shorter timeout, and with disks of twice the size or half of the backlogs.
