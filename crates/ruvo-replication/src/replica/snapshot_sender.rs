@@ -161,7 +161,8 @@ impl Replica {
         let Some(follower) = self.find_follower(node) else { return };
         let is_offer_sufficient = follower.snapshot.as_ref().is_some_and(|snapshot| match lost_position {
             Some(_) => snapshot.offer.lost_position == lost_position,
-            None => snapshot.index.is_none_or(|index| index > position.index),
+            // Another source may have supplied a checkpoint with `min_index`, whose index this leader has not heard.
+            None => snapshot.index.or(snapshot.offer.min_index).is_none_or(|index| index > position.index),
         });
         if !is_offer_sufficient {
             self.offer_new_snapshot(node, lost_position, context);

@@ -22,10 +22,12 @@ fn read_files(storage: &Storage) -> Vec<Bytes> {
 
 /// Returns a cluster in which node 2 has just started with an empty disk. Its files take 5 s at the lowest rate.
 fn start_rebuild(max_snapshot_rate_factor: u64) -> Cluster {
+    start_rebuild_with_options(Options { max_snapshot_rate_factor, ..Options::default() })
+}
+
+fn start_rebuild_with_options(options: Options) -> Cluster {
     let (snapshot_chunk_bytes, snapshot_bytes_per_second) = (8 << 10, 1_200_000);
-    let options =
-        Options { snapshot_chunk_bytes, snapshot_bytes_per_second, max_snapshot_rate_factor, ..Options::default() };
-    let mut cluster = start_cluster(1, options);
+    let mut cluster = start_cluster(1, Options { snapshot_chunk_bytes, snapshot_bytes_per_second, ..options });
     for node in 0..3 {
         cluster.update_node(node, |process, _| process.file_contents = build_contents());
     }
@@ -107,6 +109,24 @@ fn leader_replaces_a_former_one_that_cannot_reach_the_receiver() {
     let former_leader = replace_leader(&mut cluster);
     cluster.partition_nodes(&[former_leader], &[2]);
     complete_rebuild(&mut cluster);
+}
+
+#[test]
+fn leader_offers_another_snapshot_if_it_has_compacted_past_one_that_a_former_leader_supplied() {
+    let options = Options { max_snapshot_rate_factor: 1, max_retained_entry_count: 3, ..Options::default() };
+    let mut cluster = start_rebuild_with_options(options);
+    cluster.run_until(10_000, |cluster| count_sent_bytes(cluster) > FILE_COUNT * FILE_BYTES * 19 / 20);
+    // The new leader's offer is accepted, and the report of the supplied checkpoint's index is lost.
+    cluster.network.cut_links = [(cluster.list_leaders(SHARD)[0], 2)].into();
+    let leader = 1 - replace_leader(&mut cluster);
+    cluster.run_for(500);
+    cluster.network.cut_links = [(2, leader)].into();
+    cluster.run_until(5_000, |cluster| cluster.get_status(2, SHARD).is_some_and(|it| it.applied_index > 0));
+    run_load(&mut cluster, 50);
+    write_checkpoints(&mut cluster);
+
+    cluster.network.cut_links.clear();
+    cluster.run_until(30_000, |cluster| cluster.is_converged());
 }
 
 #[test]
