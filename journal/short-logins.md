@@ -85,4 +85,4 @@ and so needs slower heartbeats and a slower failover, for 0.3 cores on 60 machin
   for more than 25 s. Such a leader now hands over to a degraded node. Only the simulator's random faults cover this.
 - A disk with a latency of 27 ms was not shed, and one delivery took 146 ms against the simulator's bound of 100. That is open. The seed passed again once the token keys had a random stream of their own, which does not fix it.
 - The device simulator's seed for a known bug no longer showed it, nor did 850 others. A directed test replaced it.
-- Seeds 238 and 807 of `--all-features --churn --only membership,link,revocation,relay-restore` failed with `late_failure` and `dead_end` at a draft of 554044cf. They were not investigated.
+- Seeds 238 and 807 of `--all-features --churn --only membership,link,revocation,relay-restore` failed with `late_failure` and `dead_end` at a draft of 554044cf. Both pass at 8aaeb6e8, but their cause is unknown, and a seed's history changes with the code. Of 500 seeds there, 193 failed: a former member repeated a fetch and a repair forever, because its pages end with its removal.

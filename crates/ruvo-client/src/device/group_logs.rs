@@ -65,6 +65,8 @@ struct LogState {
     fork_range: Option<Range<u64>>,
     /// The version that the unanswered repair follows.
     repaired_version: u64,
+    /// The end of the stored log, if repairs have shown that the relay has it in this epoch.
+    repaired_position: Option<GroupPosition>,
 }
 
 /// The last entry that the session has tried to append.
@@ -368,7 +370,7 @@ impl GroupLogs {
         let (start, relay_head) = (page.start.unwrap_or_default(), page.head.unwrap_or_default());
         let log = self.logs.entry(id).or_default();
         if log.epoch.is_none_or(|(epoch, _)| epoch != page.epoch) {
-            log.epoch = Some((page.epoch, self.heads.request_check()));
+            (log.epoch, log.repaired_position) = (Some((page.epoch, self.heads.request_check())), None);
         }
         let old_version = load_status(context, id)?.position.version;
         let stored_start = context.history.run(&context.store, |it| it.find_group_position(id, start.version))?;
@@ -384,7 +386,15 @@ impl GroupLogs {
         let new_entries = page.entries.get((old_version - start.version) as usize..).unwrap_or_default();
         store_entries(context, id, new_entries)?;
         let status = load_status(context, id)?;
-        if relay_head.version < status.position.version && self.repair_log(context, uplink, id, relay_head.clone())? {
+        // The page of a former member ends with its removal, and no later entry is the account's own.
+        let is_repaired = log.repaired_position.as_ref() == Some(&status.position);
+        if is_repaired && page.delivered_version >= relay_head.version {
+            log.delivered_version = log.delivered_version.max(status.position.version);
+        }
+        if relay_head.version < status.position.version
+            && !is_repaired
+            && self.repair_log(context, uplink, id, relay_head.clone())?
+        {
             return Ok(());
         } else if status.position.version > old_version
             && (status.position.version < relay_head.version || status.is_outdated())
@@ -445,7 +455,8 @@ impl GroupLogs {
             // The page of a former member ends with its removal, so it would not show the progress.
             Ok(_) => {
                 let position = context.history.run(&context.store, |it| it.find_group_position(id, version + 1))?;
-                if !position.map_or(Ok(false), |position| self.repair_log(context, uplink, id, position))? {
+                if !position.clone().map_or(Ok(false), |position| self.repair_log(context, uplink, id, position))? {
+                    self.logs.entry(id).or_default().repaired_position = position;
                     self.refresh_log(id, now);
                 }
             }

@@ -140,6 +140,28 @@ fn account_whose_removal_was_lost_cannot_add_a_reader() {
 }
 
 #[test]
+fn former_member_syncs_after_the_relay_has_refused_its_lost_add() {
+    let cluster = TestCluster::start();
+    let ([phone, former, other], group_id) = create_group(&cluster, 2);
+    let laptop = phone.link_device(&cluster);
+    run_sync_rounds(&[&laptop, &phone]);
+    // The relay's pages for `former` end with its removal, before the add of `other`.
+    laptop.publish_all(group_id, [build_removal(&former), build_add(&other)]);
+    back_up_relay(&cluster);
+    phone.publish(group_id, build_add(&former));
+    former.sync_once();
+    restore_relay(&cluster);
+    laptop.force_revoke_device(phone.device_id(), TIMEOUT).unwrap();
+
+    former.sync_once();
+    assert!(!is_member(&former, group_id, &former));
+    laptop.publish(group_id, build_add(&former));
+    laptop.send(group_id, "welcome back");
+    former.sync_once();
+    assert_eq!(former.read_texts(group_id), ["welcome back"]);
+}
+
+#[test]
 fn member_omits_an_account_whose_removal_by_a_revoked_device_was_lost() {
     let cluster = TestCluster::start();
     let ([phone, member, removed], group_id) = create_group(&cluster, 3);
