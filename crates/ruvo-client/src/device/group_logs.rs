@@ -10,11 +10,11 @@ use std::ops::Range;
 
 use heads::HeadListing;
 use ruvo_history::{ConversationId, GroupLogStatus, History};
-use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{
     self, AppendGroupLog, ErrorCode, GetGroupLog, GroupEntry, GroupHead, GroupHeadChanged, GroupLogPage, GroupPosition,
     GroupRight, ResendGroupHead, request, response,
 };
+use ruvo_protocol::{AccountId, GroupId};
 use web_time::{Duration, Instant};
 
 use super::context::Context;
@@ -108,12 +108,12 @@ impl GroupLogs {
 
     /// Whether the device knows the members of all of its groups, apart from those whose shard does not answer.
     pub fn is_settled(&self, now: Instant) -> bool {
-        self.find_passed_check_id().is_some() && !self.is_fetching(now)
+        self.find_passed_check_id().is_some() && self.list_fetched_log_ids(now).next().is_none()
     }
 
-    /// Whether a log may lack entries, and its shard still has time to answer.
-    pub fn is_fetching(&self, now: Instant) -> bool {
-        self.outdated_groups.values().any(|&deadline| deadline > now)
+    /// Returns the logs that may lack entries, and whose shards still have time to answer.
+    pub fn list_fetched_log_ids(&self, now: Instant) -> impl Iterator<Item = GroupId> {
+        self.outdated_groups.iter().filter(move |entry| *entry.1 > now).map(|(id, _)| GroupId(id.0))
     }
 
     /// Whether the stored log of the group `id` must be compared with the relay's, although it may have the head's entry.

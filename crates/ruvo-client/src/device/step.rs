@@ -182,7 +182,7 @@ impl Device {
         self.inbox.add_decrypted_batches(input.decrypted_batches);
         let has_waiting_caller = || input.waiting_caller_count.load(Ordering::Relaxed) > 0;
         self.inbox.has_group_heads = self.group_logs.find_passed_check_id().is_some();
-        self.inbox.has_group_logs = !self.group_logs.is_fetching(now);
+        self.inbox.set_fetched_log_ids(self.group_logs.list_fetched_log_ids(now).collect());
         let had_caught_up = self.inbox.has_caught_up();
         outcome.require(self.inbox.download(&mut self.context, &mut self.sync, session, now, &has_waiting_caller)?);
         if let Some(resync) = self.inbox.take_resync(&mut self.context) {

@@ -212,9 +212,7 @@ fn recipient_on_an_unavailable_shard_delays_no_other_and_gets_its_keys_later() {
     sender.wait_for_acknowledgement(&sender.send_text(friend_id, "third").unwrap(), TIMEOUT).unwrap();
     friend.connect().unwrap();
     wait_until("the direct message", || friend.get_conversation(friend_id).is_ok_and(|it| it.last_message.is_some()));
-    // The group has a gap, and buffers its message, until the device has fetched the log's entries.
-    assert!(friend.has_gap(group_id) || friend.read_texts(group_id) == ["second"]);
-    wait_until("the group's message", || friend.read_texts(group_id) == ["second"]);
+    assert_eq!(friend.read_texts(group_id), ["second"]);
 
     // Once they are acknowledged, the recipient needs nothing more from the sender.
     cluster.start_stopped_nodes();

@@ -13,7 +13,7 @@ mod deferral;
 mod keys;
 mod pacing;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,7 +23,7 @@ use pacing::{MAX_STEP_BATCH_COUNT, Pacing};
 use prost::Message;
 use ruvo_protocol::limits::MAX_PENDING_REQUEST_COUNT;
 use ruvo_protocol::wire::{Cursor, Envelope, ResyncRequired};
-use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, GroupAuthorization};
+use ruvo_protocol::{AccountId, DeviceAddress, DeviceIndex, DeviceList, GroupAuthorization, GroupId};
 use ruvo_session::Session;
 use web_time::{Duration, Instant};
 
@@ -73,8 +73,9 @@ pub struct Inbox {
     is_waiting_for_blocks: bool,
     /// Whether the heads of the last login are stored.
     pub(super) has_group_heads: bool,
-    /// Whether no group's log is being fetched. Supplied operations need the log, which shows their author's right.
-    pub(super) has_group_logs: bool,
+    /// The logs that may lack entries, and whose shards still have time to answer.
+    fetched_log_ids: BTreeSet<GroupId>,
+    /// Whether the first envelope needs one of those.
     is_waiting_for_logs: bool,
     deferred_senders: DeferredSenders,
     /// Whether a device list has arrived that an unverified operation may be waiting for.
@@ -181,10 +182,27 @@ impl Inbox {
         Some(resync)
     }
 
+    pub(super) fn set_fetched_log_ids(&mut self, log_ids: BTreeSet<GroupId>) {
+        self.is_waiting_for_logs &= log_ids == self.fetched_log_ids;
+        self.fetched_log_ids = log_ids;
+    }
+
+    /// Whether `envelope` may need an entry that is being fetched. The history would buffer its operation, and show the
+    /// sender's later ones in other conversations first.
+    fn needs_fetched_log(&self, envelope: &QueuedEnvelope, body_kind: Option<&body::Kind>) -> bool {
+        match envelope.authorization.map(|it| it.group_id) {
+            _ if self.fetched_log_ids.is_empty() => false,
+            // Supplied operations can be of any group, whose log shows their author's right.
+            _ if matches!(body_kind, Some(body::Kind::Olm(_))) => true,
+            // Only its first entry tells the group of an import's log.
+            log_id => log_id.is_some_and(|id| id.is_import() || self.fetched_log_ids.contains(&id)),
+        }
+    }
+
     fn can_start_batch(&self) -> bool {
         !self.envelopes.is_empty()
             && !self.is_waiting_for_blocks
-            && (self.has_group_logs || !self.is_waiting_for_logs)
+            && !self.is_waiting_for_logs
             && self.batches.len() < if self.is_draining { 1 } else { MAX_PIPELINE_DEPTH }
     }
 
@@ -309,10 +327,7 @@ impl Inbox {
         {
             let body = Body::decode(envelope.body.clone());
             let body_kind = body.as_ref().ok().and_then(|body| body.kind.as_ref());
-            // Only its first entry tells the group of an import's log.
-            let names_import = envelope.authorization.is_some_and(|it| it.group_id.is_import());
-            self.is_waiting_for_logs =
-                !self.has_group_logs && (names_import || matches!(body_kind, Some(body::Kind::Olm(_))));
+            self.is_waiting_for_logs = self.needs_fetched_log(&envelope, body_kind);
             if self.is_waiting_for_logs {
                 self.envelopes.push_front((position, envelope));
                 break;
