@@ -41,10 +41,8 @@ These are weaker than before:
 - `member_supplies_a_large_group_while_its_admin_is_offline` no longer asserts that the member supplies only when it is named. A unit test of `sync` covers that.
 - `message_written_offline_does_not_reach_a_member_…` no longer covers an admin's own earlier message, which now reaches that member by design.
 - Three tests of the evaluator no longer expect a report for a voided change of members. The history's random runs upload a group's operation at its creation.
-- `recipient_on_an_unavailable_shard_delays_no_other_…` accepts a gap in place of the group's message at the moment when the later direct one shows, and then waits for it. It failed
-  12 of 56 runs under load. In all 7 that were examined, the group had a gap then, and showed the message within 500 ms. Whether it failed before the deletion is unknown.
 - The model no longer checks that views include witnesses, which only the writer needed.
-- `groups_from_before_logs_are_imported` starts at seed 2 instead of 0. Seed 1 now has another history, which fails: an expiry takes an old-format leaving from the only other member, and then every copy of the
+- Seed 1 of `groups_from_before_logs_are_imported` now has another history, and is an expected failure: an expiry takes an old-format leaving from the only other member, and then every copy of the
   group's creation is damaged. No device can evaluate the leaving, so all list that account, with a gap. Replay it with `--seed 1 --imports --all-features --churn`. The oracle got no exemption for it.
 
 The simulator lost `--unlogged-groups` and six exemptions: `can_confirm_members`, `is_lost_member_change`, `may_be_voided_until_loss`, `may_miss_voiding`, `may_omit_device` and `is_released_without`.
@@ -54,8 +52,8 @@ The simulator lost `--unlogged-groups` and six exemptions: `can_confirm_members`
 | Check | Result |
 |---|---|
 | The device suite | 425 tests pass. It had 487 before the deletion, and others were added meanwhile |
-| 200 new seeds from 5000 | Seed 5006 fails with `not_supplied`, as it did before the deletion. An account sends while a member's shard is down, and then leaves. That member never shows the acknowledged messages, and keeps a gap. Not diagnosed |
-| 100 new seeds from 6000 with `--imports` | None fails. Some such seeds report `DigestMismatch` between an account's devices, which agree in the end. Not diagnosed |
+| 200 new seeds from 5000 | Seed 5006 fails with `not_supplied`, as it did before the deletion. An account sends while a member's shard is down, and then leaves. That member never shows the acknowledged messages, and keeps a gap. See [its cause](seed-scans.md#after-the-deletion-of-holds) |
+| 100 new seeds from 6000 with `--imports` | None fails. Some such seeds report `DigestMismatch` between an account's devices, which agree in the end. That is [fixed](seed-scans.md#after-the-deletion-of-holds) |
 | The reproductions `held-group-message-is-overtaken` and `leaving-after-old-disks-hides-message` | The fault is absent |
 
 The redesign outdates the other two reproductions of membership faults, whose promises the first tests of D cover. `concurrent-adds-lose-message` reads `held_count`.

@@ -111,3 +111,15 @@ At 1fe9fb53, 0 of 20,000 from 102000000 failed. That build, which also ran the l
 |---|---|---|
 | `one_node_with_a_shorter_retention_expires_nothing`, which failed once without a log | 0 of 224 failed at a load average near 90, half of them on one core with a low priority. Each had its own network namespace | By reading, the stored map replaces the file's retention, and a shard ignores one from an earlier map. Two waits can fail without a bug: another program can take the stopped node's port, and a node that has withdrawn for a slow CPU gets no leadership back |
 | The script for a [full btrfs disk](recovery-review.md) | 0 of 9 failed, each in its own network namespace | That excludes the suspected collision of ports, but is too few runs to confirm it |
+
+## After the deletion of holds
+
+| Failure | Cause | Result |
+|---|---|---|
+| `recipient_on_an_unavailable_shard_delays_no_other_…` failed 12 of 56 runs, and was changed to accept a gap | The test was right. A returning device buffered a group's message while it fetched the log, and showed the sender's later direct message first. `delivery_order` accepts any gap, so no seed found it | The mailbox waits for that group's fetch. The original assertion passes 40 of 40 runs at a load average above 90. A message that precedes its head is still overtaken, since its envelope does not name the entry |
+| `DigestMismatch` in seed 6016 with `--imports` | An operation that awaits an entry is in the version vector and not in the digest. It cost a transfer of the whole conversation | Digests are not compared while either device lacks entries |
+| `not_supplied` in seed 5006 | A delete discards the key that the sender owes to members on an unavailable shard, so it supplies the operations over Olm. No check of the relay covers those, and its account has left by then. The members refuse them as unproven, and so every later answer | **Open.** Trusting a sender of which an undecryptable, checked envelope is stored would let a removed member store one and write on. That needs a stored count of such envelopes |
+| A leak in seed 10216 with `--imports` | A [stale import](group-imports.md#results). The oracle excused it, because the informed importer had a gap | **Open**, and reported again. The allowance also covered senders that had the removal themselves, and no longer does |
+| `wrong_members` in seed 1 with `--imports --all-features --churn` | [Every copy of the creation is damaged](deleting-holds.md#tests) | **Open**, and an expected failure |
+
+`delayed_by_outage` takes the shard of any imported group for unavailable, which is wider than the promise. The record lacks the log's ID.

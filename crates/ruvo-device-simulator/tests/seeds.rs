@@ -51,10 +51,21 @@ fn acknowledged_operations_are_readable_without_their_senders() {
     }
 }
 
+const IMPORT_OPTIONS: &str = "--imports --all-features --churn";
+
 #[test]
 fn groups_from_before_logs_are_imported() {
-    let counters = &assert_no_violation("--seed 2 --seed-count 12 --imports --all-features --churn")["counters"];
-    assert!(counters["activities.ChangeMembers"].as_u64() > Some(0), "{counters}");
+    // Seed 1 is in `known_issues`.
+    for seeds in ["--seed 0", "--seed 2 --seed-count 12"] {
+        let counters = &assert_no_violation(&format!("{seeds} {IMPORT_OPTIONS}"))["counters"];
+        assert!(counters["activities.ChangeMembers"].as_u64() > Some(0), "{counters}");
+    }
+}
+
+#[test]
+fn operations_that_await_a_log_cause_no_digest_mismatch() {
+    let counters = &assert_no_violation("--seed 6016 --imports")["counters"];
+    assert!(counters["events.digest_mismatch"].is_null(), "{counters}");
 }
 
 const RESTORE_OPTIONS: &str = "--all-features --churn --only membership,link,revocation,relay-restore";
@@ -109,4 +120,14 @@ fn trace_changes_no_frame() {
     assert_eq!(parse_summary(&plain), parse_summary(&traced));
     assert_ne!(parse_summary(&plain)["trace_hash"], parse_summary(&other)["trace_hash"]);
     assert!(String::from_utf8_lossy(&traced.stderr).contains("a0d0 creates account"));
+}
+
+mod known_issues {
+    use super::{IMPORT_OPTIONS, assert_no_violation};
+
+    #[test]
+    #[should_panic(expected = "wrong_members")]
+    fn leave_from_before_logs_binds_after_every_copy_of_the_creation_is_damaged() {
+        assert_no_violation(&format!("--seed 1 {IMPORT_OPTIONS}"));
+    }
 }

@@ -93,6 +93,7 @@ impl GroupAdmission {
             Verdict::Unproven if !header.payload.is_membership_operation() => {}
             _ => return Ok(false),
         }
+        tracing::debug!(group_id = %id, %supplier, %author, "nothing proves the author's right for a supplied operation");
         context.history.run(&context.store, |history| {
             let mut dots = VersionVector::default();
             dots.insert_dot(header.dot());

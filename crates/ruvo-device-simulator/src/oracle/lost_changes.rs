@@ -26,21 +26,49 @@ pub fn postpone_lost_changes(record: &mut Record) {
 }
 
 /// A device that has lost a removal from before logs cannot wait for it. That binds again once a member's device without a gap
-/// has connected after the upgrade, and so has imported the group.
+/// has connected after the upgrade, or one with the removal has sent a message. Either has imported the group.
 fn postpone_unimported_removals(record: &mut Record) {
     for number in 0..record.operations.len() {
         let removal = &record.operations[number];
+        let has_sent_message = |observation: &Observation| {
+            record.list_operations(removal.conversation).any(|it| {
+                (it.device, &it.action) == (observation.device, &Action::Send)
+                    && it.created_at > record.upgraded_at
+                    && it.has_succeeded()
+                    && it.acknowledged_at < observation.synced_at
+            })
+        };
         let is_informed = |observation: &&Observation| {
             let (account, view) =
                 (record.devices[observation.device].account, observation.views.get(&removal.conversation));
             observation.synced_at > record.upgraded_at
-                && view.is_some_and(|it| !it.has_gap && it.members.contains_key(&account))
+                && view.is_some_and(|it| {
+                    it.members.contains_key(&account)
+                        && (!it.has_gap || shows_removal(observation, removal) && has_sent_message(observation))
+                })
         };
         if matches!(removal.action, Action::Remove(_)) && may_miss_import(record, removal) {
             let time = record.observations.iter().find(is_informed).map_or(UNBOUND, |it| it.time);
             record.operations[number].binding_at = time;
         }
     }
+}
+
+/// Whether the device of `operation` had made or shown `removal` before it created that, and cannot have lost it since.
+pub fn has_kept_removal(record: &Record, operation: &Operation, removal: &Operation) -> bool {
+    let device = &record.devices[operation.device];
+    let has_shown =
+        |it: &Observation| it.device == operation.device && it.time < operation.created_at && shows_removal(it, removal);
+    !device.was_restored
+        && !device.is_damaged
+        && (removal.device == operation.device || record.observations.iter().any(has_shown))
+}
+
+fn shows_removal(observation: &Observation, removal: &Operation) -> bool {
+    let (Action::Remove(account), Some(view)) = (&removal.action, observation.views.get(&removal.conversation)) else {
+        return false;
+    };
+    removal.acknowledged_at < observation.synced_at && !view.members.is_empty() && !view.members.contains_key(account)
 }
 
 /// Whether `change` is from before logs, and a device may have lacked it after the upgrade.

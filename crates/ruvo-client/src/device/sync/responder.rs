@@ -227,11 +227,14 @@ fn compare_versions(
     else {
         return Ok(None);
     };
+    // An operation that awaits an entry of its group's log is in the version vector, and not in the digest.
     let has_diverged = peer.account_id == context.account_id()
         && !version.digest.is_empty()
+        && !version.lacks_log_entries
         && context.history.run(&context.store, |history| {
             Ok(history.get_version_vector(conversation_id, peer.account_id)? == known
-                && history.compute_digest(conversation_id)?.0[..] != version.digest)
+                && history.compute_digest(conversation_id)?.0[..] != version.digest
+                && !history.lacks_group_entries(conversation_id)?)
         })?;
     if has_diverged {
         context.events.push(Event::DigestMismatch(conversation_id));
