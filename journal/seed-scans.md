@@ -121,5 +121,7 @@ At 1fe9fb53, 0 of 20,000 from 102000000 failed. That build, which also ran the l
 | `not_supplied` in seed 5006 | A delete discards the key that the sender owes to members on an unavailable shard, so it supplies the operations over Olm. No check of the relay covers those, and its account has left by then. The members refuse them as unproven, and so every later answer | **Open.** Trusting a sender of which an undecryptable, checked envelope is stored would let a removed member store one and write on. That needs a stored count of such envelopes |
 | A leak in seed 10216 with `--imports` | A [stale import](group-imports.md#results). The oracle excused it, because the informed importer had a gap | **Open**, and reported again. The allowance also covered senders that had the removal themselves, and no longer does |
 | `wrong_members` in seed 1 with `--imports --all-features --churn` | [Every copy of the creation is damaged](deleting-holds.md#tests) | **Open**, and an expected failure |
+| `state_leak` in seeds 121191, and 120483 with `--imports` | A returning member repeated a value that had been overwritten in its absence, for an account that had joined since | It repeats no value from an earlier membership until it has all state |
+| `not_supplied` in seed 120023 with `--imports` | An account has lost its removal from before logs, and imports a stale log. Its message there is acknowledged, and the members refuse it and keep a gap | **Open** |
 
 `delayed_by_outage` takes the shard of any imported group for unavailable, which is wider than the promise. The record lacks the log's ID.

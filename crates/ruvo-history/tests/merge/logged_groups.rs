@@ -1,7 +1,7 @@
 //! The outbox of a logged group: the audience of pending operations, and what a restored backup sends.
 
 use ed25519_dalek::{Signer, SigningKey};
-use ruvo_history::{HistoryError, IntentStep, Sealed};
+use ruvo_history::{HistoryError, IntentStep, Sealed, StateRepeatNeed};
 use ruvo_protocol::GroupAuthor;
 use ruvo_protocol::wire::{DeviceKeys, DeviceListChange, DeviceListEntry, GroupEntry, GroupHead};
 
@@ -315,6 +315,21 @@ fn restored_write_reveals_no_overwritten_value_to_a_new_member() {
     group.deliver(&mut restored, old_write, 40, [&mut added]);
     added.sync_from(&mut restored);
     assert_eq!(added.open_history().get_state(id, scope, "title").unwrap(), None);
+}
+
+#[test]
+fn returning_member_repeats_no_value_from_its_earlier_membership() {
+    let ([mut admin, mut returning, added], mut group) = Group::create(2);
+    let change = Change::SetState { scope: StateScope::Conversation, key: "title".to_owned(), value: "old".into() };
+    let write = create_pending(&mut admin, group.id, change);
+    group.deliver(&mut admin, write, 10, [&mut returning]);
+    group.change_members(&mut admin, build_removal(&returning), 20);
+    group.change_members(&mut admin, build_add(&added), 30);
+    group.change_members(&mut admin, build_add(&returning), 40);
+
+    group.fetch_log(&mut returning);
+    assert_eq!(returning.open_history().check_state_repeats(group.id).unwrap(), StateRepeatNeed::None);
+    assert_eq!(admin.open_history().check_state_repeats(group.id).unwrap(), StateRepeatNeed::DueAt(0));
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! members, directly after its timestamp, so that it replaces no later write. If an add announces state, its accounts have
 //! a gap until a member has repeated all of it and has then written the *marker*. That is left to the device that has added
 //! them, then to the admins, and then to the other members, one after the other. A member that still waits for its own marker
-//! repeats the values that it has, and writes no marker.
+//! repeats the values that it has got since its add, and writes no marker.
 
 use std::collections::BTreeSet;
 
@@ -114,15 +114,17 @@ impl History<'_> {
         let marker_version = self.load_marker_version(id)?;
         let list_adds_after = |version: u64| join_versions.range(version + 1..).filter_map(|&it| log.find_entry(it));
         let mut open_adds: Vec<&GroupLogEntry> = list_adds_after(marker_version).filter(|it| it.awaits_state).collect();
-        let (needs_marker, mut first_version) =
-            (!open_adds.is_empty() && !self.lacks_inherited_state(id)?, log.version());
+        let lacks_state = self.lacks_inherited_state(id)?;
+        let (needs_marker, mut first_version) = (!open_adds.is_empty() && !lacks_state, log.version());
+        // A value from an earlier membership may have been overwritten while the account was no member.
+        let min_version = log.find_join_version(address.account_id).filter(|_| lacks_state).unwrap_or(0);
         for key in self.store.list_group_records(id, GroupRecordKind::StateKey)? {
             let key = String::from_utf8(key.into()).map_err(StoreError::new)?;
             let Some(write) = self.find_latest(&Subject::Register(id, Lane::Control, key))? else { continue };
             // A pending write of the user goes to the members at its upload.
             let is_addressed = write.header.position().timestamp < Position::FIRST_PENDING_TIMESTAMP;
             let version = find_first_version(&log, &write).filter(|_| is_addressed).unwrap_or(log.version());
-            if list_adds_after(version).next().is_some() {
+            if version >= min_version && list_adds_after(version).next().is_some() {
                 first_version = first_version.min(version);
                 let timestamp = (write.header.position().timestamp + 1).min(Position::FIRST_PENDING_TIMESTAMP - 1);
                 let is_own = write.header.device() == address;
