@@ -125,3 +125,13 @@ At 1fe9fb53, 0 of 20,000 from 102000000 failed. That build, which also ran the l
 | `not_supplied` in seed 120023 with `--imports` | An account has lost its removal from before logs, and imports a stale log. Its message there is acknowledged, and the members refuse it and keep a gap | **Open** |
 
 `delayed_by_outage` takes the shard of any imported group for unavailable, which is wider than the promise. The record lacks the log's ID.
+
+| Seeds | Options | Build | Failed |
+|---|---|---|---|
+| 500 from 120000 | `--imports` | Before the fix of `state_leak` | 120023 and 120483. None reports `DigestMismatch` |
+| 500 from 121000 | | The same | 121191 |
+| 400 from 122000 | `--all-features --churn --only membership,expiry,block,link,clock` | With that fix | none |
+| 500 from 123000 | | With that fix | 123072 and 123297, which are not diagnosed |
+
+In 123072, a restored device reports its acknowledged message as failed and withdraws that in the same step, while a removal of its account is under way. It fails without these fixes too.
+In 123297, two devices of an account that has left keep a false gap after a restore of the relay. Without these fixes it has another history, which passes.
