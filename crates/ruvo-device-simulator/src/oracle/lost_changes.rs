@@ -57,8 +57,9 @@ fn postpone_unimported_removals(record: &mut Record) {
 /// Whether the device of `operation` had made or shown `removal` before it created that, and cannot have lost it since.
 pub fn has_kept_removal(record: &Record, operation: &Operation, removal: &Operation) -> bool {
     let device = &record.devices[operation.device];
-    let has_shown =
-        |it: &Observation| it.device == operation.device && it.time < operation.created_at && shows_removal(it, removal);
+    let has_shown = |it: &Observation| {
+        it.device == operation.device && it.time < operation.created_at && shows_removal(it, removal)
+    };
     !device.was_restored
         && !device.is_damaged
         && (removal.device == operation.device || record.observations.iter().any(has_shown))
