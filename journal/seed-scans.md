@@ -132,6 +132,7 @@ At 1fe9fb53, 0 of 20,000 from 102000000 failed. That build, which also ran the l
 | 500 from 121000 | | The same | 121191 |
 | 400 from 122000 | `--all-features --churn --only membership,expiry,block,link,clock` | With that fix | none |
 | 500 from 123000 | | With that fix | 123072 and 123297, which are not diagnosed |
+| 600 from 124000 | `--imports` | With that fix | 124393, a livelock that precedes these fixes. It passes at a690d3c4, probably because cc869697 ends a former member's repairs |
 
 In 123072, a restored device reports its acknowledged message as failed and withdraws that in the same step, while a removal of its account is under way. It fails without these fixes too.
 In 123297, two devices of an account that has left keep a false gap after a restore of the relay. Without these fixes it has another history, which passes.
