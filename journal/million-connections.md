@@ -26,6 +26,21 @@ Without LTO, on a machine that builds overloaded. Both columns ran at the same t
 | The quorum is lost, and all are redirected | 2,280 | 29 | One tick redirected 4,000 senders. It is now limited to 1,024 |
 | A shard with 167,000 connections splits | Not measured | 248 | It still reassigns each connection |
 
+The final code, 4a4c3db4, as a release build on an idle AMD EPYC. Three copies ran at once, on ten cores each.
+
+| Phase | p99.9 of the rounds, ms | Longest round, ms |
+|---|---|---|
+| Sign-ups | 6; 6; 6 | 18; 15; 18 |
+| Traffic, with one sweep | 4; 4; 4 | 5; 5; 5 |
+| A leader is silent | 13; 10; 7 | **32; 23**; 18 |
+| It returns | 5; 5; 5 | **76**; 13; 15 |
+| A peer fails | 5; 4; 5 | 17; 11; 13 |
+| The quorum is lost | 7; 8; 8 | 11; 12; 20 |
+| A shard splits | 14; 14; 14 | 198; 200; 180 |
+
+**The target is met for a peer's failure, and missed for a leader change.** The longest round after the election had about 4,800 effects, mostly frames for the sends that had waited. The one of 76 ms had almost no input or
+output, like the untraced copy above, so it was probably the page faults of that copy.
+
 ## Decisions
 
 | Scan | Replacement | Why not otherwise |

@@ -59,7 +59,17 @@ sustained capacity. No run had a violation. Cells are the p99 of each run in ms.
 | CPU per operation at 52,000, µs | | 167; 160; 154 | 157; 147; 145 | 189; 182; 174 |
 
 **Three nodes now serve more than 12, and 1.6 times what 9b613f5 does. The target of twice is missed.** Most of that gain is from other changes since 9b613f5: on four cores per node, the apply threads lower
-the median by a quarter, and their effect on the capacity is within the noise. Twice would be 64,000 operations/s, which at 150 µs need 9.6 of the 12 cores. So the cores limit it as much as the loop does.
+the median by a quarter, and their effect on the capacity is within the noise.
+
+I then guessed that the cores were the limit, since 64,000 operations/s need 9.6 of the 12. **They are not: 18 cores gave no higher capacity.** The one loop probably still is. Two runs each, with steps of 6 s and the generators on 14 cores:
+
+| 3 nodes on 18 cores: p50, p99 in ms | With an apply thread | Without |
+|---|---|---|
+| 46,000 operations/s | 11, 28; 10, 26 | 16, 35; 13, 28 |
+| 54,000 | 17, 52; 15, 48 | 28, 75; 18, 50 |
+| 62,000 | 22, 67; 20, 64 | 49, 204; 37, 71 |
+| 70,000 | 72, 258; 32, 79 | 102, 268; 68, 352 |
+| Acknowledged of 78,000 | 67,600; 75,100 | 62,700; 65,800 |
 
 ## What failed, and wrong guesses
 
