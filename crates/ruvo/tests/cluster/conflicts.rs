@@ -9,7 +9,9 @@ use ruvo_replication::RecoveryWaitReason;
 use serde_json::json;
 
 use crate::deployment::Server;
-use crate::fixture::{PROGRAM, TIMEOUT, TestCluster, bootstrap_node_again, wait_for_value, wait_until};
+use crate::fixture::{
+    PROGRAM, TIMEOUT, TestCluster, bootstrap_node_again, set_small_controller, wait_for_value, wait_until,
+};
 use crate::restarts::Conversation;
 
 /// Moves every replica from nodes 0 to 2 to three new nodes, and then sends messages that only those have.
@@ -186,7 +188,8 @@ async fn epoch_that_a_stale_controller_confirmed_supersedes_nothing() {
 
 #[tokio::test]
 async fn rebooted_old_disks_wait_for_the_later_nodes_that_their_map_lists() {
-    let mut cluster = TestCluster::start();
+    // Further voters could join before the disks are copied.
+    let mut cluster = TestCluster::start_with(|options| set_small_controller(options, 3));
     cluster.run_admin(&["set-policy", "is_balancing_enabled=false"]);
     cluster.add_nodes(3).unwrap();
     save_disk_copies(&cluster);

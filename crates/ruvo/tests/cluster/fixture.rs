@@ -17,6 +17,7 @@ use crate::device::Device;
 
 /// Bounds every wait. It is far above any expected duration, so that a loaded machine passes.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
+const ACK_REPEAT_INTERVAL: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_ruvo");
 const LOG_TAIL_LINE_COUNT: usize = 30;
@@ -62,6 +63,23 @@ impl TestCluster {
             previous_health = health;
             previous_health.contains(text)
         });
+    }
+
+    /// Disconnects `device`, and waits until its mailbox is trimmed to `sequence`. A change of leader can discard an `Ack`, which
+    /// the device repeats at its next login.
+    pub async fn trim_mailbox(&self, device: &mut Device, sequence: u64) {
+        let (account_id, deadline) = (device.account_id().to_string(), Instant::now() + TIMEOUT);
+        let mut login_at = Instant::now() + ACK_REPEAT_INTERVAL;
+        device.disconnect().await;
+        while self.run_admin(&["inspect-mailbox", &account_id])["mailboxes"][0]["trimmed_sequence"] != sequence {
+            assert!(Instant::now() < deadline, "timed out waiting for the trim");
+            if Instant::now() >= login_at {
+                device.catch_up().await;
+                device.disconnect().await;
+                login_at = Instant::now() + ACK_REPEAT_INTERVAL;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     pub fn list_shard_ids(&self) -> Vec<ShardId> {

@@ -206,14 +206,8 @@ async fn fill_first_disk(cluster: &TestCluster, conversation: &mut Conversation)
 async fn trim_mailboxes(cluster: &TestCluster, conversation: &mut Conversation) {
     conversation.assert_delivered().await;
     for recipient in &mut conversation.recipients {
-        recipient.disconnect().await;
+        cluster.trim_mailbox(recipient, conversation.sender.session.completed_sequence()).await;
     }
-    wait_until("the trims", || {
-        conversation.recipients.iter().all(|recipient| {
-            let result = cluster.run_admin(&["inspect-mailbox", &recipient.account_id().to_string()]);
-            result["mailboxes"][0]["trimmed_sequence"] == conversation.sender.session.completed_sequence()
-        })
-    });
 }
 
 #[tokio::test]

@@ -115,10 +115,7 @@ async fn retries_through_every_node_deliver_once() {
     // Neither the trim nor a restart makes the relay forget the send.
     recipient.disconnect().await;
     cluster.start_stopped_nodes();
-    wait_until("the trim", || {
-        let result = cluster.run_admin(&["inspect-mailbox", &recipient.account_id().to_string()]);
-        result["mailboxes"][0]["trimmed_sequence"] == 1
-    });
+    cluster.trim_mailbox(&mut recipient, 1).await;
     cluster.apply_to_nodes(ruvo_cluster::LocalNode::kill).unwrap();
     cluster.start_stopped_nodes();
     retry_through(0).await.send_messages(&[recipient.account_id()], 1..2).await;
