@@ -418,7 +418,8 @@ impl Worker {
         let shared = Arc::clone(&self.shared);
         let Some(mut device) = shared.lock_session_device(self.session_number) else { return Ok(None) };
         let mut has_due_attachment_task = false;
-        let result = device.step(&mut self.session, input, Now::read_system_clocks()).and_then(|is_session_usable| {
+        let now = Now::read_system_clocks();
+        let result = device.step(&mut self.session, input, now).and_then(|is_session_usable| {
             if !is_session_usable {
                 self.restart_session(&mut device)?;
             }
@@ -434,7 +435,7 @@ impl Worker {
             };
             *shared.progress.lock() = device.measure_progress()?;
             has_due_attachment_task = device.has_due_attachment_task()?;
-            Ok(device.poll_timeout(Instant::now()))
+            Ok(device.poll_timeout(now.instant))
         });
         if has_due_attachment_task {
             self.due_attachment_task.notify_one();

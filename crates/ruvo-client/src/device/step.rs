@@ -90,7 +90,8 @@ impl Device {
         }
     }
 
-    /// Returns when the next step is due if there is no input.
+    /// Returns when the next step is due if there is no input. `now` must be the time of the last step: a later one would
+    /// skip the deadlines between them.
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
         if self.context.has_more_work {
             return Some(now);
