@@ -9,7 +9,7 @@ use futures_util::stream;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::device::Device;
-use crate::fixture::{TestCluster, wait_until};
+use crate::fixture::TestCluster;
 
 /// How long a test watches for something that must not happen.
 const OBSERVATION_TIME: Duration = Duration::from_millis(1500);
