@@ -32,7 +32,7 @@ Each file records a problem, the options that were tried with their numbers, and
 - **Test tools:** [simulator](simulator.md), [device-simulator](device-simulator.md), [load-generator](load-generator.md),
   [distributed-benchmark](distributed-benchmark.md), [capacity-search](capacity-search.md), [stage-histograms](stage-histograms.md),
   [fault-workloads](fault-workloads.md), [workload-faults](workload-faults.md), [machine-faults](machine-faults.md), [gray-fault-injection](gray-fault-injection.md),
-  [promise-checker](promise-checker.md), [fuzzing](fuzzing.md)
+  [promise-checker](promise-checker.md), [fuzzing](fuzzing.md), [ci-under-load](ci-under-load.md)
 
 ## Measurements and reviews
 
