@@ -16,5 +16,5 @@ prebuilt dependencies and a load of 40 to 170 from other builds, a run took 1,12
 | `salvaged_fork_from_before_a_split_waits_for_the_operator` | 1 of 16 | `status` left log-only voters out of a majority, and **advised discarding the true history** | Product |
 | `connected_clients_report_each_state_of_a_message_across_a_relay_restart` | 1 of 200 | By reading: the SDK filtered its deadlines by a later time than its step's, so one in between woke nobody | Product |
 | `rebooted_old_disks_wait_for_the_later_nodes_that_their_map_lists` | Once | The controller gained voters before the test copied the disks | The test fixes three voters |
-| `retries_through_every_node_deliver_once` | Once | Probably a change of leader discarded the last `Ack` | The test logs in again, as a device would |
+| `retries_through_every_node_deliver_once` | Once | Probably a change of leader discarded the last `Ack` | The test logs in again after an election |
 | `disk_that_its_own_backlog_fills_recovers_when_the_other_replicas_trim_it` | Once, then 0 of 24 | [Not confirmed](open-relay-bugs.md#a-small-disk-reached-0-bytes-before-its-replicas-were-suspended) | None |

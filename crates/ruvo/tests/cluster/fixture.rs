@@ -17,7 +17,6 @@ use crate::device::Device;
 
 /// Bounds every wait. It is far above any expected duration, so that a loaded machine passes.
 pub const TIMEOUT: Duration = Duration::from_secs(120);
-const ACK_REPEAT_INTERVAL: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_ruvo");
 const LOG_TAIL_LINE_COUNT: usize = 30;
@@ -65,18 +64,21 @@ impl TestCluster {
         });
     }
 
-    /// Disconnects `device`, and waits until its mailbox is trimmed to `sequence`. A change of leader can discard an `Ack`, which
-    /// the device repeats at its next login.
+    /// Disconnects `device`, and waits until its mailbox is trimmed to `sequence`. A change of leader can discard the last `Ack` of a
+    /// closed connection, so the device then logs in again.
     pub async fn trim_mailbox(&self, device: &mut Device, sequence: u64) {
+        let read_terms = || {
+            let shards = (0..self.nodes().len()).flat_map(|index| self.get_node_state(index)).flat_map(|it| it.shards);
+            Vec::from_iter(shards.map(|shard| (shard.replica.term, shard.replica.is_leader)))
+        };
         let (account_id, deadline) = (device.account_id().to_string(), Instant::now() + TIMEOUT);
-        let mut login_at = Instant::now() + ACK_REPEAT_INTERVAL;
+        let mut terms = read_terms();
         device.disconnect().await;
         while self.run_admin(&["inspect-mailbox", &account_id])["mailboxes"][0]["trimmed_sequence"] != sequence {
             assert!(Instant::now() < deadline, "timed out waiting for the trim");
-            if Instant::now() >= login_at {
+            if std::mem::replace(&mut terms, read_terms()) != terms {
                 device.catch_up().await;
                 device.disconnect().await;
-                login_at = Instant::now() + ACK_REPEAT_INTERVAL;
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }

@@ -113,9 +113,8 @@ async fn retries_through_every_node_deliver_once() {
     recipient.assert_received(sender.account_id(), 0..1).await;
 
     // Neither the trim nor a restart makes the relay forget the send.
-    recipient.disconnect().await;
-    cluster.start_stopped_nodes();
     cluster.trim_mailbox(&mut recipient, 1).await;
+    cluster.start_stopped_nodes();
     cluster.apply_to_nodes(ruvo_cluster::LocalNode::kill).unwrap();
     cluster.start_stopped_nodes();
     retry_through(0).await.send_messages(&[recipient.account_id()], 1..2).await;

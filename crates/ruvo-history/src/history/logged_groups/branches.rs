@@ -111,7 +111,8 @@ impl History<'_> {
     ) -> Result<Vec<GroupBranch>, HistoryError> {
         let id = self.find_log_id(id)?;
         let (log, mut parts) = (self.load_group_log(id)?, Vec::<GroupBranch>::new());
-        let reads_all = account_id == self.local_account_id() || log.roster().is_member(account_id);
+        let is_member = log.roster().is_member(account_id) && !log.lost_changes().removed.contains(&account_id);
+        let reads_all = account_id == self.local_account_id() || is_member;
         for Branch { log: branch, is_witnessed } in log.branches().iter().map(Arc::as_ref) {
             let last_version = if reads_all { branch.version() } else { branch.find_last_readable_version(account_id) };
             let (mut position, mut free_bytes) = (GroupPosition::default(), 0);
