@@ -209,3 +209,8 @@ refusals fell into that time. Those three lost a further 0.8 GB within 8 to 21 s
 The backlogs were fresh, since only a local cluster can age them.
 
 **Next.** Repeat this run with the shorter timeout, and with disks of twice the size or half of the backlogs.
+
+# The episodes of the peak
+
+**Question.** With the retry timeout of 4 s, what starts each episode of the tail on 75 machines: a relay node, a generator's machine or a link? Does shedding, or the commit interval, change it?
+One machine has too few cores for that rate, and its nodes are not slow independently of each other.

@@ -195,7 +195,6 @@ fn run_with_devices<T>(
                 ("push", workload.push.is_some()),
                 ("network", workload.network.is_some()),
                 ("disk", workload.disk.is_some()),
-                ("aging", workload.aging.is_some()),
             ] {
                 ensure!(!is_present, "a workload with [{table}] needs a local cluster");
             }
@@ -247,6 +246,7 @@ fn run_with_devices<T>(
         anyhow::Ok(NodeSampler::new(client, cluster_map, relay.is_some()))
     };
     let node_sampler = admin_config_path.as_deref().zip(cluster_map.as_ref()).map(create_sampler).transpose()?;
+    ensure!(workload.aging.is_none() || node_sampler.is_some(), "a workload with [aging] needs --admin-config");
     let has_remote_workers = remote_generators.is_some();
     let mut coordinator = Coordinator {
         workload,
@@ -307,8 +307,8 @@ impl Coordinator<'_> {
         let started_at = Instant::now();
         self.run_timed_command("create accounts", Command::CreateAccounts, |_| Ok(()))?;
         let sign_up_s = started_at.elapsed().as_secs_f64();
-        if let Some(relay) = self.relay.filter(|_| self.workload.aging.is_some()) {
-            self.age_backlogs(relay)?;
+        if let Some(node_sampler) = self.node_sampler.filter(|_| self.workload.aging.is_some()) {
+            self.age_backlogs(node_sampler)?;
         }
 
         let online_count = population.online_count();

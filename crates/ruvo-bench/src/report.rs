@@ -2,6 +2,7 @@
 
 mod capacity;
 mod fault;
+mod generator;
 mod step;
 mod time_budget;
 mod windows;
@@ -16,6 +17,7 @@ use serde::Serialize;
 pub(crate) use self::capacity::{CapacityReport, CapacityStep};
 pub(crate) use self::fault::{FaultEffect, FaultOutcome, MidpointStatus};
 use self::fault::{FaultReport, build_fault_reports};
+pub(crate) use self::generator::GeneratorReport;
 use self::step::CostReport;
 pub(crate) use self::step::{RampReport, StepReport, build_step_reports};
 pub(crate) use self::time_budget::Spread;
@@ -71,6 +73,8 @@ pub(crate) struct TrafficOutcome {
     pub measurements: Measurements,
     pub stalls: Stalls,
     pub interrupted_generator_count: usize,
+    /// By the index of the generator.
+    pub generators: BTreeMap<usize, GeneratorReport>,
     pub relay_counters: Option<Counters>,
     /// By the name of the nodes' thread.
     pub delayed_read_counts: Counters,
@@ -133,6 +137,7 @@ struct TrafficReport {
     start_unix_s: f64,
     node_sample_interval_s: usize,
     windows: Vec<Window>,
+    generators: BTreeMap<usize, GeneratorReport>,
 }
 
 #[derive(Debug, Serialize)]
@@ -250,6 +255,7 @@ impl TrafficReport {
             start_unix_s: outcome.start_unix_s,
             node_sample_interval_s: outcome.node_sample_interval_s,
             windows,
+            generators: outcome.generators,
             disconnect_counts: measurements.disconnect_counts,
         }
     }

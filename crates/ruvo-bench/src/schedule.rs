@@ -263,8 +263,8 @@ impl<'a> Schedule<'a> {
 
     /// Divides the operations of each group of backlog devices into streams, at least one per group and about one per
     /// generator. A stream has one sender, so that the relay can batch it. All advance at equal relative speed, so that
-    /// their envelopes are interleaved in the relay's store. Aged backlogs have one sender in all, and one batch per
-    /// checkpoint.
+    /// their envelopes are interleaved in the relay's store. Aged backlogs have one batch per checkpoint, and one
+    /// sender in all if some are on the first shard.
     fn generate_preload(&mut self) -> anyhow::Result<()> {
         let mut groups = Vec::new();
         for (spec, accounts) in self.workload.backlogs.iter().zip(&self.population.backlog_accounts) {
@@ -277,8 +277,9 @@ impl<'a> Schedule<'a> {
         }
         let group_count = groups.len() as u32;
         let mut streams = Vec::new();
-        if self.workload.aging.is_none() {
-            let streams_per_group = (self.partition.count / group_count.max(1)).max(1);
+        let has_one_sender = self.workload.aging.is_some() && self.workload.backlogs.iter().any(|it| it.first_shard);
+        let streams_per_group = if has_one_sender { 1 } else { (self.partition.count / group_count.max(1)).max(1) };
+        if !has_one_sender {
             let own_devices = self.population.list_partition_devices(self.partition);
             let mut senders =
                 own_devices.filter(|device| self.senders.contains(device)).collect::<Vec<_>>().into_iter().cycle();
@@ -293,7 +294,11 @@ impl<'a> Schedule<'a> {
             streams.extend(groups.into_iter().map(|(audience, count)| (sender, audience, u64::from(count))));
         }
         let round_count = streams.iter().map(|stream| stream.2).max().unwrap_or(0);
-        let batch_size = self.workload.aging.as_ref().map_or(u64::MAX, |aging| aging.operations_per_checkpoint.into());
+        let batch_size = self
+            .workload
+            .aging
+            .as_ref()
+            .map_or(u64::MAX, |aging| aging.operations_per_checkpoint.div_ceil(streams_per_group).into());
         for round in 0..round_count {
             for (stream_index, &(sender, audience, operation_count)) in (0..).zip(&streams) {
                 // The offset keeps the short streams from all sending in the same rounds.

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use ruvo_controller::ClusterMap;
-use ruvo_relay::admin::{AdminClient, AdminError, AdminNode, NodeUsage};
+use ruvo_relay::admin::{AdminClient, AdminError, AdminNode, NodeUsage, RelayStatus};
 
 use crate::node_sample::NodeSample;
 
@@ -66,6 +66,14 @@ impl NodeSampler {
     /// Returns the sum of the nodes' commits to their stores, if they report those.
     pub fn count_store_writes(&self) -> Option<u64> {
         self.nodes.iter().map(|node| Some(self.fetch_usage(node)?.jobs.get("store_write")?.count)).sum()
+    }
+
+    pub fn nodes(&self) -> &[AdminNode] {
+        &self.nodes
+    }
+
+    pub fn fetch_status(&self, node: &AdminNode) -> Option<RelayStatus> {
+        self.client.get_status(node).ok()
     }
 
     fn fetch_usage(&self, node: &AdminNode) -> Option<NodeUsage> {

@@ -1,5 +1,6 @@
 //! Runs traffic phases, with their faults, and measures their cost.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
@@ -18,7 +19,9 @@ use crate::control::{Command, Reply};
 use crate::latency_groups::FaultPlan;
 use crate::measurements::Measurements;
 use crate::print_message;
-use crate::report::{CapacityStep, Counters, RampReport, RelayMemory, TrafficOutcome, build_step_reports};
+use crate::report::{
+    CapacityStep, Counters, GeneratorReport, RampReport, RelayMemory, TrafficOutcome, build_step_reports,
+};
 use crate::schedule::{EnvelopeCounts, Phase, TrafficPlan};
 use crate::usage::{ProcessMonitor, Usage};
 
@@ -33,6 +36,7 @@ const RAMP_WARMUP_S: f64 = 3.0;
 struct Execution {
     measurements: Measurements,
     interrupted_generator_count: usize,
+    generators: BTreeMap<usize, GeneratorReport>,
     /// Until each worker's reply.
     durations_s: Vec<f64>,
 }
@@ -136,6 +140,7 @@ impl Coordinator<'_> {
                 part.steps.iter_mut().for_each(|step| step.uninterrupted_ack = step.ack.clone());
             }
             execution.measurements.merge(&part);
+            execution.generators.insert(worker.index, GeneratorReport::new(&part));
             execution.durations_s.push(started_at.elapsed().as_secs_f64());
             Ok(())
         };
@@ -231,7 +236,7 @@ impl Coordinator<'_> {
             }
             None => (execute_with_disks()?, Vec::new()),
         };
-        let (Execution { mut measurements, interrupted_generator_count, .. }, mut faults) = execution;
+        let (Execution { mut measurements, interrupted_generator_count, generators, .. }, mut faults) = execution;
         if let Some((external, _)) = self.external_faults {
             faults = describe_external_faults(external, planned_faults, start_unix_s, plan.duration_s);
         }
@@ -260,6 +265,7 @@ impl Coordinator<'_> {
             measurements,
             stalls,
             interrupted_generator_count,
+            generators,
             relay_counters,
             delayed_read_counts,
             node_samples,

@@ -379,6 +379,8 @@ fn generator_with_another_key_is_refused() {
     assert!(!is_success && progress.contains("the keys or the versions may differ"), "{progress}");
 }
 
+const SCALING_SCRIPT_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/scale-run");
+
 /// Runs `scripts/scale-run` with one loopback host per entry of `roles`, and calls `handle_line` with each line of the progress.
 fn run_scaling_script(run: &BenchRun, roles: &[&str], arguments: &[&str], handle_line: impl FnMut(&String)) -> Value {
     let _guard = lock_small_machine();
@@ -393,15 +395,16 @@ fn run_scaling_script(run: &BenchRun, roles: &[&str], arguments: &[&str], handle
         trap 'for directory in "$PWD"/data-*; do "$0" stop "$directory"; done; rm -r "$runtime_directory"' EXIT
         echo "runtime_directory = '$runtime_directory'" >spec.toml
         "$0" provision machines.txt 2 run spec.toml
+        if grep -q aging workload.toml; then mode=--aging; else mode=--rebooted; fi
         while read -r host zone _; do
             "$0" install run "$host" "$PWD/data-$zone"
-            "$0" start "$PWD/data-$zone" logs lo --rebooted
+            "$0" start "$PWD/data-$zone" logs lo "$mode"
         done <machines.txt
         "$0" bench run workload.toml report.json --rate 100 "$@"
         "$0" summarize-probes 0 "$(date +%s)" logs/probe.log >probes.json
     "#;
     let mut command = Command::new("bash");
-    command.args(["-c", commands, concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/scale-run")]).args(arguments);
+    command.args(["-c", commands, SCALING_SCRIPT_PATH]).args(arguments);
     command.env("RUVO", RUVO_PATH).current_dir(run.directory.path());
     let mut script = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
     let lines: Vec<_> =
@@ -419,6 +422,25 @@ fn scaling_script_runs_a_workload_on_three_loopback_hosts() {
         serde_json::from_slice(&std::fs::read(run.directory.path().join("probes.json")).unwrap()).unwrap();
     // A lost probe is recorded with at least 3 s.
     assert!(probes["p50"].as_f64().unwrap() < 3000.0, "{probes}");
+}
+
+#[test]
+fn existing_cluster_ages_backlogs_and_restarts_before_the_traffic() {
+    let tables = "aging = { operations_per_checkpoint = 4 }
+        backlog = [{ device_count = 2, operation_count = 100, return_at_s = 1 }]";
+    let run = BenchRun::new(&format!("{SMALL_WORKLOAD}{tables}"));
+    let directory = run.directory.path().canonicalize().unwrap();
+    let mut restarted_machine_count = 0;
+    let report = run_scaling_script(&run, &["relay", "relay", "relay", "generator"], &["--scale", "1"], |line| {
+        for index in (0..3).filter(|_| line.contains("waiting until every node has restarted")) {
+            let mut command = Command::new(SCALING_SCRIPT_PATH);
+            command.arg("end-aging").args([directory.join(format!("data-{index}")), directory.join("logs")]);
+            restarted_machine_count += usize::from(command.env("RUVO", RUVO_PATH).status().unwrap().success());
+        }
+    });
+    assert_eq!(restarted_machine_count, 3);
+    assert_positive(&report, &["/backlogs/0/max_drain_s", "/generators/0/delivery_ms/p99"]);
+    assert_eq!(report["generators"]["0"]["ack_ms"], report["ack_ms"]);
 }
 
 #[test]
