@@ -24,6 +24,8 @@ pub enum Action {
     CloseStandby,
     /// Make the standby connection the primary one. There is no other.
     PromoteStandby,
+    /// Make the standby connection the primary one, and the primary connection the standby one. Both are open.
+    SwapConnections,
 }
 
 /// What the session reports to the application, in order.

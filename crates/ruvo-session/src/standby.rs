@@ -15,7 +15,8 @@ use crate::frame::FrameBuilder;
 use crate::timing::Backoff;
 use crate::{Action, SessionOptions};
 
-/// The failure timeout of the handshake with the login, and of a ping. Nothing waits for either.
+/// The failure timeout of the handshake with the login, and of a ping. It bounds how long a device takes the silence of both
+/// of its connections for congestion.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds `StandbyOffer.delay_ms`.
 const MAX_OFFER_DELAY: Duration = Duration::from_secs(600);
@@ -34,6 +35,8 @@ pub(crate) struct Standby {
     is_moving: bool,
     /// Whether the transport has a standby connection that the session has abandoned.
     must_close: bool,
+    /// The address of the primary connection that a move has just ended, and that the transport still has.
+    pub former_primary_address: Option<String>,
     /// In order of preference. Unless the state is `Closed`, the first is that of the connection.
     addresses: Vec<String>,
     primary_node_id: u32,
@@ -69,11 +72,17 @@ enum State {
         deadline: Instant,
         login_frame: Option<Bytes>,
     },
+    /// It was the primary connection, whose remaining messages precede `StandbyReady`.
+    Demoting {
+        deadline: Instant,
+    },
     Ready {
         ping_at: Instant,
     },
+    /// The ping is not transmitted yet if `is_ping_due`.
     AwaitingPong {
         deadline: Instant,
+        is_ping_due: bool,
     },
 }
 
@@ -84,6 +93,7 @@ impl Standby {
             state: State::Closed,
             is_moving: false,
             must_close: false,
+            former_primary_address: None,
             addresses: Vec::new(),
             primary_node_id: 0,
             must_report_primary: false,
@@ -152,6 +162,18 @@ impl Standby {
         matches!(self.state, State::AwaitingChallenge { .. })
     }
 
+    pub fn is_demoting(&self) -> bool {
+        matches!(self.state, State::Demoting { .. })
+    }
+
+    pub fn is_awaiting_pong(&self) -> bool {
+        matches!(self.state, State::AwaitingPong { .. })
+    }
+
+    pub fn is_woken_by_push(&self) -> bool {
+        self.is_woken_by_push
+    }
+
     /// Whether a connection is offered, and has neither become ready nor failed.
     pub fn is_pending(&self) -> bool {
         !self.addresses.is_empty() && self.failure_count == 0 && self.find_ready_address().is_none()
@@ -217,28 +239,29 @@ impl Standby {
     }
 
     pub fn handle_ready(&mut self, options: &SessionOptions, now: Instant) {
-        if matches!(self.state, State::LoggingIn { .. }) {
+        if matches!(self.state, State::LoggingIn { .. } | State::Demoting { .. }) {
             self.state = State::Ready { ping_at: now + options.standby_keepalive_interval };
         }
     }
 
-    pub fn handle_pong(&mut self, options: &SessionOptions, now: Instant) {
-        if matches!(self.state, State::AwaitingPong { .. }) {
-            self.state = State::Ready { ping_at: now + options.standby_keepalive_interval };
-            self.reset_backoff();
-        }
+    /// Returns the round trip, if a ping was outstanding.
+    pub fn handle_pong(&mut self, options: &SessionOptions, now: Instant) -> Option<Duration> {
+        let State::AwaitingPong { deadline, .. } = self.state else { return None };
+        self.state = State::Ready { ping_at: now + options.standby_keepalive_interval };
+        self.reset_backoff();
+        Some((now + ANSWER_TIMEOUT).saturating_duration_since(deadline))
     }
 
     /// Makes a ping due at `now`, unless one is outstanding.
     pub fn request_probe(&mut self, now: Instant) {
-        if let State::Ready { ping_at } = &mut self.state {
-            *ping_at = now;
+        if matches!(self.state, State::Ready { .. }) {
+            self.state = State::AwaitingPong { deadline: now + ANSWER_TIMEOUT, is_ping_due: true };
         }
     }
 
     /// Whether a ping has been unanswered for `timeout`.
     pub fn is_pong_overdue(&self, timeout: Duration, now: Instant) -> bool {
-        matches!(self.state, State::AwaitingPong { deadline } if deadline + timeout <= now + ANSWER_TIMEOUT)
+        matches!(self.state, State::AwaitingPong { deadline, .. } if deadline + timeout <= now + ANSWER_TIMEOUT)
     }
 
     pub fn reset_backoff(&mut self) {
@@ -278,6 +301,15 @@ impl Standby {
         Action::PromoteStandby
     }
 
+    /// Adopts the former primary connection to `address`, after [`Self::promote`].
+    pub fn start_demotion(&mut self, address: String, now: Instant) -> Action {
+        self.addresses.retain(|other| *other != address);
+        self.addresses.insert(0, address);
+        self.state = State::Demoting { deadline: now + ANSWER_TIMEOUT };
+        (self.is_moving, self.must_report_primary) = (false, true);
+        Action::SwapConnections
+    }
+
     pub fn take_close_action(&mut self) -> Option<Action> {
         std::mem::take(&mut self.must_close).then_some(Action::CloseStandby)
     }
@@ -290,7 +322,8 @@ impl Standby {
             State::Ready { ping_at } => Some(ping_at),
             State::AwaitingChallenge { deadline }
             | State::LoggingIn { deadline, .. }
-            | State::AwaitingPong { deadline } => Some(deadline),
+            | State::Demoting { deadline }
+            | State::AwaitingPong { deadline, .. } => Some(deadline),
         }
     }
 
@@ -301,8 +334,12 @@ impl Standby {
                 self.state = State::AwaitingChallenge { deadline: now + ANSWER_TIMEOUT };
                 return Some(Action::ConnectStandby(self.addresses[0].clone()));
             }
+            State::AwaitingPong { is_ping_due, .. } if *is_ping_due => {
+                *is_ping_due = false;
+                FrameBuilder::encode_message(Kind::Ping(Ping {}))
+            }
             State::Ready { .. } if is_due => {
-                self.state = State::AwaitingPong { deadline: now + ANSWER_TIMEOUT };
+                self.state = State::AwaitingPong { deadline: now + ANSWER_TIMEOUT, is_ping_due: false };
                 FrameBuilder::encode_message(Kind::Ping(Ping {}))
             }
             _ if is_due => {
@@ -310,7 +347,7 @@ impl Standby {
                 return self.take_close_action();
             }
             State::LoggingIn { login_frame, .. } => login_frame.take(),
-            State::Ready { .. } | State::AwaitingPong { .. } if self.must_report_primary => {
+            State::Demoting { .. } | State::Ready { .. } | State::AwaitingPong { .. } if self.must_report_primary => {
                 FrameBuilder::encode_message(Kind::Standby(self.build_report()))
             }
             _ => None,

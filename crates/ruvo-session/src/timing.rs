@@ -19,6 +19,8 @@ const MAX_LATENCY_ESTIMATE: Duration = Duration::from_secs(8);
 const ESTIMATE_HALF_WEIGHT_AGE: Duration = Duration::from_secs(5);
 /// The ping delay doubles with each pong that brings no progress, this many times at most.
 const MAX_PING_DOUBLING_COUNT: u32 = 3;
+/// A connection without a message for this long may have been dropped by a NAT or a proxy, and so may the standby one.
+const MAX_ACTIVE_SILENCE: Duration = Duration::from_secs(30);
 
 /// Draws the delays of retries.
 pub(crate) struct Backoff {
@@ -69,6 +71,10 @@ pub(crate) struct FailureDetector {
     /// Whether the next ping is due at once.
     is_probe_due: bool,
     ping_sent_at: Option<Instant>,
+    /// Whether the outstanding ping is that of a probe, or of a connection that was idle.
+    suspects_dead_path: bool,
+    /// Whether the timeout of the outstanding ping has caused one on the standby connection.
+    pub has_pinged_standby: bool,
     fruitless_pong_count: u32,
     /// The times of the first and the last input that belong to the transfer of an incomplete frame.
     transfer_times: Option<Box<(Instant, Instant)>>,
@@ -85,6 +91,8 @@ impl FailureDetector {
             is_waiting: false,
             is_probe_due: false,
             ping_sent_at: None,
+            suspects_dead_path: false,
+            has_pinged_standby: false,
             fruitless_pong_count: 0,
             transfer_times: None,
         }
@@ -113,7 +121,7 @@ impl FailureDetector {
 
     /// The estimate rises at once and falls by a quarter of the difference, or by more if it is old: an idle device has
     /// one sample a minute, and its login may have been slow.
-    fn record_latency(&mut self, sample: Duration, now: Instant) {
+    pub fn record_latency(&mut self, sample: Duration, now: Instant) {
         let age = now.saturating_duration_since(std::mem::replace(&mut self.estimated_at, now));
         let weight = ESTIMATE_HALF_WEIGHT_AGE.div_duration_f64(ESTIMATE_HALF_WEIGHT_AGE + age).min(0.75);
         let excess = self.latency_estimate.saturating_sub(sample).mul_f64(weight);
@@ -142,7 +150,7 @@ impl FailureDetector {
         if let Some(sent_at) = self.ping_sent_at.take() {
             self.record_latency(now.saturating_duration_since(sent_at), now);
         }
-        (self.silent_since, self.transfer_times) = (now, None);
+        (self.silent_since, self.transfer_times, self.has_pinged_standby) = (now, None, false);
         self.fruitless_pong_count =
             (self.fruitless_pong_count + u32::from(self.is_waiting)).min(MAX_PING_DOUBLING_COUNT);
     }
@@ -193,16 +201,23 @@ impl FailureDetector {
     }
 
     pub fn record_ping(&mut self, now: Instant) {
+        self.suspects_dead_path = self.is_probe_due || now >= self.progressed_at + MAX_ACTIVE_SILENCE;
         (self.ping_sent_at, self.is_probe_due) = (Some(now), false);
     }
 
-    /// Returns the timer that ends the connection first.
-    pub fn find_failure_timer(&self, options: &SessionOptions) -> Option<Timer> {
+    /// Whether a ping is outstanding, and nothing suggests that the device's own path has failed rather than become congested.
+    pub fn may_be_congested(&self) -> bool {
+        self.ping_sent_at.is_some() && !self.suspects_dead_path && !self.is_probe_due
+    }
+
+    /// Returns the timer that ends the connection first. That of a ping is suspended while the standby connection is silent too.
+    pub fn find_failure_timer(&self, options: &SessionOptions, is_standby_silent: bool) -> Option<Timer> {
+        let is_congested = self.has_pinged_standby && is_standby_silent && self.may_be_congested();
         let last_input_at = self.transfer_times.as_deref().map(|&(_, last_input_at)| last_input_at);
         let pong_start = self.ping_sent_at.map(|sent_at| last_input_at.map_or(sent_at, |it| it.max(sent_at)));
         let pong = pong_start.map(|start| Timer { start, timeout: self.scale_timeout(options.pong_timeout) });
         let stall = self.stalled_since.map(|start| Timer { start, timeout: self.scale_timeout(options.stall_timeout) });
-        pong.into_iter().chain(stall).min_by_key(Timer::deadline)
+        pong.filter(|_| !is_congested).into_iter().chain(stall).min_by_key(Timer::deadline)
     }
 }
 

@@ -433,6 +433,10 @@ impl Devices {
                     device.record_connect(ledger, scheduler.now);
                     cluster.promote_standby_connection(index, scheduler);
                 }
+                Action::SwapConnections => {
+                    device.record_connect(ledger, scheduler.now);
+                    cluster.swap_device_connections(index, scheduler);
+                }
             }
         }
         let Some(process) = &device.process else { return Ok(()) };

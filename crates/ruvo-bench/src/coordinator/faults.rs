@@ -17,6 +17,7 @@ use ruvo_protocol::NodeId;
 use self::failures::FailureResult;
 use super::fault_plan::{PlannedFault, list_unavailable_ranges};
 use super::local_relay::LocalRelay;
+use super::machines::{DEVICE_HOST_INDEX, find_node_host_index};
 use crate::print_message;
 use crate::report::{FaultOutcome, MidpointStatus};
 use crate::workload::{FaultAction, NetworkSpec, Workload};
@@ -110,7 +111,13 @@ impl<'a> FaultInjector<'a> {
             FaultAction::DropPackets => fail_nodes(&|nodes| self.drop_packets(nodes, end)),
             FaultAction::LimitBandwidth => {
                 let mbit_per_s = spec.mbit_per_s.expect("the workload is validated");
-                fail_nodes(&|nodes| self.limit_bandwidth(nodes, end, mbit_per_s))
+                let list_hosts = |nodes: &[usize]| Vec::from_iter(nodes.iter().copied().map(find_node_host_index));
+                fail_nodes(&|nodes| self.limit_bandwidth(&list_hosts(nodes), end, mbit_per_s))
+            }
+            FaultAction::LimitDeviceBandwidth => {
+                let mbit_per_s = spec.mbit_per_s.expect("the workload is validated");
+                self.limit_bandwidth(&[DEVICE_HOST_INDEX], end, mbit_per_s)
+                    .map(|_| describe_change((Vec::new(), Some(Duration::ZERO))))
             }
             FaultAction::FillDisk => fail_nodes(&|nodes| self.fill_disks(nodes, end)),
             FaultAction::SlowDisk | FaultAction::BlockDisk => {

@@ -36,6 +36,7 @@ impl Machines {
             || workload.network.is_some()
             || workload.has_fault(FaultAction::DropPackets)
             || workload.has_fault(FaultAction::LimitBandwidth)
+            || workload.has_fault(FaultAction::LimitDeviceBandwidth)
             // A node behind partition proxies does not read the settings that aging changes.
             || (workload.aging.is_some() && workload.has_fault(FaultAction::Partition));
         if workload.has_fault(FaultAction::FillDisk) {

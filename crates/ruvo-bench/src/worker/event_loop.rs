@@ -422,6 +422,11 @@ impl<'a> Worker<'a> {
             }
             Some(Action::CloseStandby) => device.standby_link = Link::Closed,
             Some(Action::PromoteStandby) => device.link = std::mem::replace(&mut device.standby_link, Link::Closed),
+            Some(Action::SwapConnections) => {
+                std::mem::swap(&mut device.link, &mut device.standby_link);
+                device.waker.wake_by_ref();
+                device.standby_waker.wake_by_ref();
+            }
             None => return false,
         }
         true

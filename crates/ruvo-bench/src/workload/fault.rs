@@ -40,7 +40,7 @@ pub(crate) struct FaultSpec {
     /// Present exactly for [`FaultAction::ContendCpu`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub competitor_count: Option<u32>,
-    /// Present exactly for [`FaultAction::LimitBandwidth`].
+    /// Present exactly for [`FaultAction::LimitBandwidth`] and [`FaultAction::LimitDeviceBandwidth`].
     #[serde(skip_serializing_if = "Option::is_none")]
     pub mbit_per_s: Option<f64>,
     #[serde(skip_serializing)]
@@ -57,6 +57,7 @@ pub(crate) enum FaultAction {
     Partition,
     DropPackets,
     LimitBandwidth,
+    LimitDeviceBandwidth,
     ThrottleCpu,
     SlowCpu,
     ContendCpu,
@@ -110,7 +111,7 @@ impl FaultSpec {
     }
 
     pub(super) fn validate(&self) -> Result<(), WorkloadError> {
-        use FaultAction::{ContendCpu, LimitBandwidth, SlowCpu, SlowDisk, ThrottleCpu};
+        use FaultAction::{ContendCpu, LimitBandwidth, LimitDeviceBandwidth, SlowCpu, SlowDisk, ThrottleCpu};
         check_range("fault.duration_s", self.duration_s, 0.0..=MAX_SECONDS)?;
         check_range("fault.grace_s", self.grace_s(), 0.0..=MAX_SECONDS)?;
         check_range("fault.repeat_count", self.repeat_count.unwrap_or(1), 1..=MAX_REPEAT_COUNT)?;
@@ -135,7 +136,13 @@ impl FaultSpec {
             ("fault.delay_ms", self.delay_ms, &[SlowDisk][..], "slow_disk", 0.001..=MAX_SECONDS * 1e3),
             ("fault.cpu_fraction", self.cpu_fraction, &[ThrottleCpu, SlowCpu], "throttle_cpu or slow_cpu", 0.001..=1.0),
             ("fault.competitor_count", competitor_count, &[ContendCpu], "contend_cpu", 1.0..=max_competitor_count),
-            ("fault.mbit_per_s", self.mbit_per_s, &[LimitBandwidth], "limit_bandwidth", 0.1..=100_000.0),
+            (
+                "fault.mbit_per_s",
+                self.mbit_per_s,
+                &[LimitBandwidth, LimitDeviceBandwidth],
+                "limit_bandwidth or limit_device_bandwidth",
+                0.1..=100_000.0,
+            ),
         ] {
             let text = value.map_or("missing".to_owned(), |value| value.to_string());
             let requirement = format!("given for the action {action_names} and for no other");

@@ -134,6 +134,10 @@ impl SimulatedTransport {
                     let connection_id = self.standby_connection_id.take().expect("the standby connection is open");
                     self.set_primary_connection(connection_id, world);
                 }
+                Action::SwapConnections => {
+                    let connection_id = std::mem::replace(&mut self.standby_connection_id, self.connection_id);
+                    self.set_primary_connection(connection_id.expect("the standby connection is open"), world);
+                }
             });
         }
     }

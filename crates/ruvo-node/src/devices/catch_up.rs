@@ -117,6 +117,11 @@ impl CatchUpQueue {
         page_reads
     }
 
+    /// Whether the connection waits for a page.
+    pub fn has_connection(&self, connection_id: ConnectionId) -> bool {
+        self.states.contains_key(&connection_id)
+    }
+
     pub fn finish_page_read(&mut self, connection_id: ConnectionId) {
         if let Some(State::Reading(priority)) = self.states.remove(&connection_id) {
             self.page_counts[priority as usize] -= 1;

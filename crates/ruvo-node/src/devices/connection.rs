@@ -19,7 +19,7 @@ use super::delivery::Delivery;
 use super::held_logins::HeldLogin;
 use super::login::PendingLogin;
 use super::sends::SendTracker;
-use super::standbys::Standby;
+use super::standbys::{Credential, Standby};
 use super::{Devices, DevicesView};
 use crate::effect::{ConnectionId, Effect};
 use crate::shards::Shards;
@@ -72,6 +72,8 @@ pub struct Session {
     pub shard_id: ShardId,
     pub device: DeviceAddress,
     pub incarnation: u64,
+    /// What authenticates the connection if it becomes a standby one. `None` for a login that only makes requests.
+    pub credential: Option<Credential>,
     pub is_peek_only: bool,
     pub accepts_moves: bool,
     pub supports_group_logs: bool,

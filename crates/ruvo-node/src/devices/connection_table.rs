@@ -51,10 +51,6 @@ impl ConnectionTable {
         self.connections.len()
     }
 
-    pub fn contains_key(&self, connection_id: &ConnectionId) -> bool {
-        self.get(connection_id).is_some()
-    }
-
     pub fn get(&self, connection_id: &ConnectionId) -> Option<&Connection> {
         self.connections.get(connection_id).map(Box::as_ref).filter(|it| !is_hidden(it, &self.retired_list_ids))
     }

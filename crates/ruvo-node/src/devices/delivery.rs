@@ -57,6 +57,12 @@ enum Subscription {
     Active(MailboxReader),
 }
 
+impl Delivery {
+    pub fn has_running_check(&self) -> bool {
+        self.running_check.is_some()
+    }
+}
+
 impl Session {
     /// Whether the device has acknowledged more than its shard has trimmed.
     pub fn has_unapplied_trim(&self, shards: &mut Shards) -> Result<bool, StorageError> {

@@ -29,7 +29,7 @@ use super::held_logins::LoginOrigin;
 use super::login_tokens::TokenSubject;
 use super::requests::{Requester, check_prekey};
 use super::sends::{SendTracker, select_send_window};
-use super::standbys::Standby;
+use super::standbys::{Credential, Standby};
 use super::{Devices, DevicesView};
 use crate::effect::{ConnectionId, Effect};
 use crate::shards::ReadWaiter;
@@ -185,7 +185,7 @@ impl DevicesView<'_> {
         }
         let cluster_id = self.context.cluster_map.cluster_id;
         let connection = self.state.connections.by_id.get_mut(&connection_id).expect("it was found above");
-        let mut verified_key = standby.map(|standby| standby.verified_key);
+        let mut verified_key = standby.map(|standby| standby.credential.verified_key);
         if let Some(nonce) = nonce.take_if(|_| !login.token.is_empty()) {
             connection.cancel_challenge();
             let subject = TokenSubject { device, incarnation: login.incarnation };
@@ -304,7 +304,7 @@ impl DevicesView<'_> {
             ..Welcome::default()
         };
 
-        let (mut accepted_sequence, mut has_push_token) = (0, false);
+        let (mut accepted_sequence, mut has_push_token, mut primary_credential) = (0, false, None);
         let mut fence = Fence { login_id: self.state.requests.allocate_id(), replaced_login_id: 0 };
         if device.device_index.0 == 0 {
             let missing_key = || Error::new(ErrorCode::Unauthenticated, "the account has no recovery key");
@@ -344,12 +344,11 @@ impl DevicesView<'_> {
             accepted_sequence = if is_peek_only { 0 } else { sends.accepted_sequence };
             let keys = shard.read_login_keys(device, incarnation)?;
             pending.verify(&keys.signing_key).and(active_result)?;
+            let is_signed = pending.login.token.is_empty() && pending.standby.is_none_or(|it| it.credential.is_signed);
+            let credential = Credential { verified_key: keys.signing_key, is_signed };
             if let Some(standby) = pending.login.standby {
                 let primary_node_id = NodeId(standby.primary_node_id);
-                self.register_standby(
-                    connection_id,
-                    Standby { device, verified_key: keys.signing_key, primary_node_id },
-                );
+                self.register_standby(connection_id, Standby { device, credential, primary_node_id });
                 return Ok(());
             }
             if !has_incarnation && !is_peek_only {
@@ -360,7 +359,8 @@ impl DevicesView<'_> {
             welcome.one_time_key_count = keys.one_time_key_count;
             welcome.publication_sequence = keys.publication_sequence;
             fence.replaced_login_id = keys.change_login_id;
-            if !is_peek_only && pending.login.token.is_empty() {
+            primary_credential = Some(credential).filter(|_| !is_peek_only);
+            if !is_peek_only && is_signed {
                 let (subject, now) = (TokenSubject { device, incarnation }, self.context.now.instant);
                 welcome.login_token = self.state.login_tokens.issue_token(subject, &keys.signing_key, now);
             }
@@ -380,6 +380,7 @@ impl DevicesView<'_> {
             shard_id,
             device,
             incarnation,
+            credential: primary_credential,
             is_peek_only,
             accepts_moves: pending.login.accepts_moves,
             supports_group_logs,

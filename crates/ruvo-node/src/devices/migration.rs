@@ -67,7 +67,7 @@ impl DevicesView<'_> {
                 let Some(connection_id) = migration.connection_ids.pop_if(|_| migration.next_redirect_at <= now) else {
                     break;
                 };
-                if self.state.connections.by_id.contains_key(&connection_id) {
+                if self.state.connections.get_session(connection_id).is_some() {
                     redirects.push((connection_id, shard_id, node_id));
                     migration.next_redirect_at += migration.interval;
                 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use ruvo_protocol::wire::{Error, ErrorCode, StandbyOffer, StandbyReady, server_message};
 use ruvo_protocol::{DeviceAddress, HashRange, NodeId, ShardId};
 
-use super::connection::ConnectionState;
+use super::connection::{ConnectionState, Session};
 use super::standby_offers::OfferSchedule;
 use super::{Devices, DevicesView};
 use crate::effect::{ConnectionId, Effect};
@@ -17,9 +17,17 @@ use crate::effect::{ConnectionId, Effect};
 #[derive(Clone, Copy)]
 pub struct Standby {
     pub device: DeviceAddress,
-    /// The key that signed its login. After a rollback, the device's index may belong to another key.
-    pub verified_key: [u8; 32],
+    pub credential: Credential,
     pub primary_node_id: NodeId,
+}
+
+/// What a connection has proved in its first login.
+#[derive(Clone, Copy)]
+pub struct Credential {
+    /// After a rollback, the device's index may belong to another key.
+    pub verified_key: [u8; 32],
+    /// Whether the proof was a signature. A connection that has only presented a token gets no new one.
+    pub is_signed: bool,
 }
 
 /// The standby connections of one primary node, by the hash of their account.
@@ -145,10 +153,33 @@ impl DevicesView<'_> {
         self.context.output.effects.push_back(Effect::DeviceLoggedIn { connection_id });
     }
 
+    /// Ends the session of a primary connection, and keeps the connection. It refuses while a result for that session is
+    /// outstanding, which the session of a later takeover would take for its own.
+    fn demote_connection(&mut self, connection_id: ConnectionId, standby: Standby) -> Result<(), Error> {
+        let connection = self.state.connections.by_id.get(&connection_id).expect("the session's connection is open");
+        let awaits_read = |session: &Session| session.delivery.has_running_check() || session.list_pins.is_some();
+        if connection.pending_request_count > 0
+            || self.state.catch_up.has_connection(connection_id)
+            || matches!(&connection.state, ConnectionState::LoggedIn(session) if awaits_read(session))
+        {
+            return Err(Error::new(ErrorCode::Unavailable, "the connection has an unfinished request or read"));
+        }
+        self.check_standby_capacity()?;
+        self.unregister_connection(connection_id);
+        self.register_standby(connection_id, standby);
+        Ok(())
+    }
+
+    /// Records the node of the device's primary connection. If that was this connection, it becomes the standby one.
     pub(super) fn set_primary_node(&mut self, connection_id: ConnectionId, node_id: NodeId) -> Result<(), Error> {
+        if let Some(&mut Session { device, credential: Some(credential), .. }) =
+            self.state.connections.get_session(connection_id)
+        {
+            return self.demote_connection(connection_id, Standby { device, credential, primary_node_id: node_id });
+        }
         let state = self.state.connections.by_id.get_mut(&connection_id).map(|connection| &mut connection.state);
         let Some(ConnectionState::Standby(standby)) = state else {
-            return Err(Error::new(ErrorCode::Malformed, "only a standby connection sends Standby"));
+            return Err(Error::new(ErrorCode::Malformed, "only a primary or standby connection sends Standby"));
         };
         let previous_node_id = std::mem::replace(&mut standby.primary_node_id, node_id);
         self.state.standbys.remove(connection_id, standby.device, previous_node_id);

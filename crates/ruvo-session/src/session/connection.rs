@@ -88,7 +88,7 @@ impl Session {
         if self.has_connection() {
             self.handle_failure(Failure::Reconnect(DisconnectReason::Transport(cause)), now);
         }
-        self.must_close = false;
+        (self.must_close, self.standby.former_primary_address) = (false, None);
     }
 
     /// Whether the session waits for its next attempt or for a `Challenge`.
@@ -108,7 +108,9 @@ impl Session {
 
     /// Abandons a connection whose node has not answered in time. Pass all received frames to the session first.
     pub fn handle_timeout(&mut self, now: Instant) {
-        if let Some(Timer { timeout, .. }) = self.find_failure_timer().filter(|timer| timer.deadline() <= now) {
+        if let Some(Timer { timeout, .. }) = self.find_failure_timer().filter(|timer| timer.deadline() <= now)
+            && !self.compare_with_standby(now)
+        {
             // A stall says nothing about latency, since the node has answered pings.
             let pong_timeout = self.detector.scale_timeout(self.config.options.pong_timeout);
             match self.state {
@@ -158,7 +160,7 @@ impl Session {
 
     fn poll_primary_action(&mut self, now: Instant) -> Option<Action> {
         if std::mem::take(&mut self.must_close) {
-            return Some(Action::Close);
+            return self.swap_connections(now).or(Some(Action::Close));
         }
         if self.find_connect_time().is_some_and(|connect_at| connect_at <= now) {
             return self.start_connection(now);
@@ -172,6 +174,7 @@ impl Session {
 
     pub(super) fn leave_connection(&mut self, next_state: State) {
         self.must_close |= self.has_connection();
+        self.standby.former_primary_address = None;
         if matches!(next_state, State::Offline | State::Stopped) {
             self.standby.close();
         }
@@ -194,7 +197,7 @@ impl Session {
         Some(if is_idle { idle_connect_at } else { connect_at })
     }
 
-    fn start_connection(&mut self, now: Instant) -> Option<Action> {
+    pub(super) fn start_connection(&mut self, now: Instant) -> Option<Action> {
         let Some(address) = self.addresses.select_next(&self.config.addresses) else {
             self.handle_failure(StopReason::NoAddresses.into(), now);
             return None;
@@ -214,7 +217,9 @@ impl Session {
     fn find_failure_timer(&self) -> Option<Timer> {
         match self.state {
             State::AwaitingChallenge(timer) | State::AwaitingWelcome { timer, .. } => Some(timer),
-            State::Established { .. } => self.detector.find_failure_timer(&self.config.options),
+            State::Established { .. } => {
+                self.detector.find_failure_timer(&self.config.options, self.standby.is_awaiting_pong())
+            }
             _ => None,
         }
     }
@@ -252,7 +257,9 @@ impl Session {
                 self.events.push_back(Event::Stopped(reason));
             }
             Failure::Reconnect(reason) => {
-                if matches!(self.state, State::AwaitingWelcome { authentication: Authentication::Takeover, .. }) {
+                if matches!(self.state, State::AwaitingWelcome { authentication: Authentication::Takeover, .. })
+                    && !self.standby.is_open()
+                {
                     self.standby.handle_failure(&mut self.backoff, now);
                 } else if reason != DisconnectReason::Redirected {
                     self.prefer_standby();
@@ -541,7 +548,9 @@ impl Session {
             leader_wait_ms: leader_wait.as_millis().try_into().unwrap_or(u32::MAX),
             sign_up: login.sign_up.as_deref().cloned(),
             subscribe: self.inbox.start_subscription(&self.config.options, now),
-            opens_standby: self.needs_standby() && !self.standby.was_online_briefly,
+            opens_standby: self.needs_standby()
+                && !self.standby.was_online_briefly
+                && !(is_takeover && self.standby.former_primary_address.is_some()),
             accepts_moves: self.needs_standby(),
             ..login.build_identification(self.config.cluster_id, challenge)
         }));

@@ -7,9 +7,9 @@ use ruvo_protocol::wire::{ErrorCode, ServerFrame};
 use web_time::Instant;
 
 use super::Session;
-use crate::DisconnectReason;
 use crate::addresses::MAX_REPLICA_COUNT;
 use crate::event::Failure;
+use crate::{Action, DisconnectReason};
 
 impl Session {
     /// Sets whether the session opens a standby connection while it is subscribed, as it does by default. A session
@@ -80,8 +80,36 @@ impl Session {
     /// Call it after a whole frame, whose later messages still belong to the present primary connection.
     pub(super) fn complete_due_move(&mut self, now: Instant) {
         if self.is_established() && self.standby.is_move_due() {
+            // Closing the connection discards a request that has not left yet, and which the new connection repeats.
+            let keeps_connection = !self.standby.is_woken_by_push() && !self.has_transmitted_request();
+            let address = self.addresses.current().filter(|_| keeps_connection).map(str::to_owned);
             self.start_takeover(now);
+            self.standby.former_primary_address = address;
         }
+    }
+
+    /// Starts the takeover of a move, and keeps the primary connection as the standby one. The device thus stays protected
+    /// against a silent node, and neither the move nor its return needs a handshake.
+    pub(super) fn swap_connections(&mut self, now: Instant) -> Option<Action> {
+        let is_takeover_next =
+            self.standby.find_ready_address().is_some_and(|it| self.addresses.find_untried_replica() == Some(it));
+        if is_takeover_next && self.standby.former_primary_address.is_some() {
+            self.start_connection(now);
+        }
+        let address = self.standby.former_primary_address.take().filter(|_| is_takeover_next)?;
+        Some(self.standby.start_demotion(address, now))
+    }
+
+    /// Pings the standby connection instead of abandoning the primary one, whose ping has timed out, and returns whether it
+    /// has. If both are silent, the device's own path is probably congested, and new logins would add to that.
+    pub(super) fn compare_with_standby(&mut self, now: Instant) -> bool {
+        let is_due =
+            self.detector.may_be_congested() && !self.detector.has_pinged_standby && self.standby_address().is_some();
+        if is_due {
+            self.detector.has_pinged_standby = true;
+            self.standby.request_probe(now);
+        }
+        is_due
     }
 
     fn start_takeover(&mut self, now: Instant) {
@@ -98,7 +126,12 @@ impl Session {
                 self.standby.start_login(login.build_identification(self.config.cluster_id, Some(&challenge)));
             }
             (Kind::StandbyReady(_), _) => self.standby.handle_ready(&self.config.options, now),
-            (Kind::Pong(_), _) => self.standby.handle_pong(&self.config.options, now),
+            (Kind::Pong(_), _) => {
+                let round_trip = self.standby.handle_pong(&self.config.options, now);
+                if let Some(round_trip) = round_trip.filter(|_| self.detector.has_pinged_standby) {
+                    self.detector.record_latency(round_trip, now);
+                }
+            }
             (Kind::TakeOver(take_over), _) => {
                 let is_current = self.is_established() && take_over.primary_node_id == self.standby.primary_node_id();
                 if is_current && self.standby_address().is_some() {
@@ -113,6 +146,7 @@ impl Session {
             (Kind::Error(error), _) if error.code() == ErrorCode::Overloaded => {
                 self.standby.handle_overload(&mut self.backoff, now);
             }
+            (kind, _) if self.standby.is_demoting() && !matches!(kind, Kind::Error(_)) => {}
             // Only the primary connection stops the session. A node of version 0.1.0 answers with `Welcome`.
             _ => self.handle_standby_lost(now),
         }

@@ -138,6 +138,7 @@ impl Driver {
                 }
                 Action::CloseStandby => self.standby_link = Link::Closed,
                 Action::PromoteStandby => self.link = std::mem::replace(&mut self.standby_link, Link::Closed),
+                Action::SwapConnections => std::mem::swap(&mut self.link, &mut self.standby_link),
             }
         }
         if let Some(address) = session.take_parallel_attempt()

@@ -5,8 +5,8 @@ use std::time::Duration;
 use ruvo_protocol::wire::client_message::Kind as Client;
 use ruvo_protocol::wire::server_message::Kind as Server;
 use ruvo_protocol::wire::{
-    CaughtUp, Error, ErrorCode, Move, Pong, Redirect, Response, SetPushToken, Standby, StandbyOffer, StandbyReady,
-    TakeOver, Welcome, request, response,
+    CaughtUp, Error, ErrorCode, Login, Move, Pong, Redirect, Response, SetPushToken, Standby, StandbyOffer,
+    StandbyReady, TakeOver, Welcome, request, response,
 };
 use ruvo_session::{Action, SessionOptions};
 
@@ -70,10 +70,32 @@ fn answer_standby_challenge(fixture: &mut Fixture) {
 
 fn assert_takeover(fixture: &mut Fixture) {
     assert_eq!(fixture.wait_for_action(), Action::PromoteStandby);
+    assert_takeover_login(fixture);
+}
+
+/// Asserts a takeover after which the connection to a is the standby one.
+fn assert_swap(fixture: &mut Fixture) {
+    assert_eq!(fixture.wait_for_action(), Action::SwapConnections);
+    assert!(!assert_takeover_login(fixture).opens_standby);
+    assert_eq!(wait_for_standby_frame(fixture), [Client::Standby(Standby { primary_node_id: 0 })]);
+}
+
+fn assert_takeover_login(fixture: &mut Fixture) -> Login {
     assert_eq!(fixture.session.current_address(), Some("b"));
-    let [Client::Login(login)] = &fixture.take_messages()[..] else { panic!("expected Login") };
+    let [Client::Login(login)] = &fixture.wait_for_frame().0[..] else { panic!("expected Login") };
     assert!(!login.is_peek_only && login.standby.is_none() && login.subscribe.is_some() && login.signature.is_empty());
     assert_eq!((login.incarnation, login.redirect_count), (INCARNATION, 1));
+    login.clone()
+}
+
+/// Sends an operation, and returns when the timeout of its ping has caused one on the standby connection.
+fn send_until_standby_ping(fixture: &mut Fixture) {
+    fixture.send_operation();
+    fixture.wait_for_frame();
+    assert!(matches!(fixture.wait_for_frame().0[..], [Client::Ping(_)]));
+    let ping_time = fixture.now;
+    assert!(matches!(wait_for_standby_frame(fixture)[..], [Client::Ping(_)]));
+    assert_eq!(fixture.now - ping_time, SessionOptions::default().pong_timeout);
 }
 
 /// Answers everything for `duration`, through a proxy that closes a standby connection before its first ping if
@@ -121,14 +143,55 @@ fn take_over_applies_only_to_the_current_primary_node() {
 #[test]
 fn timeout_causes_a_takeover_that_ignores_earlier_standby_messages() {
     let mut fixture = start_with_standby();
-    fixture.send_operation();
-    fixture.wait_for_frame();
-    assert!(matches!(fixture.wait_for_frame().0[..], [Client::Ping(_)]));
+    send_until_standby_ping(&mut fixture);
+    let start = fixture.now;
+    receive_on_standby(&mut fixture, Server::Pong(Pong::default()));
     assert_takeover(&mut fixture);
+    assert_eq!(fixture.now, start);
     fixture.receive(Server::Pong(Pong::default()));
     fixture.receive(Server::TakeOver(TakeOver { primary_node_id: 0 }));
     receive_welcome(&mut fixture, 1);
     assert!(matches!(fixture.take_messages()[..], [Client::Send(_)]));
+}
+
+#[test]
+fn congestion_of_both_connections_closes_neither() {
+    let mut fixture = start_with_standby();
+    send_until_standby_ping(&mut fixture);
+    fixture.now += Duration::from_secs(3);
+    fixture.session.handle_timeout(fixture.now);
+    // The primary connection then gets a multiple of this round trip.
+    receive_on_standby(&mut fixture, Server::Pong(Pong::default()));
+    fixture.now += Duration::from_secs(3);
+    fixture.session.handle_timeout(fixture.now);
+    assert_eq!(fixture.session.poll_action(fixture.now), None);
+    assert!(fixture.session.is_established());
+    assert_eq!((fixture.session.current_address(), fixture.session.standby_address()), (Some("a"), Some("b")));
+}
+
+#[test]
+fn two_silent_connections_are_replaced_after_the_standby_timeout_or_at_a_probe() {
+    for (is_probed, expected_delay_ms) in [(false, 10_000), (true, 0)] {
+        let mut fixture = start_with_standby();
+        send_until_standby_ping(&mut fixture);
+        if is_probed {
+            fixture.now += Duration::from_secs(1);
+            fixture.session.probe_connection(fixture.now);
+        }
+        let start = fixture.now;
+        assert_eq!(fixture.wait_for_connect().0, "b");
+        assert_eq!(fixture.now - start, Duration::from_millis(expected_delay_ms));
+    }
+}
+
+#[test]
+fn timeout_of_an_idle_connection_is_not_taken_for_congestion() {
+    let mut fixture = start_with_standby();
+    fixture.now += Duration::from_secs(30);
+    fixture.send_operation();
+    fixture.wait_for_frame();
+    assert!(matches!(fixture.wait_for_frame().0[..], [Client::Ping(_)]));
+    assert_takeover(&mut fixture);
 }
 
 #[test]
@@ -230,6 +293,31 @@ fn build_move(addresses: &[&str]) -> Server {
 fn move_takes_over_a_ready_standby_connection_to_any_of_its_addresses() {
     let mut fixture = start_with_standby();
     fixture.receive(build_move(&["c", "b"]));
+    assert_swap(&mut fixture);
+}
+
+#[test]
+fn former_primary_connection_is_the_standby_for_the_return() {
+    let mut fixture = start_with_standby();
+    fixture.receive(build_move(&["b"]));
+    assert_swap(&mut fixture);
+    receive_on_standby(&mut fixture, Server::CaughtUp(CaughtUp::default()));
+    receive_welcome(&mut fixture, 1);
+    assert_eq!(wait_for_standby_frame(&mut fixture), [Client::Standby(Standby { primary_node_id: 1 })]);
+    assert_eq!(fixture.session.standby_address(), None);
+    receive_on_standby(&mut fixture, Server::StandbyReady(StandbyReady {}));
+    assert_eq!(fixture.session.standby_address(), Some("a"));
+    fixture.receive(build_move(&["a"]));
+    assert_eq!(fixture.wait_for_action(), Action::SwapConnections);
+    assert_eq!(fixture.session.current_address(), Some("a"));
+}
+
+#[test]
+fn move_closes_a_primary_connection_with_an_unanswered_request() {
+    let mut fixture = start_with_standby();
+    fixture.session.send_request(request::Kind::SetPushToken(SetPushToken::default()));
+    fixture.wait_for_frame();
+    fixture.receive(build_move(&["b"]));
     assert_takeover(&mut fixture);
 }
 
@@ -242,7 +330,7 @@ fn move_keeps_the_primary_connection_until_the_new_one_is_ready() {
     answer_standby_challenge(&mut fixture);
     assert!(fixture.session.is_established());
     receive_on_standby(&mut fixture, Server::StandbyReady(StandbyReady {}));
-    assert_takeover(&mut fixture);
+    assert_swap(&mut fixture);
 }
 
 #[test]

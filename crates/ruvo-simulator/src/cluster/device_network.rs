@@ -113,6 +113,13 @@ impl Cluster {
         scheduler.schedule_after(Duration::ZERO, Task::ReceiveAtDevice(device_index));
     }
 
+    pub fn swap_device_connections(&mut self, device_index: usize, scheduler: &mut Scheduler) {
+        let primary_id = self.device_connections.remove(&(device_index, Role::Primary));
+        self.promote_standby_connection(device_index, scheduler);
+        let primary_id = primary_id.expect("a session swaps only open connections");
+        self.device_connections.insert((device_index, Role::Standby), primary_id);
+    }
+
     /// Resets the device's connection, or makes it silent.
     pub fn break_device_connection(&mut self, device_index: usize, role: Role, scheduler: &mut Scheduler) {
         let Some(&connection_id) = self.device_connections.get(&(device_index, role)) else { return };

@@ -57,11 +57,11 @@ impl FaultInjector<'_> {
         Ok(Some(FaultEffect::DroppedPacketCount(dropped_count)))
     }
 
-    pub(super) fn limit_bandwidth(&self, nodes: &[usize], end: Instant, mbit_per_s: f64) -> FailureResult {
+    pub(super) fn limit_bandwidth(&self, host_indexes: &[usize], end: Instant, mbit_per_s: f64) -> FailureResult {
         let network = self.relay.machines.network.as_ref().expect("this action implies a private network");
-        network.set_bandwidth_limit(nodes, Some(mbit_per_s))?;
+        network.set_bandwidth_limit(host_indexes, Some(mbit_per_s))?;
         self.sleep_until(end)?;
-        network.set_bandwidth_limit(nodes, None)?;
+        network.set_bandwidth_limit(host_indexes, None)?;
         Ok(None)
     }
 

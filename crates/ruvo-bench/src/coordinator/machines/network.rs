@@ -66,8 +66,8 @@ impl Network {
         run_ip_commands(&links.map(|link| format!("link set {link} address {mac_address}\n")).collect::<String>())
     }
 
-    /// Sets or removes a limit on each direction of the links of the nodes with `node_indexes`.
-    pub fn set_bandwidth_limit(&self, node_indexes: &[usize], mbit_per_s: Option<f64>) -> anyhow::Result<()> {
+    /// Sets or removes a limit on each direction of the links of the hosts with `host_indexes`.
+    pub fn set_bandwidth_limit(&self, host_indexes: &[usize], mbit_per_s: Option<f64>) -> anyhow::Result<()> {
         let limit_link = |link: &str| {
             let command = match mbit_per_s {
                 Some(rate) => format!("qdisc add dev {link} root tbf rate {rate}mbit {TOKEN_BUCKET_SETTINGS}\n"),
@@ -75,7 +75,7 @@ impl Network {
             };
             run_batch("tc", &command)
         };
-        for host_index in node_indexes.iter().copied().map(find_node_host_index) {
+        for &host_index in host_indexes {
             limit_link(&format_link_name(host_index))?;
             run_in_thread(|| {
                 self.enter_host(host_index)?;
