@@ -53,6 +53,9 @@ pub struct SessionOptions {
     pub min_keepalive_interval: Option<Duration>,
     /// The failure timeout from a ping to any frame.
     pub pong_timeout: Duration,
+    /// Replaces `pong_timeout` for a connection that had a message in the last 30 s, unless the ping is a probe or no standby
+    /// connection is ready. That connection reports a failed node, so the silence is probably congestion, which logins add to.
+    pub congestion_timeout: Duration,
     /// The failure timeout from the start of a connection to `Challenge`. The next attempt then starts, and the
     /// `Driver` keeps whichever of them opens first.
     pub connect_timeout: Duration,
@@ -82,6 +85,7 @@ impl Default for SessionOptions {
             standby_delay: Some(Duration::from_secs(1)),
             min_keepalive_interval: None,
             pong_timeout: Duration::from_millis(600),
+            congestion_timeout: Duration::from_secs(8),
             connect_timeout: Duration::from_millis(500),
             failover_connect_timeout: Duration::from_secs(3),
             login_timeout: Duration::from_millis(1_500),

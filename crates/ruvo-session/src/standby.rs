@@ -15,8 +15,7 @@ use crate::frame::FrameBuilder;
 use crate::timing::Backoff;
 use crate::{Action, SessionOptions};
 
-/// The failure timeout of the handshake with the login, and of a ping. It bounds how long a device takes the silence of both
-/// of its connections for congestion.
+/// The failure timeout of the handshake with the login, and of a ping. Nothing waits for either.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds `StandbyOffer.delay_ms`.
 const MAX_OFFER_DELAY: Duration = Duration::from_secs(600);
@@ -40,8 +39,8 @@ pub(crate) struct Standby {
     /// In order of preference. Unless the state is `Closed`, the first is that of the connection.
     addresses: Vec<String>,
     primary_node_id: u32,
-    /// Whether the primary connection has logged in since the standby's node was told `primary_node_id`.
-    must_report_primary: bool,
+    /// Whether the primary connection has logged in or fallen silent since the standby's node was told `primary_node_id`.
+    pub must_report_primary: bool,
     /// The earliest time to connect by the last offer, by the backoff, and after a short online period.
     offered_at: Instant,
     retry_at: Instant,
@@ -79,10 +78,8 @@ enum State {
     Ready {
         ping_at: Instant,
     },
-    /// The ping is not transmitted yet if `is_ping_due`.
     AwaitingPong {
         deadline: Instant,
-        is_ping_due: bool,
     },
 }
 
@@ -166,10 +163,6 @@ impl Standby {
         matches!(self.state, State::Demoting { .. })
     }
 
-    pub fn is_awaiting_pong(&self) -> bool {
-        matches!(self.state, State::AwaitingPong { .. })
-    }
-
     pub fn is_woken_by_push(&self) -> bool {
         self.is_woken_by_push
     }
@@ -244,24 +237,23 @@ impl Standby {
         }
     }
 
-    /// Returns the round trip, if a ping was outstanding.
-    pub fn handle_pong(&mut self, options: &SessionOptions, now: Instant) -> Option<Duration> {
-        let State::AwaitingPong { deadline, .. } = self.state else { return None };
-        self.state = State::Ready { ping_at: now + options.standby_keepalive_interval };
-        self.reset_backoff();
-        Some((now + ANSWER_TIMEOUT).saturating_duration_since(deadline))
+    pub fn handle_pong(&mut self, options: &SessionOptions, now: Instant) {
+        if matches!(self.state, State::AwaitingPong { .. }) {
+            self.state = State::Ready { ping_at: now + options.standby_keepalive_interval };
+            self.reset_backoff();
+        }
     }
 
     /// Makes a ping due at `now`, unless one is outstanding.
     pub fn request_probe(&mut self, now: Instant) {
-        if matches!(self.state, State::Ready { .. }) {
-            self.state = State::AwaitingPong { deadline: now + ANSWER_TIMEOUT, is_ping_due: true };
+        if let State::Ready { ping_at } = &mut self.state {
+            *ping_at = now;
         }
     }
 
     /// Whether a ping has been unanswered for `timeout`.
     pub fn is_pong_overdue(&self, timeout: Duration, now: Instant) -> bool {
-        matches!(self.state, State::AwaitingPong { deadline, .. } if deadline + timeout <= now + ANSWER_TIMEOUT)
+        matches!(self.state, State::AwaitingPong { deadline } if deadline + timeout <= now + ANSWER_TIMEOUT)
     }
 
     pub fn reset_backoff(&mut self) {
@@ -323,7 +315,7 @@ impl Standby {
             State::AwaitingChallenge { deadline }
             | State::LoggingIn { deadline, .. }
             | State::Demoting { deadline }
-            | State::AwaitingPong { deadline, .. } => Some(deadline),
+            | State::AwaitingPong { deadline } => Some(deadline),
         }
     }
 
@@ -334,12 +326,8 @@ impl Standby {
                 self.state = State::AwaitingChallenge { deadline: now + ANSWER_TIMEOUT };
                 return Some(Action::ConnectStandby(self.addresses[0].clone()));
             }
-            State::AwaitingPong { is_ping_due, .. } if *is_ping_due => {
-                *is_ping_due = false;
-                FrameBuilder::encode_message(Kind::Ping(Ping {}))
-            }
             State::Ready { .. } if is_due => {
-                self.state = State::AwaitingPong { deadline: now + ANSWER_TIMEOUT, is_ping_due: false };
+                self.state = State::AwaitingPong { deadline: now + ANSWER_TIMEOUT };
                 FrameBuilder::encode_message(Kind::Ping(Ping {}))
             }
             _ if is_due => {

@@ -73,8 +73,8 @@ pub(crate) struct FailureDetector {
     ping_sent_at: Option<Instant>,
     /// Whether the outstanding ping is that of a probe, or of a connection that was idle.
     suspects_dead_path: bool,
-    /// Whether the timeout of the outstanding ping has caused one on the standby connection.
-    pub has_pinged_standby: bool,
+    /// Whether the timeout of the outstanding ping has been reported on the standby connection.
+    pub has_reported_silence: bool,
     fruitless_pong_count: u32,
     /// The times of the first and the last input that belong to the transfer of an incomplete frame.
     transfer_times: Option<Box<(Instant, Instant)>>,
@@ -92,7 +92,7 @@ impl FailureDetector {
             is_probe_due: false,
             ping_sent_at: None,
             suspects_dead_path: false,
-            has_pinged_standby: false,
+            has_reported_silence: false,
             fruitless_pong_count: 0,
             transfer_times: None,
         }
@@ -121,7 +121,7 @@ impl FailureDetector {
 
     /// The estimate rises at once and falls by a quarter of the difference, or by more if it is old: an idle device has
     /// one sample a minute, and its login may have been slow.
-    pub fn record_latency(&mut self, sample: Duration, now: Instant) {
+    fn record_latency(&mut self, sample: Duration, now: Instant) {
         let age = now.saturating_duration_since(std::mem::replace(&mut self.estimated_at, now));
         let weight = ESTIMATE_HALF_WEIGHT_AGE.div_duration_f64(ESTIMATE_HALF_WEIGHT_AGE + age).min(0.75);
         let excess = self.latency_estimate.saturating_sub(sample).mul_f64(weight);
@@ -150,7 +150,7 @@ impl FailureDetector {
         if let Some(sent_at) = self.ping_sent_at.take() {
             self.record_latency(now.saturating_duration_since(sent_at), now);
         }
-        (self.silent_since, self.transfer_times, self.has_pinged_standby) = (now, None, false);
+        (self.silent_since, self.transfer_times, self.has_reported_silence) = (now, None, false);
         self.fruitless_pong_count =
             (self.fruitless_pong_count + u32::from(self.is_waiting)).min(MAX_PING_DOUBLING_COUNT);
     }
@@ -210,14 +210,15 @@ impl FailureDetector {
         self.ping_sent_at.is_some() && !self.suspects_dead_path && !self.is_probe_due
     }
 
-    /// Returns the timer that ends the connection first. That of a ping is suspended while the standby connection is silent too.
-    pub fn find_failure_timer(&self, options: &SessionOptions, is_standby_silent: bool) -> Option<Timer> {
-        let is_congested = self.has_pinged_standby && is_standby_silent && self.may_be_congested();
+    /// Returns the timer that ends the connection first.
+    pub fn find_failure_timer(&self, options: &SessionOptions, has_standby: bool) -> Option<Timer> {
+        let awaits_takeover = self.has_reported_silence && has_standby && self.may_be_congested();
+        let pong_timeout = if awaits_takeover { options.congestion_timeout } else { options.pong_timeout };
         let last_input_at = self.transfer_times.as_deref().map(|&(_, last_input_at)| last_input_at);
         let pong_start = self.ping_sent_at.map(|sent_at| last_input_at.map_or(sent_at, |it| it.max(sent_at)));
-        let pong = pong_start.map(|start| Timer { start, timeout: self.scale_timeout(options.pong_timeout) });
+        let pong = pong_start.map(|start| Timer { start, timeout: self.scale_timeout(pong_timeout) });
         let stall = self.stalled_since.map(|start| Timer { start, timeout: self.scale_timeout(options.stall_timeout) });
-        pong.filter(|_| !is_congested).into_iter().chain(stall).min_by_key(Timer::deadline)
+        pong.into_iter().chain(stall).min_by_key(Timer::deadline)
     }
 }
 

@@ -170,7 +170,8 @@ impl DevicesView<'_> {
         Ok(())
     }
 
-    /// Records the node of the device's primary connection. If that was this connection, it becomes the standby one.
+    /// Records the node of the device's primary connection. If that was this connection, it becomes the standby one. A device
+    /// repeats the node when that has not answered its ping.
     pub(super) fn set_primary_node(&mut self, connection_id: ConnectionId, node_id: NodeId) -> Result<(), Error> {
         if let Some(&mut Session { device, credential: Some(credential), .. }) =
             self.state.connections.get_session(connection_id)
@@ -184,6 +185,10 @@ impl DevicesView<'_> {
         let previous_node_id = std::mem::replace(&mut standby.primary_node_id, node_id);
         self.state.standbys.remove(connection_id, standby.device, previous_node_id);
         self.state.standbys.insert(connection_id, standby.device, Some(node_id));
+        if node_id == previous_node_id {
+            let account_id = standby.device.account_id;
+            self.record_waiting_device(account_id);
+        }
         Ok(())
     }
 }

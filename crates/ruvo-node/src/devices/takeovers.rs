@@ -1,9 +1,10 @@
 //! Tells the devices with a standby connection to take over, when the node of their primary connection is withdrawn or
-//! silent. Those with unacknowledged envelopes are first. See `journal/standby-connections.md`.
+//! silent. Those that wait for that node or have unacknowledged envelopes are first. See `journal/standby-connections.md`.
 //!
 //! A tick examines the standbys whose accounts have just received an envelope, and a bounded number of others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Instant;
 
 use ruvo_protocol::wire::{TakeOver, server_message};
 use ruvo_protocol::{AccountId, DeviceAddress, HashRange, NodeId, ShardId};
@@ -11,9 +12,9 @@ use ruvo_shard::Shard;
 
 use super::DevicesView;
 use crate::effect::ConnectionId;
-use crate::timing::OVERDUE_FOLLOWER_SILENCE;
+use crate::timing::{OVERDUE_FOLLOWER_SILENCE, REQUEST_TIMEOUT};
 
-/// The takeovers per tick of devices with unacknowledged envelopes.
+/// The takeovers per tick of devices that wait or have unacknowledged envelopes.
 const MAX_URGENT_TAKEOVERS_PER_TICK: usize = 256;
 /// Those of the other devices are this many, or one in `IDLE_TAKEOVER_DIVISOR` of the examined ones if that is more.
 const MIN_IDLE_TAKEOVERS_PER_TICK: usize = 64;
@@ -30,6 +31,9 @@ pub struct Takeovers {
     cursors: BTreeMap<(ShardId, NodeId), u64>,
     /// The hashes of the accounts that have received an envelope since the last tick, while there were cursors.
     recipient_hashes: BTreeSet<u64>,
+    /// The hashes of the accounts with a device whose ping on its primary connection has timed out, oldest first. The verdict
+    /// on that node follows only after its shard's lease and an election.
+    waiting_hashes: VecDeque<(Instant, u64)>,
 }
 
 /// An account with a recent envelope is decoded.
@@ -47,10 +51,24 @@ impl DevicesView<'_> {
         }
     }
 
+    /// Makes the takeovers of `account_id` urgent for a while, since one of its devices waits for its primary connection.
+    pub(super) fn record_waiting_device(&mut self, account_id: AccountId) {
+        let (max_count, waiting_hashes) = (self.get_max_scanned_count(), &mut self.state.takeovers.waiting_hashes);
+        waiting_hashes.drain(..(waiting_hashes.len() + 1).saturating_sub(max_count));
+        waiting_hashes.push_back((self.context.now.instant + REQUEST_TIMEOUT, account_id.shard_hash()));
+    }
+
     /// Sends `TakeOver` to this tick's share of the devices whose primary connection is on a withdrawn or silent replica.
     pub fn request_takeovers(&mut self) {
-        let previous = std::mem::take(&mut self.state.takeovers);
+        let mut previous = std::mem::take(&mut self.state.takeovers);
         let sources = self.list_takeover_sources();
+        while previous.waiting_hashes.pop_front_if(|&mut (expiry, _)| expiry <= self.context.now.instant).is_some() {}
+        let waiting_hashes = match sources.is_empty() {
+            true => BTreeSet::new(),
+            false => previous.waiting_hashes.iter().map(|&(_, hash)| hash).collect(),
+        };
+        previous.recipient_hashes.extend(&waiting_hashes);
+        self.state.takeovers.waiting_hashes = previous.waiting_hashes;
         let max_count = self.get_max_scanned_count().div_ceil(sources.len().max(1));
         let (mut urgent, mut idle): (Vec<Candidate>, Vec<Candidate>) = Default::default();
         for (shard_id, node_id) in sources {
@@ -59,14 +77,17 @@ impl DevicesView<'_> {
             let recipient_hashes = previous.recipient_hashes.range(range.first..=range.last);
             let recipients =
                 recipient_hashes.flat_map(|&hash| standbys.list_range(node_id, HashRange { first: hash, last: hash }));
-            let recipients = recipients.filter(|&(_, device)| has_unacknowledged_envelopes(shard, device));
+            let is_urgent = |device: DeviceAddress| {
+                waiting_hashes.contains(&device.account_id.shard_hash()) || has_unacknowledged_envelopes(shard, device)
+            };
+            let recipients = recipients.filter(|&(_, device)| is_urgent(device));
             urgent.extend(recipients.map(|(connection_id, device)| (connection_id, device, node_id)));
 
             let cursor = previous.cursors.get(&(shard_id, node_id)).copied().filter(|&hash| range.contains(hash));
             let mut remaining =
                 standbys.list_range(node_id, HashRange { first: cursor.unwrap_or(range.first), ..range });
             for (connection_id, device) in remaining.by_ref().take(max_count) {
-                if !has_unacknowledged_envelopes(shard, device) {
+                if !is_urgent(device) {
                     idle.push((connection_id, device, node_id));
                 } else if !previous.recipient_hashes.contains(&device.account_id.shard_hash()) {
                     urgent.push((connection_id, device, node_id));

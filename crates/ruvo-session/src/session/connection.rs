@@ -109,7 +109,7 @@ impl Session {
     /// Abandons a connection whose node has not answered in time. Pass all received frames to the session first.
     pub fn handle_timeout(&mut self, now: Instant) {
         if let Some(Timer { timeout, .. }) = self.find_failure_timer().filter(|timer| timer.deadline() <= now)
-            && !self.compare_with_standby(now)
+            && !self.report_silence()
         {
             // A stall says nothing about latency, since the node has answered pings.
             let pong_timeout = self.detector.scale_timeout(self.config.options.pong_timeout);
@@ -218,7 +218,7 @@ impl Session {
         match self.state {
             State::AwaitingChallenge(timer) | State::AwaitingWelcome { timer, .. } => Some(timer),
             State::Established { .. } => {
-                self.detector.find_failure_timer(&self.config.options, self.standby.is_awaiting_pong())
+                self.detector.find_failure_timer(&self.config.options, self.standby_address().is_some())
             }
             _ => None,
         }

@@ -100,14 +100,13 @@ impl Session {
         Some(self.standby.start_demotion(address, now))
     }
 
-    /// Pings the standby connection instead of abandoning the primary one, whose ping has timed out, and returns whether it
-    /// has. If both are silent, the device's own path is probably congested, and new logins would add to that.
-    pub(super) fn compare_with_standby(&mut self, now: Instant) -> bool {
+    /// Asks the standby's node for an early `TakeOver` instead of abandoning the primary connection, whose ping has timed out.
+    /// Returns whether it has.
+    pub(super) fn report_silence(&mut self) -> bool {
         let is_due =
-            self.detector.may_be_congested() && !self.detector.has_pinged_standby && self.standby_address().is_some();
+            self.detector.may_be_congested() && !self.detector.has_reported_silence && self.standby_address().is_some();
         if is_due {
-            self.detector.has_pinged_standby = true;
-            self.standby.request_probe(now);
+            (self.detector.has_reported_silence, self.standby.must_report_primary) = (true, true);
         }
         is_due
     }
@@ -126,12 +125,7 @@ impl Session {
                 self.standby.start_login(login.build_identification(self.config.cluster_id, Some(&challenge)));
             }
             (Kind::StandbyReady(_), _) => self.standby.handle_ready(&self.config.options, now),
-            (Kind::Pong(_), _) => {
-                let round_trip = self.standby.handle_pong(&self.config.options, now);
-                if let Some(round_trip) = round_trip.filter(|_| self.detector.has_pinged_standby) {
-                    self.detector.record_latency(round_trip, now);
-                }
-            }
+            (Kind::Pong(_), _) => self.standby.handle_pong(&self.config.options, now),
             (Kind::TakeOver(take_over), _) => {
                 let is_current = self.is_established() && take_over.primary_node_id == self.standby.primary_node_id();
                 if is_current && self.standby_address().is_some() {

@@ -77,7 +77,7 @@ impl Fixture {
                 Some(Action::Close) => {}
                 Some(action) => return action,
                 None => {
-                    self.now = self.now.max(self.session.poll_timeout().expect("the session has a timer"));
+                    self.now = self.session.poll_timeout().expect("the session has a timer");
                     self.session.handle_timeout(self.now);
                 }
             }

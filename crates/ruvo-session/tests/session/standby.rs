@@ -88,13 +88,13 @@ fn assert_takeover_login(fixture: &mut Fixture) -> Login {
     login.clone()
 }
 
-/// Sends an operation, and returns when the timeout of its ping has caused one on the standby connection.
-fn send_until_standby_ping(fixture: &mut Fixture) {
+/// Sends an operation, and returns when the timeout of its ping has been reported on the standby connection.
+fn send_until_silence_report(fixture: &mut Fixture) {
     fixture.send_operation();
     fixture.wait_for_frame();
     assert!(matches!(fixture.wait_for_frame().0[..], [Client::Ping(_)]));
     let ping_time = fixture.now;
-    assert!(matches!(wait_for_standby_frame(fixture)[..], [Client::Ping(_)]));
+    assert_eq!(wait_for_standby_frame(fixture), [Client::Standby(Standby { primary_node_id: 0 })]);
     assert_eq!(fixture.now - ping_time, SessionOptions::default().pong_timeout);
 }
 
@@ -143,11 +143,11 @@ fn take_over_applies_only_to_the_current_primary_node() {
 #[test]
 fn timeout_causes_a_takeover_that_ignores_earlier_standby_messages() {
     let mut fixture = start_with_standby();
-    send_until_standby_ping(&mut fixture);
+    send_until_silence_report(&mut fixture);
     let start = fixture.now;
-    receive_on_standby(&mut fixture, Server::Pong(Pong::default()));
     assert_takeover(&mut fixture);
-    assert_eq!(fixture.now, start);
+    let options = SessionOptions::default();
+    assert_eq!(fixture.now - start, options.congestion_timeout - options.pong_timeout);
     fixture.receive(Server::Pong(Pong::default()));
     fixture.receive(Server::TakeOver(TakeOver { primary_node_id: 0 }));
     receive_welcome(&mut fixture, 1);
@@ -155,32 +155,30 @@ fn timeout_causes_a_takeover_that_ignores_earlier_standby_messages() {
 }
 
 #[test]
-fn congestion_of_both_connections_closes_neither() {
+fn late_pong_of_an_active_connection_closes_nothing() {
     let mut fixture = start_with_standby();
-    send_until_standby_ping(&mut fixture);
-    fixture.now += Duration::from_secs(3);
+    send_until_silence_report(&mut fixture);
+    fixture.now += Duration::from_secs(5);
     fixture.session.handle_timeout(fixture.now);
-    // The primary connection then gets a multiple of this round trip.
-    receive_on_standby(&mut fixture, Server::Pong(Pong::default()));
-    fixture.now += Duration::from_secs(3);
-    fixture.session.handle_timeout(fixture.now);
+    fixture.receive(Server::Pong(Pong::default()));
     assert_eq!(fixture.session.poll_action(fixture.now), None);
     assert!(fixture.session.is_established());
     assert_eq!((fixture.session.current_address(), fixture.session.standby_address()), (Some("a"), Some("b")));
 }
 
 #[test]
-fn two_silent_connections_are_replaced_after_the_standby_timeout_or_at_a_probe() {
-    for (is_probed, expected_delay_ms) in [(false, 10_000), (true, 0)] {
+fn reported_silence_ends_at_take_over_at_a_probe_or_with_the_standby_connection() {
+    let inputs: [fn(&mut Fixture); 3] = [
+        |fixture| receive_on_standby(fixture, Server::TakeOver(TakeOver { primary_node_id: 0 })),
+        |fixture| fixture.session.probe_connection(fixture.now),
+        |fixture| fixture.session.handle_standby_lost(fixture.now),
+    ];
+    for pass_input in inputs {
         let mut fixture = start_with_standby();
-        send_until_standby_ping(&mut fixture);
-        if is_probed {
-            fixture.now += Duration::from_secs(1);
-            fixture.session.probe_connection(fixture.now);
-        }
-        let start = fixture.now;
-        assert_eq!(fixture.wait_for_connect().0, "b");
-        assert_eq!(fixture.now - start, Duration::from_millis(expected_delay_ms));
+        send_until_silence_report(&mut fixture);
+        pass_input(&mut fixture);
+        fixture.session.handle_timeout(fixture.now);
+        assert!(!fixture.session.is_established());
     }
 }
 
