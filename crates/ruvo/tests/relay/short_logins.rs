@@ -55,6 +55,27 @@ fn complete_request(cluster: &LocalCluster, identity: &Identity, kind: &wire::re
 }
 
 #[test]
+fn primary_connection_becomes_a_standby_whose_takeover_renews_no_token() {
+    let cluster = start_cluster(build_cluster_options());
+    RawDevice::sign_up(&cluster, 1);
+    let identity = TestAccount::new(1).build_identity(FIRST_DEVICE_INDEX);
+    let token_login = build_token_login(&cluster, &identity);
+    let takeover = wire::Login { token: Default::default(), ..token_login.clone() };
+    for is_signed in [false, true] {
+        let welcome = wait_until(|| {
+            let (_, mut device) =
+                log_in(&cluster, |device| if is_signed { device.build_login(&identity) } else { token_login.clone() });
+            device.send(ClientKind::Standby(wire::Standby { primary_node_id: 9 }));
+            device.receive().filter(|answer| matches!(answer, ServerKind::StandbyReady(_)))?;
+            device.send(ClientKind::Login(takeover.clone()));
+            let Some(ServerKind::Welcome(welcome)) = device.receive() else { return None };
+            Some(welcome)
+        });
+        assert_eq!(welcome.login_token.is_empty(), !is_signed);
+    }
+}
+
+#[test]
 fn token_replaces_only_the_signature_of_its_own_device() {
     let (cluster, mut account) = (start_cluster(build_cluster_options()), TestAccount::new(1));
     let account_id = RawDevice::sign_up(&cluster, 1).account_id;
