@@ -146,6 +146,8 @@ pub enum StopReason {
     WrongCluster { expected: ClusterId },
     #[error("the relay speaks protocol versions {min_version} to {max_version}, and this device {PROTOCOL_VERSION}")]
     UnsupportedVersion { min_version: u32, max_version: u32 },
+    #[error("the relay runs release 0.1.0, but this device needs 0.2.0 or later; upgrade the relay")]
+    UnsupportedRelease,
     #[error("the configuration has no relay addresses")]
     NoAddresses,
 }

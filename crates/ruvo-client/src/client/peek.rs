@@ -16,9 +16,6 @@ use crate::notification::{Missing, open_device_snapshot, read_notification};
 use crate::profile::Progress;
 use crate::{Error, Notification, Result, StoreOptions};
 
-/// The preceding envelopes in which a group's creation or change of members is sought on a relay of version 0.1.0.
-/// Each takes a connection.
-const MAX_EARLIER_ENVELOPE_COUNT: usize = 4;
 /// The following envelopes in which a message's key is sought. Each takes a connection.
 const MAX_LATER_ENVELOPE_COUNT: usize = 4;
 /// The relay's limit for `PeekEnvelope::preceding_count`.
@@ -82,7 +79,6 @@ pub fn fetch_notification(
     let mut unapplied_count = sequence.saturating_sub(stored_sequence.unwrap_or(0) + 1);
     let is_cursor_lost = stored_cursor.is_some() && stored_sequence.is_none();
     let max_count = if is_cursor_lost { MAX_RESTORED_PRECEDING_COUNT } else { MAX_PRECEDING_COUNT };
-    let mut earlier_sequences = (1..sequence).rev().take(MAX_EARLIER_ENVELOPE_COUNT);
     let mut later_headers = Vec::new();
     loop {
         let result = read_notification(&options, &[&later_headers[..], &peeked.envelopes].concat(), &lists)?;
@@ -95,7 +91,7 @@ pub fn fetch_notification(
                     unapplied_count = max_count;
                 }
                 let count = std::mem::take(&mut unapplied_count);
-                // The relay refuses a greater count, unless it has version 0.1.0 and supplies no preceding envelopes.
+                // The relay refuses a greater count, unless it lacks the envelope.
                 let result = if count > max_count {
                     peek_envelope(sequence, count)
                 } else {
@@ -114,16 +110,9 @@ pub fn fetch_notification(
             {
                 match fetch_list_entries(account_id) {
                     Ok(entries) => lists.push(verify_list(account_id, &entries)?),
-                    // A relay of version 0.1.0 refuses the request.
                     Err(Error::Refused(_) | Error::UnknownAccount { .. }) => return Ok(Notification::Unavailable),
                     Err(error) => return Err(error),
                 }
-            }
-            Err(Missing::Membership)
-                if !peeked.has_preceding_envelopes
-                    && let Some(sequence) = earlier_sequences.next() =>
-            {
-                peeked.envelopes.splice(..0, peek_envelope(sequence, 0)?.envelopes);
             }
             Err(Missing::Key) if later_headers.len() < MAX_LATER_ENVELOPE_COUNT => {
                 match peek_envelope(sequence.saturating_add(later_headers.len() as u64 + 1), 0)?.envelopes.pop() {

@@ -143,6 +143,7 @@ impl ScriptedDevice {
         self.receive(server_message::Kind::Welcome(Welcome {
             relay_time_ms: 1_000,
             device_list_version: 1,
+            send_window: SEND_WINDOW,
             ..Welcome::default()
         }))
     }
@@ -342,6 +343,7 @@ fn former_incarnation_on_the_relay_proves_a_rollback_without_a_position() {
             epoch: 1,
             device_list_version: 1,
             is_rolled_back,
+            send_window: SEND_WINDOW,
             ..Welcome::default()
         })
     };

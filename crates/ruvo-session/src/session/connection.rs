@@ -571,6 +571,9 @@ impl Session {
     }
 
     fn handle_welcome(&mut self, mut welcome: Welcome, now: Instant) -> Result<(), Failure> {
+        if welcome.send_window == 0 {
+            return Err(StopReason::UnsupportedRelease.into());
+        }
         let epoch = welcome.epoch;
         self.relay_time = Some((welcome.relay_time_ms, now));
         self.addresses.handle_welcome(&welcome.replica_addresses);

@@ -141,7 +141,7 @@ impl Session {
                 self.standby.handle_overload(&mut self.backoff, now);
             }
             (kind, _) if self.standby.is_demoting() && !matches!(kind, Kind::Error(_)) => {}
-            // Only the primary connection stops the session. A node of version 0.1.0 answers with `Welcome`.
+            // Only the primary connection stops the session.
             _ => self.handle_standby_lost(now),
         }
     }

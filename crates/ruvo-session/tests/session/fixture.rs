@@ -41,7 +41,14 @@ pub fn build_challenge() -> Challenge {
 pub fn build_welcome(send_state: SendAck) -> Server {
     let replica_addresses = ["a", "b", "c"].map(str::to_owned).into();
     let send_state = Some(send_state);
-    Server::Welcome(Welcome { epoch: EPOCH, relay_time_ms: 9_000, send_state, replica_addresses, ..Welcome::default() })
+    Server::Welcome(Welcome {
+        epoch: EPOCH,
+        relay_time_ms: 9_000,
+        send_state,
+        replica_addresses,
+        send_window: ruvo_protocol::limits::SEND_WINDOW,
+        ..Welcome::default()
+    })
 }
 
 pub fn build_redirect(addresses: &[&str], is_leader_missing: bool) -> Server {

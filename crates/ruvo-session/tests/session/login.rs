@@ -48,6 +48,15 @@ fn new_epoch_stops_the_session() {
 }
 
 #[test]
+fn relay_of_the_first_release_stops_the_session() {
+    let mut fixture = Fixture::new(|_| {});
+    fixture.wait_for_connect();
+    fixture.answer_challenge();
+    fixture.receive(Server::Welcome(ruvo_protocol::wire::Welcome { epoch: EPOCH, ..Default::default() }));
+    assert_eq!(fixture.take_events(), [Event::Stopped(StopReason::UnsupportedRelease)]);
+}
+
+#[test]
 fn permanent_errors_and_foreign_relays_stop_the_session() {
     let revoked = Error::new(ErrorCode::DeviceRevoked, "");
     let foreign = Challenge { cluster_id: Bytes::new(), ..build_challenge() };

@@ -10,7 +10,8 @@ use crate::fixture::{EPOCH, Fixture, INCARNATION};
 fn a_login_gives_back_the_positions_of_the_last_welcome_and_the_last_deliver() {
     let mut fixture = Fixture::new(|_| {});
     let position = Some(HistoryPosition { branch_id: 7, index: 1 });
-    let welcome = Welcome { epoch: EPOCH, position, ..Welcome::default() };
+    let welcome =
+        Welcome { epoch: EPOCH, position, send_window: ruvo_protocol::limits::SEND_WINDOW, ..Welcome::default() };
     fixture.wait_for_connect();
     fixture.answer_challenge();
     for (sequence, branch_id, expected_branch_id) in [(1, 0, 7), (2, 8, 8)] {
@@ -40,7 +41,12 @@ fn a_session_that_logs_in_ignores_the_time_of_a_challenge() {
     fixture.answer_challenge();
     assert_eq!(fixture.session.estimate_relay_time_ms(fixture.now), None);
     // The caller dates what it does about a stop.
-    fixture.receive(Server::Welcome(Welcome { relay_time_ms: 7, is_rolled_back: true, ..Welcome::default() }));
+    fixture.receive(Server::Welcome(Welcome {
+        relay_time_ms: 7,
+        is_rolled_back: true,
+        send_window: ruvo_protocol::limits::SEND_WINDOW,
+        ..Welcome::default()
+    }));
     assert_eq!(fixture.session.estimate_relay_time_ms(fixture.now), Some(7));
 }
 
@@ -51,6 +57,11 @@ fn a_new_incarnation_presents_the_last_position_and_continues_if_that_is_lost() 
         Fixture::new(|credentials| (credentials.replaced_incarnation, credentials.position) = (5, position));
     fixture.wait_for_connect();
     assert_eq!(fixture.answer_challenge().position, position);
-    fixture.receive(Server::Welcome(Welcome { epoch: EPOCH, is_rolled_back: true, ..Welcome::default() }));
+    fixture.receive(Server::Welcome(Welcome {
+        epoch: EPOCH,
+        is_rolled_back: true,
+        send_window: ruvo_protocol::limits::SEND_WINDOW,
+        ..Welcome::default()
+    }));
     assert!(fixture.session.is_established());
 }

@@ -69,7 +69,7 @@ fn partial_ack_completes_only_the_omitted_sends_that_it_names() {
 fn window_is_that_of_the_last_welcome() {
     let (mut fixture, sends) = start_with_sends(SEND_WINDOW + 5);
     let send_state = SendAck { pending_sequences: vec![1], ..accept_through(sends.last().unwrap()) };
-    for (send_window, expected_count) in [(SEND_WINDOW + 3, 3), (0, 0)] {
+    for (send_window, expected_count) in [(SEND_WINDOW + 3, 3), (SEND_WINDOW, 0)] {
         fixture.lose_connection();
         fixture.wait_for_connect();
         assert!(fixture.answer_challenge().accepts_partial_acks);

@@ -27,7 +27,13 @@ fn receive_welcome(fixture: &mut Fixture, node_id: u32) {
 fn receive_offer(fixture: &mut Fixture, offer: StandbyOffer) {
     let standby_offer = Some(offer);
     let replica_addresses = ["a", "b", "c"].map(str::to_owned).into();
-    fixture.receive(Server::Welcome(Welcome { epoch: EPOCH, replica_addresses, standby_offer, ..Welcome::default() }));
+    fixture.receive(Server::Welcome(Welcome {
+        epoch: EPOCH,
+        replica_addresses,
+        standby_offer,
+        send_window: ruvo_protocol::limits::SEND_WINDOW,
+        ..Welcome::default()
+    }));
     fixture.receive(Server::CaughtUp(CaughtUp::default()));
     assert!(fixture.session.is_established());
 }

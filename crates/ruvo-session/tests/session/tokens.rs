@@ -11,7 +11,13 @@ use crate::fixture::{EPOCH, Fixture, build_challenge, build_redirect};
 const TOKEN: Bytes = Bytes::from_static(b"token");
 
 fn build_welcome(login_token: Bytes) -> Server {
-    Server::Welcome(Welcome { epoch: EPOCH, login_token, replica_addresses: vec!["a".into()], ..Welcome::default() })
+    Server::Welcome(Welcome {
+        epoch: EPOCH,
+        login_token,
+        replica_addresses: vec!["a".into()],
+        send_window: ruvo_protocol::limits::SEND_WINDOW,
+        ..Welcome::default()
+    })
 }
 
 /// Returns a session that has got a token from the node at a, and is about to connect again.

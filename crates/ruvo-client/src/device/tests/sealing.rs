@@ -27,7 +27,12 @@ fn refused_operation_leaves_no_hole_if_a_new_incarnation_precedes_its_no_op() {
 
     device.session = device.device.start_session(device.now).unwrap();
     device.answer_challenge();
-    let welcome = Welcome { device_list_version: 1, is_rolled_back: true, ..Welcome::default() };
+    let welcome = Welcome {
+        device_list_version: 1,
+        is_rolled_back: true,
+        send_window: ruvo_protocol::limits::SEND_WINDOW,
+        ..Welcome::default()
+    };
     queue_frame(&mut device, server_message::Kind::Welcome(welcome));
     let session_events = std::iter::from_fn(|| device.session.poll_event()).collect();
     assert!(!device.step_device(StepInput { session_events, ..StepInput::default() }));
