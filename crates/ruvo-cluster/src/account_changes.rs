@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use ruvo_controller::ClusterMap;
-use ruvo_node::{AccountState, AccountStateChange, UNKNOWN_ACCOUNT_FEATURE_VERSION};
+use ruvo_node::{AccountState, AccountStateChange};
 use ruvo_protocol::NodeId;
 use ruvo_relay::admin::AdminNode;
 use ruvo_relay::read_toml_file;
@@ -123,7 +123,7 @@ impl Administrator {
         let changes = self.list_account_changes()?;
         let is_committed = changes.is_empty()
             || (self.list_statuses().into_iter())
-                .all(|(_, status)| status.is_ok_and(|it| it.node.has_restored_changes == Some(false)));
+                .all(|(_, status)| status.is_ok_and(|it| !it.node.has_restored_changes));
         Ok(if is_committed { changes } else { Vec::new() })
     }
 
@@ -247,7 +247,7 @@ fn append_changes(
     }
     let backup_map: ClusterMap = read_toml_file(&backup.join(CLUSTER_MAP_NAME))?;
     // Before that version, a restored change can wait outside the shards.
-    let has_earlier_changes = backup_map.feature_version >= UNKNOWN_ACCOUNT_FEATURE_VERSION;
+    let has_earlier_changes = backup_map.feature_version >= ruvo_protocol::MIN_FEATURE_VERSION;
     stored_changes.extend(new_changes.into_iter().map(|recorded| {
         RecordedChange {
             change: recorded.change,

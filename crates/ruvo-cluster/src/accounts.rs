@@ -3,9 +3,7 @@
 use std::time::{Duration, Instant};
 
 use ruvo_controller::ClusterMap;
-use ruvo_node::{
-    ACCOUNT_STATE_FEATURE_VERSION, AccountState, AccountStateChange, AccountStatus, UNKNOWN_ACCOUNT_FEATURE_VERSION,
-};
+use ruvo_node::{AccountState, AccountStateChange, AccountStatus};
 use ruvo_protocol::AccountId;
 use ruvo_relay::admin::{AdminError, AdminNode};
 use ruvo_relay::format_error_chain;
@@ -41,9 +39,6 @@ impl Administrator {
         undoes_deletion: bool,
     ) -> Result<AccountStateChange> {
         let mut cluster_map = self.fetch_current_map()?;
-        if cluster_map.feature_version < ACCOUNT_STATE_FEATURE_VERSION {
-            return Err(ClusterError::UnfinalizedUpgrade { feature_version: ACCOUNT_STATE_FEATURE_VERSION });
-        }
         let (started_at, change_id) = (Instant::now(), rand::random_range(1..u64::MAX / 2));
         let mut change =
             AccountStateChange { account_id, state, change_id, previous_change_id: 0, includes_unknown: false };
@@ -77,8 +72,7 @@ impl Administrator {
         let (leader, account) = match self.read_account(cluster_map, account_id) {
             // A restore has lost it, and its devices can register it again. Any other unknown ID is a typing error.
             Err(ClusterError::UnknownAccount { shard_id, .. })
-                if cluster_map.feature_version >= UNKNOWN_ACCOUNT_FEATURE_VERSION
-                    && self.list_account_changes()?.iter().any(|it| it.account_id == account_id) =>
+                if self.list_account_changes()?.iter().any(|it| it.account_id == account_id) =>
             {
                 let leader_id = self.find_leader(cluster_map, shard_id)?;
                 let leader = select_nodes(cluster_map, |node_id| node_id == leader_id).remove(0);
@@ -86,10 +80,10 @@ impl Administrator {
             }
             result => result?,
         };
-        if account.state == Some(AccountState::Deleted) && change.state != AccountState::Deleted {
+        if account.state == AccountState::Deleted && change.state != AccountState::Deleted {
             return Err(ClusterError::DeletedAccount { account_id });
         }
-        if account.state == Some(AccountState::Deleted) || account.state_change_id == change.change_id {
+        if account.state == AccountState::Deleted || account.state_change_id == change.change_id {
             return Ok(None);
         }
         // A suspension would hide the deletion from a later resumption.

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use ruvo_controller::ClusterMap;
 use ruvo_node::{ShardStatus, TraceEntry};
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, Now, ShardId, TokenError};
+use ruvo_protocol::{NodeId, Now, ShardId, TokenError};
 use ruvo_relay::admin::{
     AdminClient, AdminConfig, AdminError, AdminNode, CertificateStatus, DiscardedHistory, RelayStatus,
 };
@@ -172,11 +172,8 @@ impl Administrator {
             result => result?,
         };
         let default_scope = advisor.select_recovery_scope(shard_id);
-        // An earlier release has no scopes.
-        let has_scopes = cluster_map.feature_version >= BRANCH_FEATURE_VERSION;
         let mut children = Children::new();
-        if has_scopes
-            && default_scope == RecoveryScope::OwnRange
+        if default_scope == RecoveryScope::OwnRange
             && let Some((_, best_plan)) = plans.iter().max_by_key(|(_, plan)| plan.last_position)
         {
             children = self.compare_children(cluster_map, shard_id, best_plan.source);
@@ -211,8 +208,8 @@ impl Administrator {
             (None, Some(_)) => return refuse("no child is from another history, so omit --keep".to_owned()),
             (_, None) => default_scope,
         };
-        let plans = self.request_recovery(&nodes, shard_id, has_scopes.then_some(scope), dry_run)?;
-        if (scope != RecoveryScope::OwnRange || !has_scopes) && !dry_run {
+        let plans = self.request_recovery(&nodes, shard_id, Some(scope), dry_run)?;
+        if scope != RecoveryScope::OwnRange && !dry_run {
             self.wait_until_children_retired(&survey, &plans, forked_id.is_some())?;
         }
         Ok(plans)
@@ -280,16 +277,7 @@ impl Administrator {
             survey.create_advisor().list_only_copies(node_ids).into_iter().filter(|_| shard_ids.is_empty());
         let kept_ids = BTreeSet::from_iter(only_copies);
         let nodes = select_nodes(&survey.cluster_map, |node_id| node_ids.contains(&node_id));
-        Ok(query_nodes(&nodes, |node| {
-            let result = match self.client.discard_history(node, shard_ids, kept_ids.clone()) {
-                // A node of an earlier release leaves the salvage to the operator.
-                Err(AdminError::Refused { message, .. }) if message.starts_with("invalid request") => {
-                    self.client.discard_history(node, shard_ids, BTreeSet::new())
-                }
-                result => result,
-            };
-            (node.node_id, result)
-        }))
+        Ok(query_nodes(&nodes, |node| (node.node_id, self.client.discard_history(node, shard_ids, kept_ids.clone()))))
     }
 
     /// Returns the claims of a sign-up token that nodes would accept now, unless it has been used.

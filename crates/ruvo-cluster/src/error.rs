@@ -53,10 +53,6 @@ pub enum ClusterError {
          `delete-account`, or run `resume-account --undo-deletion` if only a test cluster deleted it"
     )]
     UnconfirmedDeletion { account_id: AccountId },
-    #[error(
-        "the command needs feature version {feature_version}; upgrade all nodes and run `ruvo admin finalize-upgrade`"
-    )]
-    UnfinalizedUpgrade { feature_version: u32 },
     #[error("none of the nodes that were asked for the cluster map answered")]
     Unreachable(#[source] AdminError),
     #[error(

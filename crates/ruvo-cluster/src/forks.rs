@@ -56,7 +56,7 @@ impl ParentRecovery {
         let get_ancestry = |row: &ShardInfo| children.get(&row.shard_id).copied().unwrap_or(Ancestry::Unknown);
         let is_disputed = |row: &&ShardInfo| row.shard_id == disputed_id || get_ancestry(row) <= Ancestry::Unreachable;
         let (superseded, kept) = rows.split_at(rows.iter().rposition(is_disputed).map_or(0, |index| index + 1));
-        // A node of an earlier release knows only `FormerRange`, which is the same if the copy lacks the next shard's hashes.
+        // A node of release 0.2.0 knows only `FormerRange`, which is the same if the copy lacks the next shard's hashes.
         let scope = match kept.first().filter(|row| children.is_empty() || children.contains_key(&row.shard_id)) {
             Some(row) => RecoveryScope::FormerRangeBefore { child: row.shard_id, first_hash: row.first_hash },
             None => RecoveryScope::FormerRange,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use ruvo_protocol::{NodeId, ShardId};
-use ruvo_relay::admin::{AdminError, AdminNode};
+use ruvo_relay::admin::AdminNode;
 
 use crate::administrator::{Administrator, select_nodes};
 use crate::error::Result;
@@ -41,13 +41,8 @@ impl Administrator {
         let nodes = select_nodes(&survey.cluster_map, |node_id| peers_by_node.contains_key(&node_id));
         let failures = query_nodes(&nodes, |node| {
             let probed_ids = &peers_by_node[&node.node_id];
-            let peer_ids = match self.client.probe_peers(node, probed_ids.clone()) {
-                Ok(peer_ids) => peer_ids,
-                // A node of an earlier release cannot probe.
-                Err(AdminError::Refused { message, .. }) if message.starts_with("invalid request") => Vec::new(),
-                // The probe of a broken link can outlast the request's timeout.
-                Err(_) => probed_ids.clone(),
-            };
+            // The probe of a broken link can outlast the request's timeout.
+            let peer_ids = self.client.probe_peers(node, probed_ids.clone()).unwrap_or_else(|_| probed_ids.clone());
             Vec::from_iter(peer_ids.into_iter().map(|peer_id| (node.node_id, peer_id)))
         });
         survey.find_link_blockers(node_ids, &failures.into_iter().flatten().collect())
@@ -55,8 +50,6 @@ impl Administrator {
 
     pub(crate) fn set_reservation(&self, nodes: &[AdminNode], reservation_id: u64, duration: Duration) -> Result<()> {
         let results = query_nodes(nodes, |node| self.client.reserve_restart(node, reservation_id, duration));
-        // A node of an earlier release refuses the request.
-        let mut errors = results.into_iter().filter_map(Result::err);
-        errors.find(|error| !matches!(error, AdminError::Refused { .. })).map_or(Ok(()), |error| Err(error.into()))
+        Ok(results.into_iter().collect::<std::result::Result<(), _>>()?)
     }
 }

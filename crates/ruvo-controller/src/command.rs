@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
+use ruvo_protocol::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_map::check_retention;
@@ -83,7 +83,9 @@ pub enum CommandError {
         "node {node_id} has not reported that it understands feature version {feature_version}; upgrade, start or remove it"
     )]
     OldNode { node_id: NodeId, feature_version: u32 },
-    #[error("each node has its own retention until the upgrade is finalized; run `ruvo admin finalize-upgrade` first")]
+    #[error(
+        "each node has the retention of its own file until all have been upgraded from 0.1.0; upgrade, start or remove the others"
+    )]
     RetentionNotShared,
     #[error("{setting} needs every node to be upgraded; run `ruvo admin finalize-upgrade` first")]
     UpgradeNotFinalized { setting: &'static str },
@@ -109,7 +111,7 @@ impl Command {
                     delta.policy.controller_replica_count = Policy::default().controller_replica_count;
                 }
             }
-            Self::SetRetention { .. } if map.feature_version < BRANCH_FEATURE_VERSION => {
+            Self::SetRetention { .. } if !map.has_shared_retention() => {
                 return Err(CommandError::RetentionNotShared);
             }
             &Self::SetRetention { retention } => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, Now, ShardId};
+use ruvo_protocol::{MIN_FEATURE_VERSION, NodeId, Now, ShardId};
 
 use crate::cluster_map::EPOCH_MASK;
 use crate::liveness::Liveness;
@@ -98,6 +98,10 @@ impl Controller {
             }
         }
         self.liveness.record_report(source, report);
+        if self.map.feature_version < MIN_FEATURE_VERSION {
+            // It fails until every member has reported.
+            _ = self.handle_command(&Command::RaiseFeatureVersion { feature_version: MIN_FEATURE_VERSION });
+        }
         self.needs_plan = true;
     }
 
@@ -116,7 +120,7 @@ impl Controller {
             {
                 return Err(CommandError::OldNode { node_id: node.node_id, feature_version });
             }
-            if delta.retention.is_none() && feature_version >= BRANCH_FEATURE_VERSION {
+            if !self.map.has_shared_retention() && feature_version > self.map.feature_version {
                 delta.retention = self.liveness.find_longest_retention().max(Some(self.map.retention));
             }
             self.apply_delta(delta);

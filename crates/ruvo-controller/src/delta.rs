@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
+use ruvo_protocol::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -18,7 +18,7 @@ const CHILD_IDS: Range<u32> = 1_000_000..10_000_000;
 pub struct MapDelta {
     pub base_version: u64,
     pub version: u64,
-    /// `None` from a map of version 0, and from an earlier release.
+    /// `None` from a map of version 0, and from one that release 0.1.0 has stored.
     pub bootstrap_id: Option<u64>,
     pub feature_version: u32,
     /// `None` with feature version 1.
@@ -40,11 +40,6 @@ pub struct MapDelta {
     pub has_initial_rows: bool,
 }
 
-/// Whether `bootstrap_id` may stand for another one that version 0.1.0 has dropped from a map with `feature_version`.
-pub fn may_be_dropped_bootstrap_id(bootstrap_id: u64, feature_version: u32) -> bool {
-    bootstrap_id == 0 && feature_version < BRANCH_FEATURE_VERSION
-}
-
 impl ClusterMap {
     /// Returns the changes after `base_version`. With 0, they apply to every earlier map of the cluster.
     pub fn build_delta(&self, base_version: u64) -> MapDelta {
@@ -58,7 +53,7 @@ impl ClusterMap {
             version: self.version,
             bootstrap_id: self.find_bootstrap_id(),
             feature_version: self.feature_version,
-            retention: (self.feature_version >= BRANCH_FEATURE_VERSION).then_some(self.retention),
+            retention: self.has_shared_retention().then_some(self.retention),
             controller_leader: self.controller_leader,
             controller_term: self.controller_term,
             controller_epoch: self.controller_epoch,
@@ -84,8 +79,7 @@ impl ClusterMap {
     /// Applies what is newer in `delta`, unless the map lacks its base or is from another bootstrap. Returns whether the
     /// map has changed. A delta that is not newer as a whole changes it only if the two have forked.
     pub fn apply_delta(&mut self, mut delta: MapDelta) -> bool {
-        // A leader that has only run version 0.1.0 writes 0 until it learns the ID.
-        delta.bootstrap_id.take_if(|id| may_be_dropped_bootstrap_id(*id, delta.feature_version));
+        delta.clear_dropped_bootstrap_id();
         if self.is_from_other_bootstrap(&delta) {
             return false;
         }
@@ -108,7 +102,7 @@ impl ClusterMap {
             // Not even a restored controller lowers it: the shards may have used it.
             self.feature_version = self.feature_version.max(delta.feature_version);
             self.controller_epoch = delta.controller_epoch;
-            // A node of an earlier release omits them, and a peer's frame may have brought later ones.
+            // A map that release 0.1.0 has stored lacks them, and a peer's frame may have brought later ones.
             if !self.recoveries.starts_with(&delta.recoveries) {
                 self.recoveries = delta.recoveries;
             }

@@ -3,10 +3,10 @@
 //! A new epoch gives a map or a shard's configuration a version above all others, so versions cannot decide that. The
 //! controller records what it knew instead. A map refutes it by having a group that runs without the nodes of that recovery.
 //!
-//! Version 0.1.0 drops that record from the maps that it stores or passes on. So a map of feature version 1 may descend
+//! Release 0.1.0 dropped that record from the maps that it stored. So a map of feature version 1 may descend
 //! from a recovery that it lacks, unless its version is lower.
 
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, extract_generation};
+use ruvo_protocol::{NodeId, extract_generation};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, MapDelta};
@@ -22,10 +22,10 @@ pub struct ControllerRecovery {
     pub configuration_version: u64,
     /// The highest `node_id` in their map.
     pub last_node_id: NodeId,
-    /// The version of the first map with this recovery, or 0 if a node of an earlier release has dropped it.
+    /// The version of the first map with this recovery, or 0 if a release before 0.2.0 has stored it.
     #[serde(default)]
     pub map_version: u64,
-    /// Whether the leader's disk was from a backup. A node of an earlier release drops it.
+    /// Whether the leader's disk was from a backup. Releases before 0.2.0 did not store it.
     #[serde(default)]
     pub is_restored: bool,
 }
@@ -89,11 +89,6 @@ impl ClusterMap {
             map_version: self.version + 1,
             is_restored,
         }
-    }
-
-    /// Whether the map lists every recovery from which it descends.
-    pub(crate) fn has_all_recoveries(&self) -> bool {
-        self.feature_version >= BRANCH_FEATURE_VERSION
     }
 
     /// Returns one of another map's `recoveries` that followed a restore from before `node_id` was added, unless this map

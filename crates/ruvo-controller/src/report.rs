@@ -39,7 +39,7 @@ pub struct NodeReport {
     pub silent_peers: Vec<NodeId>,
     /// Whether its disk is too full for further replicas.
     pub is_disk_low: bool,
-    /// The free bytes that further replicas may use. Version 0.1.0 reports none.
+    /// The free bytes that further replicas may use. `None` until the node has measured its disk.
     pub spare_disk_bytes: Option<u64>,
     /// Why it is unfit to serve, if it is.
     pub withdrawal_reason: Option<WithdrawalReason>,

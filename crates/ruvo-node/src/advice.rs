@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, ShardInfo};
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, HashRange, NodeId, ShardId};
+use ruvo_protocol::{HashRange, NodeId, ShardId};
 use ruvo_replication::{RecoveryScope, RecoveryWaitReason};
 
 use crate::control::{BootstrapConflict, build_configuration, find_next_shard};
@@ -90,12 +90,7 @@ impl<'a> RecoveryAdvisor<'a> {
         let statuses = BTreeMap::from_iter(statuses.into_iter().map(|status| (status.node_id, status)));
         let replicas = statuses.values().flat_map(|status| &status.shards);
         let leaders = replicas.filter(|it| it.replica.is_leader && it.replica.is_current && !it.is_unlisted);
-        // A node of version 0.1.0 reports no range, and without one a shard would pass for the controller.
-        let find_range = |leader: &ShardStatus| match leader.shard_id {
-            CONTROLLER_SHARD_ID => Some(None),
-            shard_id => leader.range.or_else(|| Some(map.find_group_range(map.find_group(shard_id)?))).map(Some),
-        };
-        let served_ranges = leaders.filter_map(find_range).map(|range| (range.map(|it| it.first), range)).collect();
+        let served_ranges = leaders.map(|leader| (leader.range.map(|it| it.first), leader.range)).collect();
         let mut conflicting_nodes = BTreeMap::<_, Vec<_>>::new();
         for status in statuses.values() {
             for shard in status.shards.iter().filter(|it| it.has_conflict()) {
@@ -226,9 +221,7 @@ impl<'a> RecoveryAdvisor<'a> {
             }
             _ => None,
         };
-        // Before feature version 2, a forced recovery leaves no hashes to a child.
-        let leaves_hashes = self.map.feature_version >= BRANCH_FEATURE_VERSION
-            && self.select_recovery_scope(group.shard_id) == RecoveryScope::OwnRange;
+        let leaves_hashes = self.select_recovery_scope(group.shard_id) == RecoveryScope::OwnRange;
         unrecorded_id.or(diverged_id).filter(|_| leaves_hashes)
     }
 
@@ -330,7 +323,6 @@ impl<'a> RecoveryAdvisor<'a> {
 
     /// Returns the hashes that `group` had before the first split that it has lost, if its forced recovery takes them back.
     /// That is right if every node has answered that it has no data of them, or only a part of an earlier copy of `group`.
-    /// It is unavoidable before feature version 2.
     fn find_former_range(&self, group: &ShardInfo) -> Option<HashRange> {
         let RecoveryWait::LostSplit { child_id } = self.find_recovery_wait(group)? else { return None };
         let (_, child) = build_configuration(self.map, group)?.list_children().find(|&(id, _)| id == child_id)?;
@@ -350,7 +342,7 @@ impl<'a> RecoveryAdvisor<'a> {
             |row: &ShardInfo| row.list_nodes().all(|id| self.has_no_entry_after(1, row, id) || is_outdated(row, id));
         let mut children =
             self.map.shards.iter().filter(|row| row.shard_id != group.shard_id && range.contains(row.first_hash));
-        (self.map.feature_version < BRANCH_FEATURE_VERSION || children.all(is_empty)).then_some(range)
+        children.all(is_empty).then_some(range)
     }
 
     /// Whether a group of the map has a current leader for `hash`. `None` stands for the controller.

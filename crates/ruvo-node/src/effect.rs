@@ -25,6 +25,8 @@ pub enum Effect {
     CloseDevice { connection_id: ConnectionId },
     /// Send a frame, connecting if necessary. If it is dropped, report the peer as disconnected.
     SendToPeer { node_id: NodeId, frame: Bytes },
+    /// Close the link, and tell the peer's present process at each connection that it must be upgraded.
+    RefusePeer { node_id: NodeId },
     /// Read [`crate::Node::cluster_map`] for the peers' addresses, and [`crate::Node::list_replication_peers`], again.
     UpdatePeers,
     /// Ask the push gateway, if there is one, to wake a device. It may be dropped.

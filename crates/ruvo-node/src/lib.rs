@@ -51,11 +51,9 @@ pub use node::{Node, SweepScope};
 pub use object_store::{ChunkGrant, ObjectLimits, UrlSigner};
 pub use runtime::Runtime;
 pub use ruvo_shard::format::AccountState;
-pub use ruvo_shard::{ACCOUNT_STATE_FEATURE_VERSION, WakeUp, split_state};
+pub use ruvo_shard::{WakeUp, split_state};
 pub use salvage::{collect_member_configurations, salvage_disk};
-pub use shards::{
-    AccountStateChange, ApplyExecutor, ApplyTask, UNKNOWN_ACCOUNT_FEATURE_VERSION, write_account_changes,
-};
+pub use shards::{AccountStateChange, ApplyExecutor, ApplyTask, write_account_changes};
 pub use status::{AccountStatus, BranchPosition, HistoryStatus, MailboxStatus, NodeStatus, ShardStatus};
 
 /// The messages between nodes. The simulator decodes them to aim its faults.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap};
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
+use ruvo_protocol::{NodeId, ShardId};
 use ruvo_replication::{Configuration, SalvageOutcome, SalvageRequest, SalvagedReplica, salvage_replicas};
 use ruvo_storage::{DamagedDisk, Storage};
 
@@ -74,9 +74,8 @@ pub fn salvage_disk(
 
 /// Returns the configurations of the groups on `node_id` that may get their state from an ancestor's copy.
 pub fn collect_member_configurations(cluster_map: &ClusterMap, node_id: NodeId) -> BTreeMap<ShardId, Configuration> {
-    // Before that version, a parent's recovery always takes its children's hashes back.
-    let groups = cluster_map.list_groups().filter(|_| cluster_map.feature_version >= BRANCH_FEATURE_VERSION);
-    let configurations = groups.filter_map(|group| Some((group.shard_id, build_configuration(cluster_map, group)?)));
+    let configurations =
+        cluster_map.list_groups().filter_map(|group| Some((group.shard_id, build_configuration(cluster_map, group)?)));
     configurations
         .filter(|(_, it)| it.has_member(node_id) && !it.is_log_only(node_id) && !is_orphan(cluster_map, it))
         .collect()

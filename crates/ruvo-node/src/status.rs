@@ -25,9 +25,9 @@ pub struct NodeStatus {
     /// The groups that its map places on it, and of which it has no replica.
     #[serde(default)]
     pub missing_replica_count: usize,
-    /// Whether it has changes of accounts from a restore that their shards may still lack. `None` from an earlier release.
+    /// Whether it has changes of accounts from a restore that their shards may still lack.
     #[serde(default)]
-    pub has_restored_changes: Option<bool>,
+    pub has_restored_changes: bool,
     /// Up to 100 accounts that a restore has suspended instead of repeating their deletion.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unconfirmed_deletions: Vec<ruvo_protocol::AccountId>,
@@ -107,7 +107,7 @@ pub struct ShardStatus {
     /// The hashes of the accounts that it serves. The controller has none.
     #[serde(default)]
     pub range: Option<HashRange>,
-    /// The hashes of its state, which are more if that precedes a split. `None` for the controller, and from an earlier release.
+    /// The hashes of its state, which are more if that precedes a split. `None` for the controller.
     #[serde(default)]
     pub state_range: Option<HashRange>,
     /// The version of the newest configuration that it knows to be committed.
@@ -162,7 +162,7 @@ pub struct HistoryStatus {
     /// The hashes of its state, which may precede a split.
     pub range: HashRange,
     /// The last entry in its log with those hashes, applied or not. It is unknown for an empty replica, for one that lags
-    /// far behind its log, and before feature version 2.
+    /// far behind its log, and for one without a branch.
     pub position: Option<BranchPosition>,
     /// Whether it includes the position in the request, if there is one and its branches reach back that far.
     pub has_requested_position: Option<bool>,
@@ -173,8 +173,8 @@ pub struct HistoryStatus {
 pub struct AccountStatus {
     /// The home shard.
     pub shard_id: ShardId,
-    /// A node of version 0.1.0 does not report it.
-    pub state: Option<AccountState>,
+    /// Whether it is active, suspended or deleted.
+    pub state: AccountState,
     /// The `change_id` of the last [`crate::AccountStateChange`], or 0.
     #[serde(default)]
     pub state_change_id: u64,
@@ -190,7 +190,7 @@ impl AccountStatus {
     /// Describes an account that does not exist on `shard_id`, although an operator may have given it a `state`.
     pub fn new_unknown(shard_id: ShardId, state: AccountState, state_change_id: u64) -> Self {
         let (device_list_version, blocked_account_count, mailboxes) = Default::default();
-        Self { shard_id, state: Some(state), state_change_id, device_list_version, blocked_account_count, mailboxes }
+        Self { shard_id, state, state_change_id, device_list_version, blocked_account_count, mailboxes }
     }
 }
 

@@ -54,8 +54,10 @@ pub const PROTOCOL_VERSION: u32 = 1;
 /// reached it. It then puts a `require_feature_version` command ahead of each new log command.
 pub const FEATURE_VERSION: u32 = 4;
 
-/// The feature version from which shards have branches and a monotonic clock, and the cluster map has the retention.
-pub const BRANCH_FEATURE_VERSION: u32 = 2;
+/// The feature version of release 0.2.0, the earliest that may run beside this build.
+///
+/// A node uses it even if its map has a lower one, which the controller then raises.
+pub const MIN_FEATURE_VERSION: u32 = 3;
 
 /// The feature version from which a shard answers a `RequestBatch`, and a claim leaves the stored one-time keys unchanged.
 pub const BATCH_FEATURE_VERSION: u32 = 4;

@@ -206,7 +206,10 @@ impl EventLoop {
             AdminRequest::InspectAccount { .. } | AdminRequest::TraceSends { .. } => {
                 unreachable!("a job answers {request:?}")
             }
-            AdminRequest::SetAccountState { change } => Ok(self.node.submit_account_state(change, now).into()),
+            AdminRequest::SetAccountState { change } => {
+                self.node.submit_account_state(change, now);
+                Ok(true.into())
+            }
             AdminRequest::RecoverShard { shard_id, scope, dry_run } => serde_json::to_value(
                 self.node
                     .force_recovery(shard_id, scope.unwrap_or_default(), dry_run, now)

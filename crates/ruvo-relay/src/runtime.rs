@@ -31,6 +31,7 @@ impl Runtime for RelayRuntime {
             }
             Effect::CloseDevice { connection_id } => devices.apply_command(connection_id, DeviceCommand::Close),
             Effect::SendToPeer { node_id, frame } => peers.send(node_id, frame),
+            Effect::RefusePeer { node_id } => peers.refuse_process(node_id),
             Effect::UpdatePeers => {
                 let cluster_map = node.cluster_map();
                 let addresses = list_peer_addresses(self.node_id, cluster_map, &self.peer_address_overrides);

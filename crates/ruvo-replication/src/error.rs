@@ -52,6 +52,8 @@ pub enum PeerMessageError {
     Decode(#[from] prost::DecodeError),
     #[error("the message claims to be from this node, {node}")]
     OwnMessage { node: NodeId },
+    #[error("node {node} runs a release before 0.2.0")]
+    UnsupportedRelease { node: NodeId },
     #[error("invalid message for shard {shard}: {reason}")]
     Invalid { shard: ShardId, reason: &'static str },
 }

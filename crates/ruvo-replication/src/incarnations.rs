@@ -17,11 +17,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use prost::{Enumeration, Message};
 use rand::{Rng, RngExt};
 use ruvo_protocol::NodeId;
-use ruvo_storage::{DiskCondition, StorageError, Store, WalPosition, WriteBatch};
+use ruvo_storage::{DiskCondition, StorageError, Store, WalPosition};
 
 use crate::witness::{WalProgress, Witness, WitnessedRecord};
 
-/// Has a copy of the node's last claim, since an earlier release may release every WAL record that has it.
+/// Release 0.2.0 stored a copy of the node's last claim here, for the case of a downgrade.
 const CLAIM_KEY: &[u8] = b"incarnation";
 /// The incarnation of a disk that has voted in a release without incarnations.
 const FIRST_INCARNATION: u64 = 1;
@@ -306,18 +306,6 @@ impl Incarnations {
         self.durable_table.own == own && std::mem::replace(&mut self.header.incarnation, own) != own
     }
 
-    /// Whether the copy in `store` precedes the disk's number.
-    pub fn lacks_claim_copy(&self, store: &dyn Store) -> Result<bool, StorageError> {
-        Ok(read_copied_number(store)? < self.table.own.number)
-    }
-
-    /// Returns the write of the claim's copy. Nothing waits for it.
-    pub fn build_claim_copy(&self) -> WriteBatch {
-        let mut batch = WriteBatch::new();
-        batch.put(CLAIM_KEY, self.header.incarnation.encode_to_vec());
-        batch
-    }
-
     /// The WAL record that a restart needs.
     pub fn durable_record(&self) -> WalPosition {
         self.durable_record
@@ -356,14 +344,8 @@ impl Incarnations {
 
     /// Records the `header` of a message from `node`, whose number is stored if it is the highest. Returns whether that
     /// message passes the fence.
-    pub fn check_header(&mut self, node: NodeId, header: Option<&IncarnationHeader>) -> bool {
-        let Some(&IncarnationHeader { incarnation, process_id, contender_id, progress, .. }) = header else {
-            // An earlier release changes disks without a claim, so the number could later fence the current one.
-            self.is_dirty |= self.table.peers.remove(&node.0).is_some();
-            self.contentions.remove(&node);
-            self.witness.forget_node(node);
-            return true;
-        };
+    pub fn check_header(&mut self, node: NodeId, header: &IncarnationHeader) -> bool {
+        let &IncarnationHeader { incarnation, process_id, contender_id, progress, .. } = header;
         if let Some(progress) = progress {
             self.witness.record_progress(node, incarnation.number, incarnation.is_claimed, process_id, progress);
         }

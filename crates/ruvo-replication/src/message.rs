@@ -20,10 +20,9 @@ pub(crate) struct PeerMessage {
     pub wall_time_ms: u64,
     #[prost(message, repeated, tag = "2")]
     pub messages: Vec<ShardMessage>,
-    /// `None` from earlier releases.
     #[prost(message, optional, tag = "3")]
     pub fitness: Option<FitnessReport>,
-    /// `None` from earlier releases.
+    /// `None` from releases before 0.2.0, which are refused.
     #[prost(message, optional, tag = "4")]
     pub incarnation: Option<IncarnationHeader>,
     #[prost(enumeration = "Probe", tag = "14")]

@@ -58,8 +58,6 @@ struct Peer {
     sent_at_ms: u64,
     clock: PeerClock,
     round_trip: RoundTripMeter,
-    /// Whether its last message had no incarnation.
-    has_earlier_release: bool,
     /// From its last message, and the ticks since that.
     fitness: Option<FitnessReport>,
     fitness_age_ticks: usize,
@@ -278,13 +276,8 @@ impl Peers {
         }
     }
 
-    pub fn has_earlier_release(&self, node: NodeId) -> bool {
-        self.peers.get(&node).is_some_and(|peer| peer.has_earlier_release)
-    }
-
-    pub fn record_contact(&mut self, node: NodeId, wall_time_ms: u64, has_earlier_release: bool, now: Now) {
+    pub fn record_contact(&mut self, node: NodeId, wall_time_ms: u64, now: Now) {
         if let Some(peer) = self.peers.get_mut(&node) {
-            peer.has_earlier_release = has_earlier_release;
             (peer.last_contact, peer.sent_at_ms) = (Some(now.instant), wall_time_ms);
             peer.clock.record_reading(wall_time_ms, now.instant);
         }

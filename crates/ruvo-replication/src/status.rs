@@ -129,7 +129,7 @@ pub struct Confirmation {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecoveryScope {
-    /// Those that it had last. Its children continue. Before feature version 2, it acts like `FormerRange`.
+    /// Those that it had last. Its children continue.
     #[default]
     OwnRange,
     /// Those of that log, which supersedes the children. It suits children that have no data.

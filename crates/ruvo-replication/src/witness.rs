@@ -89,10 +89,6 @@ impl Witness {
         }
     }
 
-    pub fn forget_node(&mut self, node: NodeId) {
-        self.records.remove(&node);
-    }
-
     /// Returns the record that `node` seems to have lost.
     pub fn find_lacking_record(&self, node: NodeId) -> Option<WitnessedRecord> {
         self.records.get(&node).and_then(|&(record, is_lacking)| is_lacking.then_some(record))

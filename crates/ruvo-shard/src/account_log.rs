@@ -18,10 +18,9 @@ use crate::identity::RequestResult;
 use crate::keys::Table;
 use crate::recipients::RecipientView;
 
-/// The feature version from which the log is written, and its requests are served.
-pub const ACCOUNT_LOG_FEATURE_VERSION: u32 = 2;
-/// The feature version from which a recipient may have a change tag.
-pub const CHANGE_TAG_FEATURE_VERSION: u32 = 3;
+/// Requests of an earlier feature version, which old logs have, write no account log.
+pub(crate) const ACCOUNT_LOG_FEATURE_VERSION: u32 = 2;
+
 /// The latest entries of each kind that are kept.
 const MAX_ENTRY_COUNT: usize = 256;
 /// The same for change tags, which a device fetches at each login. As many earlier ones of other accounts are kept too.

@@ -10,9 +10,6 @@ use crate::identity::{RequestError, RequestResult};
 use crate::keys::Table;
 use crate::{Shard, ShardEvent};
 
-/// The feature version that has [`SetAccountState`].
-pub const ACCOUNT_STATE_FEATURE_VERSION: u32 = 2;
-
 impl Account {
     /// Fails if this account, whose ID is `account_id`, is suspended or deleted.
     pub fn require_active(&self, account_id: AccountId) -> Result<(), Error> {

@@ -4,8 +4,8 @@
 use ruvo_protocol::AccountId;
 use ruvo_protocol::wire::{BlockTime, BlockTimes};
 
-/// The feature version from which the times are kept.
-pub const BLOCK_TIME_FEATURE_VERSION: u32 = 3;
+/// Requests of an earlier feature version, which old logs have, keep no times.
+pub(crate) const BLOCK_TIME_FEATURE_VERSION: u32 = 3;
 /// The accounts that keep their time although they are not blocked.
 const MAX_UNBLOCKED_COUNT: usize = 256;
 

@@ -25,7 +25,7 @@ use crate::record_overlay::RecordChanges;
 use crate::runs::{FIRST_CHECKPOINT_RUN_NUMBER, MergeSchedule, list_run_files, write_checkpoint_run};
 use crate::shard::Shard;
 use crate::stored_accounts::{MIN_FILE_ACCOUNT_COUNT, write_accounts};
-use crate::{CHUNKED_FORMAT_VERSION, FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
+use crate::{CHUNKED_FORMAT_VERSION, FORMAT_VERSION};
 
 /// In a step of a checkpoint, this many pending sends count as one more account.
 const PENDING_SENDS_PER_ACCOUNT: usize = 256;
@@ -167,7 +167,7 @@ impl Shard {
         let history = self.history_position().map(|_| self.history.clone());
         let (backlogs, last_backlog_id) = self.outbox.backlogs.to_records();
         let shard = ShardRecord {
-            format_version: if history.is_some() { CHUNKED_FORMAT_VERSION } else { UNBRANCHED_FORMAT_VERSION },
+            format_version: CHUNKED_FORMAT_VERSION,
             epoch: self.epoch,
             replaced_epoch: self.replaced_epoch,
             history,

@@ -20,8 +20,6 @@ use crate::partition::parse_shard_hash;
 use crate::request_batches::{find_batched_account_id, has_claims};
 use crate::shard::{Shard, ShardEvent};
 
-/// The feature version that has `ShardRequest.limits_claims`.
-pub const CLAIM_LIMIT_FEATURE_VERSION: u32 = 3;
 /// Of this many last one-time keys of a device, each other account gets one.
 const RESERVED_KEY_COUNT: usize = 16;
 

@@ -59,9 +59,7 @@ mod watermarks;
 
 pub use account::{Account, Device};
 pub use account_cache::DECODED_ACCOUNT_BYTES;
-pub use account_log::{ACCOUNT_LOG_FEATURE_VERSION, CHANGE_TAG_FEATURE_VERSION};
 pub use account_snapshot::AccountSnapshot;
-pub use account_state::ACCOUNT_STATE_FEATURE_VERSION;
 pub use answered_sends::AnsweredSend;
 pub use authorization::{
     build_replaced_key_error, build_revoked_error, build_superseded_error, build_unknown_account_error,
@@ -69,24 +67,23 @@ pub use authorization::{
 };
 pub use backlog::{Backlog, BacklogPages, BacklogRead, Backlogs};
 pub use checkpoint::CheckpointWrite;
-pub use chunks::compact_checkpoint::COMPACT_CHECKPOINT_FEATURE_VERSION;
 pub use device_lists::count_read_list_entries;
 pub use early_trims::TrimScan;
 pub use envelope_log::{EnvelopeView, UnstoredBytes};
 pub use history::PositionStatus;
-pub use identity::{CLAIM_LIMIT_FEATURE_VERSION, LoginKeys};
+pub use identity::LoginKeys;
 pub use mailbox::Mailbox;
 pub use mailbox_reader::{MailboxReader, Page, PageRead, ReadStatus};
 pub use mailbox_senders::SenderScan;
 pub use objects::{decode_backup_chunks, encode_backup_chunks};
 pub use outbox::{Outbox, StalledQueue};
 pub use peek::{Peek, PeekStatus};
-pub use recipients::{RecipientView, Recipients, restrict_recipients};
+pub use recipients::{RecipientView, Recipients};
 pub use reclamation::ReclamationWrite;
 pub use record_cache::{LoadPriority, LoadedRecords, RecordLoad, RecordPins};
 pub use repair::repair_state;
 pub use request_batches::find_batched_account_id;
-pub use retention::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION, SHORT_PERIOD_FEATURE_VERSION};
+pub use retention::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION};
 pub use runs::{
     MAX_COPIED_BODY_BYTES, MergeCommit, MergeJob, MergeLimits, MergeOutcome, RUN_ENVELOPE_OVERHEAD_BYTES,
     RUN_FEATURE_VERSION, merge_salvaged_files,
@@ -106,10 +103,10 @@ pub mod format {
 pub const FORMAT_VERSION: u32 = 7;
 /// The version of a compact checkpoint, which a build of feature version 3 can read.
 const COMPACT_FORMAT_VERSION: u32 = 6;
-/// The version of a checkpoint that is not compact, which a build of feature version 2 can read.
+/// The version of a checkpoint that is not compact, which a build of feature version 3 can read.
 const CHUNKED_FORMAT_VERSION: u32 = 5;
-/// The version of a shard that has no branch yet, which a build of feature version 1 can read.
-const UNBRANCHED_FORMAT_VERSION: u32 = 4;
+/// The version that release 0.1.0 wrote.
+const OLDEST_FORMAT_VERSION: u32 = 4;
 
 #[cfg(test)]
 mod tests;

@@ -10,18 +10,13 @@ use bytes::{Buf, BufMut, Bytes};
 use ruvo_protocol::wire::{PushPriority, Recipient};
 use ruvo_protocol::{AccountId, HashRange};
 
-use crate::{ACCOUNT_LOG_FEATURE_VERSION, CHANGE_TAG_FEATURE_VERSION};
-
 const FLAGS_OFFSET: usize = size_of::<AccountId>() + 4;
 const RECIPIENT_PREFIX_BYTES: usize = FLAGS_OFFSET + 1 + 4;
 const HEADER_PREFIX_BYTES: usize = 4 + 4;
 const EXPLICIT_DEVICES_FLAG: u8 = 1;
 const COLLAPSE_ID_FLAG: u8 = 2;
-/// Only in entries of feature version 2 or later.
 const KEEPS_MEMBERS_FLAG: u8 = 0x80;
-/// Only in entries of feature version 2 or later.
 const WRITES_STATE_FLAG: u8 = 0x40;
-/// Only in entries of feature version 3 or later.
 const CHANGE_TAG_FLAG: u8 = 0x20;
 /// Only with [`CHANGE_TAG_FLAG`].
 const REMOVES_MEMBERS_FLAG: u8 = 0x10;
@@ -84,26 +79,6 @@ pub fn encode_recipients(recipients: &[Recipient]) -> Bytes {
         }
     }
     encoded.into()
-}
-
-/// Returns the `encoded` recipients without the fields that a replica of `feature_version` could not read.
-pub fn restrict_recipients(encoded: Bytes, feature_version: u32) -> Bytes {
-    if feature_version >= CHANGE_TAG_FEATURE_VERSION {
-        return encoded;
-    }
-    let mut removed_flags = CHANGE_TAG_FLAG | REMOVES_MEMBERS_FLAG;
-    if feature_version < ACCOUNT_LOG_FEATURE_VERSION {
-        removed_flags |= KEEPS_MEMBERS_FLAG | WRITES_STATE_FLAG;
-    }
-    let mut restricted = Vec::with_capacity(encoded.len());
-    for RecipientView { span, change_tag, headers, .. } in Recipients::new(&encoded) {
-        let (flags_index, tag_bytes) =
-            (restricted.len() + FLAGS_OFFSET, if change_tag == 0 { 0 } else { size_of::<u64>() });
-        restricted.extend_from_slice(&encoded[span.start..span.end - headers.len() - tag_bytes]);
-        restricted.extend_from_slice(headers);
-        restricted[flags_index] &= !removed_flags;
-    }
-    restricted.into()
 }
 
 impl<'a> Recipients<'a> {
@@ -205,18 +180,6 @@ mod tests {
 
     fn encode_accounts(first_bytes: &[u8]) -> Bytes {
         encode_recipients(&build_recipients(first_bytes))
-    }
-
-    #[test]
-    fn restricted_recipients_equal_those_without_the_later_fields() {
-        let mut recipients = build_recipients(&[1, 2, 4]);
-        recipients[2].change_tag = 0;
-        let encoded = encode_recipients(&recipients);
-        assert_eq!(restrict_recipients(encoded.clone(), CHANGE_TAG_FEATURE_VERSION), encoded);
-        recipients.iter_mut().for_each(|recipient| recipient.change_tag = 0);
-        assert_eq!(restrict_recipients(encoded.clone(), ACCOUNT_LOG_FEATURE_VERSION), encode_recipients(&recipients));
-        recipients.iter_mut().for_each(|recipient| (recipient.keeps_members, recipient.writes_state) = (false, false));
-        assert_eq!(restrict_recipients(encoded, 1), encode_recipients(&recipients));
     }
 
     #[test]

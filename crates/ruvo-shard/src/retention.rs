@@ -1,7 +1,7 @@
 //! The shard's replicated clock. Expiry advances one number; readers compare it with each envelope's period.
 //!
-//! The clock follows monotonic time, so no wall clock affects an age. A shard of feature version 1 has the Unix time
-//! instead. `journal/wrong-clocks.md` has the reasons.
+//! The clock follows monotonic time, so no wall clock affects an age. A shard of release 0.1.0 has the Unix time
+//! until its first reading. `journal/wrong-clocks.md` has the reasons.
 
 use std::time::Duration;
 
@@ -12,8 +12,6 @@ use crate::shard::Shard;
 pub const PERIODS_PER_RETENTION: u32 = 100;
 /// The longest time between two readings of the clock. A restart of all replicas loses the time since the last one.
 pub const MAX_CLOCK_INTERVAL: Duration = Duration::from_secs(60);
-/// The feature version from which each reading ends a period, so that a lowered retention knows the envelopes' ages.
-pub const SHORT_PERIOD_FEATURE_VERSION: u32 = 3;
 /// Added to the end of a period, since its last envelopes are committed after the leader has read the clock.
 const COMMIT_MARGIN_MS: u64 = 500;
 /// Beyond this count, the last two periods merge and so expire later. Periods that merge as they age need no such limit.
@@ -125,7 +123,7 @@ impl RetentionRecord {
         self.period_ends = ends;
     }
 
-    /// A leader with an old map may still log the Unix time after the clock has started.
+    /// Applies a time entry of feature version 1, unless the clock has started.
     pub(crate) fn advance_time(&mut self, time: &AdvanceTime) {
         if !self.has_clock() {
             self.time_ms = self.time_ms.max(time.earliest_ms);
@@ -152,16 +150,5 @@ impl RetentionRecord {
         if let Some(end) = self.period_ends.drain(..expired_count).next_back() {
             self.expired_period = end.period;
         }
-    }
-}
-
-impl AdvanceTime {
-    /// Derives the bounds from the known clocks of a shard with `replica_count` replicas, if they are a majority.
-    pub fn from_clocks(clocks_ms: &mut [u64], replica_count: usize, retention_ms: u64) -> Option<Self> {
-        let quorum = replica_count / 2 + 1;
-        clocks_ms.sort_unstable();
-        // Any `quorum` clocks include a right one.
-        let earliest_ms = clocks_ms[clocks_ms.len().checked_sub(quorum)?];
-        Some(Self { earliest_ms, latest_ms: clocks_ms[quorum - 1], retention_ms })
     }
 }

@@ -29,7 +29,7 @@ use crate::outbox::Outbox;
 use crate::prepared_entries::PreparedEntries;
 use crate::recipients::Recipients;
 use crate::record_overlay::RecordOverlay;
-use crate::{FORMAT_VERSION, UNBRANCHED_FORMAT_VERSION};
+use crate::{FORMAT_VERSION, OLDEST_FORMAT_VERSION};
 
 /// One replica's state.
 ///
@@ -156,7 +156,7 @@ impl Shard {
         let stored = state.get_initial_view();
         let record = stored.get(&Table::Shard.build_shard_key(range, &[]))?.map(decode_value).transpose()?;
         let record = record.unwrap_or(ShardRecord { format_version: FORMAT_VERSION, ..ShardRecord::default() });
-        if !(UNBRANCHED_FORMAT_VERSION..=FORMAT_VERSION).contains(&record.format_version) {
+        if !(OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&record.format_version) {
             return Err(StorageError::UnsupportedVersion {
                 version: record.format_version,
                 supported_version: FORMAT_VERSION,

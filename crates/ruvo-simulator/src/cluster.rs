@@ -413,6 +413,9 @@ impl Cluster {
                         (work.frame_count + 1, work.frame_bytes + frame.len() as u64);
                     self.send_to_peer(node_id, to, frame, scheduler);
                 }
+                Effect::RefusePeer { node_id: peer_id } => {
+                    return Err(format!("node {node_id} refused node {peer_id}"));
+                }
                 Effect::UpdatePeers => self.update_persistent_peers(node_id, scheduler),
                 Effect::WakeDevice(wake_up) if scheduler.random.draw_bool(0.1) => {
                     scheduler.add_count("invalid_push_tokens", 1);

@@ -62,13 +62,11 @@ impl Devices {
         let config = Arc::new(scenario.session_config.clone());
         let may_lose_data = scenario.severity.may_lose_data();
         let may_lose_link_records = may_lose_data || scenario.has_fault(Fault::CorrelatedClockJump);
-        let has_feature_version_1 = scenario.cluster_map.feature_version == 1;
-        let may_have_wrong_time = scenario.has_fault(Fault::CorrelatedClockJump) || has_feature_version_1;
+        let may_have_wrong_time = scenario.has_fault(Fault::CorrelatedClockJump);
         let ledger = Ledger {
             may_lose_data,
             may_lose_link_records,
             may_have_wrong_time,
-            has_feature_version_1,
             may_change_epoch: scenario.severity > Severity::Minority,
             ..Ledger::default()
         };
@@ -401,9 +399,6 @@ impl Devices {
     fn drive_device(&mut self, index: usize, cluster: &mut Cluster, scheduler: &mut Scheduler) -> CheckResult {
         self.update_risks(cluster);
         self.ledger.may_have_early_time = cluster.has_only_two_clocks(index);
-        let hash = self.ledger.get_account_id(self.devices[index].mailbox.account_index).shard_hash();
-        self.ledger.may_serve_fork =
-            cluster.find_device_node(index).is_some_and(|node_id| cluster.oracle.may_serve_fork(node_id, hash));
         let store_delay = self.scenario.device_store_delay;
         let (device, mut context) = self.borrow_device(index, scheduler);
         let has_ended = device.handle_events(&mut context).map_err(|message| format!("device {index}: {message}"))?;

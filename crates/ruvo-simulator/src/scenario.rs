@@ -9,7 +9,7 @@ use ruvo_controller::{ClusterMap, NodeInfo, Policy};
 use ruvo_node::{NodeConfig, NodeOptions, Routing};
 use ruvo_protocol::limits::MAX_BODY_BYTES;
 use ruvo_protocol::wire::{SignUpClaims, SignUpToken};
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, ClusterId, NodeId};
+use ruvo_protocol::{ClusterId, MIN_FEATURE_VERSION, NodeId};
 use ruvo_session::{SessionConfig, SessionOptions};
 
 use crate::availability::Outage;
@@ -175,8 +175,8 @@ impl Scenario {
         }
         let severity = random.choose_weighted(&SEVERITY_WEIGHTS).expect("the weights are positive");
         let mut scenario = Self::generate_with_severity(severity, random);
-        if scenario.cluster_map.feature_version > BRANCH_FEATURE_VERSION && random.draw_bool(0.15) {
-            lower_feature_version(&mut scenario.cluster_map, BRANCH_FEATURE_VERSION);
+        if scenario.cluster_map.feature_version > MIN_FEATURE_VERSION && random.draw_bool(0.15) {
+            lower_feature_version(&mut scenario.cluster_map, MIN_FEATURE_VERSION);
             scenario.change_weights.extend((severity < Severity::DataLoss).then_some((Change::FinalizeUpgrade, 6)));
         }
         scenario
@@ -243,7 +243,7 @@ impl Scenario {
         if replaces_nodes && random.draw_bool(0.8) {
             change_weights.retain(|(change, _)| !matches!(change, Change::ResumeNode | Change::DrainNode));
         }
-        // An old disk would take the cluster back to a version that does not promise to notice that.
+        // The controller migrates this map of release 0.1.0.
         if severity < Severity::DataLoss && random.draw_bool(0.15) {
             lower_feature_version(&mut cluster_map, 1);
             change_weights.push((Change::FinalizeUpgrade, 6));

@@ -63,7 +63,6 @@ pub fn restore_node(directory: &Path, config: &RelayConfig, timeout: Duration) -
         return Err(ClusterError::MovedNode { node_id: node.node_id, backup_address: node.peer_address.clone() });
     }
     let plan_restore = |cluster_map| RestorePlan::new(cluster_map, &backup_map, config.node_id);
-    // Before feature version 2, only the older map can place a shard that has split since the backup.
     let current_plan = fetch_current_map(config, &known_map, timeout).and_then(|map| plan_restore(map).ok());
     let has_current_map = current_plan.is_some();
     let plan = current_plan.map_or_else(|| plan_restore(known_map), Ok)?;

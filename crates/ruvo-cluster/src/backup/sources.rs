@@ -42,11 +42,10 @@ pub(super) fn select_source(
 ) -> Option<Source> {
     let shards = list_replica_statuses(group.shard_id, statuses.iter().copied()).collect_vec();
     let leader = select_leader(group.shard_id, statuses.iter().copied());
-    let replicas = shards.iter().map(|&(id, it)| (id, it.replica)).filter(|(_, it)| it.applied_index > 0).collect_vec();
-    let has_last_terms = replicas.iter().all(|(_, replica)| replica.last_term > 0);
+    let replicas = shards.iter().map(|&(id, it)| (id, it.replica)).filter(|(_, it)| it.applied_index > 0);
     // A bootstrapped replica is at index 1, with a random term.
-    let best_log = replicas.iter().copied().max_by_key(|(_, it)| (it.last_index > 1, it.last_term, it.last_index));
-    let (node_id, replica) = leader.or(if has_last_terms { best_log } else { select_by_applied_entry(replicas) })?;
+    let best_log = replicas.max_by_key(|(_, it)| (it.last_index > 1, it.last_term, it.last_index));
+    let (node_id, replica) = leader.or(best_log)?;
     let is_substitute = |other_id| {
         let is_follower = |it: &ShardStatus| it.replica.is_current && it.replica.term == replica.term;
         other_id != node_id && shards.iter().any(|&(id, it)| id == other_id && is_follower(it))
@@ -57,10 +56,10 @@ pub(super) fn select_source(
         term: replica.term,
         // A new leader has every committed entry, but may not know yet that it is committed.
         index: if is_leader { replica.last_index } else { replica.applied_index },
-        last_index: (!is_leader && has_last_terms).then_some(replica.last_index),
+        last_index: (!is_leader).then_some(replica.last_index),
         substitutes: select_nodes(cluster_map, is_substitute),
         is_leader,
-        is_complete: is_leader || (has_last_terms && has_every_committed_entry(group, &shards)),
+        is_complete: is_leader || has_every_committed_entry(group, &shards),
     })
 }
 
@@ -78,12 +77,4 @@ fn has_every_committed_entry(group: &ShardInfo, shards: &[(NodeId, &ShardStatus)
         && shards.iter().all(|(_, shard)| BTreeSet::from_iter(&shard.voters) == voters)
         && (count_voters(ReplicaCondition::Intact) > full_count / 2
             || count_voters(ReplicaCondition::Recovering) == full_count)
-}
-
-/// For nodes of an earlier release, which supply no unapplied entries. A replica's own term says little of its log, so
-/// that counts only beside a release without `applied_term`.
-fn select_by_applied_entry(replicas: Vec<(NodeId, ReplicaStatus)>) -> Option<(NodeId, ReplicaStatus)> {
-    let has_terms = replicas.iter().all(|(_, replica)| replica.applied_term > 0);
-    let get_term = |it: &ReplicaStatus| if has_terms { it.applied_term } else { it.term };
-    replicas.into_iter().max_by_key(|(_, it)| (it.applied_index > 1, get_term(it), it.applied_index))
 }

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use ruvo_controller::{CONTROLLER_SHARD_ID, ShardInfo};
 use ruvo_node::{HistoryConflict, NodeStatus, RecoveryAdvisor, RecoveryWait};
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, ShardId};
+use ruvo_protocol::ShardId;
 use ruvo_replication::RecoveryScope;
 
 use super::ClusterSurvey;
@@ -89,11 +89,6 @@ impl ClusterSurvey {
                      that node, or run {command}"
                 )
             }
-            RecoveryWait::UnconfirmedMap if self.cluster_map.feature_version < BRANCH_FEATURE_VERSION => {
-                "it may have lost data, and waits for the controller to confirm its range. A node of version 0.1.0 \
-                 cannot do that: upgrade the controller's nodes and the shard's"
-                    .to_owned()
-            }
             RecoveryWait::UnconfirmedMap => {
                 "it is new or may have lost data, and waits for the controller to confirm its range".to_owned()
             }
@@ -109,14 +104,6 @@ impl ClusterSurvey {
             RecoveryWait::UnlistedNode { awaited_id } => format!(
                 "waiting for node {awaited_id}, which the map does not list. Start it if it exists, or run {command}"
             ),
-            RecoveryWait::Voter { awaited_id, .. }
-                if self.find_status(awaited_id).is_some_and(|it| it.version == "0.1.0") =>
-            {
-                format!(
-                    "waiting for node {awaited_id}, whose version 0.1.0 may not report that it has no replica. Upgrade that \
-                 node, or check its peer port"
-                )
-            }
             RecoveryWait::Voter { node_id, awaited_id, is_running: true } => format!(
                 "waiting for node {awaited_id}, since the disk of node {node_id} may be old. Node {awaited_id} runs: \
                  resolve its own problem first, or check its peer port"
@@ -145,9 +132,8 @@ pub(super) fn describe_conflict(status: &NodeStatus, advisor: &RecoveryAdvisor<'
         ),
         HistoryConflict::Cluster { node_ids, .. } => {
             let only_copies = advisor.list_only_copies(&node_ids).into_iter().join(" ");
-            let salvage = (!only_copies.is_empty()).then(|| {
-                format!(". They have the only copies of shards {only_copies}: they keep those, or before version 0.2.0 need `ruvo admin salvage`")
-            });
+            let salvage = (!only_copies.is_empty())
+                .then(|| format!(". They have the only copies of shards {only_copies}: they keep those"));
             format!(
                 "{}. Keep one side: `ruvo admin discard-history {}` moves the data of those nodes aside. First give them the other side's \
                  cluster.toml, and shut down those that it does not list. If the other side was restored from a backup, \

@@ -67,7 +67,7 @@ fn build_status(node_id: NodeId) -> RelayStatus {
             queueing_delay_us: 0,
             is_map_unconfirmed: false,
             missing_replica_count: 0,
-            has_restored_changes: Some(false),
+            has_restored_changes: false,
             unconfirmed_deletions: Vec::new(),
             silent_followers: Vec::new(),
             responsive_followers: Vec::new(),
@@ -443,20 +443,6 @@ fn no_recovery_is_advised_during_a_conflict_between_nodes() {
 }
 
 #[test]
-fn shard_leader_without_a_range_is_not_taken_for_the_controllers() {
-    let mut survey = build_survey(3);
-    for node_id in 0..3 {
-        let node = &mut get_status(&mut survey, node_id).node;
-        node.shards.iter_mut().for_each(|shard| shard.range = None);
-        let controller = &mut node.shards.last_mut().unwrap().replica;
-        (controller.is_leader, controller.condition) = (false, ReplicaCondition::Lost);
-        controller.recovery_wait_reason = Some(ruvo_replication::RecoveryWaitReason::LostController);
-    }
-    let problem = survey.assess_health().controller_problem.unwrap();
-    assert!(problem.contains("recover-shard controller"), "{problem}");
-}
-
-#[test]
 fn node_that_the_running_controller_does_not_answer_degrades_the_cluster() {
     let mut survey = build_survey(6);
     get_status(&mut survey, 5).node.is_controller_silent = true;
@@ -494,21 +480,6 @@ fn child_whose_split_the_row_of_its_parent_lacks_needs_the_operators_choice() {
     parent.configuration =
         prost::Message::encode_to_vec(&ruvo_replication::Configuration::new(Some(range), &parent.replicas));
     assert_eq!(find_forked_child(&survey), Some(ShardId(102)));
-}
-
-#[test]
-fn wait_for_a_node_of_the_first_release_names_its_upgrade() {
-    let mut survey = build_survey(3);
-    get_status(&mut survey, 2).node.shards.remove(0);
-    for node_id in [0, 1] {
-        let replica = &mut get_status(&mut survey, node_id).node.shards[0].replica;
-        (replica.is_leader, replica.condition, replica.waiting_for) = (false, ReplicaCondition::Lost, Some(NodeId(2)));
-    }
-    let names_upgrade =
-        |survey: &ClusterSurvey| survey.assess_health().shard_problems[0].description.contains("Upgrade");
-    assert!(!names_upgrade(&survey));
-    get_status(&mut survey, 2).version = "0.1.0".to_owned();
-    assert!(names_upgrade(&survey));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Maps of feature version 1, from which a node of version 0.1.0 drops the recoveries.
+//! Maps of feature version 1, from which release 0.1.0 has dropped the recoveries.
 
 use super::*;
 
@@ -34,22 +34,27 @@ fn map_without_its_recoveries_refutes_only_one_that_it_cannot_descend_from() {
 }
 
 #[test]
-fn operator_gets_the_recoveries_only_after_the_upgrade_is_finalized() {
-    for (feature_version, recovery_count) in [(1, 0), (2, 1)] {
-        let answer = ClusterMap { feature_version, ..recover_controller() }.build_operator_delta(0);
-        assert_eq!(build_map(3, 3, 1).build_from_answers(&[answer]).unwrap().recoveries.len(), recovery_count);
-    }
+fn file_of_the_operator_supplies_no_row() {
+    let mut later_file = move_shard_to_added_nodes(build_map(3, 3, 1));
+    later_file.shards[0].version = u64::MAX;
+    let restored_map = recover_controller();
+    assert_eq!(later_file.build_from_answers(&[restored_map.build_operator_delta(0)]), Some(restored_map));
 }
 
 #[test]
-fn file_supplies_only_the_rows_that_an_old_node_omits() {
-    let first_map = build_map(3, 3, 1);
-    let mut changed_map = ClusterMap { version: 4, ..first_map.clone() };
-    changed_map.shards[1].version = 4;
-    assert_eq!(first_map.build_from_answers(&[changed_map.build_delta(0)]), Some(changed_map));
-
-    let mut later_file = move_shard_to_added_nodes(first_map);
-    later_file.shards[0].version = u64::MAX;
-    let restored_map = ClusterMap { recoveries: Vec::new(), ..recover_controller() };
-    assert_eq!(later_file.build_from_answers(&[restored_map.build_delta(0)]), Some(restored_map));
+fn map_is_migrated_with_the_longest_retention_once_every_member_has_reported() {
+    let mut model = Model::new(ClusterMap { feature_version: 1, ..build_map(3, 3, 1) });
+    let longest_retention = 2 * model.map.retention;
+    for (node_id, feature_version, retention, expected_version) in [
+        (0, 4, Duration::ZERO, 1),
+        (1, 3, longest_retention, 1),
+        (2, 2, Duration::ZERO, 1),
+        (2, 4, Duration::ZERO, ruvo_protocol::MIN_FEATURE_VERSION),
+    ] {
+        let report = NodeReport { feature_version, retention, ..NodeReport::default() };
+        model.controller.handle_report(NodeId(node_id), 0, report, &mut Vec::new());
+        model.controller.poll_delta().map(|delta| model.map.apply_delta(delta));
+        assert_eq!(model.map.feature_version, expected_version);
+    }
+    assert_eq!(model.map.retention, longest_retention);
 }

@@ -149,11 +149,6 @@ impl Context {
         self.output.send_to_peer(node_id, peer_message::Kind::ClockReading(reading));
     }
 
-    pub fn request_clock_reading(&mut self, node_id: NodeId) {
-        let reading = self.cluster_clock.build_reading(true, self.now);
-        self.output.send_to_peer(node_id, peer_message::Kind::ClockReading(reading));
-    }
-
     pub fn send_due_clock_readings(&mut self) {
         let (clock, now) = (&mut self.cluster_clock, self.now);
         let interval = if clock.has_median() { READING_INTERVAL } else { REQUEST_INTERVAL };

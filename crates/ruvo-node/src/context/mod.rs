@@ -3,6 +3,7 @@
 mod cluster_clock;
 mod counters;
 mod output;
+mod peer_releases;
 mod recovery_header;
 mod shared_clock;
 mod stages;
@@ -32,4 +33,6 @@ pub struct Context {
     pub output: Output,
     pub counters: Counters,
     pub stages: StageTimer,
+    /// The nodes that have shown a supported release while the map did not prove that.
+    pub supported_peers: std::collections::BTreeSet<NodeId>,
 }

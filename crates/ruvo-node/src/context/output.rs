@@ -36,8 +36,6 @@ pub struct Output {
     node_id: NodeId,
     /// That of the node's map or, until it has one, of the first peer with one. Every peer frame has it.
     pub bootstrap_id: Option<u64>,
-    /// Whether version 0.1.0 has run on the disk since it got that ID. Every peer frame has it.
-    pub was_downgraded: bool,
     pub recovery_header: RecoveryHeader,
     pub shared_clock: SharedClock,
     /// Whether another process runs as this node. This one then sends nothing, since each new link would close the other's.
@@ -71,7 +69,6 @@ impl Output {
         Self {
             node_id,
             bootstrap_id: None,
-            was_downgraded: false,
             is_replaced: false,
             recovery_header: RecoveryHeader::default(),
             shared_clock: SharedClock::new(now),
@@ -109,7 +106,7 @@ impl Output {
         let buffer = self.peer_frames.entry(node_id).or_default();
         buffer.encoded_bytes += encoding::message::encoded_len(MESSAGES_TAG, &message);
         buffer.frame.messages.push(message);
-        (buffer.frame.bootstrap_id, buffer.frame.was_downgraded) = (self.bootstrap_id, self.was_downgraded);
+        buffer.frame.bootstrap_id = self.bootstrap_id;
         self.recovery_header.write(node_id, &mut buffer.frame);
         buffer.is_urgent |= deadline.is_none();
         self.batch_deadline = self.batch_deadline.or(deadline);

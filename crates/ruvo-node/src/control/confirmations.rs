@@ -10,10 +10,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use rand::RngExt;
-use ruvo_controller::{
-    CONTROLLER_SHARD_ID, ClusterMap, MapDelta, Message, Outbox, Placement, REPLICA_COUNT, ShardInfo,
-};
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, Now, ShardId, extract_generation};
+use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, Message, Outbox, Placement, REPLICA_COUNT, ShardInfo};
+use ruvo_protocol::{NodeId, Now, ShardId, extract_generation};
 use ruvo_replication::{
     Confirmation, ConfirmationRequest, ForceRecoveryError, RecoveryPlan, RecoveryScope, RecoveryWaitReason,
     ReplicaCondition,
@@ -69,23 +67,6 @@ impl Confirmations {
             query.record_answer(source, version);
             query.placements.append(&mut placements);
         }
-    }
-
-    /// Counts the gossip of a node of version 0.1.0, which ignores `QueryVersion`, as its answer to the open polls.
-    /// Returns whether there is one.
-    pub fn handle_gossip(&mut self, source: NodeId, message: &Message, map: &ClusterMap) -> bool {
-        // Later releases omit these fields only with their present version, or with 0 to request the rows of a fork.
-        let (Message::Subscribe { version, checksum: None }
-        | Message::Version { version, checksum: None }
-        | Message::Delta(MapDelta { version, bootstrap_id: None, .. })) = *message
-        else {
-            return false;
-        };
-        if version == 0 || map.feature_version >= BRANCH_FEATURE_VERSION {
-            return false;
-        }
-        let polls = [&mut self.poll, &mut self.leader_poll].into_iter().flatten();
-        polls.map(|poll| poll.record_answer(source, version)).count() > 0
     }
 
     /// Returns a node without whose answer the controller's group does not start, or its leader confirms nothing.
@@ -157,11 +138,6 @@ impl MapQuery {
         if self.start_attempt(map, now) {
             let message = Message::QueryVersion { nonce: self.nonce };
             outbox.extend(self.list_silent_nodes(map).map(|node_id| (node_id, message.clone())));
-            // A node that has ignored the first attempt may have version 0.1.0, which answers any subscription.
-            if map.feature_version < BRANCH_FEATURE_VERSION && now > self.started_at {
-                let message = Message::Subscribe { version: map.version, checksum: None };
-                outbox.extend(self.list_silent_nodes(map).map(|node_id| (node_id, message.clone())));
-            }
         }
     }
 }
@@ -280,7 +256,7 @@ pub fn find_next_shard(map: &ClusterMap, shard_id: ShardId) -> Option<(ShardId, 
     // A shard that has reached the version of a split and still has those hashes lacks that split in its history,
     // whatever the child has done since.
     let is_from_fork = |row: &ShardInfo| {
-        // A controller of version 0.1.0 records no `split_version`.
+        // A row that release 0.1.0 has written has no `split_version`.
         let split_version = if row.split_version > 0 { row.split_version } else { row.configuration_version };
         split_version <= parent.version() && extract_generation(split_version) == extract_generation(parent.version())
     };
@@ -315,23 +291,6 @@ mod tests {
 
     use super::*;
     use crate::routing::build_nodes;
-
-    #[test]
-    fn polls_complete_with_nodes_that_only_answer_subscriptions() {
-        let nodes = build_nodes(3, |index| index);
-        let map = ClusterMap::new(ClusterId([0; 16]), Duration::from_secs(1), [0; 32], nodes, Policy::default());
-        for (feature_version, awaited_id) in [(1, None), (2, Some(NodeId(0)))] {
-            let (map, now) = (ClusterMap { feature_version, version: 5, ..map.clone() }, Instant::now());
-            let (mut poll, mut outbox) = (MapQuery::new(Vec::new(), 1, now), Outbox::new());
-            poll.query_silent_nodes(&map, now + compute_retry_interval(&map), &mut outbox);
-            let mut confirmations = Confirmations { poll: Some(poll), ..Confirmations::default() };
-            let old_answer = ruvo_controller::decode_json(br#"{"version":{"version":5}}"#).unwrap();
-            for (node_id, _) in outbox.iter().filter(|(_, message)| matches!(message, Message::Subscribe { .. })) {
-                confirmations.handle_gossip(*node_id, &old_answer, &map);
-            }
-            assert_eq!(confirmations.find_awaited_node(&map, now), awaited_id);
-        }
-    }
 
     #[test]
     fn reboot_is_confirmed_without_a_third_of_the_nodes_and_an_epoch_waits_for_any_possible_majority() {

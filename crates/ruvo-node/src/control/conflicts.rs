@@ -188,7 +188,9 @@ impl ControlView<'_> {
 
     /// Returns whether the messages of `frame` may be handled. A node without a `bootstrap_id` adopts the frame's.
     pub fn check_bootstrap_id(&mut self, source: NodeId, frame: &PeerFrame) -> bool {
-        self.learn_bootstrap_id(source, frame);
+        if self.context.output.bootstrap_id.is_none() {
+            self.adopt_bootstrap_id(frame.bootstrap_id);
+        }
         let own_id = self.context.output.bootstrap_id;
         let (conflicts, now) = (&mut self.state.conflicts, self.context.now.instant);
         if frame.bootstrap_id.is_none() || frame.bootstrap_id == own_id {

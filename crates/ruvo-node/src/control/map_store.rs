@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ruvo_controller::{ClusterMap, MapDelta, decode_json, encode_json, may_be_dropped_bootstrap_id};
+use ruvo_controller::{ClusterMap, MapDelta, decode_json, encode_json};
 use ruvo_protocol::{ClusterId, NodeId};
 use ruvo_storage::{DiskClaim, DiskOwner, Job, JobQueue, StorageError, Store, StoreView, WriteBatch};
 
 use super::{Control, ControlView};
 use crate::effect::{Effect, JobOutput, JobResult};
 use crate::error::NodeError;
-use crate::peer_wire::PeerFrame;
 
 /// The key of the changes since bootstrap. The keys of replication start with other bytes.
 pub const MAP_KEY: &[u8] = b"map";
@@ -20,8 +19,6 @@ const CONFIRMED_KEY: &[u8] = b"map-confirmed";
 const RESTORED_KEY: &[u8] = b"map-restored";
 /// The `bootstrap_id`, which a peer's frame can bring long before the map.
 const BOOTSTRAP_ID_KEY: &[u8] = b"map-bootstrap-id";
-/// Exists once version 0.1.0 has stored a map beside a `bootstrap_id`, and this version has replaced that map.
-const DOWNGRADED_KEY: &[u8] = b"map-downgraded";
 /// Each write has the whole map, so a large map is written less often.
 const WRITE_INTERVAL_PER_SHARD: Duration = Duration::from_millis(2);
 
@@ -34,8 +31,6 @@ pub struct MapStore {
     pub is_restored: bool,
     /// The `bootstrap_id` with which the node would restart.
     pub durable_bootstrap_id: Option<u64>,
-    /// Whether version 0.1.0 has run on the disk since it got that ID.
-    pub was_downgraded: bool,
     next_write_at: Instant,
 }
 
@@ -48,31 +43,18 @@ impl MapStore {
         let stored_id = store.get(BOOTSTRAP_ID_KEY)?.map(|value| decode_json(&value)).transpose();
         let stored_id = stored_id
             .map_err(|error| StorageError::corrupt(format!("the stored bootstrap_id cannot be decoded: {error}")))?;
-        let has_dropped_id =
-            stored_id.is_some() && !is_restored && delta.as_ref().is_some_and(|it| it.bootstrap_id.is_none());
-        let was_downgraded = has_dropped_id || store.get(DOWNGRADED_KEY)?.is_some();
-        // Version 0.1.0 drops the ID from the stored map and from `cluster.toml`, and keeps its key. A map with the ID 0 is
+        // Release 0.1.0 dropped the ID from the stored map and from `cluster.toml`, and kept its key. A map with the ID 0 is
         // from a later version, whose cluster has continued with that.
         if let Some(stored_id) = stored_id.filter(|_| !is_restored) {
             let bootstrap_id = delta.as_mut().map_or(stored_id, |delta| *delta.bootstrap_id.get_or_insert(stored_id));
-            if may_be_dropped_bootstrap_id(cluster_map.bootstrap_id, cluster_map.feature_version) {
-                cluster_map.bootstrap_id = bootstrap_id;
-            }
+            cluster_map.restore_bootstrap_id(bootstrap_id);
         }
         if delta.as_ref().is_some_and(|delta| cluster_map.is_other_history(delta)) {
             return Err(NodeError::OtherBootstrap);
         }
         delta.map(|delta| cluster_map.apply_delta(delta));
         let durable_bootstrap_id = cluster_map.find_bootstrap_id().or(stored_id);
-        Ok(Self {
-            is_confirmed,
-            is_restored,
-            durable_bootstrap_id,
-            was_downgraded,
-            store,
-            stored_version,
-            next_write_at: now,
-        })
+        Ok(Self { is_confirmed, is_restored, durable_bootstrap_id, store, stored_version, next_write_at: now })
     }
 
     /// Has the map stored again, even if its version is the stored one.
@@ -113,24 +95,6 @@ impl ControlView<'_> {
         })));
     }
 
-    /// Takes the `bootstrap_id` of `frame` if this node has none. A disk that only version 0.1.0 has written has 0, and
-    /// takes that of a member which has run that version too. Any other ID may be that of a second bootstrap.
-    pub(super) fn learn_bootstrap_id(&mut self, source: NodeId, frame: &PeerFrame) {
-        let map = &mut self.context.cluster_map;
-        match self.context.output.bootstrap_id {
-            None => {}
-            Some(id)
-                if may_be_dropped_bootstrap_id(id, map.feature_version)
-                    && frame.was_downgraded
-                    && map.has_member(source) =>
-            {
-                map.bootstrap_id = frame.bootstrap_id.unwrap_or(0);
-            }
-            Some(_) => return,
-        }
-        self.adopt_bootstrap_id(frame.bootstrap_id);
-    }
-
     pub(super) fn store_map(&mut self) {
         let MapStore { store, stored_version, is_confirmed, is_restored, next_write_at, .. } =
             &mut self.state.map_store;
@@ -144,13 +108,9 @@ impl ControlView<'_> {
             *next_write_at =
                 self.context.now.instant + WRITE_INTERVAL_PER_SHARD * self.context.cluster_map.shards.len() as u32;
             let (store, delta) = (Arc::clone(store), self.context.cluster_map.build_delta(0));
-            let was_downgraded = self.context.output.was_downgraded;
             let job = Job::new(JobQueue::StoreWrite, move || {
                 let mut batch = WriteBatch::new();
                 batch.put(MAP_KEY, encode_json(&delta));
-                if was_downgraded {
-                    batch.put(DOWNGRADED_KEY, Vec::new());
-                }
                 store.commit(batch)?;
                 if is_newly_confirmed { set_map_confirmed(&*store, true) } else { Ok(()) }
             });
@@ -206,7 +166,6 @@ pub fn decode_stored_delta(value: &[u8]) -> Result<MapDelta, StorageError> {
 
 #[cfg(test)]
 mod tests {
-    use prost::Message;
     use ruvo_controller::NodeInfo;
     use ruvo_protocol::Now;
     use ruvo_storage::SimulatedDisk;
@@ -257,56 +216,7 @@ mod tests {
         // Version 0.1.0 stores a later map without the ID.
         let delta = MapDelta { version: 5, bootstrap_id: None, ..map.build_delta(0) };
         write_map(&*receiver_disk.open().unwrap().store, &delta).unwrap();
-        let mut receiver = open_node(3, &receiver_disk);
+        let receiver = open_node(3, &receiver_disk);
         assert_eq!(receiver.status().history_id, Some(7));
-        assert!(receiver.context().output.was_downgraded);
-    }
-
-    /// Opens node 3, whose disk only version 0.1.0 has written, and returns its ID after the frames of `senders`.
-    fn open_with_frames(disk: &SimulatedDisk, senders: &[(u32, u64, bool)]) -> Option<u64> {
-        let build_node =
-            |id| NodeInfo::new(NodeId(id), format!("z{}", id % 3), [1, 2, 3].map(|port| format!("h{id}:{port}")));
-        let operator_key = ed25519_dalek::SigningKey::from_bytes(&[2; 32]).verifying_key().to_bytes();
-        let (nodes, retention) = ([1, 2, 3].map(build_node).into(), Duration::from_secs(9));
-        let map = ClusterMap::new(ClusterId([1; 16]), retention, operator_key, nodes, Default::default());
-        let cluster_map = ClusterMap { feature_version: 1, ..map };
-        let delta = MapDelta { version: 5, ..cluster_map.build_delta(0) };
-        let config = NodeConfig { node_id: NodeId(3), cluster_map, options: NodeOptions::default() };
-        let storage = disk.open().unwrap();
-        if storage.condition() == ruvo_storage::DiskCondition::Empty {
-            Node::bootstrap(&config, &storage).unwrap();
-            write_map(&*storage.store, &delta).unwrap();
-        }
-        drop(storage);
-        let now = Now::read_system_clocks();
-        let mut node = Node::open(config, disk.open().unwrap(), now, [0; 32]).unwrap();
-        for &(sender, bootstrap_id, was_downgraded) in senders {
-            let frame = PeerFrame { bootstrap_id: Some(bootstrap_id), was_downgraded, ..PeerFrame::default() };
-            node.handle_peer_frame(NodeId(sender), frame.encode_to_vec().into(), now);
-        }
-        node.handle_timeout(now);
-        node.flush(now).unwrap();
-        while let Some(effect) = node.poll_effect() {
-            if let Effect::RunJob(job) = effect {
-                node.handle_job_result(job.run(), now);
-            }
-        }
-        node.status().history_id
-    }
-
-    #[test]
-    fn node_that_has_only_run_the_first_release_takes_the_id_of_its_cluster() {
-        let disk = SimulatedDisk::new(1);
-        assert_eq!(open_with_frames(&disk, &[(9, 8, true)]), Some(0), "node 9 is no member");
-        assert_eq!(open_with_frames(&disk, &[(1, 8, false), (2, 8, false)]), Some(0), "a second bootstrap");
-        assert_eq!(open_with_frames(&disk, &[(2, 7, true)]), Some(7));
-        assert_eq!(open_with_frames(&disk, &[(2, 8, true)]), Some(7));
-
-        // An earlier release has continued with the ID 0 since.
-        let store = disk.open().unwrap().store;
-        let delta = decode_stored_delta(&store.get(MAP_KEY).unwrap().unwrap()).unwrap();
-        write_map(&*store, &MapDelta { bootstrap_id: Some(0), ..delta }).unwrap();
-        drop(store);
-        assert_eq!(open_with_frames(&disk, &[]), Some(0));
     }
 }

@@ -43,8 +43,6 @@ impl ControlView<'_> {
                 }
             }
             Ok(message) => {
-                control.needs_reconciliation |=
-                    control.confirmations.handle_gossip(source, &message, &self.context.cluster_map);
                 if control.gossip.handle_message(
                     source,
                     message,

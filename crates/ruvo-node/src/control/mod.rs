@@ -70,7 +70,6 @@ impl Control {
         let (node_id, now) = (context.node_id, context.now.instant);
         let map_store = MapStore::open(Arc::clone(&storage.store), &mut context.cluster_map, now)?;
         context.output.bootstrap_id = map_store.durable_bootstrap_id;
-        context.output.was_downgraded = map_store.was_downgraded;
         context.replication.set_bootstrap_known(map_store.durable_bootstrap_id.is_some());
         Ok(Self {
             gossip: MapGossip::new(node_id, now),

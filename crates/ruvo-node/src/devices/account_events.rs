@@ -84,21 +84,6 @@ impl DevicesView<'_> {
         self.check_request_logins(shard_id, account_id)
     }
 
-    /// Closes all logins of `account_id`, if the node has learned since then that a restore has reverted its state.
-    pub fn close_reverted_logins(&mut self, account_id: AccountId) -> Result<(), StorageError> {
-        let Some(shard_id) = self.shards.find_local_shard(account_id.shard_hash()) else { return Ok(()) };
-        let mut connection_ids = self.state.request_logins.list_connections(account_id);
-        let devices = self.state.registry.get(shard_id).by_account.get(&account_id);
-        connection_ids.extend(devices.into_iter().flatten().map(|&(_, connection_id)| connection_id));
-        let feature_version = self.context.cluster_map.feature_version;
-        if !connection_ids.is_empty()
-            && self.shards.find_reverted_state(shard_id, account_id, feature_version)?.is_some()
-        {
-            connection_ids.into_iter().for_each(|id| self.close_with_error(id, build_reverted_error(account_id)));
-        }
-        Ok(())
-    }
-
     /// Closes all logins, and cancels the waiting wake-ups, of an account that is no longer active.
     pub fn handle_account_state(&mut self, shard_id: ShardId, account_id: AccountId) -> Result<(), StorageError> {
         let account = self.shards.get_shard_mut(shard_id).load_account(account_id)?.expect("a changed account exists");

@@ -264,11 +264,7 @@ impl DevicesView<'_> {
             self.shards.wait_for_records(shard_id, ReadWaiter::Login(connection_id), pending.pins.clone());
             return Ok(());
         }
-        if self
-            .shards
-            .find_reverted_state(shard_id, device.account_id, self.context.cluster_map.feature_version)?
-            .is_some()
-        {
+        if self.shards.find_reverted_state(shard_id, device.account_id)?.is_some() {
             return Err(build_reverted_error(device.account_id).into());
         }
         let shard = self.shards.get_shard_mut(shard_id);

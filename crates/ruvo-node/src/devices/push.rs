@@ -28,7 +28,7 @@ pub type DeferredWakeUps = VecDeque<(Instant, WakeUp)>;
 impl DevicesView<'_> {
     pub fn handle_invalid_push_token(&mut self, device: DeviceAddress, token: String) {
         let request = ShardRequest {
-            feature_version: self.context.cluster_map.feature_version,
+            feature_version: self.context.cluster_map.get_usable_feature_version(),
             reply_node_id: self.context.node_id.0,
             // No pending request has this ID, so the response is ignored.
             request_id: 0,

@@ -16,7 +16,7 @@ use ruvo_protocol::{
 use ruvo_shard::format::group_request::Kind as GroupKind;
 use ruvo_shard::format::shard_request::Kind;
 use ruvo_shard::format::{GroupRequest, Origin, ShardRequest, StoreLinkRecord, command};
-use ruvo_shard::{ACCOUNT_LOG_FEATURE_VERSION, Account, build_replaced_key_error, check_limit};
+use ruvo_shard::{Account, build_replaced_key_error, check_limit};
 use ruvo_storage::StorageError;
 
 use super::DevicesView;
@@ -41,8 +41,6 @@ const MAX_PENDING_CHANGE_COUNT: u32 = 2;
 const PEEK_COST_BYTES: usize = 256 << 10;
 /// What an `AppendDeviceList` counts toward the rate limit of requests, since each replica verifies its signature.
 const APPEND_REQUEST_COUNT: u32 = 100;
-/// A node of feature version 1 wakes no device that has a longer token.
-const VERSION_1_PUSH_TOKEN_BYTES: usize = 512;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const UNRESPONSIVE_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MIN_LINK_RECORD_LIFETIME: Duration = Duration::from_secs(24 * 60 * 60);
@@ -251,9 +249,9 @@ impl DevicesView<'_> {
         let overwrites_value = matches!(kind, Kind::SetBlocked(_) | Kind::SetPushToken(_) | Kind::PutRecoveryRecord(_));
         let session = self.state.connections.get_session(connection_id);
         let fence = session.filter(|session| overwrites_value && !session.is_requests_only()).map(|it| it.fence);
-        let (reply_node_id, feature_version) = (self.context.node_id.0, self.context.cluster_map.feature_version);
-        let limits_claims = matches!(kind, Kind::ClaimPrekeys(_) | Kind::Batch(_))
-            && feature_version >= ruvo_shard::CLAIM_LIMIT_FEATURE_VERSION;
+        let (reply_node_id, feature_version) =
+            (self.context.node_id.0, self.context.cluster_map.get_usable_feature_version());
+        let limits_claims = matches!(kind, Kind::ClaimPrekeys(_) | Kind::Batch(_));
         let node_time_ms =
             if matches!(kind, Kind::SetBlocked(_)) { self.context.estimate_cluster_time_ms() } else { 0 };
         let kind = Some(kind);
@@ -441,13 +439,6 @@ impl DevicesView<'_> {
             request::Kind::GetRecoveryRecord(get) => Kind::GetRecoveryRecord(get),
             request::Kind::SetPushToken(set) => {
                 check_limit("push token size", set.token.len(), MAX_PUSH_TOKEN_BYTES)?;
-                if self.context.cluster_map.feature_version == 1 {
-                    check_limit(
-                        "until the upgrade is finalized, push token size",
-                        set.token.len(),
-                        VERSION_1_PUSH_TOKEN_BYTES,
-                    )?;
-                }
                 Kind::SetPushToken(set)
             }
             request::Kind::PeekEnvelope(peek) => Kind::PeekEnvelope(peek),
@@ -462,12 +453,6 @@ impl DevicesView<'_> {
             }
             request::Kind::SendSignal(_) => unreachable!("handle_request answers it"),
             request::Kind::ListBlockedAccounts(list) => Kind::ListBlockedAccounts(list),
-            request::Kind::ListMailboxSenders(_) | request::Kind::ListIncarnations(_)
-                if self.context.cluster_map.feature_version < ACCOUNT_LOG_FEATURE_VERSION =>
-            {
-                let message = format!("the request needs feature version {ACCOUNT_LOG_FEATURE_VERSION}");
-                return Err(Error::new(ErrorCode::Malformed, message));
-            }
             request::Kind::ListMailboxSenders(list) => Kind::ListMailboxSenders(list),
             request::Kind::ListIncarnations(list) => Kind::ListIncarnations(list),
             request::Kind::DeleteAccount(delete) => Kind::DeleteAccount(delete),

@@ -8,7 +8,7 @@ use ruvo_protocol::limits::{EXTENDED_SEND_WINDOW, SEND_WINDOW};
 use ruvo_protocol::wire::{Error, ErrorCode, Retransmit, SendAck, SendResult, server_message};
 use ruvo_protocol::{DeviceAddress, ShardId};
 use ruvo_shard::format::{AcceptSend, SendState, command};
-use ruvo_shard::{AnsweredSend, Outbox, Recipients, restrict_recipients};
+use ruvo_shard::{AnsweredSend, Outbox, Recipients};
 use ruvo_storage::StorageError;
 
 use super::DevicesView;
@@ -249,8 +249,7 @@ impl DevicesView<'_> {
         let session = self.state.connections.get_session(connection_id).expect("only a session sends");
         let (shard_id, device, origin) = (session.shard_id, session.device, session.build_origin());
         let (listed_recipients, recipient_count) = (send.listed_recipients, send.recipient_count as usize);
-        let recipients = restrict_recipients(send.command.recipients, self.context.cluster_map.feature_version);
-        let mut command = AcceptSend { origin: Some(origin), recipients, ..send.command };
+        let mut command = AcceptSend { origin: Some(origin), ..send.command };
         let tracker = if listed_recipients.is_none() && command.stored_list.is_none() {
             &mut session.sends
         } else {

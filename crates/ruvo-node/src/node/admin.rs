@@ -20,11 +20,10 @@ impl Node {
         self.shards().handle_disk_space(available_bytes, total_bytes);
     }
 
-    /// Submits `change` to the account's shard, and returns false if the node's map has an earlier feature version. The
-    /// submission may be lost.
-    pub fn submit_account_state(&mut self, change: AccountStateChange, now: Now) -> bool {
+    /// Submits `change` to the account's shard. The submission may be lost.
+    pub fn submit_account_state(&mut self, change: AccountStateChange, now: Now) {
         self.context.now = now;
-        self.shards().submit_account_state(change)
+        self.shards().submit_account_state(change);
     }
 
     /// Hands over leadership, and redirects new logins and then the connected devices.

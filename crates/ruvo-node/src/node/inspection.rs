@@ -74,7 +74,7 @@ impl Node {
             map_version: self.context.cluster_map.version,
             is_map_unconfirmed: !self.control.is_stored_map_confirmed(),
             missing_replica_count,
-            has_restored_changes: Some(self.shards.has_restored_changes()),
+            has_restored_changes: self.shards.has_restored_changes(),
             unconfirmed_deletions: self.shards.list_unconfirmed_deletions(),
             history_id: self.context.cluster_map.find_history_id().or(self.context.output.bootstrap_id),
             bootstrap_conflict: self.control.describe_conflict(&self.context.cluster_map),
@@ -125,8 +125,7 @@ impl Node {
         shard_id: ShardId,
         account_id: AccountId,
     ) -> Result<Option<AccountStatus>, NodeError> {
-        let reverted_state =
-            self.shards.find_reverted_state(shard_id, account_id, self.context.cluster_map.feature_version)?;
+        let reverted_state = self.shards.find_reverted_state(shard_id, account_id)?;
         let shard = self.shards.get_shard_mut(shard_id);
         let Some(account) = shard.load_account(account_id)? else {
             let change = shard.read_unknown_account_state(account_id)?;
@@ -147,7 +146,7 @@ impl Node {
         });
         Ok(Some(AccountStatus {
             shard_id,
-            state: reverted_state.or(Some(account.state())),
+            state: reverted_state.unwrap_or(account.state()),
             state_change_id: account.state_change_id(),
             device_list_version: account.device_list_version(),
             blocked_account_count: account.blocked_account_count(),

@@ -85,9 +85,20 @@ impl Node {
         replication.set_state_loader(preload_state);
         let (cluster_clock, output, counters) =
             (ClusterClock::new(now), Output::new(node_id, now.instant), Counters::default());
-        let stages = Default::default();
-        let mut context =
-            Context { node_id, options, now, cluster_map, cluster_clock, replication, rng, output, counters, stages };
+        let (stages, supported_peers) = Default::default();
+        let mut context = Context {
+            node_id,
+            options,
+            now,
+            cluster_map,
+            cluster_clock,
+            replication,
+            rng,
+            output,
+            counters,
+            stages,
+            supported_peers,
+        };
         let restored_accounts = RestoredAccounts::read(&storage.store, now.instant)?;
         let control = Control::open(storage.clone(), condition, &mut context)?;
         check_cluster_map(&context.cluster_map, node_id)?;

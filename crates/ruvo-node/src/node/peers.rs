@@ -9,7 +9,6 @@ use super::Node;
 use crate::peer_wire::peer_message::Kind;
 use crate::peer_wire::{DiskLevel, PeerFrame, Probe};
 use crate::routing::{RouteKey, is_routed};
-use crate::shards::AccountStateChange;
 
 impl Node {
     /// Reports a new connection to a peer.
@@ -20,9 +19,6 @@ impl Node {
         self.context.output.recovery_header.forget_peer(node_id);
         let is_replication_peer = self.context.replication.list_peers().any(|peer| peer == node_id);
         self.context.send_clock_reading(node_id);
-        self.shards.set_clock_reading_time(node_id, None);
-        self.shards().send_restored_changes(Some(node_id));
-        self.shards().exchange_retention(node_id, is_replication_peer);
         if is_replication_peer || self.context.cluster_map.find_node(node_id).is_none() {
             self.control().announce_retention(node_id);
             self.control().announce_map_version(node_id);
@@ -41,7 +37,6 @@ impl Node {
         self.routing().handle_link_down(node_id);
         self.shards().rewind_streams_through(node_id);
         self.shards.set_disk_level(node_id, DiskLevel::Normal);
-        self.shards.set_clock_reading_time(node_id, None);
         if !self.context.replication.list_peers().any(|peer| peer == node_id) {
             self.context.cluster_clock.forget_peer(node_id);
         }
@@ -87,11 +82,7 @@ impl Node {
         match kind {
             // After a restart without the ID, the node could carry these entries into another bootstrap.
             Kind::Replication(_) if self.control.durable_bootstrap_id() != self.context.output.bootstrap_id => {}
-            Kind::Replication(message) => {
-                if let Err(error) = self.context.replication.handle_peer_message(source, message, self.context.now) {
-                    tracing::warn!(%source, %error, "ignoring an invalid replication message");
-                }
-            }
+            Kind::Replication(message) => self.context.handle_replication_message(source, message),
             Kind::Submit(submit) => self.shards().handle_submit(source, &submit),
             Kind::ForwardAck(ack) => self.handle_forward_ack(ack),
             Kind::Query(request) => self.shards().handle_query(source, request),
@@ -115,9 +106,8 @@ impl Node {
             }
             Kind::HopWithdrawal(_) => self.routing().handle_hop_withdrawal(source),
             Kind::Unreachable(unreachable) => self.routing().handle_unreachable(source, NodeId(unreachable.node_id)),
-            Kind::ClockReading(_) => self.shards.set_clock_reading_time(source, Some(self.context.now.instant)),
-            Kind::RestoredChange(message) => self.handle_restored_change(source, &message),
             Kind::Probe(_)
+            | Kind::ClockReading(_)
             | Kind::StaleRecovery(_)
             | Kind::QueryStaleRecovery(_)
             | Kind::UnawareRestore(_)
@@ -125,7 +115,6 @@ impl Node {
             Kind::Removal(removal) => self.control().handle_removal_notice(removal),
             // The answer shows that this node is not, or no longer, from another bootstrap.
             Kind::BootstrapConflict(_) => self.context.output.send_to_peer(source, Kind::Probe(Probe {})),
-            Kind::Retention(retention) => self.shards().handle_retention(source, retention),
             Kind::DiskLevel(level) => self.shards.set_disk_level(source, level.try_into().unwrap_or(DiskLevel::Normal)),
         }
     }
@@ -142,17 +131,6 @@ impl Node {
             }
         }
         self.shards().submit_progress(ack, is_urgent);
-    }
-
-    fn handle_restored_change(&mut self, source: NodeId, message: &[u8]) {
-        match ruvo_controller::decode_json::<AccountStateChange>(message) {
-            Ok(change) => {
-                self.shards.add_restored_change(change, self.context.now.instant);
-                let result = self.devices().close_reverted_logins(change.account_id);
-                self.failure = self.failure.take().or(result.err());
-            }
-            Err(error) => tracing::warn!(%source, %error, "ignoring a malformed account change"),
-        }
     }
 
     /// Handles a message from `origin` that arrived from `hop`, which may be the same node.

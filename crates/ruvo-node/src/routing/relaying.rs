@@ -18,6 +18,9 @@ impl RoutingView<'_> {
 
     /// Sends a message on the link to `hop`, which passes it on unless it is `destination`.
     pub(super) fn send_through_hop(&mut self, hop: NodeId, destination: NodeId, kind: Kind) {
+        if matches!(kind, Kind::Submit(_)) && !self.context.check_peer_release(destination) {
+            return;
+        }
         if hop == destination {
             return self.send_on_link(hop, kind);
         }
@@ -90,7 +93,6 @@ pub fn is_routed(kind: &Kind) -> bool {
             | Kind::DiskLevel(_)
             | Kind::TrimRequest(_)
             | Kind::TrimPage(_)
-            | Kind::Retention(_)
             | Kind::ClockReading(_)
             | Kind::Relayed(_)
             | Kind::Unreachable(_)

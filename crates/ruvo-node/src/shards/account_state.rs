@@ -1,14 +1,11 @@
 //! The operator's suspension, resumption and deletion of an account.
 
 use ruvo_protocol::AccountId;
-use ruvo_shard::ACCOUNT_STATE_FEATURE_VERSION;
 use ruvo_shard::format::{AccountState, SetAccountState, command};
 use serde::{Deserialize, Serialize};
 
 use super::ShardsView;
 
-/// The feature version that has [`AccountStateChange::includes_unknown`].
-pub const UNKNOWN_ACCOUNT_FEATURE_VERSION: u32 = 3;
 /// The first 40 bits of the ID of a suspension that stands for a deletion.
 const UNCONFIRMED_DELETION_PREFIX: u64 = 0xff_ffff_ffff;
 const ID_SUFFIX_BITS: u32 = 24;
@@ -47,17 +44,7 @@ impl AccountStateChange {
 }
 
 impl ShardsView<'_> {
-    pub fn submit_account_state(&mut self, change: AccountStateChange) -> bool {
-        self.submit_state_change(change, self.context.cluster_map.feature_version)
-    }
-
-    /// Returns false if `change` needs a later version than `understood_version`, which every node has.
-    pub(super) fn submit_state_change(&mut self, change: AccountStateChange, understood_version: u32) -> bool {
-        let feature_version =
-            if change.includes_unknown { UNKNOWN_ACCOUNT_FEATURE_VERSION } else { ACCOUNT_STATE_FEATURE_VERSION };
-        if understood_version < feature_version {
-            return false;
-        }
+    pub fn submit_account_state(&mut self, change: AccountStateChange) {
         let AccountStateChange { account_id, state, change_id, previous_change_id, includes_unknown } = change;
         let change = SetAccountState {
             account_id: account_id.to_bytes(),
@@ -67,12 +54,6 @@ impl ShardsView<'_> {
             includes_unknown,
         };
         let key = self.state.find_route_key(account_id.shard_hash(), &self.context.cluster_map);
-        self.state.submissions.submit(
-            key,
-            command::Kind::RequireFeatureVersion(feature_version),
-            self.context.now.instant,
-        );
         self.state.submissions.submit(key, command::Kind::SetAccountState(change), self.context.now.instant);
-        true
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, ShardId};
+use ruvo_protocol::ShardId;
 use ruvo_shard::format::{ForwardAck, SpillOutbox, command};
 use ruvo_shard::{Backlog, BacklogPages};
 
@@ -114,7 +114,7 @@ impl ShardsView<'_> {
         let mut shard_ids = Vec::new();
         for (&shard_id, replica) in &mut self.state.replicas {
             replica.shard.outbox_mut().count_tick();
-            // A branch proves the feature version.
+            // A shard without a branch ignores the commands of backlogs.
             if replica.is_forwarding() && replica.shard.history_position().is_some() {
                 shard_ids.push(shard_id);
             }
@@ -218,9 +218,7 @@ impl ShardsView<'_> {
 
     fn submit_backlog_command(&mut self, shard_id: ShardId, kind: command::Kind) {
         let key = self.state.get_replica(shard_id).get_route_key();
-        for kind in [command::Kind::RequireFeatureVersion(BRANCH_FEATURE_VERSION), kind] {
-            self.state.submissions.submit(key, kind, self.context.now.instant);
-        }
+        self.state.submissions.submit(key, kind, self.context.now.instant);
     }
 }
 

@@ -115,7 +115,7 @@ impl ShardsView<'_> {
                 && (is_short_of_memory || is_splitting || now >= began_at + self.context.options.checkpoint_delay)
             {
                 let (budget, copied_bytes) = (self.state.disk_budget.as_ref(), shard.get_unstored_bytes().captured);
-                let compact_bytes = select_compact_size(shard, budget, compact_bytes, self.context);
+                let compact_bytes = select_compact_size(shard, budget, compact_bytes);
                 let envelope_bytes = compact_bytes.unwrap_or(copied_bytes);
                 // A write that does not fit would block every later one. Until it starts, trims and expiry shrink it.
                 if budget.is_some_and(|budget| !budget.can_write(envelope_bytes)) {

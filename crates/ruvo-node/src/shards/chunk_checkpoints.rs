@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ruvo_shard::{COMPACT_CHECKPOINT_FEATURE_VERSION, RUN_FEATURE_VERSION, Shard};
+use ruvo_shard::{RUN_FEATURE_VERSION, Shard};
 use ruvo_storage::Store;
 
 use super::disk_budget::DiskBudget;
@@ -50,12 +50,10 @@ pub fn select_compact_size(
     shard: &Shard,
     budget: Option<&DiskBudget>,
     measured_bytes: &mut Option<u64>,
-    context: &Context,
 ) -> Option<u64> {
     let copied_bytes = shard.get_unstored_bytes().captured;
-    let is_considered = context.cluster_map.feature_version >= COMPACT_CHECKPOINT_FEATURE_VERSION
-        && shard.permits_compact_checkpoint()
-        && budget.is_some_and(|budget| !budget.can_write_copies(copied_bytes));
+    let is_considered =
+        shard.permits_compact_checkpoint() && budget.is_some_and(|budget| !budget.can_write_copies(copied_bytes));
     let compact_bytes =
         is_considered.then(|| *measured_bytes.get_or_insert_with(|| shard.measure_compact_checkpoint()));
     compact_bytes.filter(|&bytes| bytes * MIN_COMPACTION_RATIO < copied_bytes)

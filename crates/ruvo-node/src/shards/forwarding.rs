@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId, ShardId};
+use ruvo_protocol::{NodeId, ShardId};
 use ruvo_shard::AnsweredSend;
 use ruvo_shard::format::{ForwardAck, StreamProbe, command};
 
@@ -297,16 +297,7 @@ impl ShardsView<'_> {
         while let Some(batch) =
             replica.shard.build_forward_batch(first_hash, stream.sent_position, BATCH_BYTES, self.context.node_id)
         {
-            let header = batch.header.unwrap_or_default();
-            stream.sent_position = header.last_position;
-            // A later feature version proves that every node knows branches.
-            if header.branch_id != 0 && self.context.cluster_map.feature_version <= BRANCH_FEATURE_VERSION {
-                self.state.submissions.submit(
-                    destination,
-                    command::Kind::RequireFeatureVersion(BRANCH_FEATURE_VERSION),
-                    now,
-                );
-            }
+            stream.sent_position = batch.header.unwrap_or_default().last_position;
             self.state.submissions.submit(destination, command::Kind::ApplyForward(batch), now);
         }
     }

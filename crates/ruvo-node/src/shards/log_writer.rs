@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use prost::Message;
 use rand::RngExt;
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, ShardId};
+use ruvo_protocol::{MIN_FEATURE_VERSION, ShardId};
 use ruvo_replication::{MAX_ENTRY_BYTES, ProposeError};
 use ruvo_shard::format::{AdvanceClock, Command, LogEntry, command};
-use ruvo_shard::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION, SHORT_PERIOD_FEATURE_VERSION};
+use ruvo_shard::{MAX_CLOCK_INTERVAL, PERIODS_PER_RETENTION};
 
 use super::ShardsView;
-use super::retention::{MIN_TIME_ENTRY_INTERVAL, convert_to_ms};
 
+const MIN_TIME_ENTRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A leader whose wall clock moves this far between two ticks may have been resumed from a snapshot of its machine.
 const MAX_CLOCK_STEP_MS: u64 = 2_000;
 /// The branches that a reading of the clock names. Two histories may differ only in a term that has ended.
@@ -75,14 +75,12 @@ impl ShardsView<'_> {
     }
 
     pub fn submit_time_entries(&mut self) {
-        if self.context.cluster_map.feature_version < BRANCH_FEATURE_VERSION {
-            self.submit_unix_time_entries();
-        }
         let mut led_shard_ids = Vec::new();
         for (&shard_id, replica) in &mut self.state.replicas {
             let branch_id = replica.shard.history_position().map(|position| position.branch_id);
             replica.log_writer.observe_clock(branch_id, replica.shard.clock_ms(), self.context.now.instant);
-            if replica.is_leader && self.context.cluster_map.feature_version >= BRANCH_FEATURE_VERSION {
+            // The retention in one node's file may be outdated, so nothing expires under it.
+            if replica.is_leader && self.context.cluster_map.has_shared_retention() {
                 led_shard_ids.push(shard_id);
             }
         }
@@ -92,19 +90,16 @@ impl ShardsView<'_> {
 
     fn start_branch(&mut self, shard_id: ShardId) -> Result<(), ProposeError> {
         let replica = self.state.get_replica_mut(shard_id);
-        // A shard's branch proves the feature version to a node with an old map.
-        let uses_branches = self.context.cluster_map.feature_version >= BRANCH_FEATURE_VERSION
-            || replica.shard.history_position().is_some();
         let (writer, wall_time_ms) = (&mut replica.log_writer, self.context.now.wall_time_ms);
         if std::mem::replace(&mut writer.checked_wall_time_ms, wall_time_ms).abs_diff(wall_time_ms) > MAX_CLOCK_STEP_MS
         {
             writer.own_branch = None;
         }
-        if uses_branches && writer.own_branch.is_none_or(|(term, _)| term != replica.term) {
+        if writer.own_branch.is_none_or(|(term, _)| term != replica.term) {
             // A resumed snapshot repeats its random numbers.
             let branch_id = (self.context.rng.random::<u64>() ^ wall_time_ms).max(1);
             let kinds =
-                [command::Kind::RequireFeatureVersion(BRANCH_FEATURE_VERSION), command::Kind::StartBranch(branch_id)];
+                [command::Kind::RequireFeatureVersion(MIN_FEATURE_VERSION), command::Kind::StartBranch(branch_id)];
             self.context.replication.propose(shard_id, encode_entry(kinds))?;
             (writer.own_branch, writer.logged_retention) = (Some((replica.term, branch_id)), None);
         }
@@ -122,9 +117,8 @@ impl ShardsView<'_> {
         // The shard ignores the retention until the controller has raised the map's version above the shard's.
         let (retention_ms, map_version) = (convert_to_ms(retention), self.context.cluster_map.version);
         let is_ignored = shard.find_overriding_map_version(retention_ms, map_version).is_some();
-        let ends_period = self.context.cluster_map.feature_version >= SHORT_PERIOD_FEATURE_VERSION;
         let is_due = now >= writer.next_time_entry_at
-            || (ends_period && shard.has_undated_envelopes() && now >= writer.next_period_end_at)
+            || (shard.has_undated_envelopes() && now >= writer.next_period_end_at)
             || writer.logged_retention != Some((retention, is_ignored));
         if !is_due || branch_id != writer.own_branch.map(|(_, branch_id)| branch_id) {
             return Ok(());
@@ -134,12 +128,11 @@ impl ShardsView<'_> {
             clock_ms: writer.read_clock(|| shard.compute_first_clock_ms(cluster_time_ms), now),
             retention_ms,
             map_version,
-            ends_period,
+            ends_period: true,
         };
-        let requirement = ends_period.then_some(command::Kind::RequireFeatureVersion(SHORT_PERIOD_FEATURE_VERSION));
         // Never through the submission queue, which may pass it to a later leader. It would then date envelopes that are
         // younger than the reading, and they would expire early.
-        let entry = encode_entry(requirement.into_iter().chain([command::Kind::AdvanceClock(reading)]));
+        let entry = encode_entry([command::Kind::AdvanceClock(reading)]);
         let branch_ids = shard.list_branch_ids().take(COMPARED_BRANCH_COUNT).collect();
         self.context.replication.propose(shard_id, append_branch_ids(&entry, branch_ids))?;
         writer.logged_retention = Some((retention, is_ignored));
@@ -148,6 +141,10 @@ impl ShardsView<'_> {
             now + (retention / PERIODS_PER_RETENTION).clamp(MIN_TIME_ENTRY_INTERVAL, MAX_CLOCK_INTERVAL);
         Ok(())
     }
+}
+
+pub fn convert_to_ms(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 pub fn encode_entry(kinds: impl IntoIterator<Item = command::Kind>) -> Bytes {

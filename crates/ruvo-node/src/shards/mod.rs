@@ -25,7 +25,6 @@ mod record_loads;
 mod replica;
 mod replicas;
 mod restored_accounts;
-mod retention;
 mod shard_cell;
 mod splits;
 mod submissions;
@@ -39,12 +38,13 @@ use ruvo_protocol::{NodeId, ShardId};
 use ruvo_shard::Shard;
 use ruvo_storage::Store;
 
-pub use self::account_state::{AccountStateChange, UNKNOWN_ACCOUNT_FEATURE_VERSION};
+pub use self::account_state::AccountStateChange;
 use self::backlogs::BacklogTraffic;
 use self::chunk_checkpoints::ChunkCheckpoints;
 pub use self::disk::build_disk_error;
 use self::disk_budget::DiskBudget;
 use self::group_waits::GroupWaits;
+pub use self::log_writer::convert_to_ms;
 use self::merges::Merges;
 pub use self::offloading::ApplyExecutor;
 use self::offloading::Offloading;
@@ -55,7 +55,6 @@ use self::record_loads::RecordLoads;
 use self::replica::Replica;
 pub use self::replicas::preload_state;
 pub use self::restored_accounts::{RestoredAccounts, write_account_changes};
-pub use self::retention::convert_to_ms;
 pub use self::shard_cell::{ApplyTask, StepResults, concerns_idle_follower};
 pub use self::splits::CompletedSplit;
 use self::submissions::Submissions;
@@ -72,8 +71,6 @@ pub struct Shards {
     disk_levels: BTreeMap<NodeId, DiskLevel>,
     /// `None` until the disk has been measured.
     disk_budget: Option<DiskBudget>,
-    /// The retention that each replication peer last reported, with feature version 1.
-    peer_retentions: BTreeMap<NodeId, Duration>,
     /// The first hash of each row of the map, shared by the replicas' outboxes.
     first_hashes: Arc<[u64]>,
     /// A moving average of the time in which other shards answer a batch.
@@ -114,7 +111,6 @@ impl Shards {
             chunk_checkpoints: ChunkCheckpoints::new(Arc::clone(&store)),
             disk_levels: BTreeMap::new(),
             disk_budget: None,
-            peer_retentions: BTreeMap::new(),
             first_hashes: Arc::new([0]),
             forward_answer_time: Duration::ZERO,
             last_attempt_id: 0,

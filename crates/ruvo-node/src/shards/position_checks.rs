@@ -18,9 +18,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// No history includes this position.
 const UNREACHABLE_POSITION: HistoryPosition = HistoryPosition { branch_id: 0, index: u64::MAX };
 
-/// From this version on, every replica keeps its former epochs, so an answer from another one shows a loss.
-const FORMER_EPOCH_FEATURE_VERSION: u32 = 3;
-
 pub struct PositionChecks {
     /// The first hash of the last destination.
     checked_hash: Option<u64>,
@@ -57,8 +54,7 @@ impl ShardsView<'_> {
 
     /// Dates the `answer` that this node is about to give. A first epoch needs no time, since it precedes all others.
     pub(super) fn set_answer_time(&self, answer: &mut DestinationPosition) {
-        if is_recovered_epoch(answer.epoch) && self.context.cluster_map.feature_version >= FORMER_EPOCH_FEATURE_VERSION
-        {
+        if is_recovered_epoch(answer.epoch) {
             answer.answered_at_s = self.context.now.wall_time_ms / 1000;
         }
     }
@@ -84,7 +80,7 @@ impl ShardsView<'_> {
             return self.send_leader_hint(source, key);
         };
         let shard = &self.state.replicas[&shard_id].shard;
-        // Only a shard with a branch has the feature version of that command.
+        // A shard without a branch has no positions to compare.
         let positions = check.positions.into_iter().filter(|_| shard.history_position().is_some());
         // A generation is the Unix time of the recovery that started it.
         let recovered_at_s = extract_generation(self.context.replication.replica_status(shard_id).term);

@@ -3,30 +3,23 @@
 //! They pass through the log like the operator's commands. Changing the restored state itself would make it differ
 //! from other replicas at the same position. A restored node refuses the logins of an account that lacks its change. As
 //! a leader, it proposes the changes before any device's command, which protects the logins on the other nodes.
-//!
-//! Version 0.1.0 exits on such a log entry. While a member may run it, the changes stay out of the log, and a restored node
-//! sends them to its peers, which refuse those logins too.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ruvo_protocol::{AccountId, NodeId, ShardId};
+use ruvo_protocol::{AccountId, ShardId};
+use ruvo_shard::Shard;
 use ruvo_shard::format::AccountState;
-use ruvo_shard::{ACCOUNT_STATE_FEATURE_VERSION, Shard};
 use ruvo_storage::{Job, JobQueue, StorageError, Store, WriteBatch};
 
-use super::{AccountStateChange, Shards, ShardsView, UNKNOWN_ACCOUNT_FEATURE_VERSION};
+use super::{AccountStateChange, Shards, ShardsView};
 use crate::effect::{Effect, JobOutput, JobResult};
-use crate::peer_wire::peer_message;
 
-/// Exists from a `restore`, or a restored peer's message, until the changes are committed. The node's other keys start with other bytes.
+/// Exists from a `restore` until the changes are committed. The node's other keys start with other bytes.
 const CHANGES_KEY: &[u8] = b"account-changes";
 /// The time after which a change that is still missing is submitted again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a clock reading proves that its sender is upgraded. The end of an idle connection is not reported.
-const UPGRADE_PROOF_LIFETIME: Duration = Duration::from_secs(10);
 const MAX_LISTED_DELETION_COUNT: usize = 100;
 
 /// The last known change of one account.
@@ -34,9 +27,6 @@ struct LastChange {
     change: AccountStateChange,
     /// The values of `state_change_id` that precede it. Any other is from a later command, on another workstation.
     earlier_ids: BTreeSet<u64>,
-    /// Whether it is from a peer's message. Until a restart, it is then passed on only to a peer that connects, so
-    /// that it cannot circulate forever.
-    is_from_peer: bool,
     /// Whether it is a committed suspension that stands for a deletion. It is then kept only for the node's status.
     awaits_confirmation: bool,
 }
@@ -44,14 +34,7 @@ struct LastChange {
 /// The changes that a restored node has yet to see committed.
 pub struct RestoredAccounts {
     changes: BTreeMap<AccountId, LastChange>,
-    /// The value of [`CHANGES_KEY`], and whether the store has yet to get the changes that peers have appended.
-    recorded_changes: Vec<AccountStateChange>,
-    is_write_due: bool,
-    /// When each peer last sent a clock reading on its current connection. Only feature version 2 and later send those.
-    clock_reading_times: BTreeMap<NodeId, Instant>,
     next_check_at: Instant,
-    /// Whether the log says that some changes need a later feature version.
-    has_warned: bool,
 }
 
 /// Makes the node with `store` repeat those of `changes` that its shards lack. Pass only reversible ones.
@@ -68,25 +51,14 @@ impl RestoredAccounts {
         let changes = ruvo_controller::decode_json(&value).map_err(|error| {
             StorageError::corrupt(format!("the restored account changes cannot be decoded: {error}"))
         })?;
-        Ok(Some(Self::new(changes, now)))
-    }
-
-    fn new(recorded_changes: Vec<AccountStateChange>, now: Instant) -> Self {
-        Self {
-            changes: select_last_changes(recorded_changes.clone()),
-            recorded_changes,
-            is_write_due: false,
-            clock_reading_times: BTreeMap::new(),
-            next_check_at: now,
-            has_warned: false,
-        }
+        Ok(Some(Self { changes: select_last_changes(changes), next_check_at: now }))
     }
 }
 
 fn select_last_changes(changes: Vec<AccountStateChange>) -> BTreeMap<AccountId, LastChange> {
     let mut accounts = BTreeMap::new();
     for change in changes {
-        let last = accounts.entry(change.account_id).or_insert(LastChange::new(change, false));
+        let last = accounts.entry(change.account_id).or_insert(LastChange::new(change));
         // Concurrent commands may have been recorded out of order.
         if last.change.state != AccountState::Deleted && !last.earlier_ids.contains(&change.change_id) {
             last.earlier_ids.insert(std::mem::replace(&mut last.change, change).change_id);
@@ -103,37 +75,12 @@ impl Shards {
         &mut self,
         shard_id: ShardId,
         account_id: AccountId,
-        feature_version: u32,
     ) -> Result<Option<AccountState>, StorageError> {
-        // Before that version, the change can only follow the sign-up. The login is then checked again.
-        let is_applicable = |change: &AccountStateChange| {
-            !change.includes_unknown || feature_version >= UNKNOWN_ACCOUNT_FEATURE_VERSION
-        };
-        let Some(change) = self.find_missing_change(shard_id, account_id)?.filter(is_applicable) else {
+        let Some(change) = self.find_missing_change(shard_id, account_id)? else {
             return Ok(None);
         };
         let state = self.get_shard_mut(shard_id).load_account(account_id)?.map(|account| account.state());
         Ok((state != Some(change.state)).then_some(change.state))
-    }
-
-    /// Records the time of a clock reading from `node_id`. `None` means that its connection has ended or was replaced.
-    pub fn set_clock_reading_time(&mut self, node_id: NodeId, time: Option<Instant>) {
-        if let Some(accounts) = &mut self.restored_accounts {
-            accounts.clock_reading_times.remove(&node_id);
-            accounts.clock_reading_times.extend(time.map(|time| (node_id, time)));
-        }
-    }
-
-    /// Adds a `change` that a restored peer cannot submit yet, unless the account already has one.
-    pub fn add_restored_change(&mut self, change: AccountStateChange, now: Instant) {
-        let accounts = self.restored_accounts.get_or_insert_with(|| RestoredAccounts::new(Vec::new(), now));
-        if let Entry::Vacant(entry) = accounts.changes.entry(change.account_id) {
-            entry.insert(LastChange::new(change, true));
-            if !accounts.recorded_changes.contains(&change) {
-                accounts.recorded_changes.push(change);
-                accounts.is_write_due = true;
-            }
-        }
     }
 
     pub fn has_restored_changes(&self) -> bool {
@@ -188,96 +135,40 @@ impl ShardsView<'_> {
     pub fn submit_restored_changes(&mut self, shard_id: ShardId) -> Result<(), StorageError> {
         let range = self.state.get_replica(shard_id).shard.range();
         let account_ids = self.state.list_restored_accounts().filter(|id| range.contains(id.shard_hash()));
-        let feature_version = self.find_understood_version();
         for account_id in Vec::from_iter(account_ids) {
             if let Some(change) = self.state.find_missing_change(shard_id, account_id)? {
-                self.submit_state_change(change, feature_version);
+                self.submit_account_state(change);
             }
         }
         Ok(())
     }
 
-    /// Returns the feature version that the changes may use. The operator had finalized the upgrade before any change, so
-    /// version 1 in the restored map delays them only while a member may run 0.1.0.
-    fn find_understood_version(&self) -> u32 {
-        let map_version = self.context.cluster_map.feature_version;
-        match self.list_unproved_members(UPGRADE_PROOF_LIFETIME).is_empty() {
-            true => map_version.max(ACCOUNT_STATE_FEATURE_VERSION),
-            false => map_version,
-        }
-    }
-
-    /// Returns the members that neither the map nor a clock reading younger than `max_age` proves to be upgraded. It
-    /// includes those without a replica of a changed shard, since they can get one.
-    fn list_unproved_members(&self, max_age: Duration) -> Vec<NodeId> {
-        let (map, now) = (&self.context.cluster_map, self.context.now.instant);
-        let accounts = self.state.restored_accounts.as_ref();
-        let Some(accounts) = accounts.filter(|_| map.feature_version < ACCOUNT_STATE_FEATURE_VERSION) else {
-            return Vec::new();
-        };
-        let is_proved = |node_id| accounts.clock_reading_times.get(&node_id).is_some_and(|&time| now < time + max_age);
-        let node_ids = map.list_members().map(|node| node.node_id);
-        node_ids.filter(|&node_id| node_id != self.context.node_id && !is_proved(node_id)).collect()
-    }
-
-    /// While a change may be waiting for a feature version, sends each to the present and joining nodes of its shard. `connected_id`
-    /// instead gets all, since it may join any shard before the next check.
-    pub fn send_restored_changes(&mut self, connected_id: Option<NodeId>) {
-        let is_waiting = self.find_understood_version() < UNKNOWN_ACCOUNT_FEATURE_VERSION;
-        let Some(accounts) = self.state.restored_accounts.as_ref().filter(|_| is_waiting) else { return };
-        for LastChange { change, .. } in
-            accounts.changes.values().filter(|last| connected_id.is_some() || !last.is_from_peer)
-        {
-            let shard = self.context.cluster_map.find_shard(change.account_id.shard_hash());
-            let node_ids = connected_id.map_or_else(|| shard.list_full_nodes().collect(), |node_id| vec![node_id]);
-            for node_id in node_ids.into_iter().filter(|&node_id| node_id != self.context.node_id) {
-                let message = ruvo_controller::encode_json(change).into();
-                self.context.output.send_to_peer(node_id, peer_message::Kind::RestoredChange(message));
-            }
-        }
-    }
-
     /// Submits the missing changes again, and forgets the others. If `has_all_replicas`, that includes those without a
     /// local replica, since the nodes on which their shards were restored have them too.
     pub fn check_restored_accounts(&mut self, has_all_replicas: bool) -> Result<(), StorageError> {
-        let (mut completed_ids, mut refused_count) = (Vec::new(), 0);
-        let feature_version = self.find_understood_version();
+        let mut completed_ids = Vec::new();
         for account_id in Vec::from_iter(self.state.list_restored_accounts()) {
             match self.state.find_local_shard(account_id.shard_hash()) {
                 Some(shard_id) if self.state.get_replica(shard_id).is_available() => {
                     match self.state.find_missing_change(shard_id, account_id)? {
-                        Some(change) => {
-                            refused_count += usize::from(!self.submit_state_change(change, feature_version))
-                        }
+                        Some(change) => self.submit_account_state(change),
                         None if self.state.check_unconfirmed_deletion(shard_id, account_id)? => {}
                         None => completed_ids.push(account_id),
                     }
                 }
-                None if has_all_replicas && feature_version >= UNKNOWN_ACCOUNT_FEATURE_VERSION => {
-                    completed_ids.push(account_id)
-                }
+                None if has_all_replicas => completed_ids.push(account_id),
                 _ => {}
             }
         }
-        self.send_restored_changes(None);
-        for node_id in self.list_unproved_members(UPGRADE_PROOF_LIFETIME / 2) {
-            self.context.request_clock_reading(node_id);
-        }
         let Some(accounts) = &mut self.state.restored_accounts else { return Ok(()) };
-        if has_all_replicas && refused_count > 0 && !std::mem::replace(&mut accounts.has_warned, true) {
-            tracing::warn!(refused_count, "restored account changes wait for `ruvo admin finalize-upgrade`");
-        }
         accounts.next_check_at = self.context.now.instant + RETRY_INTERVAL;
         completed_ids.iter().for_each(|account_id| _ = accounts.changes.remove(account_id));
-        let mut batch = WriteBatch::new();
-        if accounts.changes.is_empty() {
-            self.state.restored_accounts = None;
-            batch.delete(CHANGES_KEY);
-        } else if std::mem::take(&mut accounts.is_write_due) {
-            batch.put(CHANGES_KEY, ruvo_controller::encode_json(&accounts.recorded_changes));
-        } else {
+        if !accounts.changes.is_empty() {
             return Ok(());
         }
+        self.state.restored_accounts = None;
+        let mut batch = WriteBatch::new();
+        batch.delete(CHANGES_KEY);
         let store = Arc::clone(&self.state.store);
         self.context.output.effects.push_back(Effect::RunJob(Job::new(JobQueue::StoreWrite, move || {
             store.commit(batch).map(|()| JobResult(JobOutput::AccountChangesStored))
@@ -295,8 +186,8 @@ fn read_last_change(shard: &mut Shard, account_id: AccountId) -> Result<(Option<
 }
 
 impl LastChange {
-    fn new(change: AccountStateChange, is_from_peer: bool) -> Self {
-        Self { change, earlier_ids: [0].into(), is_from_peer, awaits_confirmation: false }
+    fn new(change: AccountStateChange) -> Self {
+        Self { change, earlier_ids: [0].into(), awaits_confirmation: false }
     }
 
     /// Whether an account with `state` and `change_id` precedes this change. An unknown one has no state.

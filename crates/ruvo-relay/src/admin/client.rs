@@ -91,6 +91,8 @@ pub enum AdminError {
     Silent { node_id: NodeId },
     #[error("node {node_id} refused the request: {message}")]
     Refused { node_id: NodeId, message: String },
+    #[error("node {node_id} runs release 0.1.0, but this command needs 0.2.0 or later; upgrade node {node_id}")]
+    UnsupportedRelease { node_id: NodeId },
 }
 
 impl AdminClient {
@@ -102,7 +104,8 @@ impl AdminClient {
 
     /// Returns the status of `node`.
     pub fn get_status(&self, node: &AdminNode) -> Result<RelayStatus, AdminError> {
-        self.send_request(node, &AdminRequest::GetStatus)
+        let status: RelayStatus = self.send_request(node, &AdminRequest::GetStatus)?;
+        (status.version != "0.1.0").then_some(status).ok_or(AdminError::UnsupportedRelease { node_id: node.node_id })
     }
 
     /// Returns where the time of `node` has gone since its start.
@@ -112,7 +115,9 @@ impl AdminClient {
 
     /// Returns the changes after `base_version` that the map of `node` has.
     pub fn get_map_delta(&self, node: &AdminNode, base_version: u64) -> Result<MapDelta, AdminError> {
-        self.send_request(node, &AdminRequest::GetMapDelta { base_version })
+        let delta: MapDelta = self.send_request(node, &AdminRequest::GetMapDelta { base_version })?;
+        let is_complete = base_version > 0 || delta.has_initial_rows;
+        is_complete.then_some(delta).ok_or(AdminError::UnsupportedRelease { node_id: node.node_id })
     }
 
     /// Asks `node` to propose `command`, and returns false if it does not lead the controller.
@@ -169,7 +174,7 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::InspectAccount { account_id })
     }
 
-    /// Asks `node` to submit `change`, and returns false if its map does not have the required feature version yet.
+    /// Asks `node` to submit `change`, and returns false if it runs release 0.2.0, and its map does not permit that yet.
     pub fn submit_account_state(&self, node: &AdminNode, change: AccountStateChange) -> Result<bool, AdminError> {
         self.send_request(node, &AdminRequest::SetAccountState { change })
     }

@@ -50,14 +50,13 @@ pub enum AdminRequest {
     InspectHistory { shard_id: ShardId, position: Option<ruvo_node::BranchPosition> },
     /// Answered with an optional [`ruvo_node::AccountStatus`].
     InspectAccount { account_id: AccountId },
-    /// Answered with whether the node knows of the required feature version, and so has submitted the change.
+    /// Answered with true once the change is submitted. A node of release 0.2.0 answers false until its map permits the change.
     SetAccountState { change: AccountStateChange },
     /// Answered with a list of [`TraceEntry`].
     TraceSends { trace_id: u64 },
     /// Answered with a [`ruvo_replication::RecoveryPlan`].
     RecoverShard {
         shard_id: ShardId,
-        /// A node of an earlier release refuses the field.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         scope: Option<RecoveryScope>,
         dry_run: bool,
@@ -65,7 +64,7 @@ pub enum AdminRequest {
     /// Answered with a [`DiscardedHistory`].
     DiscardHistory {
         shard_ids: Vec<ShardId>,
-        /// The shards that a discarded disk gives back, since no other has them. A node of an earlier release refuses the field.
+        /// The shards that a discarded disk gives back, since no other has them.
         #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
         kept_ids: BTreeSet<ShardId>,
     },
@@ -76,7 +75,7 @@ pub enum AdminRequest {
     /// Answered with null, and then with the shard's last checkpoint as a backup stream.
     Backup {
         shard_id: ShardId,
-        /// Whether the stream also has the log's later entries. A node of an earlier release refuses the field.
+        /// Whether the stream also has the log's later entries.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         includes_log: bool,
     },

@@ -21,9 +21,6 @@ use crate::{Configuration, Event, LogPosition, ReplicaCondition, is_recovered_ep
 /// How long a leader stays in a joint configuration whose next voters are unhealthy, before it reverts the change.
 const JOINT_TIMEOUT_TICKS: u32 = 10;
 
-/// From this version on, the entry of an epoch may also be a split.
-const REPEATED_SPLIT_FEATURE_VERSION: u32 = 2;
-
 pub(super) struct Membership {
     /// The configuration that decides elections and commits: the newer of the last logged one and `observed`.
     pub active: Arc<Configuration>,
@@ -199,10 +196,10 @@ impl Replica {
     /// Makes a new leader log an epoch if its generation has none, and the members if its log has older ones.
     pub(super) fn append_recovery_entry(&mut self, epoch: u64, context: &mut Context) {
         let (active, logged) = (&self.membership.active, self.find_configuration(self.log().last_index()));
-        let configuration = if is_recovered_epoch(epoch) && context.feature_version >= REPEATED_SPLIT_FEATURE_VERSION {
+        let configuration = if is_recovered_epoch(epoch) {
             let position = LogPosition { term: self.raft.term(), index: self.log().last_index() + 1 };
             active.build_recovered_with_splits(logged, position)
-        } else if is_recovered_epoch(epoch) || !Arc::ptr_eq(active, logged) {
+        } else if !Arc::ptr_eq(active, logged) {
             active.build_recovered(logged, self.raft.term())
         } else if epoch != 0 {
             Configuration::clone(logged)

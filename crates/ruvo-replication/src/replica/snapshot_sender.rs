@@ -151,10 +151,10 @@ impl Replica {
         }
         // The terms of one history never decrease.
         let is_missing = !is_compacted || position.term > self.log().base().term;
-        // An earlier release gives up a synthetic position only for a later generation.
-        let needs_generation =
-            position.has_leader_entries() || (position.is_synthetic() && context.peers.has_earlier_release(node));
-        if is_missing && needs_generation && extract_generation(position.term) == extract_generation(self.raft.term()) {
+        if is_missing
+            && position.has_leader_entries()
+            && extract_generation(position.term) == extract_generation(self.raft.term())
+        {
             return self.handle_lost_entries(context);
         }
         let lost_position = (!is_compacted).then_some(position);

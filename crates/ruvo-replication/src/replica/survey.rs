@@ -15,9 +15,6 @@ const CONFIRMATION_LIFETIME_TICKS: u32 = 20;
 /// A survey asks every member at each tick. One that has not answered for this long no longer runs.
 const REPORT_LIFETIME_TICKS: u32 = 20;
 
-/// From this version on, the controller answers every request for a confirmation, and learners accept a nomination.
-const RECOVERY_EVIDENCE_FEATURE_VERSION: u32 = 2;
-
 /// From this version on, votes carry incarnations, and voters store the fence of a survey that lacks an answer.
 const PARTIAL_SURVEY_FEATURE_VERSION: u32 = 4;
 
@@ -45,9 +42,7 @@ pub(super) struct Survey {
     may_start_generation: bool,
     /// Whether it was requested for a reboot only.
     is_reboot_confirmation: bool,
-    /// Whether the cluster has [`RECOVERY_EVIDENCE_FEATURE_VERSION`].
-    is_upgraded: bool,
-    /// Whether it has [`PARTIAL_SURVEY_FEATURE_VERSION`].
+    /// Whether the cluster has [`PARTIAL_SURVEY_FEATURE_VERSION`].
     may_be_partial: bool,
     /// The term that each voter must have stored before its report counts, if the survey lacks an answer.
     pub fence_term: Option<u64>,
@@ -125,10 +120,8 @@ impl Survey {
         let (reports, report_ticks, vacant_nodes, elapsed_ticks, wait_reason) = Default::default();
         let (request, confirmation) = confirmation.unzip();
         let may_start_generation = request.is_some_and(|request| request.starts_generation);
-        let is_upgraded = feature_version >= RECOVERY_EVIDENCE_FEATURE_VERSION;
         Self {
             nonce,
-            is_upgraded,
             may_be_partial: feature_version >= PARTIAL_SURVEY_FEATURE_VERSION,
             fence_term: None,
             earlier_log_bases: BTreeMap::new(),
@@ -309,7 +302,7 @@ impl SurveyResult<'_> {
             && (!is_confirmed || self.survey.is_reboot_confirmation)
         {
             Decision::Wait(RecoveryWaitReason::UnconfirmedMap)
-        } else if !is_controller && has_uncovered_majority && self.survey.is_upgraded && !is_confirmed {
+        } else if !is_controller && has_uncovered_majority && !is_confirmed {
             Decision::Wait(RecoveryWaitReason::UnconfirmedReboot)
         } else if is_controller && has_lost_majority && generation > extract_generation(best_position.term) {
             // An operator has started this generation on another replica, and it has no entry yet.
@@ -436,7 +429,7 @@ impl SurveyResult<'_> {
     ) -> Option<(NodeId, LogPosition)> {
         let candidates = self.reports.iter().filter(|&(&node, _)| self.is_candidate(node));
         // Of equal logs, the last one of a full replica wins.
-        let learners = self.learner_reports.iter().filter(|_| includes_learners && self.survey.is_upgraded);
+        let learners = self.learner_reports.iter().filter(|_| includes_learners);
         learners
             .chain(candidates)
             .filter(|&(&node, _)| is_included(node))
@@ -534,7 +527,7 @@ mod tests {
         let target = crate::configuration::Target::new(1, &voters, &[]);
         let active = Configuration::new(None, &[0, 1, 2].map(NodeId)).plan_step(&target, |_| true).unwrap();
         let last_position = LogPosition { term: 5, index: 9 };
-        let mut survey = Survey::new(1, 1, committed.clone(), None, RECOVERY_EVIDENCE_FEATURE_VERSION);
+        let mut survey = Survey::new(1, 1, committed.clone(), None, ruvo_protocol::MIN_FEATURE_VERSION);
         survey.reports.insert(NodeId(1), Report::new_empty(committed.clone()));
         survey.reports.insert(learner, Report { last_position, ..Report::new_empty(active) });
         let result = survey.collect_reports(NodeId(0), Report::new_empty(committed), None);

@@ -16,9 +16,9 @@ impl Replication {
     }
 
     /// Returns whether the message with `header` from `node` passes the fence.
-    pub(super) fn check_incarnation(&mut self, node: NodeId, header: Option<&IncarnationHeader>) -> bool {
+    pub(super) fn check_incarnation(&mut self, node: NodeId, header: &IncarnationHeader) -> bool {
         // Two nodes with old disks can fence each other, so the notice in a fenced message counts too.
-        match header.and_then(|header| self.context.incarnations.handle_notice(node, header.notice?)) {
+        match header.notice.and_then(|notice| self.context.incarnations.handle_notice(node, notice)) {
             Some(NoticeAction::Stop) => self.context.emit(Event::ProcessReplaced),
             Some(NoticeAction::Recover) => {
                 tracing::error!("this node has run with another disk, so its replicas recover");
@@ -26,14 +26,13 @@ impl Replication {
             }
             None => {}
         }
-        if header.and_then(|it| it.lacking_record).is_some_and(|it| self.context.incarnations.handle_lacking_record(it))
-        {
+        if header.lacking_record.is_some_and(|it| self.context.incarnations.handle_lacking_record(it)) {
             tracing::error!(%node, "that node has heard of writes that the disk lacks, so its replicas recover");
             // The controller has no acknowledged sends, and its leader asks every node for a newer map. As lost, a majority
             // of its replicas would stop every shard until an operator acts.
             self.recover_all_replicas(true, ReplicaCondition::Recovering);
         }
-        for (member, number) in header.into_iter().flat_map(|header| header.list_numbers(node)) {
+        for (member, number) in header.list_numbers(node) {
             if self.context.incarnations.raise_peer_number(member, number) {
                 self.update_all_replicas(|replica, context| {
                     replica.repeat_recovery_request(member, context);
@@ -54,9 +53,8 @@ impl Replication {
         }
     }
 
-    /// Stores the copy of the claim that has become durable, and tells the peers, since two followers exchange nothing.
+    /// Tells the peers of the claim that has become durable, since two followers exchange nothing.
     pub(super) fn handle_durable_claim(&mut self) {
-        self.context.commit_records(self.context.incarnations.build_claim_copy(), Vec::new());
         self.update_all_replicas(Replica::handle_durable_claim);
         Vec::from_iter(self.list_peers()).into_iter().for_each(|node| self.context.peers.mark_due(node));
     }

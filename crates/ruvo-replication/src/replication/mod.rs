@@ -33,6 +33,8 @@ use crate::{
 /// A larger message is no sample of a link's queueing delay. Its own transfer time on a receiver's slow link would count as
 /// the sender's delay, and move the leadership to that receiver.
 const MAX_SAMPLED_MESSAGE_BYTES: usize = 64 << 10;
+/// No shard has this ID. The controller has the next one.
+const UNUSED_SHARD_ID: ShardId = ShardId(u32::MAX - 1);
 
 /// The replicas of one node.
 ///
@@ -121,10 +123,6 @@ impl Replication {
             role_configurations: Default::default(),
             have_members_changed: false,
         };
-        // The previous process may have ended before it stored the copy of its claim.
-        if context.incarnations.lacks_claim_copy(&*context.storage.store)? {
-            context.commit_records(context.incarnations.build_claim_copy(), Vec::new());
-        }
         stored.garbage.into_iter().for_each(|region| context.garbage.add_region(region));
         context
             .claims
@@ -157,10 +155,11 @@ impl Replication {
         if from == self.context.node_id {
             return Err(PeerMessageError::OwnMessage { node: from });
         }
-        if !self.check_incarnation(from, incarnation.as_ref()) {
+        let incarnation = incarnation.ok_or(PeerMessageError::UnsupportedRelease { node: from })?;
+        if !self.check_incarnation(from, &incarnation) {
             return Ok(());
         }
-        self.context.peers.record_contact(from, wall_time_ms, incarnation.is_none(), now);
+        self.context.peers.record_contact(from, wall_time_ms, now);
         self.context.peers.record_probe(from, probe, echo, now);
         // A node also sends probes and pre-votes if it receives nothing.
         if (messages.is_empty() && (probe != Probe::Urgent || echo.is_some()))
@@ -375,6 +374,13 @@ impl Replication {
     /// Limits snapshots, and the catch-ups that a quorum may need.
     pub fn set_disk_reserve(&mut self, reserve: crate::DiskReserve) {
         self.context.disk_reserve = reserve;
+    }
+
+    /// Makes `node` send a message, which shows whether its release is supported. Every release answers a heartbeat for
+    /// a shard that does not exist.
+    pub fn request_message(&mut self, node: NodeId) {
+        let body = Some(Body::Heartbeat(Default::default()));
+        self.context.peers.send_message(node, ShardMessage { shard: UNUSED_SHARD_ID.0, term: 1, body });
     }
 
     /// Restricts the log to the entries that `feature_version` has. It is initially [`FEATURE_VERSION`].

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
-use prost::Message;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ruvo_protocol::{ClusterId, NodeId, Now, ShardId};
@@ -68,17 +67,6 @@ pub struct Network {
     pub link_delays_ms: BTreeMap<(usize, usize), u64>,
     /// A node with a slow link: the bytes that it receives per millisecond, and when its queue is empty.
     pub slow_links: BTreeMap<usize, (u64, u64)>,
-    /// The nodes whose messages have only the fields of an earlier release.
-    pub earlier_releases: BTreeSet<usize>,
-}
-
-/// A peer message without the fitness and the incarnation.
-#[derive(Message)]
-struct EarlierMessage {
-    #[prost(uint64, tag = "1")]
-    wall_time_ms: u64,
-    #[prost(bytes = "bytes", repeated, tag = "2")]
-    messages: Vec<Bytes>,
 }
 
 enum Input {
@@ -461,10 +449,7 @@ impl Cluster {
         self.stop_node(node, true);
     }
 
-    fn send_message(&mut self, from: usize, to: usize, mut message: Bytes) {
-        if self.network.earlier_releases.contains(&from) {
-            message = EarlierMessage::decode(message).unwrap().encode_to_vec().into();
-        }
+    fn send_message(&mut self, from: usize, to: usize, message: Bytes) {
         if let Some(messages) = &mut self.recorded_messages {
             messages.push((NodeId(from as u32), to, message.clone()));
         }

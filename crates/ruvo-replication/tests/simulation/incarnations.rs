@@ -1,12 +1,9 @@
 //! Two machines, or two disks, take turns as node 0.
 
-use ruvo_protocol::NodeId;
 use ruvo_replication::{Options, ReplicaCondition};
-use ruvo_storage::{Storage, WriteBatch};
 
 use crate::cluster::{Cluster, Machine};
 use crate::moves::{set_target, start_sparse_cluster};
-use crate::old_disks::reboot_nodes;
 use crate::scenarios::{SHARD, count_committed, restart_and_converge, run_load, start_cluster, wipe_node};
 
 /// Pauses node 0, starts an empty machine in its stead, and returns the original.
@@ -74,32 +71,10 @@ pub fn mount_disks_late(reboots_again: bool) -> u64 {
     epoch
 }
 
-/// Checks that node 0 is not fenced after an earlier release has recycled its WAL.
-fn assert_claim_outlasts_downgrade(cluster: &mut Cluster) {
-    append_as_earlier_release(cluster);
-    cluster.start_node(0);
-    cluster.run_until(2000, |cluster| cluster.is_converged());
-}
-
-/// Stops node 0, and appends a record header with an empty table of incarnations and without `keeps_incarnations`.
-fn append_as_earlier_release(cluster: &mut Cluster) -> Storage {
-    cluster.stop_node(0, true);
-    let storage = cluster.machines[0].disk.open().unwrap();
-    storage.wal.append(&[[2, 0x12, 0]]).unwrap();
-    storage
-}
-
-/// Makes the peers of node 0 hear an earlier release, and then starts that node.
-fn upgrade_after_contact(cluster: &mut Cluster) {
-    cluster.run_for(100);
-    for node in [1, 2] {
-        // Like every message of an earlier release, an empty one has no incarnation.
-        cluster.update_node(node, |process, now| {
-            process.replication.handle_peer_message(NodeId(0), Default::default(), now).unwrap();
-        });
-    }
-    cluster.start_node(0);
-    cluster.run_for(1000);
+/// Stops `node`, and appends a record header with an empty table of incarnations and without `keeps_incarnations`.
+fn append_as_earlier_release(cluster: &mut Cluster, node: usize) {
+    cluster.stop_node(node, true);
+    cluster.machines[node].disk.open().unwrap().wal.append(&[[2, 0x12, 0]]).unwrap();
 }
 
 fn is_replaced(machine: &Machine) -> bool {
@@ -270,24 +245,6 @@ fn resumed_original_stops_although_a_leader_proves_its_loss_first() {
 }
 
 #[test]
-fn claim_outlasts_an_earlier_release_that_recycles_the_wal() {
-    let mut cluster = start_cluster(1, Options::default());
-    assert_claim_outlasts_downgrade(&mut cluster);
-}
-
-#[test]
-fn start_repeats_the_copy_of_a_claim_that_a_kill_has_interrupted() {
-    let mut cluster = start_cluster(1, Options::default());
-    reboot_nodes(&mut cluster, &[0]);
-    cluster.machines[0].is_store_stalled = true;
-    restart_and_converge(&mut cluster);
-    cluster.stop_node(0, true);
-    cluster.machines[0].is_store_stalled = false;
-    restart_and_converge(&mut cluster);
-    assert_claim_outlasts_downgrade(&mut cluster);
-}
-
-#[test]
 fn disks_that_are_mounted_before_another_reboot_keep_the_epoch() {
     assert_eq!(mount_disks_late(true), 0);
 }
@@ -298,35 +255,9 @@ fn replacement_that_joined_under_an_earlier_release_fences_the_original_after_it
     let original = start_replacement(&mut cluster);
     cluster.run_until(5000, |cluster| cluster.is_converged());
     cluster.run_for(100);
-    let mut batch = WriteBatch::new();
-    batch.delete(&b"incarnation"[..]);
-    append_as_earlier_release(&mut cluster).store.commit(batch).unwrap();
-    upgrade_after_contact(&mut cluster);
+    // The peers of an earlier release have stored no incarnation either.
+    (0..3).for_each(|node| append_as_earlier_release(&mut cluster, node));
+    restart_and_converge(&mut cluster);
+    cluster.run_for(1000);
     assert_original_is_fenced(&mut cluster, original);
-}
-
-#[test]
-fn old_disk_of_a_peer_does_not_fence_a_node_that_was_reverted_and_downgraded() {
-    let mut cluster = start_cluster(1, Options::default());
-    let image = cluster.machines[0].disk.save_image();
-    reboot_nodes(&mut cluster, &[0]);
-    restart_and_converge(&mut cluster);
-    let peer_image = cluster.machines[1].disk.save_image();
-    reboot_nodes(&mut cluster, &[0]);
-    cluster.machines[0].disk.restore_image(&image);
-    // This start stands for one of the earlier release, which marks the replicas and exits.
-    cluster.start_node(0);
-    drop(append_as_earlier_release(&mut cluster));
-    upgrade_after_contact(&mut cluster);
-    restart_and_converge(&mut cluster);
-    run_load(&mut cluster, 20);
-
-    cluster.stop_node(1, true);
-    cluster.machines[1].disk.restore_image(&peer_image);
-    cluster.start_node(1);
-    for _ in 0..1000 {
-        cluster.run_for(10);
-        assert_eq!(cluster.get_status(0, SHARD).unwrap().condition, ReplicaCondition::Intact);
-    }
-    assert_eq!(restart_and_converge(&mut cluster), (0, 40));
 }

@@ -8,27 +8,21 @@ use crate::scenarios::{SHARD, wipe_node};
 use crate::splits::split_shard;
 use crate::superseded_children::back_up_shard;
 
-/// An earlier release accepts no snapshot over that state in the same generation.
 #[test]
-fn restored_replica_of_a_child_starts_an_epoch_only_if_it_has_an_earlier_release() {
-    for has_earlier_release in [false, true] {
-        let mut cluster = start_sparse_cluster(1, Options::default());
-        cluster.checker.permits_epoch_change = true;
-        let backup = back_up_shard(&mut cluster, SHARD);
-        let child = split_shard(&mut cluster);
-        let children = vec![(child, cluster.map.shards[&child].configuration.clone())];
-        cluster.run_for(500);
+fn restored_replica_of_a_child_starts_no_epoch() {
+    let mut cluster = start_sparse_cluster(1, Options::default());
+    cluster.checker.permits_epoch_change = true;
+    let backup = back_up_shard(&mut cluster, SHARD);
+    let child = split_shard(&mut cluster);
+    let children = vec![(child, cluster.map.shards[&child].configuration.clone())];
+    cluster.run_for(500);
 
-        wipe_node(&mut cluster, 2);
-        let storage = cluster.machines[2].disk.open().unwrap();
-        restore_children(&storage, &mut &backup[..], children, NodeId(2), |_, _, _, _, _| Ok(())).unwrap();
-        restore_backup(&storage, [Ok(&backup[..])]).unwrap();
-        drop(storage);
-        cluster.start_node(2);
-        // Unlike an earlier release, this one ends a survey only once its peers have its incarnation.
-        cluster.step_until(1000, |cluster| cluster.get_status(2, child).is_some_and(|status| status.term > 1));
-        cluster.network.earlier_releases.extend(has_earlier_release.then_some(2));
-        cluster.run_until(10_000, |cluster| cluster.is_converged());
-        assert_eq!(is_recovered_epoch(cluster.find_converged_history(child).unwrap().epoch), has_earlier_release);
-    }
+    wipe_node(&mut cluster, 2);
+    let storage = cluster.machines[2].disk.open().unwrap();
+    restore_children(&storage, &mut &backup[..], children, NodeId(2), |_, _, _, _, _| Ok(())).unwrap();
+    restore_backup(&storage, [Ok(&backup[..])]).unwrap();
+    drop(storage);
+    cluster.start_node(2);
+    cluster.run_until(10_000, |cluster| cluster.is_converged());
+    assert!(!is_recovered_epoch(cluster.find_converged_history(child).unwrap().epoch));
 }

@@ -389,21 +389,6 @@ fn power_loss_on_every_node_keeps_the_epoch() {
 }
 
 #[test]
-fn power_loss_before_the_upgrade_is_finalized_needs_no_confirmation() {
-    let mut cluster = start_cluster(1, Options::default());
-    for node in 0..3 {
-        cluster.stop_node(node, false);
-        cluster.machines[node].disk.lose_power();
-        cluster.machines[node].reaches_controller = false;
-    }
-    for node in 0..3 {
-        cluster.start_node(node);
-        cluster.update_node(node, |process, _| process.replication.set_feature_version(1));
-    }
-    assert_eq!(restart_and_converge(&mut cluster), (0, 20));
-}
-
-#[test]
 fn an_empty_replica_does_not_help_a_stale_one_to_lead() {
     let mut cluster = start_cluster(1, Options::default());
     cluster.stop_node(2, true);

@@ -47,9 +47,10 @@ fn large_messages_of_a_node_do_not_conceal_that_it_no_longer_leads() {
     cluster.partition_nodes(&[0], &[1, 2]);
     for _ in 0..25 {
         for node in [1, 2] {
-            // This message has no heartbeat, and a wall time that is far from that of the last one.
+            // This message has only an empty incarnation, and a wall time that is far from that of the last one.
+            let message = bytes::Bytes::from_static(&[0x22, 0]);
             cluster.update_node(node, |process, now| {
-                process.replication.handle_peer_message(NodeId(0), Default::default(), now).unwrap();
+                process.replication.handle_peer_message(NodeId(0), message, now).unwrap();
                 process.replication.handle_peer_progress(NodeId(0));
             });
         }

@@ -22,9 +22,6 @@ use crate::keys::{Table, decode_value};
 use crate::mailbox::LoggedOperation;
 use crate::shard::Shard;
 
-/// The feature version from which a node may write a compact checkpoint, which snapshots carry to its peers.
-pub const COMPACT_CHECKPOINT_FEATURE_VERSION: u32 = 3;
-
 /// What a shard's compact checkpoints keep in memory.
 #[derive(Default)]
 pub struct CompactProgress {

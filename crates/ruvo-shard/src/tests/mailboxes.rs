@@ -102,19 +102,15 @@ fn a_checkpointed_trim_whose_entry_is_lost_is_not_applied_and_proves_no_other_co
 }
 
 #[test]
-fn one_wrong_clock_neither_expires_nor_keeps_envelopes() {
-    let derive_bounds = |clocks_ms: &mut [u64]| {
-        AdvanceTime::from_clocks(clocks_ms, 3, RETENTION_MS).map(|time| (time.earliest_ms, time.latest_ms))
-    };
-    assert_eq!(derive_bounds(&mut [9_000, 100, 101]), Some((101, 101)));
-    assert_eq!(derive_bounds(&mut [0, 100, 101]), Some((100, 100)));
-    assert_eq!(derive_bounds(&mut [9_000, 100]), Some((100, 9_000)));
-    assert_eq!(derive_bounds(&mut [100]), None);
-
+fn logged_unix_time_that_was_ahead_neither_expires_nor_keeps_envelopes() {
     let (sender, recipient) = (TestAccount::new(1), TestAccount::new(2));
     let mut shard = TestShard::new(HashRange::FULL, &[&sender, &recipient]);
     shard.apply(sender.build_send(1, &[&recipient], "message"));
-    shard.apply(command::Kind::AdvanceTime(AdvanceTime::from_clocks(&mut [9_000, 100], 3, RETENTION_MS).unwrap()));
+    shard.apply(command::Kind::AdvanceTime(AdvanceTime {
+        earliest_ms: 100,
+        latest_ms: 9_000,
+        retention_ms: RETENTION_MS,
+    }));
     shard.apply(build_time(200));
     shard.apply(build_time(1_199));
     assert_eq!(shard.read_bodies(&recipient, 0).unwrap(), ["message"]);

@@ -178,12 +178,6 @@ impl DurabilityOracle {
         self.find_model(hash).epoch
     }
 
-    /// Whether the node may serve another history of `hash` than the one that must survive.
-    pub fn may_serve_fork(&self, node_id: NodeId, hash: u64) -> bool {
-        let model = self.find_model(hash);
-        model.is_at_risk() && !model.has_intact_voter(node_id)
-    }
-
     fn find_model(&self, hash: u64) -> &RangeModel {
         self.ranges.range(..=hash).next_back().expect("the first range starts at 0").1
     }

@@ -212,16 +212,6 @@ impl Device {
         if !matches!(event, Event::Envelopes { .. }) {
             tracing::debug!(device = self.number, ?event);
         }
-        let next_cursor = match &event {
-            Event::Envelopes { cursor, .. } => Some(cursor),
-            Event::ResyncRequired(resync) => resync.resume_cursor.as_ref(),
-            _ => None,
-        };
-        // A device that has noticed the other history has an incarnation that the surviving one lacks.
-        if ledger.may_serve_fork && !self.has_incarnation_from_risk {
-            ledger.get_mailbox(self.mailbox).has_unverifiable_cursor |=
-                next_cursor.is_some_and(|it| it.position.is_none());
-        }
         match event {
             Event::LoggedIn(welcome) => {
                 process.group_sequence = welcome.group_sequence();
@@ -309,10 +299,7 @@ impl Device {
             "the relay_time_ms of Welcome is off by {error_ms} ms, although only one clock is wrong"
         );
 
-        ensure!(
-            welcome.position.is_some() || context.ledger.has_feature_version_1,
-            "Welcome has no position, although no node ever had feature version 1"
-        );
+        ensure!(welcome.position.is_some(), "Welcome has no position");
         let account = &mut context.ledger.accounts[self.mailbox.account_index];
         self.has_incarnation_from_risk &= account.risk.loss_time == Some(Time::MAX);
         let epoch = welcome.epoch;

@@ -30,14 +30,10 @@ pub struct Ledger {
     pub may_lose_data: bool,
     /// Whether a loss or the clocks may remove a link record early.
     pub may_lose_link_records: bool,
-    /// Whether all clocks may be wrong, or the feature version lets one wrong clock reach the devices.
+    /// Whether all clocks may be wrong.
     pub may_have_wrong_time: bool,
-    /// Whether the cluster was bootstrapped with feature version 1, to which old disks can take it back.
-    pub has_feature_version_1: bool,
     /// Whether the node of the current device cannot tell which of two clocks is wrong, and so uses the earlier one.
     pub may_have_early_time: bool,
-    /// Whether the node of the current device may serve a fork of its home shard.
-    pub may_serve_fork: bool,
     pub may_change_epoch: bool,
     /// Whether the range of a group or of an account has been at risk.
     pub may_have_lost_groups: bool,
@@ -93,8 +89,6 @@ pub struct MailboxModel {
     /// The device list version that revokes the device, whether or not it is confirmed.
     pub revoked_version: Option<u32>,
     pub is_cloned: bool,
-    /// Whether a fork of feature version 1 has advanced the device's cursor, without the device noticing a rollback.
-    pub has_unverifiable_cursor: bool,
     /// The acknowledged operations that the mailbox must have, and so a lower bound on its last sequence.
     pub acknowledged_count: u64,
     /// What any copy of the device has received at each sequence: by epoch if data may be lost, and otherwise under 0.
@@ -373,7 +367,6 @@ impl Ledger {
                 let destination = &self.accounts[key.account_index];
                 let may_destination_lose = destination.may_have_lost(sent_ms);
                 let is_on_surviving_majority = !destination.risk.has_lost_majority_since(model.get_send_time())
-                    && !destination.mailboxes[&key.device_index].has_unverifiable_cursor
                     && model
                         .recipients
                         .iter()

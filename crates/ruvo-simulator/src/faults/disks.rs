@@ -1,7 +1,7 @@
 //! The faults that replace the contents of disks, and the limits that the severity puts on them.
 
 use ruvo_controller::ClusterMap;
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, NodeId};
+use ruvo_protocol::NodeId;
 use ruvo_storage::{DiskImage, MachineImage};
 
 use super::{Fault, FaultInjector, Repair};
@@ -43,8 +43,6 @@ impl FaultInjector {
         let is_other_rebooted = other_hosts().any(|host| host.has_rebooted);
         let severity = self.scenario.severity;
         let is_allowed = match fault {
-            // Only the latest feature version promises to survive these.
-            Fault::RevertMachine | Fault::CorrelatedClockJump if !is_upgraded(cluster) => false,
             Fault::Reboot | Fault::PowerLoss | Fault::SwapDisks => severity > Severity::Minority || !is_other_damaged,
             Fault::WipeDisk
             | Fault::BootstrapAgain
@@ -179,11 +177,4 @@ impl FaultInjector {
             node_ids.iter().for_each(|&node_id| self.inject_fault(fault, node_id, cluster, scheduler));
         }
     }
-}
-
-/// Whether every running node has a map whose feature version detects rollbacks.
-fn is_upgraded(cluster: &Cluster) -> bool {
-    let mut processes = cluster.hosts.iter().flat_map(|host| &host.process).peekable();
-    processes.peek().is_some()
-        && processes.all(|process| process.node.cluster_map().feature_version >= BRANCH_FEATURE_VERSION)
 }

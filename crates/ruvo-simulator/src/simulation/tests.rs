@@ -7,7 +7,7 @@ mod withdrawal;
 use rayon::prelude::*;
 use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_node::{Node, RecoveryAdvisor, RecoveryWait, ShardStatus};
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, FEATURE_VERSION, NodeId};
+use ruvo_protocol::{FEATURE_VERSION, MIN_FEATURE_VERSION, NodeId};
 use ruvo_replication::{ReplicaCondition, is_recovered_epoch};
 
 use super::*;
@@ -162,11 +162,11 @@ fn send_of_a_vanished_device_that_arrives_during_the_drain_is_checked_by_another
 
 /// Odd seeds may finalize the upgrade, unless an old disk could take the cluster back.
 #[test]
-fn clusters_of_feature_version_2_keep_every_promise() {
+fn clusters_of_feature_version_3_keep_every_promise() {
     let find_failure = |seed| {
         let draw_scenario = |random: &mut Random| {
             let mut scenario = Scenario::generate(random);
-            lower_feature_version(&mut scenario.cluster_map, BRANCH_FEATURE_VERSION);
+            lower_feature_version(&mut scenario.cluster_map, MIN_FEATURE_VERSION);
             scenario.change_weights.retain(|(change, _)| !matches!(change, Change::FinalizeUpgrade));
             if seed % 2 == 1 && scenario.severity < Severity::DataLoss && scenario.outage.is_none() {
                 scenario.change_weights.push((Change::FinalizeUpgrade, 6));

@@ -8,7 +8,7 @@ use ruvo_protocol::limits::{MAX_PENDING_REQUEST_COUNT, SEND_WINDOW};
 use ruvo_protocol::wire::{GetDeviceList, request};
 
 use crate::device::Device;
-use crate::fixture::{TestCluster, create_options, start_with_feature_version_1, wait_until};
+use crate::fixture::{TestCluster, wait_until};
 
 const LARGE_BODY_BYTES: usize = 100 << 10;
 
@@ -150,26 +150,4 @@ async fn requests_for_an_unavailable_shard_block_no_other_request() {
 
     outage.cluster.start_stopped_nodes();
     device.run_until(|device| device.session.request_count() == 0).await;
-}
-
-#[tokio::test]
-async fn backlog_starts_only_with_feature_version_2() {
-    let (cluster, _owner) = start_with_feature_version_1(|| ClusterOptions { node_count: 6, ..create_options() });
-    let mut outage = Outage::prepare(cluster).await;
-    outage.kill_majority();
-    let mut sender = outage.create_sender(100, LARGE_BODY_BYTES).await;
-    sender.run_until(|device| has_refusal(device, "too many unacknowledged sends")).await;
-    assert!(!sender.run_for(Duration::from_secs(3), |device| device.session.accepted_sequence() > 50).await);
-    outage.wait_for_source("no backlog", |backlog_bytes, _| backlog_bytes == 0);
-    assert_eq!(sender.session.send_window(), SEND_WINDOW);
-
-    outage.cluster.start_stopped_nodes();
-    sender.complete_sends().await;
-    outage.cluster.run_admin(&["finalize-upgrade"]);
-    outage.kill_majority();
-    sender.queue_messages(&[outage.unavailable_recipient.account_id()], 100..200);
-    sender.run_until(|device| device.session.accepted_sequence() == 200).await;
-    outage.cluster.start_stopped_nodes();
-    sender.complete_sends().await;
-    outage.unavailable_recipient.assert_received(sender.account_id(), 0..200).await;
 }

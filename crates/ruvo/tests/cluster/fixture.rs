@@ -162,10 +162,13 @@ pub fn build_preload_library(directory: &Path, source: &str) -> PathBuf {
     path
 }
 
-/// Returns a cluster whose upgrade is not finalized, and the owner of its directory.
-pub fn start_with_feature_version_1(create_options: impl Fn() -> ClusterOptions) -> (TestCluster, LocalCluster) {
+/// Returns a cluster of an earlier release with `feature_version`, and the owner of its directory.
+pub fn start_with_feature_version(
+    feature_version: u32,
+    create_options: impl Fn() -> ClusterOptions,
+) -> (TestCluster, LocalCluster) {
     let owner = LocalCluster::create_temporary(create_options()).unwrap();
-    write_feature_version(&owner, 1);
+    write_feature_version(&owner, feature_version);
     (TestCluster::start_cluster(LocalCluster::open(owner.directory(), create_options()).unwrap()), owner)
 }
 

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use ruvo_cluster::{LocalCluster, LocalNode};
 use ruvo_controller::CONTROLLER_SHARD_ID;
 use ruvo_protocol::wire::ErrorCode;
-use ruvo_protocol::{BRANCH_FEATURE_VERSION, FEATURE_VERSION, ShardId};
+use ruvo_protocol::{FEATURE_VERSION, ShardId};
 use ruvo_relay::RelayConfig;
 use ruvo_session::test_identity::TestAccount;
 
@@ -33,11 +33,6 @@ fn start_cluster_on_tmpfs(size: &str, node_count: usize) -> Option<TestCluster> 
 /// Like [`start_cluster_on_tmpfs`] with three nodes, before their upgrade is finalized.
 fn start_cluster_with_chunks(size: &str) -> Option<TestCluster> {
     start_cluster_with_checkpoints(size, 3, 4 << 20, Duration::from_secs(1), CHUNK_FEATURE_VERSION)
-}
-
-/// Like [`start_cluster_on_tmpfs`] with three nodes, whose checkpoints wait if their copies do not fit.
-fn start_cluster_without_compact_checkpoints(size: &str) -> Option<TestCluster> {
-    start_cluster_with_checkpoints(size, 3, 4 << 20, Duration::from_secs(1), BRANCH_FEATURE_VERSION)
 }
 
 fn start_cluster_with_checkpoints(
@@ -441,8 +436,8 @@ async fn copies_that_exceed_one_disk_suspend_no_replica_before_their_trims() {
 }
 
 #[tokio::test]
-async fn checkpoint_that_waits_for_space_gets_it_from_the_trims_of_stored_envelopes() {
-    let Some(cluster) = start_cluster_without_compact_checkpoints("500m") else { return };
+async fn disks_that_copies_exceed_get_space_from_the_trims_of_stored_envelopes() {
+    let Some(cluster) = start_cluster_with_chunks("500m") else { return };
     let (mut sender, mut recipients) = block_checkpoints(&cluster).await;
     let account_ids = Vec::from_iter(recipients.iter().map(Device::account_id));
     acknowledge_envelopes(&mut recipients[..20]).await;
@@ -452,11 +447,11 @@ async fn checkpoint_that_waits_for_space_gets_it_from_the_trims_of_stored_envelo
 }
 
 #[tokio::test]
-async fn split_waits_for_the_trims_that_its_checkpoint_needs() {
-    let Some(cluster) = start_cluster_without_compact_checkpoints("500m") else { return };
+async fn split_on_disks_that_copies_exceed_completes_after_the_trims() {
+    let Some(cluster) = start_cluster_with_chunks("500m") else { return };
     let (sender, mut recipients) = block_checkpoints(&cluster).await;
     let (shard_ids, replica_count) = (cluster.list_shard_ids(), cluster.get_node_state(0).unwrap().shards.len());
-    // The wait times out, and exceeds the delay of a split's proposal.
+    // The wait may time out, and exceeds the delay of a split's proposal.
     try_admin(&cluster, &["split-shard", &shard_ids[0].to_string(), "--wait", "5s"]);
 
     recipients[20].assert_received(sender.account_id(), 60..61).await;

@@ -3,20 +3,17 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use ruvo_cluster::{ClusterOptions, LocalCluster, LocalNode};
-use ruvo_controller::{CONTROLLER_SHARD_ID, ClusterMap, NodeInfo};
+use ruvo_cluster::LocalNode;
+use ruvo_controller::{ClusterMap, NodeInfo};
 use ruvo_node::AccountState;
-use ruvo_protocol::{AccountId, NodeId, ShardId};
+use ruvo_protocol::{AccountId, ShardId};
 use ruvo_relay::RelayConfig;
-use ruvo_relay::admin::{AdminClient, AdminConfig};
 use ruvo_session::Event;
 use ruvo_session::test_identity::TestAccount;
 
-use crate::conflicts::{kill_nodes, replace_first_nodes, restore_backup, start_nodes};
+use crate::conflicts::{kill_nodes, restore_backup};
 use crate::device::Device;
-use crate::fixture::{
-    TIMEOUT, TestCluster, create_options, start_with_feature_version_1, wait_until, write_feature_version,
-};
+use crate::fixture::{TestCluster, create_options, start_with_feature_version, wait_until};
 use crate::operations::try_admin;
 
 fn restore_all_nodes(cluster: &TestCluster, backup_path: &Path) {
@@ -179,7 +176,7 @@ async fn copied_workstation_adds_to_the_changes_in_a_backup() {
 
 #[tokio::test]
 async fn restore_from_before_the_upgrade_repeats_the_changes_also_for_nodes_without_the_backup() {
-    let (cluster, _owner) = start_with_feature_version_1(create_options);
+    let (cluster, _owner) = start_with_feature_version(1, create_options);
     let sign_up = |seed| Device::prepare(cluster.client_config(), TestAccount::new(seed));
     for seed in 1..=3 {
         sign_up(seed).catch_up().await;
@@ -204,86 +201,8 @@ async fn restore_from_before_the_upgrade_repeats_the_changes_also_for_nodes_with
 }
 
 #[tokio::test]
-async fn restore_from_before_the_upgrade_logs_no_change_while_a_node_may_run_the_first_release() {
-    let (cluster, _owner) = start_with_feature_version_1(|| ClusterOptions { node_count: 4, ..create_options() });
-    let cluster_map = cluster.administrator().fetch_cluster_map();
-    let silent_index = (0..4).find(|&index| !cluster_map.controller.has_node(NodeId(index as u32))).unwrap();
-    let shard_id = cluster.list_shard_ids().into_iter().find(|&id| !cluster.list_replicas(id).contains(&silent_index));
-    let (shard_id, replica_indexes) = (shard_id.unwrap(), cluster.list_replicas(shard_id.unwrap()));
-    let seeds = [(); 2].map(|()| cluster.allocate_account_seed(shard_id));
-    let [deleted_id, resumed_id] = seeds.map(TestAccount::derive_account_id);
-    let sign_up = |seed| Device::prepare(cluster.client_config(), TestAccount::new(seed));
-    for seed in seeds {
-        sign_up(seed).catch_up().await;
-    }
-    let backup_path = cluster.directory().join("backup");
-    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
-    cluster.run_admin(&["finalize-upgrade"]);
-    run_account_command(&cluster, "delete-account", deleted_id);
-    run_account_command(&cluster, "suspend-account", resumed_id);
-    run_account_command(&cluster, "resume-account", resumed_id);
-    copy_file(&backup_path, cluster.directory(), "cluster.toml");
-    kill_nodes(cluster.nodes());
-    restore_backup(&cluster, cluster.nodes(), backup_path.to_str().unwrap());
-    cluster.nodes()[replica_indexes[2]].wipe_disk().unwrap();
-    // Like a node of 0.1.0, one that is down sends no proof of its version.
-    replica_indexes.iter().for_each(|&index| start_nodes(&cluster.nodes()[index..=index]));
-    wait_until("the forced recovery", || {
-        cluster.administrator().recover_shard(CONTROLLER_SHARD_ID, &[], false).is_ok()
-    });
-
-    sign_up(seeds[1]).catch_up().await;
-    let client = AdminClient::new(&AdminConfig::read(&cluster.admin_config_path()).unwrap(), TIMEOUT).unwrap();
-    for &index in &replica_indexes {
-        wait_until("each replica to refuse the deleted account", || {
-            let account = client.inspect_account(&(&cluster_map.nodes[index]).into(), deleted_id).ok().flatten();
-            account.is_some_and(|account| {
-                assert_eq!(account.state_change_id, 0, "the log has an entry on which version 0.1.0 exits");
-                account.state == Some(AccountState::Suspended) && !account.mailboxes.is_empty()
-            })
-        });
-    }
-    cluster.start_stopped_nodes();
-    assert_refused(sign_up(seeds[0]), "AccountSuspended").await;
-}
-
-#[tokio::test]
-async fn waiting_change_from_a_node_without_the_shard_ends_an_earlier_login() {
-    let (cluster, _owner) = start_with_feature_version_1(|| ClusterOptions { node_count: 6, ..create_options() });
-    let mut device = cluster.create_device(ShardId(0)).await;
-    let backup_path = cluster.directory().join("backup");
-    cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
-    let change = serde_json::json!([
-        { "account_id": device.account_id(), "state": "suspended", "change_id": 1, "previous_change_id": 0 }
-    ]);
-    std::fs::write(backup_path.join("account-changes.json"), change.to_string()).unwrap();
-    let other_nodes = Vec::from_iter((0..6).filter(|index| !cluster.list_replicas(ShardId(0)).contains(index)));
-    let [restored_node, silent_node] = [0, 1].map(|index| std::slice::from_ref(&cluster.nodes()[other_nodes[index]]));
-    kill_nodes(restored_node);
-    restore_backup(&cluster, restored_node, backup_path.to_str().unwrap());
-    kill_nodes(silent_node);
-    device.catch_up().await;
-    start_nodes(restored_node);
-    device.run_until(|device| !device.session.is_established()).await;
-    let account = cluster.administrator().inspect_account(device.account_id()).unwrap();
-    assert_eq!((account.state, account.state_change_id), (Some(AccountState::Suspended), 0));
-
-    let node = cluster.find_leader(ShardId(0));
-    wait_until("a node of the shard to store the change", || {
-        let journal = std::fs::read(node.data_directory().join("store/0.jnl")).unwrap();
-        journal.windows(b"account-changes".len()).any(|bytes| bytes == b"account-changes")
-    });
-    kill_nodes(cluster.nodes());
-    restored_node[0].wipe_disk().unwrap();
-    cluster.start_stopped_nodes();
-    assert_refused(device.clone_state(), "AccountSuspended").await;
-}
-
-#[tokio::test]
 async fn account_that_a_restore_has_lost_stays_suspended_with_feature_version_2() {
-    let owner = LocalCluster::create_temporary(create_options()).unwrap();
-    write_feature_version(&owner, 2);
-    let cluster = TestCluster::start_cluster(LocalCluster::open(owner.directory(), create_options()).unwrap());
+    let (cluster, _owner) = start_with_feature_version(2, create_options);
     let backup_path = cluster.directory().join("backup");
     cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
     let sign_up = || Device::prepare(cluster.client_config(), TestAccount::new(1));
@@ -294,22 +213,16 @@ async fn account_that_a_restore_has_lost_stays_suspended_with_feature_version_2(
 }
 
 #[tokio::test]
-async fn deletion_of_a_lost_account_waits_for_the_upgrade_across_a_move_and_a_backup() {
-    let owner = LocalCluster::create_temporary(create_options()).unwrap();
-    write_feature_version(&owner, 2);
-    let mut cluster = TestCluster::start_cluster(LocalCluster::open(owner.directory(), create_options()).unwrap());
+async fn deletion_of_a_lost_account_is_repeated_before_the_upgrade_is_finalized() {
+    let (cluster, _owner) = start_with_feature_version(2, create_options);
     let backup_path = cluster.directory().join("backup");
     cluster.run_admin(&["backup", "--output", backup_path.to_str().unwrap()]);
     let account_id = cluster.create_device(ShardId(0)).await.account_id();
     run_account_command(&cluster, "delete-account", account_id);
     restore_all_nodes(&cluster, &backup_path);
-    let count_committed =
-        |cluster: &TestCluster| cluster.administrator().list_committed_account_changes().unwrap().len();
-    assert_eq!(count_committed(&cluster), 0, "a backup would take the waiting deletion for a part of its shards");
-
-    replace_first_nodes(&mut cluster).await;
-    cluster.run_admin(&["finalize-upgrade"]);
-    wait_until("the deletion to commit", || count_committed(&cluster) == 1);
+    wait_until("the deletion to commit", || {
+        cluster.administrator().list_committed_account_changes().unwrap().len() == 1
+    });
     assert_state(&cluster, account_id, "suspended");
     run_account_command(&cluster, "delete-account", account_id);
     assert_state(&cluster, account_id, "deleted");

@@ -1,7 +1,7 @@
 //! States that version 0.1.0 leaves behind.
 
 use crate::conflicts::restore_backup;
-use crate::fixture::{TestCluster, create_options, start_with_feature_version_1, wait_until};
+use crate::fixture::{TestCluster, create_options, start_with_feature_version, wait_until};
 
 #[test]
 fn disk_without_an_owner_file_that_was_restored_from_before_a_move_is_accepted() {
@@ -23,7 +23,7 @@ fn disk_without_an_owner_file_that_was_restored_from_before_a_move_is_accepted()
 
 #[test]
 fn status_shows_an_upgrade_that_is_not_finalized() {
-    let (cluster, _owner) = start_with_feature_version_1(create_options);
+    let (cluster, _owner) = start_with_feature_version(1, create_options);
     let is_finalized = || cluster.run_admin(&["status"])["health"]["is_upgrade_finalized"].as_bool().unwrap();
     assert!(!is_finalized());
     cluster.run_admin(&["finalize-upgrade"]);

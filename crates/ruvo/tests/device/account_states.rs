@@ -7,9 +7,7 @@ use serde_json::Value;
 
 use crate::fixture::{TIMEOUT, TestCluster, run_command};
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{
-    SdkDevice, assert_converged, create_directory_path, run_sync_rounds, start_unfinalized_cluster,
-};
+use crate::sdk_device::{SdkDevice, assert_converged, create_directory_path, run_sync_rounds};
 
 /// Runs `command`, and returns the state that it prints.
 fn set_state(cluster: &TestCluster, command: &str, account_id: AccountId) -> Value {
@@ -104,13 +102,4 @@ fn deleted_account_cannot_be_resumed() {
     assert_refused(&cluster, "resume-account", device.account_id(), "was deleted");
     assert_refused(&cluster, "suspend-account", AccountId([7; 16]), "does not exist");
     assert!(matches!(device.sync(TIMEOUT), Err(Error::AccountDeleted)));
-}
-
-#[test]
-fn suspension_needs_a_finalized_upgrade() {
-    let (cluster, _owner) = start_unfinalized_cluster();
-    let device = SdkDevice::create_account(&cluster);
-    assert_refused(&cluster, "suspend-account", device.account_id(), "finalize-upgrade");
-    cluster.administrator().finalize_upgrade().unwrap();
-    assert!(matches!(stop_connected_device(&cluster, "suspend-account", &device), Error::AccountSuspended));
 }

@@ -13,9 +13,7 @@ use crate::fixture::{TIMEOUT, TestCluster, wait_until};
 use crate::gateway::Gateway;
 use crate::outbox::create_group;
 use crate::restores::{back_up_relay, restore_relay};
-use crate::sdk_device::{
-    SdkDevice, assert_converged, count_envelopes, generate_texts, run_sync_rounds, start_unfinalized_cluster,
-};
+use crate::sdk_device::{SdkDevice, assert_converged, count_envelopes, generate_texts, run_sync_rounds};
 
 pub fn start_cluster(gateway: &Gateway) -> TestCluster {
     let push = PushConfig {
@@ -155,17 +153,6 @@ fn silent_message_is_in_the_history_but_is_not_unread_last_or_notified() {
     assert_eq!(rows, [json!([1, "later"]), json!([1, "question"])]);
     let reaction = phone.read_messages(id, Direction::Backward, None, 1).unwrap().remove(0);
     assert_eq!((reaction.is_silent, reaction.is_unread), (true, false));
-}
-
-#[test]
-fn long_token_needs_a_finalized_upgrade() {
-    let (cluster, _owner) = start_unfinalized_cluster();
-    let device = SdkDevice::create_account(&cluster);
-    let set_token = |length| device.set_push_token(Some(&"x".repeat(length)), TIMEOUT);
-    set_token(512).unwrap();
-    assert!(set_token(513).unwrap_err().to_string().contains("until the upgrade is finalized"));
-    cluster.administrator().finalize_upgrade().unwrap();
-    wait_until("the new limit", || set_token(513).is_ok());
 }
 
 /// Returns the text of the notification for the last envelope of the account's only device.

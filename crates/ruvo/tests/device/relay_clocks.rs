@@ -9,7 +9,7 @@ use ruvo_session::test_identity::TestAccount;
 
 use crate::device::Device;
 use crate::fixture::{PROGRAM, TIMEOUT, TestCluster, build_preload_library, run_command, wait_until};
-use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds, start_unfinalized_cluster, wait_for_expiry};
+use crate::sdk_device::{SdkDevice, assert_converged, run_sync_rounds, wait_for_expiry};
 
 const DAY_S: i64 = 86_400;
 
@@ -86,25 +86,4 @@ fn a_conversation_during_a_jump_of_all_clocks_continues_in_order() {
         run_sync_rounds(&[&laptop, &friend]);
     }
     assert_converged(&[&laptop, &friend], conversation_id, &[&["before", "during"], &texts[..]].concat());
-}
-
-#[test]
-fn finalizing_an_upgrade_keeps_envelopes_and_repairs_a_stored_future_time() {
-    let (cluster, _owner) = start_unfinalized_cluster();
-    let [laptop, friend] = [(); 2].map(|()| SdkDevice::create_account(&cluster));
-    let conversation_id = friend.open_conversation(&laptop);
-    run_sync_rounds(&[&laptop, &friend]);
-    for offset_s in [365 * DAY_S, 0] {
-        restart_nodes(&cluster, cluster.nodes(), offset_s);
-    }
-    assert!(cluster.administrator().set_retention(Duration::from_secs(60)).is_err());
-    friend.send(conversation_id, "before");
-
-    cluster.administrator().finalize_upgrade().unwrap();
-    friend.send(conversation_id, "during");
-    restart_nodes(&cluster, cluster.nodes(), 0);
-    friend.send(conversation_id, "after");
-    assert!(!laptop.sync_once().resync_required);
-    assert_converged(&[&laptop, &friend], conversation_id, &["before", "during", "after"]);
-    enroll_devices(&cluster, &friend);
 }

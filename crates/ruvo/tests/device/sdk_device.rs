@@ -192,9 +192,9 @@ pub fn start_cluster_with_short_retention() -> TestCluster {
     TestCluster::start_with(|options| options.spec.retention = SHORT_RETENTION)
 }
 
-/// Returns a cluster with feature version 1, and the owner of its directory.
+/// Returns a cluster with the feature version of release 0.2.0, and the owner of its directory.
 pub fn start_unfinalized_cluster() -> (TestCluster, LocalCluster) {
-    crate::fixture::start_with_feature_version_1(create_options)
+    crate::fixture::start_with_feature_version(ruvo_protocol::MIN_FEATURE_VERSION, create_options)
 }
 
 /// Waits for as long as an envelope can outlive its sending, which the relay bounds at 5 s beyond the retention period.

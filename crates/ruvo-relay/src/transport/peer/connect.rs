@@ -120,7 +120,7 @@ impl Peers {
 
     /// Handles the acceptor's hello on a dialed link.
     pub(super) fn handle_answer(&mut self, link_index: usize, frame: Bytes) -> Result<(), LinkError> {
-        let hello = self.hello.decode_compatible(frame)?;
+        let hello = self.decode_hello(frame)?;
         let node_id = self.links[link_index].node_id.expect("a dialed link has a node_id");
         self.establish_link(link_index, node_id, hello);
         Ok(())
@@ -151,8 +151,28 @@ impl Peers {
         Ok(())
     }
 
-    fn verify_hello(&self, link_index: usize, frame: Bytes) -> Result<Hello, LinkError> {
+    /// Closes the link to `node_id`, whose release is not supported, and refuses the later links of the same process.
+    pub fn refuse_process(&mut self, node_id: NodeId) {
+        if let Some(link_index) = self.peers.get(&node_id).and_then(|peer| peer.link_index)
+            && let Phase::Established(hello) = &self.links[link_index].phase
+        {
+            let error = HelloError::UnsupportedRelease(node_id);
+            tracing::error!(%error, "refusing a peer");
+            self.refused_hellos.insert(node_id, hello.clone());
+            self.close_link(link_index, &error.into());
+        }
+    }
+
+    fn decode_hello(&self, frame: Bytes) -> Result<Hello, HelloError> {
         let hello = self.hello.decode_compatible(frame)?;
+        match self.refused_hellos.get(&hello.node_id()) {
+            Some(refused) if refused.has_same_process(&hello) => Err(HelloError::UnsupportedRelease(hello.node_id())),
+            _ => Ok(hello),
+        }
+    }
+
+    fn verify_hello(&self, link_index: usize, frame: Bytes) -> Result<Hello, LinkError> {
+        let hello = self.decode_hello(frame)?;
         let node_id = hello.node_id();
         verify_peer_name(
             self.links[link_index].stream.handshake_state(),

@@ -45,6 +45,8 @@ pub enum HelloError {
     Cluster,
     #[error("node {0} is not another node of the cluster map")]
     UnknownNode(NodeId),
+    #[error("node {0} runs release 0.1.0, but its peer needs 0.2.0 or later; upgrade node {0}")]
+    UnsupportedRelease(NodeId),
 }
 
 impl Hello {
@@ -88,9 +90,14 @@ impl Hello {
         }
     }
 
+    /// Whether the same process sent this hello and `other`.
+    pub fn has_same_process(&self, other: &Self) -> bool {
+        self.process_nonce == other.process_nonce
+    }
+
     /// Whether the same process sent this hello before `other`.
     pub fn precedes(&self, other: &Self) -> bool {
-        self.process_nonce == other.process_nonce && self.sequence < other.sequence
+        self.has_same_process(other) && self.sequence < other.sequence
     }
 }
 

@@ -87,6 +87,8 @@ pub struct Peers {
     resolver: Resolver,
     /// The peers that are persistent, connected or being dialed.
     peers: BTreeMap<NodeId, Peer>,
+    /// A hello of each process that must be upgraded.
+    refused_hellos: BTreeMap<NodeId, Hello>,
     links: Slab<Link>,
     /// The accepted links that have no verified hello, oldest first.
     unidentified_links: VecDeque<usize>,
@@ -129,6 +131,7 @@ impl Peers {
             listener: Listener::new(socket, poller.registry(), PEER_LISTENER_TOKEN)?,
             resolver: Resolver::spawn(poller)?,
             peers: BTreeMap::new(),
+            refused_hellos: BTreeMap::new(),
             links: Slab::new(),
             unidentified_links: VecDeque::new(),
             active_links: Vec::new(),

@@ -227,6 +227,24 @@ fn dialer_needs_its_own_certificate_and_the_same_cluster() {
 }
 
 #[test]
+fn refused_process_is_told_to_upgrade_and_its_successor_connects() {
+    let cluster = TestCluster::new(2);
+    let mut nodes = start_pair(&cluster, |settings| settings.peer_timeout = TEST_TIMEOUT);
+    nodes[1].transport.peers.add_persistent_peer(NodeId(0));
+    run_until(&mut nodes, |nodes| nodes.iter().all(|node| node.has_event(&PeerEvent::Connected)));
+    nodes[0].transport.peers.refuse_process(NodeId(1));
+    run_until(&mut nodes, |nodes| nodes[1].transport.peers.peers[&NodeId(0)].logged_failure.contains("upgrade node 1"));
+    nodes[0].take_events();
+    nodes[0].send(1, "refused");
+    run_until(&mut nodes, |nodes| !nodes[0].events.peers.is_empty());
+    assert_eq!(nodes[0].take_events(), [PeerEvent::Disconnected]);
+    assert!(!nodes[1].has_frame("refused"));
+
+    nodes[1].transport.peers.hello = super::Hello::new(cluster.cluster_map.cluster_id, NodeId(1));
+    run_until(&mut nodes, |nodes| nodes[0].has_event(&PeerEvent::Connected));
+}
+
+#[test]
 fn dialer_refuses_another_node_at_the_address() {
     let cluster = TestCluster::new(3);
     let mut nodes = start_pair(&cluster, |settings| {

@@ -27,7 +27,6 @@ fn restore_in_place_during_a_new_epoch_shows_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "the message with a reused sequence was skipped without a gap")]
 fn rollback_before_the_upgrade_is_finalized_skips_no_message() {
     let (cluster, _owner) = start_unfinalized_cluster();
     let [laptop, friend, colleague] = [(); 3].map(|()| SdkDevice::create_account(&cluster));
