@@ -143,6 +143,9 @@ pub struct Progress {
     /// Whether `first_handle_of_copy` has replaced that of an earlier copy.
     #[serde(default)]
     pub is_copy_of_copy: bool,
+    /// The file identity with which a restore has started an incarnation, until a login has applied the mailbox.
+    #[serde(default)]
+    pub restored_file_identity: Option<u64>,
     /// Whether a lost or restored device may have written read markers or account state that no device has.
     pub has_lost_private_operations: bool,
     /// Whether the recovery record must be read, and extended with new correspondents.

@@ -73,9 +73,13 @@ impl Monitor {
                 }
                 Event::OperationFailed(failure) => {
                     tracing::info!("{failure}");
+                    world::increment_counter(&format!("failures.{}", failure.reason.code()));
                     // A change of members may have internal parts, which the user did not create.
-                    let operations = record.operations.iter_mut().filter(|it| it.id == failure.operation_id);
-                    operations.for_each(|operation| operation.fail(self.device));
+                    let has_gap = client.get_conversation(failure.conversation_id)?.has_gap;
+                    for operation in record.operations.iter_mut().filter(|it| it.id == failure.operation_id) {
+                        operation.fail(self.device);
+                        operation.gap_failure_reason = has_gap.then_some(failure.reason);
+                    }
                 }
                 Event::ConversationChanged(id) => self.record_withdrawn_failures(client, record, id)?,
                 Event::Connected => record.devices[self.device].has_undetected_restore = false,
@@ -135,9 +139,13 @@ impl Monitor {
     /// An operation that was uploaded may take effect after its failure. It then binds like any acknowledged one.
     fn record_withdrawn_failures(&self, client: &Client, record: &mut Record, id: ConversationId) -> Result<()> {
         let conversation = record.find_conversation(id);
+        let relay_restored_at = record.relay_restored_at;
         for operation in record.operations.iter_mut().filter(|it| Some(it.conversation) == conversation) {
+            // A restored relay no longer tells whether it has delivered an incomplete send.
+            let may_be_uploaded =
+                operation.is_restored || relay_restored_at > Some(operation.compute_earliest_upload_time());
             if operation.failing_devices.contains(&self.device)
-                && (operation.acknowledged_at != NEVER || operation.is_restored)
+                && (operation.acknowledged_at != NEVER || may_be_uploaded)
                 && client.list_failed_operations(id)?.iter().all(|failure| failure.operation_id != operation.id)
             {
                 operation.withdraw_failure(self.device);
@@ -169,9 +177,10 @@ impl Monitor {
         for earlier in messages.rev().take(ORDER_CHECK_COUNT) {
             if !device.displayed_messages.contains(&earlier.number)
                 && earlier.created_at >= device.pruned_before
-                && is_silently_missing(client, record, earlier.number)?
+                && find_message(client, record, earlier.number)?.is_none()
             {
-                reorderings.push(Reordering { device: self.device, earlier: earlier.number, later });
+                let (time, has_gap) = (system::get_time(), shows_gap(client, record, earlier.conversation)?);
+                reorderings.push(Reordering { time, has_gap, device: self.device, earlier: earlier.number, later });
             }
         }
         record.reorderings.extend(reorderings);

@@ -137,20 +137,23 @@ impl Oracle<'_> {
             && !self.may_await_copy(operation, observation)
     }
 
-    /// Whether the device of `operation` may have lost an add from before the import of the account of `observation`, and has not
-    /// synced without a gap since the upgrade. It sends that account a copy once it knows the add.
+    /// Whether a restore of the relay has let the device of `operation` follow an import without the add of the account of
+    /// `observation`, and it has not synced without a gap since. It sends that account a copy once it knows the add.
     fn may_await_copy(&self, operation: &Operation, observation: &Observation) -> bool {
         let (record, conversation) = (self.record, operation.conversation);
         let is_informed = |it: &Observation| {
             it.device == operation.device
-                && record.upgraded_at < it.synced_at
+                && operation.created_at < it.synced_at
                 && it.time <= observation.synced_at
                 && !it.shows_gap(conversation)
         };
         let mut adds = self.list_adds(conversation, self.get_account(observation));
-        operation.settled_at > record.upgraded_at
-            && adds.any(|add| matches!(add.action, Action::Add(_)) && lost_changes::may_miss_import(record, add))
-            && !record.observations.iter().any(is_informed)
+        let may_be_omitted = |add: &Operation| {
+            matches!(add.action, Action::Add(_))
+                && !record.is_in_log(add)
+                && record.follows_relay_restore(add, operation.settled_at)
+        };
+        adds.any(may_be_omitted) && !record.observations.iter().any(is_informed)
     }
 
     /// Whether a restore of the relay and lost stores have erased every trace of the direct conversation of

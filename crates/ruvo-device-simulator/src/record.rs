@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use ruvo_client::{AccountId, ConversationId, Digest, OperationId, StateScope};
+use ruvo_client::{AccountId, ConversationId, Digest, FailureReason, OperationId, StateScope};
 
 use crate::system::{self, Time};
 
@@ -33,6 +33,8 @@ pub struct Record {
     pub last_loss_at: Time,
     pub blocks: Vec<Block>,
     pub revocations: Vec<Revocation>,
+    /// When some of the relay's nodes first stopped while others ran.
+    pub first_outage_at: Option<Time>,
     /// When the relay was last restored.
     pub relay_restored_at: Option<Time>,
     pub relay_restores: Vec<RelayRestore>,
@@ -163,6 +165,8 @@ pub struct Operation {
     pub first_failed_at: Time,
     /// The devices that have reported its failure, and have not withdrawn that.
     pub failing_devices: BTreeSet<DeviceNumber>,
+    /// The reason of its last failure, if its device showed a gap in the conversation then.
+    pub gap_failure_reason: Option<FailureReason>,
     /// No copy of it reaches the relay after this time. A restored outbox can postpone it beyond `acknowledged_at`.
     pub settled_at: Time,
     /// When its device was lost, or restored from a backup that lacks it.
@@ -173,8 +177,6 @@ pub struct Operation {
     pub is_lost_by_relay: bool,
     /// For an entry of a group's log, when a restore of the relay may first have lost it. Only the oracle sets it.
     pub lost_at: Time,
-    /// For a removal from before logs, when a device that has it must have imported its group. Only the oracle sets it.
-    pub binding_at: Time,
     /// Whether a restore in place took it from its device, and a restore of the relay took the evidence of that before
     /// the device connected. Neither can then know that it existed.
     pub is_untraceable: bool,
@@ -227,8 +229,11 @@ pub struct DisplayedMessage {
     pub is_unread: bool,
 }
 
-/// `device` displayed `later` while it showed neither `earlier`, from the same device, nor a gap for it.
+/// `device` displayed `later` while it did not show `earlier`, from the same device.
 pub struct Reordering {
+    pub time: Time,
+    /// Whether it showed a gap for `earlier`.
+    pub has_gap: bool,
     pub device: DeviceNumber,
     pub earlier: OperationNumber,
     pub later: OperationNumber,
@@ -290,6 +295,11 @@ impl Record {
         self.last_loss_at = self.last_loss_at.max(system::get_time());
         self.blocks.iter_mut().for_each(|block| block.ended_at = NEVER);
         self.mark_untraceable_operations();
+    }
+
+    /// Whether the relay was restored between the creation of `change` and `time`.
+    pub fn follows_relay_restore(&self, change: &Operation, time: Time) -> bool {
+        self.relay_restores.iter().any(|restore| (change.created_at..time).contains(&restore.time))
     }
 
     /// Whether a recipient may not have got `operation` or its key from the relay.

@@ -51,15 +51,10 @@ fn acknowledged_operations_are_readable_without_their_senders() {
     }
 }
 
-const IMPORT_OPTIONS: &str = "--imports --all-features --churn";
-
 #[test]
 fn groups_from_before_logs_are_imported() {
-    // Seed 1 is in `known_issues`.
-    for seeds in ["--seed 0", "--seed 2 --seed-count 12"] {
-        let counters = &assert_no_violation(&format!("{seeds} {IMPORT_OPTIONS}"))["counters"];
-        assert!(counters["activities.ChangeMembers"].as_u64() > Some(0), "{counters}");
-    }
+    let counters = &assert_no_violation("--seed 0 --seed-count 14 --imports --all-features --churn")["counters"];
+    assert!(counters["activities.ChangeMembers"].as_u64() > Some(0), "{counters}");
 }
 
 #[test]
@@ -120,14 +115,4 @@ fn trace_changes_no_frame() {
     assert_eq!(parse_summary(&plain), parse_summary(&traced));
     assert_ne!(parse_summary(&plain)["trace_hash"], parse_summary(&other)["trace_hash"]);
     assert!(String::from_utf8_lossy(&traced.stderr).contains("a0d0 creates account"));
-}
-
-mod known_issues {
-    use super::{IMPORT_OPTIONS, assert_no_violation};
-
-    #[test]
-    #[should_panic(expected = "wrong_members")]
-    fn leave_from_before_logs_binds_after_every_copy_of_the_creation_is_damaged() {
-        assert_no_violation(&format!("--seed 1 {IMPORT_OPTIONS}"));
-    }
 }

@@ -38,7 +38,6 @@ FINAL_DOWNLOAD_COUNT = 3
 RECOVERY_SECRET_SLICE = slice(-72, -8)
 EXPECTED_ERROR_CODES = (
     "MessageDeleted",  # Another device of the account deleted it first.
-    "UnknownMessage",  # It was erased since the device listed it. The next view checks that.
     "UnknownConversation",  # A linked device has not received it yet.
     "MissingMembership",  # The same.
     "LinkExpired",  # A node's clock is wrong.
@@ -90,6 +89,7 @@ class SdkWorkload:
         self._secrets: list[str] = []
         self._text_numbers = itertools.count(1)
         self._guest_group_id = ""
+        self._expiring_group_id = ""
         self._deleted_group_id = ""
         self._request_id = ""
         self._is_guest_member = True
@@ -110,7 +110,9 @@ class SdkWorkload:
             await self._create_conversation(members, is_group=True)
         self._guest_group_id = await self._create_conversation(accounts[:3], is_group=True, writer_count=0)
         # A linked device could write before it has the lifetime.
-        await self._create_conversation(accounts[2:5], is_group=True, writer_count=2, lifetime_s=LIFETIME_S)
+        self._expiring_group_id = await self._create_conversation(
+            accounts[2:5], is_group=True, writer_count=2, lifetime_s=LIFETIME_S
+        )
         self._deleted_group_id = await self._create_conversation(accounts[2:5], is_group=True)
         self._request_id = await self._create_conversation([accounts[0], accounts[2]], is_group=False, writer_count=1)
         await self._create_conversation([blocked, accounts[2]], is_group=False, writer_count=1)
@@ -254,13 +256,31 @@ class SdkWorkload:
             if error.code not in EXPECTED_ERROR_CODES and not is_revoked:
                 self._recorder.record_observation(Failed(device.name, ": ".join(error.args)))
 
+    @contextmanager
+    def _permit_erasure(self, conversation_id: str) -> Iterator[None]:
+        """Only two groups erase a message after a call has listed it. The next view checks that erasure."""
+        try:
+            yield
+        except CallError as error:
+            is_erasable = conversation_id in (self._expiring_group_id, self._deleted_group_id)
+            if error.code != "UnknownMessage" or not is_erasable:
+                raise
+
+    async def _change_message(self, device: SdkDevice, conversation_id: str, rank: int, text: str | None) -> None:
+        with self._permit_erasure(conversation_id):
+            await device.change_message(conversation_id, rank, text)
+
+    async def _download_file(self, device: SdkDevice, conversation_id: str) -> None:
+        with self._permit_erasure(conversation_id):
+            await device.download_files(conversation_id, 1, CALL_TIMEOUT_S)
+
     def _list_local_actions(self, account: Account, device: SdkDevice) -> dict[Callable[[], Awaitable[None]], float]:
         """Returns actions with their weights. The first one is a send."""
         rng, writable_ids = self._rng, account.writable_conversation_ids
         weights: dict[Callable[[], Awaitable[None]], float] = {
             lambda: device.send_text(rng.choice(writable_ids), self._draw_text()): 45,
-            lambda: device.change_message(rng.choice(writable_ids), rng.randrange(2), self._draw_text()): 14,
-            lambda: device.change_message(rng.choice(writable_ids), rng.randrange(3), None): 5,
+            lambda: self._change_message(device, rng.choice(writable_ids), rng.randrange(2), self._draw_text()): 14,
+            lambda: self._change_message(device, rng.choice(writable_ids), rng.randrange(3), None): 5,
             lambda: device.change_private_state(rng.choice(writable_ids), Action.MARK_READ): 3,
             lambda: device.change_private_state(rng.choice(writable_ids), rng.choice([Action.MUTE, Action.UNMUTE])): 2,
             lambda: device.view_conversation(rng.choice(account.conversation_ids)): 8,
@@ -284,7 +304,7 @@ class SdkWorkload:
             lambda: device.send_signal(self._rng.choice(writable_ids), self._draw_text(), CALL_TIMEOUT_S): 6,
             lambda: self._sync_and_view(device, [self._rng.choice(account.conversation_ids)]): 10,
             lambda: self._send_and_flush(account, device): 8,
-            lambda: device.download_files(self._rng.choice(account.conversation_ids), 1, CALL_TIMEOUT_S): 4,
+            lambda: self._download_file(device, self._rng.choice(account.conversation_ids)): 4,
             lambda: self._go_offline(account, device): 3,
             lambda: self._send_and_crash(account, device): 1,
         }

@@ -15,12 +15,14 @@ use crate::{Event, Result};
 const UNDELIVERED_KEY_PREFIX: &str = "ruvo.undelivered.";
 
 /// By index, the reasons that `Header.failure_code` stands for.
-const CODED_REASONS: [FailureReason; 5] = [
+const CODED_REASONS: [FailureReason; 7] = [
     FailureReason::Cancelled,
     FailureReason::NotMember,
     FailureReason::NotAdmin,
     FailureReason::MembersChanged,
     FailureReason::Refused,
+    FailureReason::MissingMembership,
+    FailureReason::Restored,
 ];
 
 /// An own operation that its recipients do not show.
@@ -55,8 +57,10 @@ pub enum FailureReason {
     Cancelled,
     #[error("its stored content was damaged before it was sent")]
     Damaged,
-    #[error("this device is a restored copy, and the original may have sent the file already")]
+    #[error("this device is a restored copy, and the original may have sent or cancelled it already")]
     Restored,
+    #[error("this device may lack a change of the group's members, and no member that would have it has answered")]
+    MissingMembership,
 }
 
 impl FailureReason {
@@ -80,6 +84,7 @@ impl FailureReason {
             Self::Cancelled => "operation_cancelled",
             Self::Damaged => "corrupt_store",
             Self::Restored => "restored_upload",
+            Self::MissingMembership => "missing_membership",
         }
     }
 }
@@ -92,6 +97,7 @@ pub fn classify_failure(context: &Context, id: ConversationId, error: &HistoryEr
         HistoryError::Undone { failure_code, .. } => {
             CODED_REASONS.get(failure_code as usize).copied().unwrap_or(FailureReason::Cancelled)
         }
+        HistoryError::MissingMembership { .. } => FailureReason::MissingMembership,
         // An edit fails with its message.
         HistoryError::UnknownMessage { message_id } => {
             context.store.failures().find(id, message_id)?.map_or(FailureReason::MembersChanged, |it| it.reason)
@@ -138,21 +144,21 @@ pub fn withdraw_failures(
 /// Returns the failures of one conversation or of all, oldest first. A message that is displayed again is left out: a
 /// later operation has spared it, or the original of this restored device had sent it.
 pub fn list_failed_operations(context: &mut Context, id: Option<ConversationId>) -> Result<Vec<FailedOperation>> {
-    let (author, mut failures) = (context.account_id(), Vec::new());
+    let mut failures = Vec::new();
     for failure in context.store.failures().list(id)? {
-        let identity = Identity { author, id: failure.operation_id };
-        if failure.reason == FailureReason::RecipientDeleted
-            || context
-                .history
-                .run(&context.store, |history| history.find_message(failure.conversation_id, identity))?
-                .is_none()
-        {
-            failures.push(failure);
-        }
+        failures.extend((!has_taken_effect(context, &failure)?).then_some(failure));
     }
     Ok(failures)
 }
 
+/// Whether `failure` is of a message that another copy displays.
+fn has_taken_effect(context: &mut Context, failure: &FailedOperation) -> Result<bool> {
+    let identity = Identity { author: context.account_id(), id: failure.operation_id };
+    Ok(failure.reason != FailureReason::RecipientDeleted
+        && context.history.run(&context.store, |it| it.find_message(failure.conversation_id, identity))?.is_some())
+}
+
+/// Call it once the operation of `entry` is undone. A message that is still displayed then has not failed.
 pub fn record_entry_failure(context: &mut Context, entry: &OutboxEntry, reason: FailureReason) -> Result<()> {
     if entry.is_automatic || entry.is_no_op {
         return Ok(());
@@ -162,7 +168,7 @@ pub fn record_entry_failure(context: &mut Context, entry: &OutboxEntry, reason: 
         None => load_header(context, entry.handle)?.payload.identity.id,
     };
     let failure = FailedOperation { conversation_id: entry.conversation_id, operation_id, reason };
-    record_failure(context, failure, Some(entry.position))
+    if has_taken_effect(context, &failure)? { Ok(()) } else { record_failure(context, failure, Some(entry.position)) }
 }
 
 /// Reports that the recipient of `entry` is deleted. The account's other devices show a message too, and learn that from

@@ -93,6 +93,13 @@ impl GroupAdmission {
             Verdict::Unproven if !header.payload.is_membership_operation() => {}
             _ => return Ok(false),
         }
+        // The relay has checked each envelope whose key is missing, so each admits one operation of its sender.
+        if let Some(needed) = needed
+            && !context.history.run(&context.store, |history| history.has_header(header))?
+            && context.store.undecryptable().take_authorization(header.device(), needed)?
+        {
+            return Ok(true);
+        }
         tracing::debug!(group_id = %id, %supplier, %author, "nothing proves the author's right for a supplied operation");
         context.history.run(&context.store, |history| {
             let mut dots = VersionVector::default();

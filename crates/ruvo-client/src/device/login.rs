@@ -167,10 +167,13 @@ impl Device {
         self.context.counters.resync_count += 1;
         self.context.events.push(Event::ResyncRequired);
         self.sync.open_resync_gaps(&mut self.context, resync)?;
-        if matches!(resync.reason(), ResyncReason::Trimmed | ResyncReason::CursorAhead) {
+        let is_restored = resync.reason() == ResyncReason::Trimmed;
+        // The copy that trimmed is already replaced. A second incarnation would repeat the sends that the relay has accepted since.
+        let is_replaced =
+            self.context.progress.restored_file_identity == Some(self.context.store.read_file_identity()?);
+        if (is_restored && !is_replaced) || resync.reason() == ResyncReason::CursorAhead {
             // Another copy may have published one-time keys that this one lacks, and a relay that was rolled back may
             // offer used ones again.
-            let is_restored = resync.reason() == ResyncReason::Trimmed;
             self.context.events.extend(is_restored.then_some(Event::RestoreDetected));
             self.start_incarnation(self.context.progress.incarnation.id, is_restored)?;
             return Ok(Some(SessionEnd::Restart));
@@ -192,7 +195,13 @@ impl Device {
 
     fn handle_restore(&mut self, replaced_incarnation: u64, replaced_copy: Option<ReplacedCopy>) -> Result<()> {
         self.context.events.push(Event::RestoreDetected);
-        self.context.progress.own_gap.replaced_copy = replaced_copy;
+        let (file_identity, progress) = (self.context.store.read_file_identity()?, &mut self.context.progress);
+        progress.own_gap.replaced_copy = replaced_copy;
+        // This is a snapshot of a restored store, whose own operations another copy may have sent.
+        if progress.restored_file_identity.replace(file_identity) == Some(file_identity) {
+            progress.is_copy_of_copy = true;
+            progress.first_handle_of_copy.iter_mut().for_each(|(_, handle)| *handle = i64::MAX);
+        }
         self.start_incarnation(replaced_incarnation, true)?;
         self.sync.open_restore_gap(&mut self.context)
     }

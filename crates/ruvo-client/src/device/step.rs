@@ -222,7 +222,7 @@ impl Device {
             now,
         )?;
         if self.inbox.has_caught_up() {
-            context.progress.first_handle_of_copy = None;
+            (context.progress.first_handle_of_copy, context.progress.restored_file_identity) = (None, None);
             // Whom a gap concerns, and who may read an operation, depends on the groups' members.
             if self.group_logs.is_settled(now) {
                 self.sync.run(context, &mut uplink, self.inbox.is_drained(), now)?;

@@ -22,7 +22,12 @@ impl Oracle<'_> {
                 findings.report("false_gap", format_args!("shows a gap in c{conversation}, and lacks nothing"));
             }
             let account = self.get_account(observation);
-            if view.has_private_gap && self.has_all_devices(account) && !self.has_damaged_header(account, is_private) {
+            // Opening a direct conversation that exists accepts it, which is account state.
+            let may_be_private = |it: &Operation| is_private(it) || it.action == Action::OpenDirect;
+            if view.has_private_gap
+                && self.has_all_devices(account)
+                && !self.has_damaged_header(account, may_be_private)
+            {
                 findings.report("false_gap", "shows a private gap, although its account has lost no device");
             }
         }

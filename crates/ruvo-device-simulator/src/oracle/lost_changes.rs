@@ -9,7 +9,6 @@ use crate::system::Time;
 pub const UNBOUND: Time = NEVER.saturating_sub(Time::from_secs(1));
 
 pub fn postpone_lost_changes(record: &mut Record) {
-    postpone_unimported_removals(record);
     for restore in &record.relay_restores {
         let binding_times: Vec<_> = record
             .operations
@@ -25,37 +24,39 @@ pub fn postpone_lost_changes(record: &mut Record) {
     }
 }
 
-/// A device that has lost a removal from before logs cannot wait for it. That binds again once a member's device without a gap
-/// has connected after the upgrade, or one with the removal has sent a message. Either has imported the group.
-fn postpone_unimported_removals(record: &mut Record) {
-    for number in 0..record.operations.len() {
-        let removal = &record.operations[number];
-        let has_sent_message = |observation: &Observation| {
-            record.list_operations(removal.conversation).any(|it| {
-                (it.device, &it.action) == (observation.device, &Action::Send)
-                    && it.created_at > record.upgraded_at
-                    && it.has_succeeded()
-                    && it.acknowledged_at < observation.synced_at
+/// After a restore of the relay, every device has a gap, and may import a group without a removal from before logs. That binds
+/// again once a member's device without a gap has connected, or one with the removal has sent a message. Either has imported the group.
+pub fn is_unimported_removal(record: &Record, removal: &Operation, operation: &Operation) -> bool {
+    let mut restore_times = record.relay_restores.iter().map(|restore| restore.time);
+    let Some(restored_at) = restore_times.rfind(|time| (removal.created_at..operation.settled_at).contains(time))
+    else {
+        return false;
+    };
+    let has_sent_message = |observation: &Observation| {
+        record.list_operations(removal.conversation).any(|it| {
+            (it.device, &it.action) == (observation.device, &Action::Send)
+                && it.created_at > restored_at
+                && it.has_succeeded()
+                && it.acknowledged_at < observation.synced_at
+        })
+    };
+    let is_informed = |observation: &Observation| {
+        let (account, view) =
+            (record.devices[observation.device].account, observation.views.get(&removal.conversation));
+        observation.synced_at > restored_at
+            && observation.time <= operation.membership_time
+            && view.is_some_and(|it| {
+                it.members.contains_key(&account)
+                    && (!it.has_gap || shows_removal(observation, removal) && has_sent_message(observation))
             })
-        };
-        let is_informed = |observation: &&Observation| {
-            let (account, view) =
-                (record.devices[observation.device].account, observation.views.get(&removal.conversation));
-            observation.synced_at > record.upgraded_at
-                && view.is_some_and(|it| {
-                    it.members.contains_key(&account)
-                        && (!it.has_gap || shows_removal(observation, removal) && has_sent_message(observation))
-                })
-        };
-        if matches!(removal.action, Action::Remove(_)) && may_miss_import(record, removal) {
-            let time = record.observations.iter().find(is_informed).map_or(UNBOUND, |it| it.time);
-            record.operations[number].binding_at = time;
-        }
-    }
+    };
+    !record.is_in_log(removal)
+        && !has_kept_removal(record, operation, removal)
+        && !record.observations.iter().any(is_informed)
 }
 
 /// Whether the device of `operation` had made or shown `removal` before it created that, and cannot have lost it since.
-pub fn has_kept_removal(record: &Record, operation: &Operation, removal: &Operation) -> bool {
+fn has_kept_removal(record: &Record, operation: &Operation, removal: &Operation) -> bool {
     let device = &record.devices[operation.device];
     let has_shown = |it: &Observation| {
         it.device == operation.device && it.time < operation.created_at && shows_removal(it, removal)
@@ -70,12 +71,6 @@ fn shows_removal(observation: &Observation, removal: &Operation) -> bool {
         return false;
     };
     removal.acknowledged_at < observation.synced_at && !view.members.is_empty() && !view.members.contains_key(account)
-}
-
-/// Whether `change` is from before logs, and a device may have lacked it after the upgrade.
-pub fn may_miss_import(record: &Record, change: &Operation) -> bool {
-    let has_new_store = record.devices.iter().any(|it| it.was_restored || it.enrolled_at > record.upgraded_at);
-    !record.is_in_log(change) && (has_new_store || record.may_be_undelivered(change))
 }
 
 fn is_lost(change: &Operation, restore: &RelayRestore) -> bool {

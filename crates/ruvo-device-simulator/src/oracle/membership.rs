@@ -1,6 +1,6 @@
 //! Who is certainly a member, and who is certainly none.
 
-use super::lost_changes::has_kept_removal;
+use super::lost_changes::is_unimported_removal;
 use super::{Findings, Oracle, is_earlier_in_store};
 use crate::record::{
     AccountNumber, Action, ConversationNumber, DeviceNumber, NEVER, Observation, Operation, Stage, View,
@@ -94,11 +94,7 @@ impl Oracle<'_> {
                 is_known
                     && add.number < removal.number
                     && window.must_know(removal, window.removal_time)
-                    && window.operation.is_none_or(|it| {
-                        it.settled_at <= self.record.upgraded_at
-                            || removal.binding_at <= window.removal_time
-                            || has_kept_removal(self.record, it, removal)
-                    })
+                    && window.operation.is_none_or(|it| !is_unimported_removal(self.record, removal, it))
                     && self.is_effective(removal)
             };
             !window.may_know(add, window.last_end) || removals.iter().any(ends_add)

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use ruvo_client::FailureReason;
+
 use super::membership::Status;
 use super::{Findings, Oracle, is_earlier_in_store};
-use crate::record::{Action, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, Stage, View};
+use crate::record::{Action, DeviceNumber, DisplayedMessage, NEVER, Observation, Operation, Reordering, Stage, View};
 
 impl Oracle<'_> {
     pub(super) fn check_messages(&self, observation: &Observation, findings: &mut Findings) {
@@ -82,6 +84,7 @@ impl Oracle<'_> {
             && !self.is_reissued_too_late(operation)
             && !self.follows_failed_removal(operation)
             && !self.awaits_lost_entry(operation)
+            && !self.lacks_evidence_for_import(operation)
             && match operation.action {
                 Action::Edit { message, .. } => {
                     let target = &self.record.operations[message];
@@ -120,6 +123,26 @@ impl Oracle<'_> {
         changes.any(|it| it.lost_at < operation.failed_at && operation.created_at < it.settled_at)
     }
 
+    /// Whether `operation` has failed because its device had a gap from before the import of its group. A log ends that for
+    /// changes of members, unless a restore of the relay has lost it or has permitted a second one.
+    fn lacks_evidence_for_import(&self, operation: &Operation) -> bool {
+        let has_imported = |it: &Operation| {
+            it.created_at > self.record.upgraded_at
+                && it.action == Action::Send
+                && it.acknowledged_at < operation.created_at
+                && self.find_addressee_status(it, operation.account) == Status::Member
+        };
+        let is_before_log = || !self.record.list_operations(operation.conversation).any(has_imported);
+        self.record.conversations[operation.conversation].is_imported
+            && match operation.gap_failure_reason {
+                Some(FailureReason::MissingMembership) => is_before_log() || self.record.relay_restored_at.is_some(),
+                Some(FailureReason::Restored) => {
+                    operation.is_restored && (is_before_log() || self.record.relay_restored_at.is_some())
+                }
+                _ => false,
+            }
+    }
+
     /// Whether a restored outbox may have had the only copy of `operation` after its author, or the account that it
     /// promotes, had lost a role.
     fn is_reissued_too_late(&self, operation: &Operation) -> bool {
@@ -148,12 +171,26 @@ impl Oracle<'_> {
         for reordering in self.record.reorderings.iter().filter(|reordering| reordering.device == device) {
             let [earlier, later] = [reordering.earlier, reordering.later].map(|number| &self.record.operations[number]);
             if is_earlier_in_store(earlier, later)
+                && !(reordering.has_gap && self.may_miss_envelope(earlier, reordering))
                 && self.is_binding(earlier, NEVER)
                 && self.find_addressee_status(earlier, self.record.devices[device].account) == Status::Member
             {
-                findings.report("delivery_order", format_args!("displayed {later} before {earlier}, without a gap"));
+                findings.report("delivery_order", format_args!("displayed {later} before {earlier}"));
             }
         }
+    }
+
+    /// Whether a fault may have kept `message`, its key or its group's entries from the mailbox of the device of `reordering`,
+    /// or may have taken it from that device's store.
+    fn may_miss_envelope(&self, message: &Operation, reordering: &Reordering) -> bool {
+        let device = &self.record.devices[reordering.device];
+        self.record.may_be_undelivered(message)
+            || self.record.first_outage_at.is_some_and(|time| time < reordering.time)
+            || self.record.relay_restores.iter().any(|restore| restore.time < reordering.time)
+            || (device.was_restored || device.is_damaged)
+            || device.enrolled_at > message.created_at
+            // It has no text then, and is displayed only with its delete.
+            || self.record.operations.iter().any(|it| it.action == Action::Delete(message.number) && it.created_at < reordering.time)
     }
 
     /// Whether another device displays `message` at the end. A message is shown to all of its addressees or to none.

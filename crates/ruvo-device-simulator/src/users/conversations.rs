@@ -286,12 +286,12 @@ impl Users {
             failed_at: NEVER,
             first_failed_at: NEVER,
             failing_devices: Default::default(),
+            gap_failure_reason: None,
             settled_at: NEVER,
             discarded_at: NEVER,
             is_restored: false,
             is_lost_by_relay: false,
             lost_at: NEVER,
-            binding_at: Time::ZERO,
             is_untraceable: false,
         };
         tracing::info!("{} creates {operation} as {}", state.name, operation.id);

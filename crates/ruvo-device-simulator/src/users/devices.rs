@@ -91,6 +91,7 @@ impl Users {
             "link_pending" | "link_expired" => self.apps[device].id.is_none(),
             "members_changed" if is_relay_restored => true,
             "not_member" | "not_admin" | "senior_admin" | "members_changed" => has_member_change(),
+            "restored_upload" => state.was_restored && self.scenario.has_imports,
             "last_admin" => has_feature(Feature::Membership),
             "missing_membership" => {
                 has_second_device()

@@ -24,6 +24,7 @@ impl Users {
         if !world::access(|world| world.relay.is_fully_running()) {
             return start_nodes();
         }
+        self.record.borrow_mut().first_outage_at.get_or_insert(system::get_time());
         let first_index = self.random.random_range(0..self.scenario.node_count);
         stop_nodes([first_index, (first_index + 1) % self.scenario.node_count]);
     }
@@ -53,9 +54,12 @@ impl Users {
         // It must follow its device's earlier operation in a logged group, which needs that group's shard.
         let needs_unavailable_shard = |it: &Operation| {
             let Conversation { id, direct_accounts, is_imported } = record.borrow().conversations[it.conversation];
-            // An import's log may be on any shard.
-            direct_accounts.is_none()
-                && (is_imported || !world::access(|it| it.relay.can_serve_account(AccountId(id.0))))
+            world::access(|world| {
+                // Only its first entry tells the group of an import's log.
+                let mut log_ids = world.network.requested_log_ids.get(&sender).cloned().unwrap_or_default();
+                log_ids.retain(|log_id| if is_imported { log_id.is_import() } else { log_id.0 == id.0 });
+                direct_accounts.is_none() && log_ids.iter().any(|it| !world.relay.can_serve_account(AccountId(it.0)))
+            })
         };
         let is_waiting = |it: &Operation| it.device == sender && it.settled_at == NEVER && needs_unavailable_shard(it);
         let is_shared = |it: &Operation| {

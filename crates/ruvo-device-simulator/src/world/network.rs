@@ -1,6 +1,6 @@
 //! The connections between devices and nodes. Like TCP, each delivers a prefix of its frames, in order.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
@@ -8,8 +8,8 @@ use bytes::Bytes;
 use prost::Message;
 use ruvo_client::runtime::{BoxFuture, Transport};
 use ruvo_node::ConnectionId;
-use ruvo_protocol::NodeId;
-use ruvo_protocol::wire::{ClientFrame, client_message};
+use ruvo_protocol::wire::{ClientFrame, Request, client_message, request};
+use ruvo_protocol::{GroupId, NodeId};
 use ruvo_session::{Action, Event, Session};
 
 use super::relay::Input;
@@ -30,6 +30,8 @@ pub struct Network {
     device_links: BTreeMap<DeviceNumber, ConnectionId>,
     /// When a device last transmitted a send or a request, and which.
     pub last_activity: (Time, DeviceNumber),
+    /// The logs that each device has fetched or appended to.
+    pub requested_log_ids: BTreeMap<DeviceNumber, BTreeSet<GroupId>>,
 }
 
 struct Link {
@@ -181,7 +183,10 @@ impl SimulatedTransport {
         for message in messages {
             let counter_name = match message.kind {
                 Some(client_message::Kind::Send(_)) => "frames.sends",
-                Some(client_message::Kind::Request(_)) => "frames.requests",
+                Some(client_message::Kind::Request(request)) => {
+                    network.requested_log_ids.entry(*current_device).or_default().extend(find_log_id(request));
+                    "frames.requests"
+                }
                 _ => continue,
             };
             *scheduler.counters.entry(counter_name.to_owned()).or_default() += 1;
@@ -211,6 +216,15 @@ impl SimulatedTransport {
         link.waker.clone_from(context.waker());
         link.received_frames.pop_front()
     }
+}
+
+fn find_log_id(request: Request) -> Option<GroupId> {
+    let group_id = match request.kind? {
+        request::Kind::GetGroupLog(request) => request.group_id,
+        request::Kind::AppendGroupLog(request) => request.group_id,
+        _ => return None,
+    };
+    group_id[..].try_into().ok()
 }
 
 impl Transport for SimulatedTransport {

@@ -14,6 +14,8 @@ pub(crate) struct Intent {
     /// The version of the log at its creation, which its entries follow.
     pub base_version: u64,
     pub action: IntentAction,
+    /// The device's incarnation at its creation, or 0 if that is unknown.
+    pub incarnation: u64,
     /// Set if an import has made it from a pending membership operation with the same ID.
     pub source: Option<wire::IntentSource>,
 }
@@ -50,6 +52,7 @@ impl From<&Intent> for wire::GroupIntent {
             base_version: intent.base_version,
             action: Some(action),
             source: intent.source,
+            incarnation: intent.incarnation,
         }
     }
 }
@@ -69,6 +72,12 @@ impl TryFrom<wire::GroupIntent> for Intent {
             WireAction::RemoveDeleted(ids) => IntentAction::RemoveDeleted(decode_ids(&ids)?),
         };
         let id = message.id[..].try_into().map_err(StoreError::new)?;
-        Ok(Self { id, base_version: message.base_version, action, source: message.source })
+        Ok(Self {
+            id,
+            base_version: message.base_version,
+            action,
+            incarnation: message.incarnation,
+            source: message.source,
+        })
     }
 }

@@ -7,7 +7,7 @@
 mod conversion;
 mod omitted_members;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -21,7 +21,7 @@ use super::state::build_membership;
 use crate::membership::{ImportContext, Membership};
 use crate::merge::Subject;
 use crate::{
-    Action, ConversationId, Dot, GroupRecordKind, HistoryError, HistoryStore, Lane, Role, StoreError,
+    Action, ConversationId, Dot, GroupRecordKind, HistoryError, HistoryStore, Lane, OperationHandle, Role, StoreError,
     compute_short_hash, wire,
 };
 
@@ -37,8 +37,8 @@ pub struct ImportStatus {
     pub log_id: Option<ConversationId>,
     /// Whether the account is a member and has no log to follow, so that it must append an import before it sends.
     pub needs_import: bool,
-    /// Whether it must also do that without an operation, since other devices may follow an outdated log or may lack a removal.
-    pub is_import_due: bool,
+    /// Whether another import omits a member of that log, and the device lacks the operations that tell which one is right.
+    pub is_contested: bool,
     /// Whether [`History::review_import`] has followed the choice of a log.
     pub is_reviewed: bool,
     /// Whether the choice no longer depends on the device's gaps.
@@ -70,13 +70,12 @@ impl History<'_> {
     pub fn find_import_status(&mut self, id: ConversationId) -> Result<Option<ImportStatus>, HistoryError> {
         let Some(state) = self.load_conversation(id)?.state.imports.clone() else { return Ok(None) };
         let (membership, account_id) = (self.load_membership(id)?, self.local_account_id());
-        let has_former_member = || membership.list_former_members().next().is_some();
         Ok(membership.log_choice().map(|choice| {
             let needs_import = choice.log_id.is_none() && membership.has_role(account_id, Role::Member);
             ImportStatus {
                 log_id: choice.log_id,
                 needs_import,
-                is_import_due: needs_import && (choice.has_outdated_log || (state.is_complete && has_former_member())),
+                is_contested: choice.is_contested,
                 is_reviewed: state.is_reviewed,
                 is_final: state.is_confirmed || (state.is_reviewed && !membership.was_added_by_operation(account_id)),
             }
@@ -124,6 +123,36 @@ impl History<'_> {
     pub fn list_unchecked_importers(&mut self, id: ConversationId) -> Result<Vec<AccountId>, StoreError> {
         let membership = self.load_membership(id)?;
         Ok(membership.log_choice().iter().flat_map(|choice| &choice.unchecked_importers).copied().collect())
+    }
+
+    /// Returns the members of the group `id` whose membership operations the history shows to be incomplete, as far as that can
+    /// affect the members of a new operation. With a log, those are the authors of the imports that contest it.
+    pub fn list_incomplete_member_changers(&mut self, id: ConversationId) -> Result<BTreeSet<AccountId>, HistoryError> {
+        let membership = self.load_membership(id)?;
+        if let Some(choice) = membership.log_choice().filter(|choice| choice.log_id.is_some()) {
+            return Ok(if choice.is_contested { choice.unchecked_importers.clone() } else { BTreeSet::new() });
+        }
+        let mut account_ids: BTreeSet<_> = self.list_missing_memberships(id)?.iter().map(|entry| entry.0).collect();
+        for (stream, state) in self.list_streams(id, None)? {
+            let author = stream.device.account_id;
+            if stream.lane == Lane::Control && state.has_hole() && membership.has_role(author, Role::Member) {
+                account_ids.insert(author);
+            }
+        }
+        Ok(account_ids)
+    }
+
+    /// Whether the pending operation `handle` is from a backup that precedes its group's import, and the device has no evidence
+    /// of what the original store did with it. Version 0.2.0 let the app cancel it.
+    pub fn may_be_cancelled(&mut self, handle: OperationHandle) -> Result<bool, HistoryError> {
+        let header = self.load_record(handle)?.header;
+        let membership = self.load_membership(header.payload.conversation_id)?;
+        Ok(membership.log_choice().is_some()
+            && header.placement.keeps_views
+            && header.placement.reserved_timestamp == 0
+            && header.payload.audience.first().is_some_and(|view| membership.find_log(view).is_none())
+            && self.find_sealed_copy(&header)?.is_none()
+            && self.find_failure_code(&header)?.is_none())
     }
 
     /// Returns the group of the log `log_id`, which is that ID until an import names another.

@@ -39,8 +39,8 @@ pub(crate) struct LogChoice {
     pub log_id: Option<ConversationId>,
     /// Whether the device has all operations that its import names.
     pub is_checked: bool,
-    /// Whether a log is right for the operations that it names, and is not eligible.
-    pub has_outdated_log: bool,
+    /// Whether its import lists a member that other evidence omits, and only missing operations can decide between the two.
+    pub is_contested: bool,
     /// The authors of the imports that the device must check, once it has the operations that they name.
     pub unchecked_importers: BTreeSet<AccountId>,
 }
@@ -81,12 +81,13 @@ impl Membership {
                 ImportVerdict::Valid { late_changes, admin_ranks } => {
                     let late_changes = log.select_undecided_changes(late_changes);
                     let preference = rate_checked_log(log, &late_changes, admin_ranks, is_confirmed, confirmed_log);
-                    choice.has_outdated_log |= preference.is_none();
                     candidates.extend(preference.map(|preference| (preference, id, Some(late_changes))));
                 }
             }
         }
         let mut log = GroupLog::default();
+        let is_unchecked = |preference: &Preference| matches!(preference, Preference::Unchecked { .. });
+        let unchecked_ids: Vec<_> = candidates.iter().filter(|it| is_unchecked(&it.0)).map(|it| it.1).collect();
         let view = match candidates.into_iter().min_by(|a, b| (&a.0, a.1).cmp(&(&b.0, b.1))) {
             Some((_, id, late_changes)) => {
                 (choice.log_id, choice.is_checked) = (Some(id), late_changes.is_some());
@@ -94,6 +95,7 @@ impl Membership {
                 log.add_lost_changes(Vec::from_iter(late_changes));
                 let other_logs = context.logs.iter().filter(|entry| *entry.0 != id);
                 log.add_lost_changes(other_logs.map(|(_, other)| log.compare_log(other)).collect());
+                choice.is_contested = self.is_contested(context, id, &log, &unchecked_ids);
                 log.build_current_view()
             }
             None => {
@@ -107,6 +109,27 @@ impl Membership {
         let other_logs = other_logs.map(|entry| entry.1.clone()).collect();
         self.logged = Some(LoggedPart { other_logs, choice: Some(choice), ..LoggedPart::new(log, view) });
         self
+    }
+
+    /// Whether `log`, which has `id`, keeps an imported member that one of the logs `unchecked_ids` omits. If it is among
+    /// those itself, a stored removal of that member counts too.
+    fn is_contested(
+        &self,
+        context: &ImportContext,
+        id: ConversationId,
+        log: &GroupLog,
+        unchecked_ids: &[ConversationId],
+    ) -> bool {
+        let is_omitted = |account_id: AccountId, other_id: &ConversationId| match *other_id == id {
+            true => self.was_added_by_operation(account_id) && !self.has_graph_role(account_id, Role::Member),
+            false => !context.logs[other_id].was_added(account_id),
+        };
+        !unchecked_ids.is_empty()
+            && log.list_current_members().iter().any(|&account_id| {
+                account_id != context.local_account_id
+                    && log.find_join_version(account_id) == Some(log.import_version())
+                    && unchecked_ids.iter().any(|other_id| is_omitted(account_id, other_id))
+            })
     }
 
     /// Rates the log `id`, whose import names a missing operation, and adds its author to `importers` if that is a gap.

@@ -147,7 +147,7 @@ fn former_or_stale_member_cannot_freeze_a_group_or_omit_a_member() {
     ];
     let logs = forgeries.map(|import| removed.start_log(import));
     assert_eq!(admin.fetch_logs(id, &logs.each_ref()), None);
-    assert!(admin.device.open_history().find_import_status(id).unwrap().unwrap().is_import_due);
+    assert!(admin.device.open_history().find_import_status(id).unwrap().unwrap().needs_import);
     assert!(admin.lists_member(id, stale.id()) && !get_summary(&mut admin.device, id).has_gap);
 
     let log = admin.start_log(current);
@@ -242,4 +242,46 @@ fn former_member_follows_the_log_that_adds_it_again() {
     assert!(former.lists_member(id, former.id()) && get_summary(&mut former.device, id).has_gap);
     former.device.sync_from(&mut member.device);
     assert!(!get_summary(&mut former.device, id).has_gap);
+}
+
+#[test]
+fn removed_author_erases_a_message_that_was_voided_before_the_import() {
+    let ([mut admin, mut removed, mut reader], id) = create_old_group(3);
+    let removal = admin.device.publish(id, Change::RemoveMembers(vec![removed.id()]), 10);
+    let voided = removed.device.send_text(id, "voided", 20);
+    deliver(&removal, [&mut removed.device, &mut reader.device]);
+    let log = admin.import_group(id);
+    for member in [&mut admin, &mut reader] {
+        member.device.receive([&voided]);
+        assert_eq!(member.fetch_logs(id, &[&log]), Some(log.id()));
+        assert_texts(&mut member.device, id, &[]);
+        assert!(export_operations(&mut member.device, id).iter().any(|operation| operation.content.is_some()));
+    }
+
+    let delete = removed.device.publish(id, build_delete(&voided), 30);
+    deliver(&delete, [&mut admin.device, &mut reader.device]);
+    for member in [&mut admin, &mut removed, &mut reader] {
+        assert!(export_operations(&mut member.device, id).iter().all(|operation| operation.content.is_none()));
+        assert!(!get_summary(&mut member.device, id).has_gap);
+    }
+}
+
+#[test]
+fn import_is_contested_until_the_device_can_check_one_that_omits_a_member() {
+    let ([mut admin, mut stale, mut removed], id) = create_old_group(3);
+    let mut outdated_log = admin.import_group(id);
+    admin.append(&mut outdated_log, build_update(&[], &[]));
+    admin.device.publish(id, Change::RemoveMembers(vec![removed.id()]), 10);
+    let log = admin.import_group(id);
+    let is_contested =
+        |member: &mut Member| member.device.open_history().find_import_status(id).unwrap().unwrap().is_contested;
+
+    removed.fetch_logs(id, &[&outdated_log]);
+    for log in [&outdated_log, &log] {
+        stale.device.open_history().append_group_entries(log.id(), &log.entries).unwrap();
+    }
+    assert!(is_contested(&mut stale) && stale.lists_member(id, removed.id()) && !is_contested(&mut removed));
+    assert_eq!(stale.device.open_history().list_incomplete_member_changers(id).unwrap(), [admin.id()].into());
+    stale.device.sync_from(&mut admin.device);
+    assert!(!is_contested(&mut stale) && !stale.lists_member(id, removed.id()));
 }

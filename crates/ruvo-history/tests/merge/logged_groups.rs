@@ -358,3 +358,20 @@ fn head_of_a_lost_entry_is_a_gap_until_its_timeout() {
     }
     assert_eq!(member.open_history().list_members(id).unwrap().len(), 2);
 }
+
+#[test]
+fn backup_repeats_no_leave_that_a_removal_has_completed_for_its_original() {
+    let ([mut admin, mut member], mut group) = Group::create(2);
+    let leave = build_removal(&member);
+    group.create_intent(&mut member, leave);
+    let (mut restored, mut offline) = (restore_backup(&member, &[]), copy_device(&member));
+    group.change_members(&mut admin, build_removal(&member), 10);
+    group.upload_intent(&mut member, 20).unwrap();
+    group.change_members(&mut admin, build_add(&member), 30);
+
+    group.upload_intent(&mut restored, 40).unwrap();
+    assert_eq!(restored.open_history().list_members(group.id).unwrap().len(), 2);
+    // A store that was only offline has not been told that the account has left.
+    group.upload_intent(&mut offline, 50).unwrap();
+    assert_eq!(offline.open_history().list_members(group.id).unwrap().len(), 1);
+}

@@ -113,6 +113,24 @@ fn delete_discards_the_keys_of_its_text_and_the_other_messages_stay_readable() {
 }
 
 #[test]
+fn messages_whose_key_a_delete_has_discarded_stay_readable_after_their_sender_has_left() {
+    let (cluster, failed_nodes, [sender, friend, absent]) = start_cluster();
+    let direct_id = sender.open_conversation(&friend);
+    kill_nodes(&cluster, &failed_nodes);
+    let group_id = sender.create_group(&[friend.account_id(), absent.account_id()]).unwrap().conversation_id;
+    let receipts = ["kept", "deleted"].map(|text| sender.send_text(group_id, text).unwrap());
+    let later_message = sender.send_text(direct_id, "follows the group's messages").unwrap();
+    sender.wait_for_acknowledgement(&later_message, TIMEOUT).unwrap();
+    sender.delete_message(group_id, receipts[1].operation_id).unwrap();
+    let leave = sender.submit(group_id, Change::RemoveMembers(vec![sender.account_id()])).unwrap();
+
+    cluster.start_stopped_nodes();
+    close_after_acknowledgement(sender, &receipts[0].clone().merge(&leave));
+    absent.sync_once();
+    assert_converged(&[&absent], group_id, &["kept", DELETED]);
+}
+
+#[test]
 fn add_of_an_unavailable_account_that_has_one_of_its_keys_delays_no_other_conversation() {
     let (cluster, failed_nodes, [admin, friend, absent]) = start_cluster();
     let direct_id = admin.open_conversation(&friend);

@@ -82,7 +82,9 @@ fn recovered_and_linked_devices_get_everything_from_the_backup() {
     let (owner, [friend, admin]) = (Owner::create(&cluster), [(); 2].map(|()| SdkDevice::create_account(&cluster)));
     let phone = &owner.phone;
     let mut ids = vec![owner.notes_id, friend.open_conversation(phone)];
-    for is_left in [false, true] {
+    for (is_logged, is_left) in [(false, false), (true, false), (false, true), (true, true)] {
+        let devices = [phone, &friend, &admin];
+        devices.iter().for_each(|device| device.set_unlogged_groups(!is_logged).unwrap());
         let id = friend.upload(friend.create_group(&[admin.account_id()])).conversation_id;
         friend.send(id, "before the add");
         friend.publish(id, build_state(StateScope::Conversation, "title"));

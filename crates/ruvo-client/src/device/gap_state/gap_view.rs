@@ -262,7 +262,29 @@ impl GapView {
         id: ConversationId,
         is_selected: impl Fn(&GapRow) -> bool,
     ) -> Result<Option<GapRow>, HistoryError> {
-        let (completed_at, mut latest_gap) = (self.find_completion_time(history, id)?, None::<GapRow>);
+        Ok(self.select_affecting_gaps(history, id, is_selected)?.into_iter().rev().max_by_key(|gap| gap.opened_at))
+    }
+
+    /// Returns the open gaps that affect the conversation `id`, including that of the own account.
+    pub fn list_affecting_gaps(
+        &self,
+        history: &mut History<'_>,
+        id: ConversationId,
+    ) -> Result<Vec<GapRow>, HistoryError> {
+        let mut gaps = self.select_affecting_gaps(history, id, |_| true)?;
+        if self.may_lack_own_operations(history, id)? {
+            gaps.extend(self.own_gap.iter().map(|entry| entry.0));
+        }
+        Ok(gaps)
+    }
+
+    fn select_affecting_gaps(
+        &self,
+        history: &mut History<'_>,
+        id: ConversationId,
+        is_selected: impl Fn(&GapRow) -> bool,
+    ) -> Result<Vec<GapRow>, HistoryError> {
+        let (completed_at, mut gaps) = (self.find_completion_time(history, id)?, Vec::new());
         let is_indexed = self.gaps.len() > MAX_SCANNED_GAP_COUNT && !history.has_unknown_members(id)?;
         let gap_slices = match is_indexed.then(|| history.list_sharing_accounts(id)).transpose()?.flatten() {
             Some(account_ids) => account_ids.into_iter().map(|account_id| self.select_gaps(account_id)).collect(),
@@ -270,13 +292,12 @@ impl GapView {
         };
         for &gap in gap_slices.into_iter().flatten().filter(|gap| is_selected(gap)) {
             if (gap.cause == GapCause::Block || gap.is_unconfirmed() || gap.opened_at >= completed_at)
-                && latest_gap.is_none_or(|latest| gap.opened_at > latest.opened_at)
                 && (history.is_shared(id, gap.account_id)? || history.has_unknown_members(id)?)
             {
-                latest_gap = Some(gap);
+                gaps.push(gap);
             }
         }
-        Ok(latest_gap)
+        Ok(gaps)
     }
 
     fn select_gaps(&self, account_id: AccountId) -> &[GapRow] {

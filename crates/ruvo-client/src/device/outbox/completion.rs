@@ -52,9 +52,10 @@ fn handle_refusal(context: &mut Context, entry: &OutboxEntry, error: wire::Error
     if reason == FailureReason::Refused {
         context.events.push(Event::OperationRefused { conversation_id: entry.conversation_id, error });
     }
-    record_entry_failure(context, entry, reason)?;
     context.history.run(&context.store, |history| history.mark_changed(entry.handle))?;
-    if context.history.run(&context.store, |history| history.replace_with_no_op(entry.handle))? {
+    let is_undone = context.history.run(&context.store, |history| history.replace_with_no_op(entry.handle))?;
+    record_entry_failure(context, entry, reason)?;
+    if is_undone {
         mark_no_op(context, entry, reason)
     } else {
         context.store.outbox().delete_entry(entry.position)?;

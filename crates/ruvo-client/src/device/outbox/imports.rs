@@ -1,7 +1,9 @@
-//! Decides when a group from before logs gets one: at its first own operation, once its logs are outdated, or at once if it
-//! has lost a member. Its members' devices of version 0.2.0 stop working then, so the others wait for an operation.
+//! Decides when a group from before logs gets one: at its first own operation, at a member's request, once its logs are outdated,
+//! or at once if it has lost a member. Its members' devices of version 0.2.0 stop working then, so the others wait for an operation.
+//!
+//! A device that may lack a change of members imports nothing. It asks the members, and its operations fail if none answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ruvo_history::{ConversationId, Draft, ImportStatus};
 use ruvo_protocol::wire::{self, GroupChange};
@@ -13,7 +15,7 @@ use crate::device::context::Context;
 use crate::device::drafts::start_import;
 use crate::device::group_logs::{Readiness, load_status};
 
-/// How long a device with a gap waits for the members' answers before it imports a group. It may lack a removal.
+/// How long an operation from before an import, or for one, waits for the members' answers. It delays all later ones.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The state of one session, for the groups of `Progress::import_group_ids`.
@@ -21,6 +23,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Imports {
     /// The `Context::gap_version` at the last review of each group that has not changed since.
     gap_versions: BTreeMap<ConversationId, u64>,
+    /// The groups whose members the session has asked for an import.
+    requested_ids: BTreeSet<ConversationId>,
     /// When each group stops waiting for answers, or each log for entries that the relay has lost.
     deadlines: BTreeMap<ConversationId, Instant>,
 }
@@ -29,6 +33,8 @@ pub enum ImportProgress {
     /// The group follows a log, or the account is no member.
     Complete,
     Waiting,
+    /// The device may lack a change of members, and no answer has ended that in time.
+    Uninformed,
     Refused(wire::Error),
 }
 
@@ -61,15 +67,17 @@ impl Imports {
             }
             let context = &mut *step.context;
             if context.history.run(&context.store, |history| history.has_unlogged_removal(id))? {
-                if !context.uses_group_logs() || has_gap(step, id)? {
+                if !context.uses_group_logs() || step.sync.may_lack_member_changes(context, id, false)? {
                     self.gap_versions.insert(id, step.context.gap_version);
                     continue;
                 }
                 start_import(step.context, id)?;
             }
             match review_group(step, id)? {
-                Some(status) if status.is_import_due && step.context.uses_group_logs() => {
-                    if let ImportProgress::Waiting = self.append_import(step, id)? {
+                Some(status) if status.needs_import && step.context.uses_group_logs() => {
+                    if !step.sync.may_lack_member_changes(step.context, id, false)?
+                        && let ImportProgress::Waiting = self.append_import(step, id)?
+                    {
                         is_waiting = true;
                         continue;
                     }
@@ -85,7 +93,9 @@ impl Imports {
     /// Whether the group `id` is not imported, or no import can still change its members.
     pub fn has_log(&self, step: &mut GroupStep<'_, '_>, id: ConversationId) -> Result<bool> {
         let status = find_import_status(step.context, id)?;
-        Ok(status.is_none_or(|it| it.is_reviewed && !step.logs.is_fetching_import(Some(step.now))))
+        Ok(status.is_none_or(|it| {
+            it.is_reviewed && !it.is_contested && !it.needs_import && !step.logs.is_fetching_import(Some(step.now))
+        }))
     }
 
     /// Makes the imported group `id` follow a log, once the heads and the mailbox are applied.
@@ -97,13 +107,30 @@ impl Imports {
         let has_chosen_log = find_import_status(step.context, id)?.is_some_and(|status| status.log_id.is_some());
         if !can_review(step) || step.logs.is_fetching_import(has_chosen_log.then_some(step.now)) {
             return Ok(ImportProgress::Waiting);
-        } else if review_group(step, id)?.is_none_or(|status| !status.needs_import) {
-            return Ok(ImportProgress::Complete);
         }
-        if has_gap(step, id)? && *self.deadlines.entry(id).or_insert(step.now + ANSWER_TIMEOUT) > step.now {
+        let Some(status) = review_group(step, id)?.filter(|it| it.needs_import || it.is_contested) else {
+            return Ok(ImportProgress::Complete);
+        };
+        if step.sync.may_lack_member_changes(step.context, id, !status.needs_import)? {
+            if self.requested_ids.insert(id) {
+                step.sync.request_import(step.context, id)?;
+            }
+            return Ok(if self.wait_for_answers(id, step.now) {
+                ImportProgress::Waiting
+            } else {
+                ImportProgress::Uninformed
+            });
+        } else if !status.needs_import {
+            return Ok(ImportProgress::Complete);
+        } else if has_gap(step, id)? && self.wait_for_answers(id, step.now) {
             return Ok(ImportProgress::Waiting);
         }
         self.append_import(step, id)
+    }
+
+    /// Returns false once the group `id` has waited for [`ANSWER_TIMEOUT`] during this login.
+    pub fn wait_for_answers(&mut self, id: ConversationId, now: Instant) -> bool {
+        *self.deadlines.entry(id).or_insert(now + ANSWER_TIMEOUT) > now
     }
 
     /// Appends the next entry of the log that the stored membership operations of the group `id` determine.

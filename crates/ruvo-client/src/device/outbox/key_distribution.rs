@@ -124,6 +124,7 @@ impl PreparedAudience {
         let message = operations.iter().find(is_message);
         let has_notification = operations.iter().filter(is_message).any(|message| !message.header.payload.is_silent);
         let is_shared = operations.iter().any(|operation| operation.header.payload.lane != Lane::Private);
+        let changes_members = operations.iter().any(|operation| operation.header.payload.changes_roles());
         // Only another account's message notifies the user. Read markers and account state wake nobody.
         for recipient in recipients.iter_mut().filter(|_| is_shared) {
             let is_own = recipient.account_id == context.account_id().0[..];
@@ -133,8 +134,8 @@ impl PreparedAudience {
             if is_own && context.store.consent().is_muted(operations[0].header.payload.conversation_id)? {
                 recipient.set_push_priority(PushPriority::None);
             }
-            // A device of version 0.2.0 that blocks this account would otherwise expect a change of members.
-            recipient.keeps_members = !notifies;
+            // A device that blocks this account would otherwise expect a change of members.
+            recipient.keeps_members = !notifies && !changes_members;
         }
         let trace_id = message.map_or(0, |message| derive_trace_id(message.header.payload.identity.id.0));
         let authorization = match operations.iter().find(|it| it.header.payload.find_group_right().is_some()) {

@@ -88,13 +88,27 @@ impl LoggedGroups {
             let needs_log = load_header(step.context, handle)?.payload.find_group_right().is_some();
             match if needs_log { self.wait_for_import(step, entry)? } else { ImportProgress::Complete } {
                 ImportProgress::Complete if self.wait_for_log(step, entry)? => {}
+                ImportProgress::Uninformed => undo_operation(step.context, entry, FailureReason::MissingMembership)?,
                 ImportProgress::Refused(error) => {
                     undo_operation(step.context, entry, FailureReason::Refused)?;
                     step.context.store.outbox().insert_refusal(entry.position, &error)?;
                 }
                 _ => return Ok(false),
             }
-            has_own_operations = is_restored && step.sync.has_own_operations(step.context, id)?;
+            let context = &mut *step.context;
+            has_own_operations = is_restored && step.sync.has_own_operations(context, id)?;
+            if is_restored
+                && !has_own_operations
+                && context
+                    .history
+                    .run(&context.store, |it| Ok(it.may_have_first_copy(handle)? && it.may_be_cancelled(handle)?))?
+            {
+                if self.imports.wait_for_answers(id, step.now) {
+                    self.is_waiting = true;
+                    return Ok(false);
+                }
+                undo_operation(context, entry, FailureReason::Restored)?;
+            }
         }
         let context = &mut *step.context;
         let failure =
@@ -113,6 +127,9 @@ impl LoggedGroups {
         match self.wait_for_import(step, entry)? {
             ImportProgress::Complete => {}
             ImportProgress::Waiting => return Ok(false),
+            ImportProgress::Uninformed => {
+                return fail_intent(step.context, entry, FailureReason::MissingMembership).map(|()| true);
+            }
             ImportProgress::Refused(error) => return refuse_intent(step.context, entry, error).map(|()| true),
         }
         let log_id = find_log_id(step.context, id)?;

@@ -184,7 +184,8 @@ pub fn reissue_operations(context: &mut Context, is_restored: bool, time: ClockR
     let may_follow_restore = may_outbox_follow_restore(context)?;
     // A time in the future came from a wrong clock of the relay.
     let backup_time_ms = Some(context.progress.caught_up_at_ms).filter(|&it| it <= time.relay_time_ms).unwrap_or(0);
-    let first_created_handle = find_first_handle_of_copy(context)?.or(context.first_created_handle);
+    let first_created_handle =
+        find_first_handle_of_copy(context)?.into_iter().chain(context.first_created_handle).min();
     let mut first_copies = Vec::new();
     for handle in context.store.outbox().list_handles()? {
         let is_only_copy = !is_restored || first_created_handle.is_some_and(|first_handle| first_handle <= handle);

@@ -25,6 +25,8 @@ const MAX_STORED_UNBLOCK_COUNT: usize = 16;
 #[derive(Default)]
 pub struct BlockedAccounts {
     account_ids: BTreeSet<AccountId>,
+    /// Those of them whose block has withheld no change of members in the format from before logs.
+    uncounted_ids: BTreeSet<AccountId>,
     /// Whether a request was made after the last possible change.
     is_requested: bool,
     is_awaited: bool,
@@ -39,6 +41,10 @@ pub struct BlockedAccounts {
 impl BlockedAccounts {
     pub fn contains(&self, account_id: AccountId) -> bool {
         self.account_ids.contains(&account_id)
+    }
+
+    pub fn has_withheld_member_change(&self, account_id: AccountId) -> bool {
+        !self.uncounted_ids.contains(&account_id)
     }
 
     /// Sends `changes`. Without any, it sends the queued blocks once all repetitions are answered.
@@ -170,6 +176,8 @@ impl HistorySync {
             let opened_at = start_gap(context, cause)?;
             self.open_mailbox_gap(context, GapRow::new(account_id, cause, opened_at))?;
         }
+        let uncounted_entries = list.account_ids.iter().zip(&list.withheld_counts).filter(|entry| *entry.1 == 0);
+        self.blocked_accounts.uncounted_ids = parse_ids(uncounted_entries.map(|entry| entry.0)).collect();
         (self.blocked_accounts.account_ids, self.blocked_accounts.is_awaited) = (account_ids, false);
         self.has_due_requests = true;
         Ok(())

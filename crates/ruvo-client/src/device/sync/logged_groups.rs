@@ -12,8 +12,8 @@ use ruvo_protocol::{AccountId, DeviceAddress};
 use super::HistorySync;
 use crate::Result;
 use crate::device::context::Context;
+use crate::device::drafts::start_import;
 use crate::device::group_logs::has_log;
-use crate::device::parse_ids;
 use crate::device::uplink::Uplink;
 use crate::wire::group_state_keys::Register;
 use crate::wire::{self, ConversationVersion, GroupStateKeys, OperationBatch, SyncRequest};
@@ -21,12 +21,17 @@ use crate::wire::{self, ConversationVersion, GroupStateKeys, OperationBatch, Syn
 /// Leaves room for the other fields of a `GroupBranch`.
 const MAX_PART_BYTES: usize = MAX_OPERATION_BYTES - 256;
 
-/// Makes the device compare the logs in which `request` lacks entries with the relay's, before it answers.
+/// Makes the device compare the logs in which `request` lacks entries with the relay's before it answers, and import the groups
+/// for which it needs a log.
 pub(super) fn refresh_requested_logs(context: &mut Context, peer: DeviceAddress, request: &SyncRequest) -> Result<()> {
-    let versions = request.conversations.iter().filter(|version| version.lacks_log_entries);
-    for id in parse_ids(versions.map(|version| &version.conversation_id)) {
-        if has_log(context, id)? && context.history.run(&context.store, |it| it.is_shared(id, peer.account_id))? {
+    for version in request.conversations.iter().filter(|it| it.lacks_log_entries || it.needs_import) {
+        let Ok(id) = ConversationId::try_from(&version.conversation_id[..]) else { continue };
+        if !context.history.run(&context.store, |it| it.is_shared(id, peer.account_id))? {
+            continue;
+        } else if version.lacks_log_entries && has_log(context, id)? {
             context.history.mark_incomplete_log(id);
+        } else if version.needs_import {
+            start_import(context, id)?;
         }
     }
     Ok(())

@@ -4,6 +4,7 @@
 //! - `gaps` opens a gap for each cause, and `blocked_accounts` follows the relay's blocks.
 //! - `holes` records what the stored operations themselves show to be missing.
 //! - `late_groups` extends past losses to groups that were unknown then, and `late_correspondents` to direct conversations.
+//! - `member_changes` tells whether any of that may be a change of members from before a group's import.
 //!
 //! When it is supplied:
 //! - `review` applies the rules of `gap_state`, and decides whom to ask.
@@ -40,6 +41,7 @@ mod holes;
 mod late_correspondents;
 mod late_groups;
 mod logged_groups;
+mod member_changes;
 mod own_gap;
 mod pruning_reports;
 mod report;

@@ -28,8 +28,10 @@ impl HistorySync {
     /// for a missing membership operation, and the requester would ask again only after a day.
     pub(super) fn record_incomplete_answer(&mut self, context: &Context, peer: DeviceAddress) -> Result<()> {
         // The account's own devices get buffered operations too, and whatever this device recovers later. They only
-        // wait for the end of a restore.
-        let is_exempt = peer.account_id == context.account_id() && !context.progress.own_gap.is_restored;
+        // wait for the end of a restore, or of a loss on the relay, after which only a complete answer can end their gap in a group.
+        let is_exempt = peer.account_id == context.account_id()
+            && !context.progress.own_gap.is_restored
+            && context.progress.unknown_senders_at == 0;
         if is_exempt || !context.store.gaps().has_repairable()? {
             return Ok(());
         }

@@ -245,6 +245,7 @@ fn describe_conversation(
         awaited_state_version: history.find_awaited_state_version(conversation_id)?.unwrap_or(0),
         lacks_log_entries: history.lacks_group_entries(conversation_id)?,
         lacks_membership_operations: !history.list_unchecked_importers(conversation_id)?.is_empty(),
+        needs_import: history.find_import_status(conversation_id)?.is_some_and(|status| status.needs_import),
         ..ConversationVersion::default()
     })
 }

@@ -57,6 +57,15 @@ impl UndecryptableTable<'_> {
         self.0.query_value(sql, bind_address(sender))
     }
 
+    /// Removes `authorization` from the first message of `sender` whose envelope had it, and returns whether there was one.
+    pub fn take_authorization(&self, sender: DeviceAddress, authorization: GroupAuthorization) -> Result<bool> {
+        let (account_id, device_index) = bind_address(sender);
+        let sql = "UPDATE undecryptable_messages SET group_authorization = NULL WHERE rowid = (
+                SELECT min(rowid) FROM undecryptable_messages
+                WHERE account_id = ? AND device_index = ? AND group_authorization = ?)";
+        Ok(self.0.execute(sql, (account_id, device_index, authorization.encode()))? > 0)
+    }
+
     pub fn delete_sender(&self, sender: DeviceAddress) -> Result<()> {
         let sql = "DELETE FROM undecryptable_messages WHERE account_id = ? AND device_index = ?";
         self.0.execute(sql, bind_address(sender)).map(drop)

@@ -42,6 +42,11 @@ impl History<'_> {
         let Some(action) = find_remaining_action(&log, author, &intent) else {
             return Ok(IntentStep::Complete(find_entry_version(&log, author, &intent).unwrap_or(log.version())));
         };
+        let is_restored = intent.source.is_some_and(|source| source.is_restored)
+            || ![0, self.local_device.incarnation].contains(&intent.incarnation);
+        if is_restored && may_have_needed_no_entry(&log, author, &intent) {
+            return Ok(IntentStep::Complete(log.version()));
+        }
         let has_gap = has_gap || self.lacks_inherited_state(id)?;
         let mut changes = match log.roster().plan(id, author, &action) {
             Ok(changes) => changes,
@@ -215,7 +220,8 @@ impl History<'_> {
         source: Option<wire::IntentSource>,
     ) -> Result<(), StoreError> {
         let mut intents = self.load_intents(id)?;
-        intents.push(Intent { id: intent_id, base_version: self.load_group_log(id)?.version(), action, source });
+        let (base_version, incarnation) = (self.load_group_log(id)?.version(), self.local_device.incarnation);
+        intents.push(Intent { id: intent_id, base_version, action, incarnation, source });
         self.save_intents(id, &intents)
     }
 
@@ -317,6 +323,19 @@ pub(in crate::history) fn deduplicate(account_ids: Vec<AccountId>) -> Vec<Accoun
 fn find_entry_version(log: &GroupLog, author: AccountId, intent: &Intent) -> Option<u64> {
     let mut entries = log.list_entries_after(intent.base_version).iter();
     entries.rfind(|it| it.intent_id == Some(intent.id) && it.author.account_id == author).map(|entry| entry.version)
+}
+
+/// Whether other entries have ended the roles that `intent` ends, and also its author's right to append it. Another copy of the
+/// store may have acknowledged it without an entry then, so it must not end a role that was given again.
+fn may_have_needed_no_entry(log: &GroupLog, author: AccountId, intent: &Intent) -> bool {
+    let list_changes = || log.list_entries_after(intent.base_version).iter().map(|entry| &entry.changes);
+    let was_removed = |account_id: &AccountId| list_changes().any(|it| it.removed.contains(account_id));
+    let was_demoted = |id: &AccountId| was_removed(id) || list_changes().any(|it| it.demoted.contains(id));
+    match &intent.action {
+        IntentAction::Remove(ids) => ids.iter().all(was_removed) && was_demoted(&author),
+        IntentAction::Demote(ids) => ids.iter().all(was_demoted) && was_demoted(&author),
+        _ => false,
+    }
 }
 
 /// Returns the part of `intent` that is not in `log`. Only a leave may follow another entry of its intent.

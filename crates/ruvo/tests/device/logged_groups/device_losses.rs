@@ -1,6 +1,8 @@
 //! What a device has lost or has not received hides no change of members, and delays no send.
 
-use ruvo_client::{AccountId, Change, Content, FailureReason};
+use std::time::Duration;
+
+use ruvo_client::{AccountId, Change, Content, Event, FailureReason};
 
 use super::{create_group, get_failure_code};
 use crate::fixture::{TIMEOUT, TestCluster};
@@ -28,6 +30,19 @@ fn restored_devices_send_to_the_current_members_although_no_store_has_the_change
         assert_eq!(device.read_texts(group_id), ["secret of the admin", "secret of the member"]);
     }
     assert!(!stores_text(removed, "secret") && member.has_gap(group_id));
+}
+
+#[test]
+fn restored_device_repeats_no_accepted_send_when_it_finds_its_mailbox_trimmed() {
+    let cluster = TestCluster::start();
+    let ([admin, member], group_id) = create_group(&cluster, 2);
+    admin.send(group_id, "lost");
+    let restored = member.lose_mailbox(&cluster, group_id);
+    let events = restored.subscribe();
+    restored.send(group_id, "text");
+    assert!(restored.sync_once().resync_required || restored.has_gap(group_id));
+    let events = std::iter::from_fn(|| events.wait_for_event(Duration::ZERO));
+    assert_eq!(events.filter(|event| matches!(event, Event::RestoreDetected)).count(), 1);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use ruvo_client::{Change, Content, ConversationId, Error, StateScope, TimeoutCause};
+use ruvo_client::{Change, Content, ConversationId, Direction, Error, StateScope, TimeoutCause};
 use ruvo_controller::ClusterMap;
 use ruvo_relay::read_toml_file;
 
@@ -14,7 +14,9 @@ use crate::gateway::Gateway;
 use crate::group_helpers::{build_add, build_removal, build_title, is_member, read_title};
 use crate::push::{count_submitted_wake_ups, disconnect_devices, receive_wake_ups, start_cluster};
 use crate::removals::stores_text;
-use crate::sdk_device::{SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds, start_unfinalized_cluster};
+use crate::sdk_device::{
+    DELETED, SdkDevice, UnloggedGroups, assert_converged, run_sync_rounds, start_unfinalized_cluster,
+};
 
 /// Returns new accounts and a group from before logs, after `prepare` and the upgrade of their devices.
 fn create_old_group<const COUNT: usize>(
@@ -55,10 +57,8 @@ fn group_of_the_last_release_shows_the_same_and_continues_on_a_log() {
         device.update_relay_config(cluster.client_config()).unwrap();
         crate::fixture::wait_until("the finalized upgrade", || device.sync_once().pending_count == 0);
     }
-    let [second] = <[_; 1]>::try_from(
-        member.read_messages(group_id, ruvo_client::Direction::Forward, None, 2).unwrap().split_off(1),
-    )
-    .unwrap();
+    let [second] =
+        <[_; 1]>::try_from(member.read_messages(group_id, Direction::Forward, None, 2).unwrap().split_off(1)).unwrap();
     member.publish(group_id, Change::Delete { message_id: second.id });
     invited.send(group_id, "last");
     run_sync_rounds(&devices.each_ref());
@@ -120,32 +120,107 @@ fn removal_binds_a_stale_device_once_an_informed_one_has_connected() {
     assert!(!stores_text(&removed, "secret"));
 }
 
-#[test]
-fn outdated_import_of_a_stale_device_is_superseded() {
-    let cluster = TestCluster::start();
-    let ([admin, stale, removed, added], group_id) = create_group_with_stale_member(&cluster);
-    stale.send(group_id, "early");
-    admin.sync_once();
-    stale.send(group_id, "secret");
-    run_sync_rounds(&[&admin, &stale, &removed, &added]);
-    assert_converged(&[&admin, &stale, &added], group_id, &["early", "secret"]);
-    assert!(!stores_text(&removed, "secret") && !is_member(&stale, group_id, &removed));
+/// Returns the failure code of a message of `device`, which is offline afterwards.
+fn send_failing_message(device: &SdkDevice, group_id: ConversationId) -> &'static str {
+    let receipt = device.submit(group_id, Change::Send(Content::from_text("secret"))).unwrap();
+    let code = get_failure_code(device, &receipt);
+    device.sync_once();
+    code
 }
 
 #[test]
-fn import_of_a_former_admin_changes_nothing() {
+fn stale_device_imports_nothing_and_sends_once_a_member_has_answered() {
+    let cluster = TestCluster::start();
+    let ([admin, stale, removed, added], group_id) = create_group_with_stale_member(&cluster);
+    assert_eq!(send_failing_message(&stale, group_id), "missing_membership");
+    assert_eq!(count_entries(&stale, group_id), 0);
+
+    admin.sync_once();
+    stale.send(group_id, "later");
+    run_sync_rounds(&[&admin, &stale, &removed, &added]);
+    assert_converged(&[&admin, &stale, &added], group_id, &["later"]);
+    assert!(!stores_text(&removed, "secret") && !stores_text(&removed, "later"));
+}
+
+#[test]
+fn device_that_has_lost_its_own_leaving_gets_no_acknowledgement() {
     let cluster = TestCluster::start();
     let ([former, successor, member], group_id) = create_old_group(&cluster, 3, |[former, successor, member], id| {
         let backup = former.copy(&cluster);
         former.publish(id, build_removal(&former));
         [backup, successor, member]
     });
-    former.publish(group_id, build_removal(&member));
-    successor.send(group_id, "secret");
+    let receipt = former.submit(group_id, build_removal(&member)).unwrap();
+    assert_eq!(get_failure_code(&former, &receipt), "missing_membership");
+    assert_eq!(send_failing_message(&former, group_id), "missing_membership");
+
+    successor.send(group_id, "later");
     member.send(group_id, "answer");
     run_sync_rounds(&[&former, &successor, &member]);
-    assert_converged(&[&successor, &member], group_id, &["secret", "answer"]);
-    assert!(!stores_text(&former, "secret") && !is_member(&former, group_id, &former));
+    assert_converged(&[&successor, &member], group_id, &["later", "answer"]);
+    assert!(!stores_text(&former, "later") && !is_member(&former, group_id, &former));
+}
+
+#[test]
+fn block_prevents_an_import_only_if_it_has_withheld_a_change_of_members() {
+    let cluster = TestCluster::start();
+    let unlogged = UnloggedGroups::enable();
+    let ([admin, blocker, member], group_id) = create_group(&cluster, 3);
+    let other_id = blocker.upload(blocker.create_group(&[member.account_id()])).conversation_id;
+    for blocked in [&admin, &member] {
+        blocker.set_blocked(blocked.account_id(), true, TIMEOUT).unwrap();
+    }
+    admin.publish(group_id, build_add(&SdkDevice::create_account(&cluster)));
+    drop(unlogged);
+    let [admin, blocker] = [admin, blocker].map(SdkDevice::restart);
+
+    blocker.send(other_id, "unaffected");
+    assert_eq!(send_failing_message(&blocker, group_id), "missing_membership");
+    // The group has lost no member, so only the request makes this device import it.
+    blocker.set_blocked(member.account_id(), false, TIMEOUT).unwrap();
+    blocker.sync_once();
+    let member = member.restart();
+    member.sync_once();
+    blocker.send(group_id, "later");
+    admin.sync_once();
+    assert_eq!(
+        (admin.read_texts(group_id), blocker.list_members(group_id).unwrap().len()),
+        (vec!["later".to_owned()], 4)
+    );
+}
+
+#[test]
+fn devices_that_all_have_a_gap_import_once_each_member_has_answered() {
+    let cluster = TestCluster::start();
+    let ([admin, member], group_id) = create_old_group(&cluster, 2, |devices, id| {
+        let backups = devices.each_ref().map(|device| device.copy(&cluster));
+        devices.iter().for_each(|device| _ = device.send(id, "lost"));
+        backups
+    });
+    run_sync_rounds(&[&admin, &member]);
+    admin.send(group_id, "first");
+    member.sync_once();
+    assert_eq!(member.read_texts(group_id).last().unwrap(), "first");
+}
+
+#[test]
+fn backup_from_before_the_import_sends_no_message_that_its_original_may_have_cancelled() {
+    let cluster = TestCluster::start();
+    let ([restored, member], group_id) = create_old_group(&cluster, 2, |[admin, member], id| {
+        admin.submit(id, Change::Send(Content::from_text("pending"))).unwrap();
+        let backup = admin.copy(&cluster);
+        admin.sync_once();
+        [backup, member]
+    });
+    member.send(group_id, "imported");
+    restored.sync_once();
+    assert_eq!(restored.list_failed_operations(None).unwrap()[0].reason.code(), "restored_upload");
+    assert_eq!(restored.read_texts(group_id), ["imported"]);
+
+    // Here the original has sent it, which withdraws the failure.
+    run_sync_rounds(&[&member, &restored]);
+    assert_converged(&[&restored, &member], group_id, &["pending", "imported"]);
+    assert_eq!(restored.list_failed_operations(None).unwrap(), []);
 }
 
 #[test]
@@ -158,6 +233,7 @@ fn backup_from_before_the_import_adds_no_removed_member_again() {
         admin.publish(id, build_removal(&removed));
         [backup, member, removed]
     });
+    member.sync_once();
     restored.send(group_id, "secret");
     run_sync_rounds(&[&restored, &member, &removed]);
     assert_converged(&[&restored, &member], group_id, &["secret"]);
@@ -191,6 +267,26 @@ fn backup_from_before_the_import_makes_the_add_that_its_original_never_sent() {
     restored.send(group_id, "first");
     run_sync_rounds(&[&restored, &member, &added]);
     assert_converged(&[&restored, &member, &added], group_id, &["first"]);
+}
+
+#[test]
+fn author_that_was_removed_before_the_import_erases_its_message_from_every_device() {
+    let cluster = TestCluster::start();
+    let (devices, group_id) = create_old_group(&cluster, 3, |[admin, removed, reader], id| {
+        removed.send(id, "regretted text");
+        admin.publish(id, build_removal(&removed));
+        [admin, removed, reader]
+    });
+    let [admin, removed, reader] = &devices;
+    admin.send(group_id, "imported");
+    run_sync_rounds(&devices.each_ref());
+    assert!(devices.iter().all(|device| stores_text(device, "regretted text")));
+
+    let message_id = removed.read_messages(group_id, Direction::Forward, None, 1).unwrap()[0].id;
+    removed.publish(group_id, Change::Delete { message_id });
+    run_sync_rounds(&devices.each_ref());
+    assert_converged(&[admin, reader], group_id, &[DELETED, "imported"]);
+    assert!(!devices.iter().any(|device| stores_text(device, "regretted text")));
 }
 
 #[test]
