@@ -53,7 +53,9 @@ B returns from the image of its shutdown, and A confirms the ticket. A and that 
 | A lifetime alone | It leaves the reviewed run open for that long |
 | **A lifetime, and a forced recovery waits for it if a disk names a silent holder** | Built |
 | Every forced recovery waits for it | It also covers a disk that has lost its proof, but adds 330 s to each outage that needs the command |
-| **The same, unless the holder's admin port refuses connections** | Added later. A stopped process costs no wait, and a silent machine at most 330 s after the reboot. A firewall that rejects packets fakes it |
+| The same, unless the holder's admin port refuses connections | Added later, and replaced. A firewall that rejects packets fakes it. Two changes of B's disk within the 5 minutes then lost acknowledged sends: to an empty or older one for the forced recovery, and then to the image |
+| An option by which the operator declares the holder stopped | It moves the same wrong guess to the operator |
+| **The same, unless the command can listen at the holder's admin address, and reaches itself there** | Built. Only the holder's own kernel can show that no process has the port. A `bind` alone also succeeds with `ip_nonlocal_bind`, or at an address that is forwarded to a container |
 
-What remains needs such a firewall, and two changes of B's disk within the 5 minutes: to an empty or older one for the forced recovery, and then to the image.
+No answer from the network now counts as evidence. On another machine, the command thus waits for a crashed process as it already did for a silent machine: at most 330 s after the reboot.
 The holder takes the greater age by its monotonic and its wall clock, since the first stops in a suspended machine.

@@ -245,7 +245,7 @@ impl Administrator {
         let holder_id = holders.iter().find(|node| !self.client.is_node_stopped(node))?.node_id;
         Some(format!(
             "node {holder_id} may be running, and could resume the old epoch with the disk of an earlier shutdown of node {node_id}. \
-             Stop its process, so that its admin port refuses connections, or repeat the command in {} s",
+             Repeat the command in {} s, or stop its process and run the command on its machine",
             plan.ticket_validity_s + 1
         ))
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io::{self, BufReader, Read};
-use std::net::{TcpStream, ToSocketAddrs};
+use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use ruvo_protocol::{AccountId, NodeId, ShardId};
 use ruvo_replication::{RecoveryPlan, RecoveryScope};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use socket2::SockRef;
 
 use super::{AdminRequest, CertificateStatus, NodeUsage, RelayStatus, read_line, write_line};
 use crate::certificates::build_node_name;
@@ -125,9 +126,12 @@ impl AdminClient {
         self.send_request(node, &AdminRequest::ChangeCluster { command: command.clone() })
     }
 
-    /// Whether the machine of `node` refuses a connection to its admin port. A timeout proves nothing.
+    /// Whether `node` is on this machine, and no process has its admin port. Nothing that arrives over a network proves
+    /// that a node is stopped: a firewall can refuse connections to a running one.
     pub fn is_node_stopped(&self, node: &AdminNode) -> bool {
-        connect_socket(&node.address, self.timeout).is_err_and(|error| error.kind() == io::ErrorKind::ConnectionRefused)
+        node.address
+            .to_socket_addrs()
+            .is_ok_and(|mut addresses| addresses.all(|it| is_address_vacant(it, self.timeout)))
     }
 
     /// Makes `node` use its current certificate files for new connections.
@@ -254,6 +258,18 @@ impl AdminClient {
             if error.kind() == io::ErrorKind::WouldBlock { io::ErrorKind::TimedOut.into() } else { error }
         })
     }
+}
+
+/// Whether this process can listen at `address`, and then gets a connection to it. A successful `bind` alone may be of a
+/// nonlocal or a forwarded address.
+fn is_address_vacant(address: SocketAddr, timeout: Duration) -> bool {
+    let connect_to_self = || -> io::Result<bool> {
+        let listener = TcpListener::bind(address)?;
+        SockRef::from(&listener).set_read_timeout(Some(timeout))?;
+        let socket = TcpStream::connect_timeout(&address, timeout)?;
+        Ok(listener.accept()?.1 == socket.local_addr()?)
+    };
+    connect_to_self().unwrap_or(false)
 }
 
 /// Connects to `address`. `timeout` applies to that, and to each read and write.

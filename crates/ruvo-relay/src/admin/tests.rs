@@ -97,3 +97,19 @@ fn node_certificate_reads_the_map_and_changes_nothing() {
     let error = client.discard_history(&node, &[], BTreeSet::new()).unwrap_err();
     assert!(error.to_string().contains("permission denied"), "{error:?}");
 }
+
+#[test]
+fn node_whose_address_refuses_connections_counts_as_stopped_only_if_that_address_is_vacant() {
+    let cluster = TestCluster::new(1);
+    let client = create_client(cluster.issue_node_files(0));
+    // Like a firewall that rejects connections, this socket answers each with a reset.
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    let address = socket.local_addr().unwrap().as_socket().unwrap();
+    assert_eq!(std::net::TcpStream::connect(address).unwrap_err().kind(), std::io::ErrorKind::ConnectionRefused);
+    let node = AdminNode { node_id: NodeId(0), address: address.to_string() };
+    assert!(!client.is_node_stopped(&node));
+
+    socket.set_reuse_address(true).unwrap();
+    assert!(client.is_node_stopped(&node));
+}
